@@ -1,0 +1,6 @@
+file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+protobuf_generate_cpp(sources headers ${schemas})
+add_library(epochfs_proto STATIC ${sources})
+target_compile_options(epochfs_proto PRIVATE -w)
+target_include_directories(epochfs_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR})
+target_link_libraries(epochfs_proto PUBLIC protobuf::libprotobuf)

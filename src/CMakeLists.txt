@@ -1,0 +1,43 @@
+# Defines the static library epochfs_<name> from src/<name>. The other arguments are its
+# dependencies, so the calls below are the layering of the project.
+function(add_module name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(NOT sources)
+    file(CONFIGURE OUTPUT empty.cc CONTENT "")
+    set(sources ${CMAKE_CURRENT_BINARY_DIR}/empty.cc)
+  endif()
+  add_library(epochfs_${name} STATIC ${sources})
+  target_include_directories(epochfs_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(epochfs_${name} PUBLIC ${ARGN})
+endfunction()
+
+add_module(base fmt::fmt spdlog::spdlog prometheus-cpp::core PkgConfig::isal Boost::headers
+           absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings)
+
+add_module(runtime epochfs_base RocksDB::rocksdb-shared OpenSSL::Crypto Threads::Threads)
+
+add_module(rpc epochfs_runtime epochfs_proto)
+
+add_module(config epochfs_rpc tomlplusplus::tomlplusplus)
+
+add_module(map epochfs_rpc nlohmann_json::nlohmann_json)
+
+add_module(stream epochfs_map)
+
+add_module(storage epochfs_stream)
+
+add_module(shard epochfs_stream)
+
+add_module(feed epochfs_shard PkgConfig::zstd)
+
+add_module(metadata epochfs_feed)
+
+add_module(client epochfs_stream)
+
+add_module(fuse epochfs_client PkgConfig::fuse3)
+
+add_module(bench epochfs_client epochfs_feed epochfs_config)
+
+add_module(cli epochfs_bench epochfs_fuse epochfs_metadata epochfs_storage CLI11::CLI11
+           SQLite::SQLite3)

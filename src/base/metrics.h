@@ -1,0 +1,57 @@
+// Process-wide Prometheus metrics. Thread-safe. Keeps prometheus-cpp out of other headers.
+// Define each metric once, at namespace scope in the source file that updates it:
+//   const Counter kAppendCount("epochfs_storage_appends_total", "Appends accepted.");
+// Protocol logic never reads a metric: simulated processes share them.
+#pragma once
+
+#include <string>
+
+#include "base/units.h"
+
+namespace prometheus {
+class Counter;
+class Gauge;
+class Histogram;
+}  // namespace prometheus
+
+namespace epochfs {
+
+// An optional label. Its values must come from a small set, such as pools or shards.
+struct MetricLabel {
+  std::string name;
+  std::string value;
+};
+
+class Counter {
+ public:
+  Counter(const char* name, const char* help, const MetricLabel& label = {});
+  void Increment(double amount = 1) const;
+
+ private:
+  prometheus::Counter* counter_;
+};
+
+class Gauge {
+ public:
+  Gauge(const char* name, const char* help, const MetricLabel& label = {});
+  void Set(double value) const;
+  void Add(double amount) const;
+
+ private:
+  prometheus::Gauge* gauge_;
+};
+
+// A histogram in seconds, with exponential buckets from 50 us to about a minute.
+class LatencyHistogram {
+ public:
+  LatencyHistogram(const char* name, const char* help, const MetricLabel& label = {});
+  void Observe(Duration latency) const;
+
+ private:
+  prometheus::Histogram* histogram_;
+};
+
+// Returns every metric in the Prometheus text format.
+std::string SerializeMetrics();
+
+}  // namespace epochfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/units.h"
+#include "rpc/keyring.h"
+
+namespace epochfs {
+
+// The limit on one frame's message and payload together.
+inline constexpr size_t kMaxFrameSize = 32 * kMiB;
+
+struct MethodInfo {
+  // Part of the wire format. Map service 100-199, storage 200-299, metadata 300-399,
+  // between shards 400-499, feed 500-599.
+  uint16_t id;
+  std::string_view name;
+  Role allowed_roles;  // Any other caller gets kNotPermitted.
+};
+
+// A remote procedure and its protobuf messages. Example:
+//   inline constexpr Method<pb::ReadRequest, pb::ReadResponse> kRead{{201, "Read", kAnyRole}};
+template <typename RequestMessage, typename ResponseMessage>
+struct Method : MethodInfo {
+  using Request = RequestMessage;
+  using Response = ResponseMessage;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,76 @@
+// The calling side of RPC. There are only requests and responses: a server notifies a client by
+// answering a long poll.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "rpc/keyring.h"
+#include "rpc/method.h"
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// Each lane has its own connection to a server, so bulk data does not delay small requests.
+enum class Lane : uint8_t { kControl, kData };
+
+struct CallOptions {
+  Duration timeout = 5s;  // Includes connecting.
+  Lane lane = Lane::kControl;
+  BytesList payload;                  // Sent after the message, outside protobuf.
+  Bytes* response_payload = nullptr;  // If set, receives the response's payload.
+};
+
+// A lazy, bounded pool of authenticated connections, shared by all instances on one event loop.
+// It must outlive its calls. Frames queued in one loop iteration leave in one system call.
+// Requests on one (address, lane) start at the server in call order while the connection lasts.
+class ConnectionPool {
+ public:
+  ConnectionPool(Runtime& runtime, Keyring keyring);
+  ~ConnectionPool();
+
+  Runtime& runtime() const;
+  const Keyring& keyring() const;
+
+  // See RpcClient::Call.
+  Task<Status> Call(const Identity& identity, const MethodInfo& method, const Address& address,
+                    const google::protobuf::MessageLite& request,
+                    google::protobuf::MessageLite& response, CallOptions options);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Makes calls on behalf of one instance. An empty identity is anonymous (instance id 0).
+class RpcClient {
+ public:
+  explicit RpcClient(ConnectionPool& pool, Identity identity = {})
+      : pool_(pool), identity_(std::move(identity)) {}
+
+  ConnectionPool& pool() const { return pool_; }
+  Runtime& runtime() const { return pool_.runtime(); }
+  InstanceId instance_id() const { return identity_.instance_id; }
+
+  // Sends `request` once; never retries. `address` and `request` are not used after the first
+  // suspension. Fails with the handler's error, kTimeout, kConnectionRefused, kUnavailable (the
+  // connection broke), kUnauthenticated or kNotPermitted.
+  template <typename Request, typename Response>
+  Task<Result<Response>> Call(const Method<Request, Response>& method, const Address& address,
+                              const Request& request, CallOptions options = {}) const {
+    Response response;
+    CO_RETURN_IF_ERROR(
+        co_await pool_.Call(identity_, method, address, request, response, std::move(options)));
+    co_return response;
+  }
+
+ private:
+  ConnectionPool& pool_;
+  Identity identity_;
+};
+
+}  // namespace epochfs

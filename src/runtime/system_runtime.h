@@ -1,0 +1,38 @@
+// The runtime of real processes: an Asio event loop, with worker threads for disk operations.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+class SystemRuntime : public Runtime {
+ public:
+  static std::unique_ptr<SystemRuntime> Create();
+
+  // Runs the event loop on the calling thread until `task` ends. Every call must come from the
+  // same thread.
+  virtual void Run(Task<> task) = 0;
+  template <typename T>
+  T Run(Task<T> task) {
+    std::optional<T> result;
+    const auto store_result = [&]() -> Task<> { result.emplace(co_await task); };
+    Run(store_result());
+    return *std::move(result);
+  }
+
+  // Runs `function` on the event loop. This is the only thread-safe method.
+  virtual void Post(std::move_only_function<void()> function) = 0;
+  // Runs `function` on a worker thread. It runs to its end even if the task is cancelled, so it
+  // must own everything that it uses.
+  virtual Task<> RunOnWorker(std::move_only_function<void()> function) = 0;
+  // Waits until the caller's non-blocking `file_descriptor` is readable.
+  virtual Task<> WaitUntilReadable(int file_descriptor) = 0;
+  // Waits for SIGINT or SIGTERM.
+  virtual Task<> WaitForTerminationSignal() = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,18 @@
+find_package(GTest REQUIRED)
+
+# The simulated runtime and the fixtures that several test programs share.
+file(GLOB_RECURSE support_sources CONFIGURE_DEPENDS support/*.cc)
+if(support_sources)
+add_library(epochfs_test_support STATIC ${support_sources})
+target_include_directories(epochfs_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(epochfs_test_support PUBLIC epochfs_cli GTest::gmock)
+endif()
+
+# One program per module: tests/unit/<module>/*.cc becomes bin/<module>_test.
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(module ${modules})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cc)
+  add_executable(${module}_test ${sources})
+  target_link_libraries(${module}_test PRIVATE epochfs_test_support GTest::gmock_main)
+  add_test(NAME ${module}_test COMMAND ${module}_test)
+endforeach()
