@@ -4,7 +4,9 @@
 #include <fmt/core.h>
 
 #include <cstdint>
+#include <functional>
 #include <source_location>
+#include <string>
 #include <string_view>
 
 namespace epochfs {
@@ -15,6 +17,8 @@ enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError, kOff };
 void SetDefaultLogLevel(LogLevel level);
 bool IsLogEnabled(LogLevel level);
 void WriteLog(LogLevel level, std::string_view message);
+// Replaces the timestamp of this thread's lines with the result of `get_prefix`, unless it is null.
+void SetLogPrefixFunction(std::function<std::string()> get_prefix);
 
 [[noreturn]] void FailCheck(std::string_view condition, std::string_view message = {},
                             std::source_location location = std::source_location::current());

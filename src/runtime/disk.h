@@ -18,7 +18,7 @@ namespace epochfs {
 inline constexpr size_t kDiskBlockSize = 4096;
 
 // Operations on one file may run concurrently and complete in any order. A crash keeps an
-// arbitrary subset of the blocks that were not synced.
+// arbitrary subset of the 512-byte sectors that were not synced.
 class DiskFile {
  public:
   virtual ~DiskFile() = default;

@@ -63,11 +63,15 @@ class Runtime {
 
   // Arms or rearms `timer`. `callback` may destroy it.
   void StartTimer(Timer& timer, TimePoint deadline, std::move_only_function<void()> callback);
+  // Sleep(0s) yields: the loop polls for input before it resumes the task.
   Task<> Sleep(Duration duration);
   // Waits for one notification of `condition`. Returns false if `deadline` came first.
   Task<bool> WaitUntil(Condition& condition, TimePoint deadline);
   // Resumes once the loop has handled all pending input, before it blocks. Use it to batch output.
-  Condition::Awaiter WaitForIdle() { return idle_.Wait(); }
+  Condition::Awaiter WaitForIdle() {
+    RequestWakeup();
+    return idle_.Wait();
+  }
 
   // Returns the result of `task`, or cancels it and returns nullopt after `timeout`.
   template <typename T>
@@ -84,9 +88,11 @@ class Runtime {
   }
 
  protected:
-  // Runs ready tasks, expired timers and idle waiters until none is left, and returns the next
-  // timer's deadline. An implementation calls it after each batch of input.
+  // Runs ready tasks, expired timers and idle waiters, and returns the time after which it must be
+  // called again. An implementation also calls it after each batch of input.
   std::optional<TimePoint> RunUntilIdle();
+  // Called when a timer or an idle waiter is added. Only event loops that share a thread need it.
+  virtual void RequestWakeup() {}
 
  private:
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;

@@ -19,6 +19,11 @@ void RunReadyTasks() {
   }
 }
 
+void Condition::Awaiter::Notify() {
+  node_.unlink();
+  ready_tasks.push_back(node_);
+}
+
 void Condition::NotifyAll() {
   if (!waiters_.empty()) ready_tasks.splice(ready_tasks.end(), waiters_);
 }

@@ -37,6 +37,8 @@ class Condition {
       node_.handle = handle;
       waiters_.push_back(node_);
     }
+    // Notifies only this waiter, which must be suspended.
+    void Notify();
 
    private:
     internal::CoroutineList& waiters_;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "runtime/network.h"
+#include "support/simulation/random_source.h"
+
+namespace epochfs {
+
+class SimulatedProcess;
+class Simulator;
+
+// TCP between simulated processes. As in TCP, a partition loses no bytes of a connection: they
+// arrive after it heals, even if the sender has closed the connection or crashed meanwhile.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
+
+  // The one-way delay of each write.
+  void SetLatency(DurationRange latency) { latency_ = latency; }
+  // A one-way partition. Connecting needs both directions.
+  void Block(const SimulatedProcess& sender, const SimulatedProcess& receiver);
+  void Unblock(const SimulatedProcess& sender, const SimulatedProcess& receiver);
+  // Blocks both directions.
+  void Partition(const SimulatedProcess& first, const SimulatedProcess& second);
+  // Partitions `process` from all others.
+  void Isolate(const SimulatedProcess& process);
+  // Ends every partition, or those that involve `process`.
+  void Heal();
+  void Heal(const SimulatedProcess& process);
+  // Breaks the established connections of `process` at both ends, and drops the bytes in transit.
+  void ResetConnections(const SimulatedProcess& process);
+
+  uint64_t GetSentByteCount(const SimulatedProcess& process) { return sent_byte_counts_[&process]; }
+  // Counts the connections that `process` has open.
+  size_t GetConnectionCount(const SimulatedProcess& process) const;
+
+ private:
+  friend class SimulatedProcess;
+  struct Socket;
+  class SimulatedConnection;
+  class SimulatedListener;
+
+  Result<std::unique_ptr<Listener>> Listen(SimulatedProcess& process, Address address);
+  Task<Result<std::unique_ptr<Connection>>> Connect(SimulatedProcess& process, Address address);
+  bool CanReach(const SimulatedProcess& sender, const SimulatedProcess& receiver) const;
+  void Transmit(Socket& sender);
+  void TransmitAll();
+  void DiscardUnsentBytes(const SimulatedProcess& process);
+
+  Simulator& simulator_;
+  DurationRange latency_{50us, 300us};
+  std::set<std::pair<const SimulatedProcess*, const SimulatedProcess*>> blocked_directions_;
+  std::set<const SimulatedProcess*> isolated_processes_;
+  std::map<const SimulatedProcess*, uint64_t> sent_byte_counts_;
+  std::map<Address, SimulatedListener*> listeners_;
+  std::map<uint64_t, Socket*> open_sockets_;  // In creation order, for determinism.
+  uint64_t next_socket_id_ = 0;
+  uint64_t next_ephemeral_port_ = 32768;
+};
+
+}  // namespace epochfs
