@@ -1,0 +1,51 @@
+#include "stream/node_health.h"
+
+#include <algorithm>
+
+namespace epochfs {
+namespace {
+
+constexpr double kRetriesPerSuccess = 0.1;
+constexpr double kRetriesPerSecond = 20;
+// Longer than the map service needs to mark a failed node down.
+constexpr Duration kSuspicionDuration = 5s;
+
+}  // namespace
+
+void LatencyEstimator::AddSample(Duration latency) {
+  deviation_ += (std::chrono::abs(latency - mean_) - deviation_) / 8;
+  mean_ += (latency - mean_) / 8;
+}
+
+Duration LatencyEstimator::GetTimeout(Duration minimum) const {
+  return std::max(minimum, 2 * mean_ + 4 * deviation_);
+}
+
+void RetryBudget::RecordSuccess() { balance_ = std::min(kCapacity, balance_ + kRetriesPerSuccess); }
+
+bool RetryBudget::TryConsume(TimePoint now) {
+  balance_ = std::min(kCapacity, balance_ + ToSeconds(now - refill_time_) * kRetriesPerSecond);
+  refill_time_ = now;
+  if (balance_ < 1) return false;
+  balance_ -= 1;
+  return true;
+}
+
+void SuspectNodes::Add(NodeId node_id, TimePoint now) {
+  expiry_times_[node_id] = now + kSuspicionDuration;
+}
+
+bool SuspectNodes::Contains(NodeId node_id, TimePoint now) const {
+  const auto position = expiry_times_.find(node_id);
+  return position != expiry_times_.end() && now < position->second;
+}
+
+std::vector<NodeId> SuspectNodes::GetNodes(TimePoint now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node_id, expiry_time] : expiry_times_) {
+    if (now < expiry_time) nodes.push_back(node_id);
+  }
+  return nodes;
+}
+
+}  // namespace epochfs

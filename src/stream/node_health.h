@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace epochfs {
+
+// Estimates a timeout from the smoothed mean and deviation of latency samples.
+class LatencyEstimator {
+ public:
+  void AddSample(Duration latency);
+  // Returns a latency that few requests exceed, at least `minimum`.
+  Duration GetTimeout(Duration minimum) const;
+
+ private:
+  Duration mean_{};
+  Duration deviation_{};
+};
+
+// Limits requests that duplicate a slow one to a burst plus a tenth of the completed requests and
+// a small constant rate, so that overload does not amplify itself.
+class RetryBudget {
+ public:
+  void RecordSuccess();
+  bool TryConsume(TimePoint now);
+
+ private:
+  static constexpr double kCapacity = 256;
+  double balance_ = kCapacity;
+  TimePoint refill_time_;
+};
+
+// The storage nodes that recently failed or delayed a request of this instance. It is only a hint
+// for choosing segments and replicas: a suspect node is still used if there is no alternative.
+class SuspectNodes {
+ public:
+  void Add(NodeId node_id, TimePoint now);
+  void Remove(NodeId node_id) { expiry_times_.erase(node_id); }
+  bool Contains(NodeId node_id, TimePoint now) const;
+  std::vector<NodeId> GetNodes(TimePoint now) const;
+
+ private:
+  absl::btree_map<NodeId, TimePoint> expiry_times_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "stream/storage_client.h"
+#include "stream/stream_types.h"
+
+namespace epochfs {
+
+struct RecoveryRequest {
+  StreamId stream_id{};
+  // Every segment registered for the writer, spares included, listed after registration closed.
+  // Tokens are not needed.
+  std::vector<pb::SegmentGrant> segments;
+  uint64_t committed_sequence = 0;
+  Epoch blocklist_epoch{};  // An epoch whose map blocklists the writer.
+};
+
+// Fences a dead writer's segments and returns the longest gap-free run of complete writes after
+// committed_sequence. It includes every acknowledged write, and three replicas hold each extent.
+// Waits for as long as a segment has no trusted replica.
+//
+// A tail that may have fewer replicas is copied to segments from `rewrite_allocator`, which are
+// granted to this instance. The authority must protect those from collection until the commit, and
+// must not list them in `segments` of a later attempt. If the caller discards the data, it passes
+// nullptr, and nothing is copied.
+//
+// Two runs may return different results: commit one by compare-and-swap before anyone sees it.
+// After an error, nothing has changed and the caller may retry.
+Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
+                                                     RecoveryRequest request,
+                                                     SegmentAllocator* rewrite_allocator);
+
+}  // namespace epochfs

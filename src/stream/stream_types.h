@@ -1,0 +1,46 @@
+// Types shared by the writer, the tailer and the recovery of a stream.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "proto/segment.pb.h"
+#include "runtime/task.h"
+
+namespace epochfs {
+
+// One durable write of a stream.
+struct StreamWrite {
+  uint64_t sequence = 0;  // Numbered from 1 without gaps; 0 means "no write".
+  int64_t mtime_ns = 0;
+  // Not empty; contiguous and ascending in logical offset.
+  absl::InlinedVector<pb::Extent, 1> extents;
+
+  uint64_t offset() const { return extents.front().offset(); }
+  uint64_t end_offset() const { return extents.back().offset() + extents.back().length(); }
+};
+
+// A stream's authority, as its writer sees it.
+class SegmentAllocator {
+ public:
+  virtual ~SegmentAllocator() = default;
+
+  // Durably registers at least one new segment for the stream, preferably `count` of them in groups
+  // that share no node. Uses a group with one of `avoided_nodes` only if no other is writable.
+  // The writer retries the errors that IsTransientError accepts. Any other error, such as kNoSpace
+  // or kBlocklisted, ends the stream if a write has no other segment to use.
+  virtual Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
+      uint32_t count, std::vector<NodeId> avoided_nodes) = 0;
+};
+
+// Returns whether the same request may succeed later, at the same server or at its successor.
+constexpr bool IsTransientError(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kConnectionRefused ||
+         code == ErrorCode::kUnavailable || code == ErrorCode::kWrongServer;
+}
+
+}  // namespace epochfs

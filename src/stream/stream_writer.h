@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "proto/storage.pb.h"
+#include "stream/storage_client.h"
+#include "stream/stream_types.h"
+
+namespace epochfs {
+
+struct StreamWriterOptions {
+  Lane lane = Lane::kData;  // Journals use Lane::kControl, which storage nodes commit first.
+  uint64_t segment_size = 16 * kMiB;  // The stripe unit.
+};
+
+// The one writer of a stream. Creating it starts no task and sends nothing.
+//
+// A write is acknowledged once all three replicas have synced each of its parts and every earlier
+// write is acknowledged. The writer resends to another group if a replica is slow, down, full or at
+// another group version, and otherwise retries without a time limit.
+//
+// The first error (kNoSpace, kBlocklisted, or another permanent error of storage or the allocator)
+// fails every unacknowledged and every later write. Those may exist on storage, so the caller must
+// close the stream at its authority, committed through acknowledged_sequence(), before it reports
+// kNoSpace.
+class StreamWriter {
+ public:
+  // `grants` may be empty. `storage` and `allocator` must outlive the writer, and the writer must
+  // outlive its Write tasks.
+  StreamWriter(StorageClient& storage, SegmentAllocator& allocator, StreamId stream_id,
+               std::vector<pb::SegmentGrant> grants, StreamWriterOptions options = {});
+  ~StreamWriter();
+
+  // Writes `data`, of any size above 0, for the logical range at `offset`. The sequence number is
+  // assigned when the task starts, and concurrent tasks finish in that order. Cancelling the task
+  // does not cancel the write. The caller bounds the bytes that it has outstanding.
+  Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
+                                  pb::SpaceClass space_class);
+
+  // Ends the stream with `error`, unless it has already failed.
+  void Abort(Error error);
+
+  // The error that ended the stream, if any.
+  const Status& status() const;
+  // The sequence number of the last write that started, or 0.
+  uint64_t last_sequence() const;
+  // Every write through this one is durable, though its Write task may not have resumed yet.
+  uint64_t acknowledged_sequence() const;
+
+  // Returns the granted segments that nothing was sent to, which need no deletion.
+  std::vector<SegmentId> GetUnusedSegments() const;
+  // Returns, once each, the segments that take no more records and hold none after
+  // `committed_sequence`. Recovery from that sequence number does not need them.
+  std::vector<SegmentId> TakeFinishedSegments(uint64_t committed_sequence);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace epochfs
