@@ -41,3 +41,14 @@ add_module(bench epochfs_client epochfs_feed epochfs_config)
 
 add_module(cli epochfs_bench epochfs_fuse epochfs_metadata epochfs_storage CLI11::CLI11
            SQLite::SQLite3)
+
+add_executable(epochfs cli/main.cc)
+target_link_libraries(epochfs PRIVATE epochfs_cli)
+
+set(version ${PROJECT_VERSION})
+execute_process(COMMAND git rev-parse --short HEAD WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+                OUTPUT_VARIABLE commit OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
+if(commit)
+  string(APPEND version "+g${commit}")
+endif()
+set_property(SOURCE cli/version.cc PROPERTY COMPILE_DEFINITIONS EPOCHFS_VERSION="${version}")

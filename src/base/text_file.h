@@ -1,0 +1,22 @@
+// Blocking access to small files, for code that runs outside a server's event loop.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace epochfs {
+
+// Refuses a file above 16 MiB.
+Result<std::string> ReadTextFile(const std::string& path);
+
+// Creates or replaces `path` atomically and durably. The content is never accessible beyond `mode`.
+Status ReplaceTextFile(const std::string& path, std::string_view content, mode_t mode);
+
+// Creates `path` and its missing ancestors, durably.
+Status CreateDirectoryTree(const std::string& path);
+
+}  // namespace epochfs

@@ -1,0 +1,6 @@
+// The command groups of the `epochfs` program. Each is defined in its own source file.
+#pragma once
+
+#include "cli/command.h"
+
+namespace epochfs {}  // namespace epochfs

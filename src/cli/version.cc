@@ -1,0 +1,7 @@
+#include "cli/version.h"
+
+namespace epochfs {
+
+std::string_view GetVersion() { return EPOCHFS_VERSION; }
+
+}  // namespace epochfs

@@ -1,0 +1,73 @@
+// epochfs.toml: the nodes of a cluster and the location of its keys.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "rpc/keyring.h"
+#include "runtime/network.h"
+
+namespace epochfs {
+
+inline constexpr const char* kConfigEnvironmentVariable = "EPOCHFS_CONFIG";
+inline constexpr const char* kConfigFileName = "epochfs.toml";
+inline constexpr uint64_t kMinNodeQuota = 64 * kMiB;
+inline constexpr uint64_t kMinNodeMemoryBudget = 16 * kMiB;
+
+enum class NodeRole : uint8_t { kEtcd, kMap, kMetadata, kStorage };
+
+// Returns "etcd", "map", "metadata" or "storage".
+std::string_view GetNodeRoleName(NodeRole role);
+
+// One [[node]] table.
+struct NodeConfig {
+  std::string name;  // Unique; letters, digits, '.', '_' and '-'.
+  NodeRole role{};
+  std::string host;  // Selects the node for `cluster up --host`. Empty in a local cluster.
+  Address address;
+  Address listen_address;   // Defaults to `address`.
+  Address metrics_address;  // Empty disables the Prometheus endpoint.
+  Address peer_address;     // etcd only.
+  std::string data_directory;
+  std::string failure_domain;        // Defaults to `host`, or to `name` without one.
+  uint64_t quota_bytes = 0;          // Storage only.
+  uint64_t memory_budget_bytes = 0;  // Storage and metadata. 0 derives it from the host's memory.
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct ClusterConfig {
+  // Resolves `relative_path` against the file's directory. An absolute path is only normalized.
+  std::string ResolvePath(std::string_view relative_path) const;
+  std::vector<Address> GetAddresses(NodeRole role) const;
+  Result<NodeConfig> FindNode(std::string_view name) const;
+
+  std::string path;  // The absolute path of the file.
+  std::string key_directory = "keys";
+  uint32_t shard_count = 0;  // Fixed when the cluster first starts.
+  std::vector<NodeConfig> nodes;
+
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+// An error names the file and the line at fault.
+Result<ClusterConfig> LoadClusterConfig(const std::string& path);
+
+// Returns the text of a configuration file, and of one [[node]] table to append to it.
+std::string FormatClusterConfig(const ClusterConfig& config);
+std::string FormatNodeConfig(const NodeConfig& node);
+
+// What a client, a feed consumer or an administrator needs to reach a cluster.
+struct ClusterAccess {
+  std::vector<Address> map_addresses;
+  Keyring keyring;
+};
+
+// Reads the configuration at `config_path` and the key file of `role`, and no other key.
+Result<ClusterAccess> LoadClusterAccess(const std::string& config_path, Role role);
+
+}  // namespace epochfs

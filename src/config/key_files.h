@@ -1,0 +1,17 @@
+// Key files: <role>.key holds one role's key in hexadecimal. A host needs only its role's file.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "rpc/keyring.h"
+
+namespace epochfs {
+
+// Creates `directory` if needed and writes every role's key file, durably and with mode 0600.
+// `server_keyring` must have Role::kServer.
+Status WriteKeyFiles(const std::string& directory, const Keyring& server_keyring);
+
+Result<Keyring> LoadKeyring(const std::string& directory, Role role);
+
+}  // namespace epochfs
