@@ -1,0 +1,59 @@
+// The remote procedures of a storage node, and their limits. A request past a limit fails with
+// kInvalidArgument.
+#pragma once
+
+#include "proto/storage.pb.h"
+#include "rpc/method.h"
+
+namespace epochfs {
+
+inline constexpr size_t kMaxRecordSize = 1 * kMiB;  // Payload bytes; a record has at least one.
+inline constexpr size_t kMaxReadSize = 4 * kMiB;
+inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request.
+
+// Succeeds once the record is synced. The node waits until it has the request's and the grant's
+// epoch, keeping the order of each segment's appends, and then checks, in this order:
+//   kNotPermitted     the token is not the sender's, or a client names a class above file data;
+//   kBlocklisted      the sender is in the blocklist;
+//   kVersionMismatch  the group is at another version, or the node is not a member;
+//   (success)         the record is a duplicate;
+//   kOffsetMismatch   segment_offset is not the segment's length, as after a lost or refused
+//   append; kCorrupt          the payload does not match its checksum; kNoSpace space_class is
+//   exhausted on this node.
+// kUnavailable means that the epoch did not arrive in time, or that the node's disk failed.
+// A writer must never send two different records for one offset of a segment.
+inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{
+    {200, "Append", Role::kServer | Role::kAdmin | Role::kClient}};
+
+// Returns exactly the requested committed range, with verified checksums, or fails with kNotFound
+// or kCorrupt. Any node that has the bytes answers, at any epoch, trusted or not.
+inline constexpr Method<pb::ReadSegmentRequest, pb::ReadSegmentResponse> kReadSegment{
+    {201, "ReadSegment", kAnyRole}};
+
+// Returns a segment's length and, optionally, its records. With should_fence, fails with
+// kVersionMismatch if the node's map has another group_version, or with kUntrusted. Fails with
+// kCorrupt if a requested record is damaged.
+inline constexpr Method<pb::QuerySegmentRequest, pb::QuerySegmentResponse> kQuerySegment{
+    {202, "QuerySegment", Role::kServer | Role::kAdmin}};
+
+// Deletes deregistered segments. Idempotent. A crash or a late append may restore a segment, until
+// the node collects it through kFindUnreferencedSegments.
+inline constexpr Method<pb::DeleteSegmentsRequest, pb::DeleteSegmentsResponse> kDeleteSegments{
+    {203, "DeleteSegments", Role::kServer}};
+
+// Returns one page of the segments that the node holds for a group.
+inline constexpr Method<pb::ListSegmentsRequest, pb::ListSegmentsResponse> kListSegments{
+    {204, "ListSegments", Role::kServer | Role::kAdmin}};
+
+// Reads whole segments from the disk and verifies their checksums. Schedules the repair of each
+// corrupt one.
+inline constexpr Method<pb::VerifySegmentsRequest, pb::VerifySegmentsResponse> kVerifySegments{
+    {205, "VerifySegments", Role::kServer | Role::kAdmin}};
+
+// Served by a segment's authority (GetAuthority), and called by storage nodes, which delete the
+// segments returned. Returns those ids that the authority has issued and that, in its durable
+// state, are neither registered nor referenced, and so never will be again.
+inline constexpr Method<pb::FindUnreferencedSegmentsRequest, pb::FindUnreferencedSegmentsResponse>
+    kFindUnreferencedSegments{{290, "FindUnreferencedSegments", Role::kServer}};
+
+}  // namespace epochfs
