@@ -1,0 +1,87 @@
+"""Fixtures of the integration tests. A failed test saves and prints its cluster's logs."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD_DIRECTORY, Cluster, Mount
+
+CORES_PER_WORKER = 4  # A default cluster has 18 processes.
+MAX_WORKER_COUNT = 8
+LOG_TAIL_LINE_COUNT = 15
+
+open_clusters: list[Cluster] = []
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    return max(1, min(len(os.sched_getaffinity(0)) // CORES_PER_WORKER, MAX_WORKER_COUNT))
+
+
+def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo[None]) -> None:
+    if call.excinfo is None or call.excinfo.errisinstance(pytest.skip.Exception):
+        return
+    for cluster in open_clusters:
+        if not cluster.log_directory.exists():
+            continue
+        output_directory = BUILD_DIRECTORY / "failed-test-logs" / cluster.directory.name
+        shutil.copytree(cluster.log_directory, output_directory, dirs_exist_ok=True)
+        for log_path in sorted(output_directory.glob("*.log")):
+            lines = log_path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
+            if lines and not log_path.name.startswith("etcd"):
+                item.add_report_section(call.when, str(log_path), "\n".join(lines))
+
+
+@contextmanager
+def open_cluster() -> Iterator[Cluster]:
+    # Unlike pytest's tmp_path, other users can reach this directory, and it is always deleted.
+    directory = Path(tempfile.mkdtemp(prefix="epochfs-test-")).resolve()
+    directory.chmod(0o755)
+    cluster = Cluster(directory)
+    open_clusters.append(cluster)
+    try:
+        yield cluster
+    finally:
+        open_clusters.remove(cluster)
+        cluster.close()
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def unstarted_cluster() -> Iterator[Cluster]:
+    """An empty cluster directory, for a test that passes its own options to `start_all`."""
+    with open_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    """A running cluster with default settings, for one test."""
+    unstarted_cluster.start_all()
+    return unstarted_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster() -> Iterator[Cluster]:
+    """A running cluster with default settings, for those tests of a module that inject no fault."""
+    with open_cluster() as cluster:
+        cluster.start_all()
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def shared_mounts(shared_cluster: Cluster) -> tuple[Mount, Mount]:
+    """Two clients of `shared_cluster`."""
+    return shared_cluster.mount(), shared_cluster.mount()
+
+
+@pytest.fixture
+def mounted_directories(shared_mounts: tuple[Mount, Mount]) -> tuple[Path, Path]:
+    """The paths of one new, empty directory on each of `shared_mounts`."""
+    first_path = Path(tempfile.mkdtemp(dir=shared_mounts[0].path))
+    first_path.chmod(0o755)
+    return first_path, shared_mounts[1] / first_path.name

@@ -1,0 +1,162 @@
+"""A local cluster, its clients, and fault injection."""
+
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness.mount import Mount
+from harness.program import (
+    EPOCHFS,
+    Argument,
+    DeferredCommand,
+    Environment,
+    make_command,
+    make_environment,
+    run_epochfs,
+)
+from harness.waiting import wait_until
+
+
+@dataclass(frozen=True)
+class Node:
+    """One row of `epochfs cluster ps`. Names are "<role>-<index>", from index 0."""
+
+    name: str
+    role: str
+    pid: int | None
+    data_directory: Path
+
+
+class Cluster:
+    """A cluster under `directory`. `close` ends every process that it started."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.config_path = directory / "epochfs.toml"
+        self.log_directory = directory / "logs"
+        self._process_count = 0
+        self._cleanup = ExitStack()
+        self._cleanup.callback(DeferredCommand(EPOCHFS, "cluster", "down", directory).run)
+
+    def close(self) -> None:
+        self._cleanup.close()
+
+    def run(
+        self, *arguments: Argument, check: bool = True, environment: Environment | None = None
+    ) -> subprocess.CompletedProcess[str]:
+        """Run `epochfs` with this cluster's configuration."""
+        return run_epochfs(*arguments, check=check, environment=self._add_config(environment))
+
+    def run_json(self, *arguments: Argument) -> Any:
+        """Run `epochfs ... --json` and parse its output."""
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def spawn(
+        self, *arguments: Argument, environment: Environment | None = None
+    ) -> subprocess.Popen[str]:
+        """Start `epochfs` in the background, with stdout on a pipe and stderr in a log file."""
+        self._process_count += 1
+        with open(self.log_directory / f"{arguments[0]}-{self._process_count}.log", "w") as log:
+            process = subprocess.Popen(
+                make_command(*arguments),
+                env=make_environment(self._add_config(environment)),
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
+            )
+        self._cleanup.enter_context(process)
+        self._cleanup.callback(process.kill)
+        return process
+
+    def mount(self, *options: Argument, environment: Environment | None = None) -> Mount:
+        """Mount a new client on a new directory."""
+        path = self.directory / f"mount-{self._process_count + 1}"
+        path.mkdir()
+        mount = Mount(path, self.spawn("mount", path, *options, environment=environment))
+        self._cleanup.callback(mount.kill)
+        mount.wait_until_mounted()
+        return mount
+
+    def start_all(self, *options: Argument, environment: Environment | None = None) -> None:
+        """Run `cluster up`, which returns once the cluster accepts writes."""
+        self.run("cluster", "up", self.directory, *options, environment=environment)
+
+    def stop_all(self) -> None:
+        """Run `cluster down`."""
+        self.run("cluster", "down", self.directory)
+
+    def list_nodes(self, role: str | None = None) -> list[Node]:
+        return [
+            Node(row["name"], row["role"], row["pid"], Path(row["data_directory"]))
+            for row in self.run_json("cluster", "ps", self.directory)
+            if role in (None, row["role"])
+        ]
+
+    def list_node_names(self, role: str | None = None) -> list[str]:
+        return [node.name for node in self.list_nodes(role)]
+
+    def get_node(self, name: str) -> Node:
+        return {node.name: node for node in self.list_nodes()}[name]
+
+    def start_nodes(self, *names: str, environment: Environment | None = None) -> None:
+        """Start stopped nodes. They inherit `environment`, such as EPOCHFS_CRASH_POINT."""
+        self.run("cluster", "start", self.directory, *names, environment=environment)
+
+    def kill_nodes(self, *names: str) -> None:
+        """Send SIGKILL to all the nodes, then wait until each has exited."""
+        for pid in self._signal_nodes(names, signal.SIGKILL):
+            with suppress(ProcessLookupError), open(os.pidfd_open(pid), "rb", 0) as pid_file:
+                poller = select.poll()
+                poller.register(pid_file, select.POLLIN)
+                poller.poll()
+
+    def restart_nodes(self, *names: str, environment: Environment | None = None) -> None:
+        self.kill_nodes(*names)
+        self.start_nodes(*names, environment=environment)
+
+    def pause_nodes(self, *names: str) -> None:
+        self._signal_nodes(names, signal.SIGSTOP)
+
+    def resume_nodes(self, *names: str) -> None:
+        self._signal_nodes(names, signal.SIGCONT)
+
+    def erase_nodes(self, *names: str) -> None:
+        """Delete the data directories of stopped nodes."""
+        for node in map(self.get_node, names):
+            assert node.pid is None, f"{node.name} is running with pid={node.pid}"
+            shutil.rmtree(node.data_directory)
+
+    def get_status(self) -> Any:
+        return self.run_json("status")
+
+    def wait_until_healthy(self) -> None:
+        def is_healthy() -> bool:
+            output = self.run("status", "--json", check=False).stdout
+            return bool(output and json.loads(output)["health"] == "ok")
+
+        wait_until(is_healthy, "the cluster's health is ok")
+
+    def read_feed(self, consumer_name: str, *options: Argument) -> list[dict[str, Any]]:
+        """Return the records that `feed read` prints."""
+        output = self.run("feed", "read", consumer_name, *options).stdout
+        return [json.loads(line) for line in output.split("\n") if line]
+
+    def _add_config(self, environment: Environment | None) -> Environment:
+        return {"EPOCHFS_CONFIG": str(self.config_path), **(environment or {})}
+
+    def _signal_nodes(self, names: tuple[str, ...], signal_number: int) -> list[int]:
+        pid_by_name = {node.name: node.pid for node in self.list_nodes() if node.pid is not None}
+        stopped_names = set(names) - pid_by_name.keys()
+        assert not stopped_names, f"nodes are not running: {sorted(stopped_names)}"
+        pids = [pid_by_name[name] for name in names]
+        for pid in pids:
+            os.kill(pid, signal_number)
+        return pids

@@ -1,0 +1,48 @@
+"""One FUSE client."""
+
+import signal
+import subprocess
+from pathlib import Path
+
+from harness.program import DeferredCommand
+from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
+
+
+class Mount:
+    """An `epochfs mount` process and its mount point `path`. Cluster.mount creates it."""
+
+    def __init__(self, path: Path, process: subprocess.Popen[str]) -> None:
+        self.path = path
+        self.process = process
+        self._detach = DeferredCommand("fusermount3", "-uz", path)
+
+    def __truediv__(self, relative_path: str | Path) -> Path:
+        return self.path / relative_path
+
+    def is_mounted(self) -> bool:
+        """Check the mount table. Unlike os.path.ismount, this sends the process no request."""
+        return f" {self.path} " in Path("/proc/self/mounts").read_text()
+
+    def wait_until_mounted(self) -> None:
+        wait_until(
+            lambda: self.is_mounted() or self.process.poll() is not None, f"{self.path} is mounted"
+        )
+        assert self.process.poll() is None, f"epochfs mount exited with {self.process.returncode}"
+
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def unmount(self) -> None:
+        """Unmount as a user would. The process must then exit with 0."""
+        subprocess.run(["fusermount3", "-u", self.path], check=True)
+        exit_code = self.process.wait(DEFAULT_TIMEOUT_S)
+        assert exit_code == 0, f"epochfs mount exited with {exit_code}"
+
+    def kill(self) -> None:
+        """Crash the process and detach the mount point. Repeated calls have no effect."""
+        self.process.kill()
+        self.process.wait()
+        self._detach.run()
