@@ -61,6 +61,8 @@ class Runtime {
   // Passes `event` to the simulator's invariant checks, or to the audit trace if it is enabled.
   virtual void RecordAuditEvent(const AuditEvent& event) = 0;
 
+  // Returns GetTime() + timeout, without overflow.
+  TimePoint GetDeadline(Duration timeout);
   // Arms or rearms `timer`. `callback` may destroy it.
   void StartTimer(Timer& timer, TimePoint deadline, std::move_only_function<void()> callback);
   // Sleep(0s) yields: the loop polls for input before it resumes the task.
@@ -69,7 +71,7 @@ class Runtime {
   Task<bool> WaitUntil(Condition& condition, TimePoint deadline);
   // Resumes once the loop has handled all pending input, before it blocks. Use it to batch output.
   Condition::Awaiter WaitForIdle() {
-    RequestWakeup();
+    RequestWakeup(TimePoint());
     return idle_.Wait();
   }
 
@@ -83,7 +85,7 @@ class Runtime {
       result.emplace(co_await Task<T>(std::move(task)));
       finished.NotifyAll();
     });
-    if (!result) co_await WaitUntil(finished, GetTime() + timeout);
+    if (!result) co_await WaitUntil(finished, GetDeadline(timeout));
     co_return result;
   }
 
@@ -92,7 +94,7 @@ class Runtime {
   // called again. An implementation also calls it after each batch of input.
   std::optional<TimePoint> RunUntilIdle();
   // Called when a timer or an idle waiter is added. Only event loops that share a thread need it.
-  virtual void RequestWakeup() {}
+  virtual void RequestWakeup(TimePoint /*deadline*/) {}
 
  private:
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;

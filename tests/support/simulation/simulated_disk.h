@@ -47,6 +47,7 @@ class SimulatedDisk final : public Disk {
   // Inverts the first byte of each occurrence of `pattern` in any file, and returns their count.
   size_t CorruptPattern(std::string_view pattern);
 
+  Task<> SimulateLatency();
   // The latency and the injected error of one operation.
   Task<Status> SimulateRead();
   Task<Status> SimulateWrite(bool needs_space);
@@ -65,7 +66,6 @@ class SimulatedDisk final : public Disk {
  private:
   class OpenedFile;
 
-  Task<> SimulateLatency();
   Status CheckDirectory(const std::string& path) const;
 
   SimulatedProcess& process_;

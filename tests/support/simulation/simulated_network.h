@@ -48,7 +48,7 @@ class SimulatedNetwork {
   bool CanReach(const SimulatedProcess& sender, const SimulatedProcess& receiver) const;
   void Transmit(Socket& sender);
   void TransmitAll();
-  void DiscardUnsentBytes(const SimulatedProcess& process);
+  void DropSockets(const SimulatedProcess& process);
 
   Simulator& simulator_;
   DurationRange latency_{50us, 300us};

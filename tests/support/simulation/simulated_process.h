@@ -40,7 +40,6 @@ class SimulatedProcess final : public Runtime, private Network {
   // Starts another task or coroutine lambda that a crash cancels.
   template <typename Work>
   void Spawn(Work work) {
-    RequestWakeup();
     tasks_.Spawn(std::move(work));
   }
 
@@ -72,9 +71,10 @@ class SimulatedProcess final : public Runtime, private Network {
 
   Result<std::unique_ptr<Listener>> Listen(const Address& address) override;
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override;
-  void RequestWakeup() override;
-  void ScheduleWakeup(Duration delay);
+  void RequestWakeup(TimePoint deadline) override;
   void HandleWakeup();
+  bool IsExecuting() const;
+  void RunMainFunction();
 
   Simulator& simulator_;
   std::string name_;
@@ -85,6 +85,7 @@ class SimulatedProcess final : public Runtime, private Network {
   bool is_running_ = true;
   bool is_paused_ = false;
   bool has_power_ = true;
+  bool is_restart_pending_ = false;
   bool is_reporting_ = false;  // A task of this process is on the stack, below an observer.
   SimulatedDisk disk_;
   MainFunction main_function_;
