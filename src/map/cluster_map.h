@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "map/instance_set.h"
+#include "map/replica_group.h"
+#include "proto/map.pb.h"
+
+namespace epochfs {
+
+class Runtime;
+
+inline constexpr uint32_t kMapFormatVersion = 1;
+
+// What differs between two maps: entries that were added, modified or removed. The maps may be any
+// number of epochs apart. The id lists are sorted and have no duplicates.
+struct MapChange {
+  InstanceSet blocklisted;
+  std::vector<NodeId> node_ids;
+  std::vector<GroupId> group_ids;
+  std::vector<PoolId> pool_ids;
+  std::vector<ShardId> shard_ids;
+};
+
+// The cluster map at one epoch: a copyable value of about 40 bytes per group.
+// Applying a delta invalidates pointers into it, so do not keep one across a suspension.
+// Invariant: every member and former member of a group is a node of the map.
+class ClusterMap {
+ public:
+  using Nodes = absl::btree_map<NodeId, pb::NodeInfo>;
+  using MetadataServers = absl::btree_map<std::string, pb::MetadataServerInfo>;
+
+  ClusterMap();  // The empty map, at epoch 0.
+  static Result<ClusterMap> ParseSnapshot(std::string_view snapshot);
+  std::string SerializeSnapshot() const;
+
+  // Advances to delta.epoch() in O(delta). A malformed delta is kCorrupt and changes nothing.
+  Status ApplyDelta(const pb::MapDelta& delta);
+  // Returns the delta that turns `base`, an earlier map, into this one. O(map).
+  pb::MapDelta ComputeDeltaFrom(const ClusterMap& base) const;
+
+  Epoch epoch() const { return epoch_; }
+
+  const InstanceSet& blocklist() const { return blocklist_; }
+  bool IsBlocklisted(InstanceId instance_id) const { return blocklist_.Contains(instance_id); }
+
+  // The Find methods return nullptr for an unknown id or name.
+  const Nodes& nodes() const { return nodes_; }
+  const pb::NodeInfo* FindNode(NodeId node_id) const;
+  const pb::NodeInfo* FindNodeByName(std::string_view name) const;  // O(nodes).
+
+  const pb::PoolInfo& pool(PoolId pool_id) const { return pools_[ToInteger(pool_id)]; }
+
+  // In ascending order of id.
+  std::span<const ReplicaGroup> groups(PoolId pool_id) const { return groups_[ToInteger(pool_id)]; }
+  // A group that has left the map held no record, so all of its segments have length 0.
+  const ReplicaGroup* FindGroup(GroupId group_id) const;
+  // Returns the groups that have `node_id` as a member. O(groups).
+  std::vector<GroupId> ListGroupsOfNode(NodeId node_id) const;
+
+  // True if the group is not retired and each member is up, trusted and, in the data pool, not
+  // full. Does not consider the pool's own full flag.
+  bool IsGroupWritable(const ReplicaGroup& group) const;
+  // Returns a random writable group for which `is_acceptable` holds, or nullptr. Takes O(1) unless
+  // few groups qualify.
+  const ReplicaGroup* ChooseWritableGroupIf(
+      Runtime& runtime, PoolId pool_id,
+      absl::FunctionRef<bool(const ReplicaGroup&)> is_acceptable) const;
+  // Returns a random one of the writable groups with the fewest `avoided_node_ids`, or nullptr.
+  const ReplicaGroup* ChooseWritableGroup(Runtime& runtime, PoolId pool_id,
+                                          std::span<const NodeId> avoided_node_ids = {}) const;
+
+  const MetadataServers& metadata_servers() const { return metadata_servers_; }
+  // Indexed by ShardId. The count is fixed from epoch 1 on.
+  std::span<const pb::ShardAssignment> shards() const { return shards_; }
+  uint32_t shard_count() const { return shards_.size(); }
+  const pb::ShardAssignment* FindShard(ShardId shard_id) const;
+
+ private:
+  friend class MapEditor;
+
+  Status ValidateDelta(const pb::MapDelta& delta) const;
+  void PutGroup(const ReplicaGroup& group);
+  void RemoveGroup(GroupId group_id);
+
+  Epoch epoch_{};
+  Nodes nodes_;
+  std::array<pb::PoolInfo, kPoolCount> pools_;
+  std::array<std::vector<ReplicaGroup>, kPoolCount> groups_;
+  MetadataServers metadata_servers_;
+  std::vector<pb::ShardAssignment> shards_;
+  InstanceSet blocklist_;
+};
+
+pb::GroupInfo EncodeGroup(const ReplicaGroup& group);
+// Adds the entries that `delta` names to `change`.
+void AccumulateChange(const pb::MapDelta& delta, MapChange& change);
+
+}  // namespace epochfs

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "map/cluster_map.h"
+#include "map/map_history.h"
+#include "proto/map_service.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace epochfs {
+
+enum class MapSource : uint8_t {
+  kMapService,  // For servers and admin commands.
+  kRelays,      // For clients and consumers: the metadata servers.
+};
+
+struct MapFollowerOptions {
+  MapSource source = MapSource::kMapService;
+  // The map servers, or Registration::relay_addresses (used until the map names the relays).
+  // Without any, the map advances only through Apply.
+  std::vector<Address> source_addresses;
+  pb::InstanceDescription description;  // Shown by `epochfs client list`.
+};
+
+// One instance's current cluster map, kept up to date by a long poll that starts at construction
+// and moves to another source after a failure. epoch() starts at 0 and never decreases.
+// The poll is also a client's proof of life: the map service blocklists a client or consumer
+// instance that has polled no relay for ten minutes.
+class MapFollower {
+ public:
+  using Observer = std::function<void(const MapChange&)>;
+  // Destroying it removes the observer. It may outlive the follower.
+  using Subscription = std::shared_ptr<Observer>;
+
+  MapFollower(RpcClient rpc, MapFollowerOptions options);
+
+  Runtime& runtime() const { return rpc_.runtime(); }
+  Epoch epoch() const { return history_.epoch(); }
+  // The reference stays valid; the content may change at every suspension.
+  const ClusterMap& map() const { return history_.map(); }
+  MapHistory& history() { return history_; }
+
+  // Waits until epoch() >= `epoch`. While any task waits, one shared fetch tries the other sources,
+  // so a paused or lagging source delays it only briefly.
+  Task<> WaitForEpoch(Epoch epoch);
+  // The same, but fails with kTimeout. Use it for an epoch that a request names.
+  Task<Status> WaitForEpoch(Epoch epoch, Duration timeout);
+  // Waits for any newer epoch, without a fetch. Returns false after `timeout`.
+  Task<bool> WaitForChange(Duration timeout);
+  // Asks another source for a newer map, in the background. Call it when a server does not answer
+  // or answers kWrongServer: that server may be the source of the long poll. Calls are coalesced.
+  void Refresh();
+
+  // Applies an update that arrived with another reply. Old epochs in it are ignored.
+  void Apply(const pb::MapUpdate& update);
+
+  // `observer` runs synchronously after each update, which may span several epochs or be a
+  // snapshot, and before any task sees the new map. It must not call Apply or destroy the follower.
+  [[nodiscard]] Subscription Subscribe(Observer observer);
+
+  // While suspended, the follower discards every update, as if the network withheld the maps.
+  void SetSuspended(bool is_suspended);
+
+ private:
+  std::vector<Address> ListSources() const;
+  Address ChooseNextSource();
+  Task<Status> FetchUpdate(Address source, Duration max_wait);
+  Task<> RunLongPoll(Address source);
+  Task<> RunFetches();
+
+  RpcClient rpc_;
+  MapFollowerOptions options_;
+  MapHistory history_;
+  std::vector<std::weak_ptr<Observer>> observers_;
+  size_t source_index_ = 0;
+  size_t waiter_count_ = 0;
+  bool is_refresh_requested_ = false;
+  bool is_suspended_ = false;
+  Condition fetch_needed_;
+  Condition resumed_;
+  TaskScope long_poll_;
+  TaskScope fetches_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,83 @@
+// The remote procedures of map relays and of the map service.
+#pragma once
+
+#include "proto/map_service.pb.h"
+#include "proto/map_update.pb.h"
+#include "rpc/method.h"
+
+namespace epochfs {
+
+// Served by every MapRelay.
+
+inline constexpr Method<pb::WatchMapRequest, pb::MapUpdate> kWatchMap{{100, "WatchMap", kAnyRole}};
+
+// Lists the instances that have called kWatchMap recently and are not blocklisted.
+inline constexpr Method<pb::ListWatchersRequest, pb::ListWatchersResponse> kListWatchers{
+    {101, "ListWatchers", Role::kServer | Role::kAdmin}};
+
+// The rest is served by the map leader. Call it through MapServiceClient. All are safe to retry.
+
+inline constexpr Method<pb::RegisterInstanceRequest, pb::RegisterInstanceResponse>
+    kRegisterInstance{{110, "RegisterInstance", kAnyRole}};
+
+// Adds the caller to the blocklist with a later epoch.
+inline constexpr Method<pb::EndInstanceRequest, pb::EpochResponse> kEndInstance{
+    {111, "EndInstance", kAnyRole}};
+
+// Commits an epoch that blocklists the node's previous instance, increases the versions of its
+// groups and makes it untrusted in them. An unknown name joins the cluster. Fails with
+// kUnavailable while the map service is behind persisted_epoch.
+inline constexpr Method<pb::StartStorageNodeRequest, pb::RegisterInstanceResponse>
+    kStartStorageNode{{112, "StartStorageNode", Role::kServer}};
+
+// Commits an epoch that blocklists the server's previous instance and its shards' writers.
+inline constexpr Method<pb::StartMetadataServerRequest, pb::RegisterInstanceResponse>
+    kStartMetadataServer{{113, "StartMetadataServer", Role::kServer}};
+
+// See HeartbeatSender.
+inline constexpr Method<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbeat{
+    {114, "Heartbeat", Role::kServer}};
+
+// See MapServiceClient::ReportFailure.
+inline constexpr Method<pb::ReportFailureRequest, pb::EpochResponse> kReportFailure{
+    {115, "ReportFailure", Role::kServer}};
+
+// Fails with kNotFound for an id that was never issued, and kInvalidArgument for a current server.
+inline constexpr Method<pb::BlocklistRequest, pb::EpochResponse> kBlocklist{
+    {116, "Blocklist", Role::kServer | Role::kAdmin}};
+
+inline constexpr Method<pb::GetSpaceUsageRequest, pb::SpaceUsage> kGetSpaceUsage{
+    {117, "GetSpaceUsage", Role::kServer | Role::kAdmin}};
+
+inline constexpr size_t kMaxManifestBodySize = 512 * kKiB;
+inline constexpr int kMaxManifestSegmentCount = 12'000;
+
+// Registers journal or checkpoint segments. A requested group that is not writable is replaced
+// with one that is; if there is none, the call fails with kNoSpace. The caller must be the shard's
+// writer_instance_id, and gets kBlocklisted otherwise. A retry may register extra, empty segments.
+inline constexpr Method<pb::RegisterShardSegmentsRequest, pb::RegisterShardSegmentsResponse>
+    kRegisterShardSegments{{120, "RegisterShardSegments", Role::kServer}};
+
+// Linearizable.
+inline constexpr Method<pb::ReadManifestRequest, pb::ShardManifest> kReadManifest{
+    {121, "ReadManifest", Role::kServer | Role::kAdmin}};
+
+// Replaces the body and deregisters segments in one transaction. Fails with kVersionMismatch, or
+// with kBlocklisted as above. The retry of a swap that has committed succeeds.
+inline constexpr Method<pb::SwapManifestRequest, pb::SwapManifestResponse> kSwapManifest{
+    {122, "SwapManifest", Role::kServer}};
+
+// Returns the ids that the map service has issued and that no manifest lists any more.
+inline constexpr Method<pb::FindUnregisteredSegmentsRequest, pb::FindUnregisteredSegmentsResponse>
+    kFindUnregisteredSegments{{123, "FindUnregisteredSegments", Role::kServer}};
+
+inline constexpr Method<pb::GetClusterStatusRequest, pb::ClusterStatus> kGetClusterStatus{
+    {130, "GetClusterStatus", Role::kServer | Role::kAdmin}};
+
+inline constexpr Method<pb::SetPoolQuotaRequest, pb::EpochResponse> kSetPoolQuota{
+    {131, "SetPoolQuota", Role::kServer | Role::kAdmin}};
+
+inline constexpr Method<pb::ChangeNodeRequest, pb::EpochResponse> kChangeNode{
+    {132, "ChangeNode", Role::kServer | Role::kAdmin}};
+
+}  // namespace epochfs

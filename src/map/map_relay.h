@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "map/map_history.h"
+#include "map/map_methods.h"
+#include "rpc/rpc_server.h"
+
+namespace epochfs {
+
+// Serves a server's cluster map to other processes:
+//   MapRelay relay(runtime, follower.history());
+//   relay.RegisterMethods(rpc_server);
+class MapRelay {
+ public:
+  MapRelay(Runtime& runtime, MapHistory& history);
+
+  // Registers kWatchMap and kListWatchers. `server` must be destroyed before the relay.
+  void RegisterMethods(RpcServer& server);
+
+  // Returns what a follower at `known_epoch` lacks, to send with another reply.
+  pb::MapUpdate BuildUpdate(Epoch known_epoch) { return history_.BuildUpdate(known_epoch); }
+
+  Task<Result<pb::MapUpdate>> WatchMap(const CallContext& context,
+                                       const pb::WatchMapRequest& request);
+  pb::ListWatchersResponse ListWatchers(const pb::ListWatchersRequest& request);
+
+ private:
+  struct Watcher {
+    pb::ListWatchersResponse::Watcher info;
+    TimePoint expiry_time;
+  };
+
+  Runtime& runtime_;
+  MapHistory& history_;
+  absl::btree_map<InstanceId, Watcher> watchers_;
+};
+
+}  // namespace epochfs
