@@ -75,6 +75,12 @@ std::unexpected<Error> MakeSystemError(int error_number, std::string_view contex
 
 int ToErrno(ErrorCode code);
 
+// Returns whether the same request may succeed later, at the same server or at its successor.
+constexpr bool IsTransientError(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kConnectionRefused ||
+         code == ErrorCode::kUnavailable || code == ErrorCode::kWrongServer;
+}
+
 template <typename T>
 bool HasErrorCode(const Result<T>& result, ErrorCode code) {
   return !result && result.error().code == code;

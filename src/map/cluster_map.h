@@ -76,6 +76,11 @@ class ClusterMap {
   // Returns a random one of the writable groups with the fewest `avoided_node_ids`, or nullptr.
   const ReplicaGroup* ChooseWritableGroup(Runtime& runtime, PoolId pool_id,
                                           std::span<const NodeId> avoided_node_ids = {}) const;
+  // Returns `count` such groups that share few nodes with each other, or none if no group is
+  // writable. A group may repeat.
+  std::vector<const ReplicaGroup*> ChooseWritableGroups(
+      Runtime& runtime, PoolId pool_id, size_t count,
+      std::span<const NodeId> avoided_node_ids = {}) const;
 
   const MetadataServers& metadata_servers() const { return metadata_servers_; }
   // Indexed by ShardId. The count is fixed from epoch 1 on.

@@ -52,8 +52,8 @@ inline constexpr Method<pb::GetSpaceUsageRequest, pb::SpaceUsage> kGetSpaceUsage
 inline constexpr size_t kMaxManifestBodySize = 512 * kKiB;
 inline constexpr int kMaxManifestSegmentCount = 12'000;
 
-// Registers journal or checkpoint segments. A requested group that is not writable is replaced
-// with one that is; if there is none, the call fails with kNoSpace. The caller must be the shard's
+// Registers journal or checkpoint segments in the metadata pool, in groups from
+// ClusterMap::ChooseWritableGroups; kUnavailable if there is none. The caller must be the shard's
 // writer_instance_id, and gets kBlocklisted otherwise. A retry may register extra, empty segments.
 inline constexpr Method<pb::RegisterShardSegmentsRequest, pb::RegisterShardSegmentsResponse>
     kRegisterShardSegments{{120, "RegisterShardSegments", Role::kServer}};

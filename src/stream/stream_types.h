@@ -37,10 +37,4 @@ class SegmentAllocator {
       uint32_t count, std::vector<NodeId> avoided_nodes) = 0;
 };
 
-// Returns whether the same request may succeed later, at the same server or at its successor.
-constexpr bool IsTransientError(ErrorCode code) {
-  return code == ErrorCode::kTimeout || code == ErrorCode::kConnectionRefused ||
-         code == ErrorCode::kUnavailable || code == ErrorCode::kWrongServer;
-}
-
 }  // namespace epochfs
