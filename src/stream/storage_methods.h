@@ -8,6 +8,7 @@
 namespace epochfs {
 
 inline constexpr size_t kMaxRecordSize = 1 * kMiB;  // Payload bytes; a record has at least one.
+inline constexpr size_t kMaxSegmentRecordCount = 32768;
 inline constexpr size_t kMaxReadSize = 4 * kMiB;
 inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request.
 
