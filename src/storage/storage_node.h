@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "rpc/server_options.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+inline constexpr uint64_t kMinStorageQuota = 4 * kMiB;
+
+struct StorageNodeOptions {
+  // The limit on the size of the data directory; at least kMinStorageQuota.
+  uint64_t quota_bytes = 4 * kGiB;
+  // For the data caches and the index. Allocated on demand.
+  uint64_t memory_budget_bytes = 512 * kMiB;
+  std::string device_class;
+  // The pauses between two passes over all segments.
+  Duration scrub_interval = 24h;
+  Duration collection_interval = 30s;
+};
+
+// The storage server process.
+class StorageNode {
+ public:
+  StorageNode(Runtime& runtime, ServerOptions server_options, StorageNodeOptions options);
+  ~StorageNode();
+
+  // Serves until it is cancelled. Returns only on a fatal error, such as a failed disk write.
+  Task<Status> Run();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace epochfs
