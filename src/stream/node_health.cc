@@ -5,6 +5,8 @@
 namespace epochfs {
 namespace {
 
+// Keeps the requests that waited through an outage from inflating later timeouts.
+constexpr Duration kMaxLatencySample = 1s;
 constexpr double kRetriesPerSuccess = 0.1;
 constexpr double kRetriesPerSecond = 20;
 // Longer than the map service needs to mark a failed node down.
@@ -13,6 +15,7 @@ constexpr Duration kSuspicionDuration = 5s;
 }  // namespace
 
 void LatencyEstimator::AddSample(Duration latency) {
+  latency = std::min(latency, kMaxLatencySample);
   deviation_ += (std::chrono::abs(latency - mean_) - deviation_) / 8;
   mean_ += (latency - mean_) / 8;
 }

@@ -42,6 +42,7 @@ class SuspectNodes {
   void Remove(NodeId node_id) { expiry_times_.erase(node_id); }
   bool Contains(NodeId node_id, TimePoint now) const;
   std::vector<NodeId> GetNodes(TimePoint now) const;
+  bool empty() const { return expiry_times_.empty(); }
 
  private:
   absl::btree_map<NodeId, TimePoint> expiry_times_;

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "map/replica_group.h"
 #include "proto/segment.pb.h"
 #include "rpc/rpc_client.h"
 #include "stream/node_health.h"
@@ -13,17 +16,26 @@
 namespace epochfs {
 
 class MapFollower;
+class MapServiceClient;
 
 struct SegmentLocation {
   SegmentId segment_id;
   GroupId group_id;
 };
 
+// In descending order of preference.
+enum class NodeHealth : uint8_t { kHealthy, kSuspect, kDown };
+
 // One instance's access to the storage nodes. It has no task, timer or buffer while it is idle.
 // It must outlive its calls and the writers that use it.
 class StorageClient {
  public:
-  StorageClient(const RpcClient& rpc, MapFollower& map_follower);
+  using NodeList = absl::InlinedVector<NodeId, 2 * kReplicaCount>;
+
+  // A server passes `failure_reporter`, so that its failed requests help to detect failed nodes.
+  StorageClient(RpcClient rpc, MapFollower& map_follower,
+                MapServiceClient* failure_reporter = nullptr)
+      : rpc_(std::move(rpc)), map_follower_(map_follower), failure_reporter_(failure_reporter) {}
 
   // Returns exactly the bytes of the committed `extent`, with verified checksums. Spreads reads
   // over the replicas, hedges slow ones, and retries for as long as an outage lasts. Fails with
@@ -38,6 +50,52 @@ class StorageClient {
   // Deletes deregistered segments, with one request for each node that is up; a node that is down
   // collects them after its restart. Idempotent: retry after an error. Requires Role::kServer.
   Task<Status> DeleteSegments(std::vector<SegmentLocation> segments);
+
+  // The remaining methods serve the writer, the tailer and recovery.
+
+  // Sends `request` to a node of the current map, once.
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallNode(const Method<Request, Response>& method, NodeId node_id,
+                                  const Request& request, CallOptions options) const {
+    const Address* address = FindAddress(node_id);
+    if (address == nullptr) {
+      co_return MakeError(ErrorCode::kUnavailable, "node_id={} is not in the map", node_id);
+    }
+    auto response = co_await rpc_.Call(method, *address, request, std::move(options));
+    if (!response) ReportFailure(node_id, response.error().code);
+    co_return response;
+  }
+
+  Epoch GetEpoch() const;
+  Task<> WaitForEpoch(Epoch epoch);
+  // Returns nullptr for an unknown group. The pointer is valid until the next suspension.
+  const ReplicaGroup* FindGroup(GroupId group_id) const;
+  // Returns a group's members by health and otherwise at random, followed by its former members.
+  NodeList ListReadSources(GroupId group_id) const;
+  NodeHealth GetNodeHealth(NodeId node_id) const;
+  void MarkSuspect(NodeId node_id) { suspect_nodes_.Add(node_id, runtime().GetTime()); }
+  // Affects only ListReadSources: one slow read is no reason for writers to change segments.
+  void MarkSlowForReads(NodeId node_id) { slow_read_nodes_.Add(node_id, runtime().GetTime()); }
+
+  Runtime& runtime() const { return rpc_.runtime(); }
+  SuspectNodes& suspect_nodes() { return suspect_nodes_; }
+  LatencyEstimator& append_latency() { return append_latency_; }
+  LatencyEstimator& read_latency() { return read_latency_; }
+  RetryBudget& retry_budget() { return retry_budget_; }
+
+ private:
+  const Address* FindAddress(NodeId node_id) const;
+  void ReportFailure(NodeId node_id, ErrorCode error_code) const;
+  Task<Status> DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments);
+
+  RpcClient rpc_;
+  MapFollower& map_follower_;
+  MapServiceClient* failure_reporter_;
+  SuspectNodes suspect_nodes_;
+  SuspectNodes slow_read_nodes_;
+  LatencyEstimator append_latency_;
+  LatencyEstimator read_latency_;
+  RetryBudget retry_budget_;
 };
 
 }  // namespace epochfs

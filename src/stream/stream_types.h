@@ -13,6 +13,9 @@
 
 namespace epochfs {
 
+// The stream id of the records that recovery copies. They are not writes of any live stream.
+inline constexpr StreamId kTailCopyStreamId{UINT64_MAX};
+
 // One durable write of a stream.
 struct StreamWrite {
   uint64_t sequence = 0;  // Numbered from 1 without gaps; 0 means "no write".
@@ -22,6 +25,8 @@ struct StreamWrite {
 
   uint64_t offset() const { return extents.front().offset(); }
   uint64_t end_offset() const { return extents.back().offset() + extents.back().length(); }
+  // Merges the extents that are adjacent in their segment.
+  void CoalesceExtents();
 };
 
 // A stream's authority, as its writer sees it.

@@ -13,6 +13,7 @@ namespace epochfs {
 struct StreamWriterOptions {
   Lane lane = Lane::kData;  // Journals use Lane::kControl, which storage nodes commit first.
   uint64_t segment_size = 16 * kMiB;  // The stripe unit.
+  uint32_t spare_count = 1;           // Unused segments to keep registered while writing.
 };
 
 // The one writer of a stream. Creating it starts no task and sends nothing.

@@ -1,0 +1,122 @@
+#include "stream/replica_read.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/metrics.h"
+#include "runtime/backoff.h"
+#include "stream/storage_methods.h"
+#include "stream/stream_types.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kMinHedgeDelay = 20ms;
+constexpr Duration kHedgeDelayPerByte = 10ns;
+constexpr Duration kReadTimeout = 10s;
+// How long the local map may lack a group that an extent names before the group counts as retired.
+constexpr Duration kUnknownGroupTimeout = 30s;
+
+const Counter kHedgedReadCount("epochfs_stream_hedged_reads_total",
+                               "Reads repeated at another replica because the first was slow.");
+
+// One pass over a group's replicas. It tries the next one when the others have failed or are slow.
+class HedgedRead {
+ public:
+  HedgedRead(StorageClient& storage, const pb::ReadSegmentRequest& request)
+      : storage_(storage), request_(request) {}
+
+  // Fails with kUnavailable if another pass may succeed.
+  Task<Result<Bytes>> Run(const StorageClient::NodeList& replicas) {
+    for (const NodeId node_id : replicas) {
+      calls_.Spawn(ReadReplica(node_id));
+      co_await WaitForHedgeTime(node_id, /*is_last_replica=*/node_id == replicas.back());
+      if (data_) co_return *std::move(data_);
+      if (IsSegmentDeleted()) {
+        co_return MakeError(ErrorCode::kNotFound, "segment_id={} has no range offset={} length={}",
+                            request_.segment_id(), request_.segment_offset(), request_.length());
+      }
+    }
+    const bool is_lost = not_found_count_ + corrupt_count_ >= kReplicaCount;
+    co_return MakeError(is_lost ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
+                        "no replica returned an intact copy of segment_id={} offset={} length={}",
+                        request_.segment_id(), request_.segment_offset(), request_.length());
+  }
+
+ private:
+  // Only a trusted member answers kNotFound, but one node may have an obsolete map.
+  bool IsSegmentDeleted() const { return not_found_count_ >= 2; }
+
+  // Returns once a call has succeeded, every call has failed, or another call may start.
+  Task<> WaitForHedgeTime(NodeId node_id, bool is_last_replica) {
+    Runtime& runtime = storage_.runtime();
+    const Duration delay = storage_.read_latency().GetTimeout(kMinHedgeDelay) +
+                           static_cast<int64_t>(request_.length()) * kHedgeDelayPerByte;
+    while (!data_ && !IsSegmentDeleted() && !calls_.empty()) {
+      if (is_last_replica) {
+        co_await call_ended_.Wait();
+      } else if (!co_await runtime.WaitUntil(call_ended_, runtime.GetTime() + delay) && !data_ &&
+                 storage_.retry_budget().TryConsume(runtime.GetTime())) {
+        runtime.ReachTracePoint("stream.read_hedged");
+        kHedgedReadCount.Increment();
+        storage_.MarkSlowForReads(node_id);
+        break;
+      }
+    }
+  }
+
+  Task<> ReadReplica(NodeId node_id) {
+    const TimePoint start_time = storage_.runtime().GetTime();
+    Bytes payload;
+    const auto response = co_await storage_.CallNode(
+        kReadSegment, node_id, request_,
+        {.timeout = kReadTimeout, .lane = Lane::kData, .response_payload = &payload});
+    if (response && payload.size() == request_.length() &&
+        ComputeCrc32c(payload.view()) == response->checksum()) {
+      storage_.read_latency().AddSample(storage_.runtime().GetTime() - start_time);
+      storage_.retry_budget().RecordSuccess();
+      data_ = std::move(payload);
+    } else if (response || HasErrorCode(response, ErrorCode::kCorrupt)) {
+      ++corrupt_count_;
+    } else if (HasErrorCode(response, ErrorCode::kNotFound)) {
+      ++not_found_count_;
+    } else if (IsTransientError(response.error().code)) {
+      storage_.MarkSuspect(node_id);
+    }
+    call_ended_.NotifyAll();
+  }
+
+  StorageClient& storage_;
+  const pb::ReadSegmentRequest& request_;
+  std::optional<Bytes> data_;
+  size_t not_found_count_ = 0;
+  size_t corrupt_count_ = 0;
+  Condition call_ended_;
+  TaskScope calls_;
+};
+
+}  // namespace
+
+Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) {
+  pb::ReadSegmentRequest request;
+  request.set_segment_id(extent.segment_id());
+  request.set_group_id(extent.group_id());
+  request.set_segment_offset(extent.segment_offset());
+  request.set_length(extent.length());
+  const TimePoint start_time = storage.runtime().GetTime();
+  Backoff backoff(storage.runtime(), 10ms, 500ms);
+  while (true) {
+    if (const auto replicas = storage.ListReadSources(GroupId{extent.group_id()});
+        !replicas.empty()) {
+      HedgedRead read(storage, request);
+      Result<Bytes> data = co_await read.Run(replicas);
+      if (!HasErrorCode(data, ErrorCode::kUnavailable)) co_return data;
+    } else if (storage.runtime().GetTime() - start_time > kUnknownGroupTimeout) {
+      co_return MakeError(ErrorCode::kNotFound, "group_id={} is not in the map at epoch={}",
+                          extent.group_id(), storage.GetEpoch());
+    }
+    co_await backoff.Wait();
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <bitset>
+#include <list>
+#include <vector>
+
+#include "proto/storage.pb.h"
+#include "runtime/backoff.h"
+#include "stream/storage_client.h"
+
+namespace epochfs {
+
+// One part of a write, until all three replicas of one segment have synced it.
+struct PendingRecord {
+  pb::RecordHeader header;
+  Bytes payload;
+  uint32_t checksum = 0;
+  pb::SpaceClass space_class{};
+  // Set by the SegmentAppender that holds the record.
+  uint64_t segment_offset = 0;
+  std::bitset<kReplicaCount> synced_replicas;
+};
+
+using PendingRecordList = std::list<PendingRecord>;
+
+// Pipelines appends to the three replicas of one segment. It decides nothing: its owner inspects it
+// after each notification of `changed`, and resends or abandons it.
+class SegmentAppender {
+ public:
+  SegmentAppender(StorageClient& storage, pb::SegmentGrant grant, GroupMembers replicas, Lane lane,
+                  Condition& changed);
+
+  // Moves the first element of `records` to the end of the segment, and sends it.
+  void AppendFirst(PendingRecordList& records);
+  // Removes and returns the leading records that all replicas have synced.
+  PendingRecordList TakeDurableRecords();
+  // Removes and returns all records. The segment must not be used afterwards.
+  PendingRecordList Abandon();
+  // After a transient error: sends each record again to the replicas that have not synced it.
+  void Resend();
+
+  // Returns the node whose error stopped the segment, or else those that have not synced the
+  // first pending record. Requires has_pending_records().
+  std::vector<NodeId> GetBlockingNodes() const;
+
+  const pb::SegmentGrant& grant() const { return request_.grant(); }
+  uint64_t length() const { return length_; }
+  uint64_t record_count() const { return record_count_; }
+  uint64_t max_sequence() const { return max_sequence_; }
+  bool has_pending_records() const { return !records_.empty(); }
+  // When the first pending record was sent or its predecessor became durable, whichever is later.
+  TimePoint progress_time() const { return progress_time_; }
+  // The first error since the last Resend.
+  const Status& status() const { return status_; }
+  // The earliest time to call Resend after an error.
+  TimePoint resend_time() const { return resend_time_; }
+
+ private:
+  void SendRecord(PendingRecord& record);
+  Task<> SendToReplica(PendingRecord& record, size_t replica_index);
+
+  StorageClient& storage_;
+  GroupMembers replicas_;
+  Lane lane_;
+  Condition& changed_;
+  pb::AppendRequest request_;  // Reused for every record.
+  PendingRecordList records_;
+  uint64_t length_ = 0;
+  uint64_t record_count_ = 0;
+  uint64_t max_sequence_ = 0;
+  TimePoint progress_time_;
+  Status status_;
+  NodeId failed_node_{};
+  TimePoint resend_time_;
+  Backoff resend_backoff_;
+  TaskScope calls_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,151 @@
+#include "stream/storage_client.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "map/map_follower.h"
+#include "map/map_service_client.h"
+#include "stream/extent_map.h"
+#include "stream/replica_read.h"
+#include "stream/storage_methods.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 16;  // For one ReadRange.
+
+// Returns the parts of `extents` in [begin_offset, end_offset), split to at most kMaxReadSize.
+std::vector<pb::Extent> SplitIntoReads(std::span<const pb::Extent> extents, uint64_t begin_offset,
+                                       uint64_t end_offset) {
+  std::vector<pb::Extent> reads;
+  for (const pb::Extent& extent : extents) {
+    const uint64_t limit = std::min(end_offset, extent.offset() + extent.length());
+    for (uint64_t offset = std::max(begin_offset, extent.offset()); offset < limit;) {
+      begin_offset = offset + std::min<uint64_t>(limit - offset, kMaxReadSize);
+      reads.push_back(ClipExtent(extent, std::exchange(offset, begin_offset), begin_offset));
+    }
+  }
+  return reads;
+}
+
+}  // namespace
+
+Task<Result<Bytes>> StorageClient::ReadExtent(pb::Extent extent) {
+  co_return co_await ReadRange({&extent, 1}, extent.offset(), extent.length());
+}
+
+Task<Result<Bytes>> StorageClient::ReadRange(std::span<const pb::Extent> extents, uint64_t offset,
+                                             uint64_t length) {
+  if (length == 0) co_return Bytes();
+  const std::vector<pb::Extent> reads = SplitIntoReads(extents, offset, offset + length);
+  if (reads.size() == 1 && reads.front().length() == length) {
+    co_return co_await ReadFromReplicas(*this, reads.front());
+  }
+
+  const MutableBytes buffer(length);
+  uint64_t hole_offset = 0;
+  for (const pb::Extent& read : reads) {
+    std::memset(buffer.data() + hole_offset, 0, read.offset() - offset - hole_offset);
+    hole_offset = read.offset() - offset + read.length();
+  }
+  std::memset(buffer.data() + hole_offset, 0, length - hole_offset);
+
+  Status status;
+  size_t next_index = 0;
+  const auto run_reads = [&]() -> Task<> {
+    while (status && next_index < reads.size()) {
+      const pb::Extent& read = reads[next_index++];
+      if (Result<Bytes> data = co_await ReadFromReplicas(*this, read)) {
+        std::memcpy(buffer.data() + (read.offset() - offset), data->data(), data->size());
+      } else {
+        status = std::unexpected(std::move(data).error());
+      }
+    }
+  };
+  TaskScope workers;
+  for (size_t count = 0; count < std::min(reads.size(), kMaxConcurrentReadCount); ++count) {
+    workers.Spawn(run_reads());
+  }
+  co_await workers.Join();
+  CO_RETURN_IF_ERROR(status);
+  co_return buffer.Share();
+}
+
+Task<Status> StorageClient::DeleteSegments(std::vector<SegmentLocation> segments) {
+  std::map<NodeId, std::vector<SegmentLocation>> segments_by_node;
+  for (const SegmentLocation& segment : segments) {
+    const ReplicaGroup* group = FindGroup(segment.group_id);
+    if (group == nullptr) continue;
+    for (const NodeId node_id : group->node_ids) segments_by_node[node_id].push_back(segment);
+  }
+  std::vector<Task<Status>> deletions;
+  for (auto& [node_id, node_segments] : segments_by_node) {
+    if (GetNodeHealth(node_id) == NodeHealth::kDown) continue;
+    deletions.push_back(DeleteFromNode(node_id, std::move(node_segments)));
+  }
+  for (const Status& status : co_await WaitForAll(std::move(deletions))) CO_RETURN_IF_ERROR(status);
+  co_return Status{};
+}
+
+Task<Status> StorageClient::DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments) {
+  for (size_t index = 0; index < segments.size();) {
+    pb::DeleteSegmentsRequest request;
+    for (const size_t end = std::min(segments.size(), index + kMaxSegmentBatchSize); index < end;
+         ++index) {
+      pb::SegmentReference& reference = *request.add_segments();
+      reference.set_segment_id(ToInteger(segments[index].segment_id));
+      reference.set_group_id(ToInteger(segments[index].group_id));
+    }
+    CO_RETURN_IF_ERROR(co_await CallNode(kDeleteSegments, node_id, request, {.lane = Lane::kData}));
+  }
+  co_return Status{};
+}
+
+Epoch StorageClient::GetEpoch() const { return map_follower_.epoch(); }
+
+Task<> StorageClient::WaitForEpoch(Epoch epoch) { return map_follower_.WaitForEpoch(epoch); }
+
+const ReplicaGroup* StorageClient::FindGroup(GroupId group_id) const {
+  return map_follower_.map().FindGroup(group_id);
+}
+
+StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) const {
+  const ReplicaGroup* group = FindGroup(group_id);
+  if (group == nullptr) return {};
+  const TimePoint now = runtime().GetTime();
+  const size_t rotation = runtime().GetRandom(kReplicaCount);
+  std::array<std::tuple<NodeHealth, bool, size_t, NodeId>, kReplicaCount> ranks;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const NodeId node_id = group->node_ids[(index + rotation) % kReplicaCount];
+    ranks[index] = {GetNodeHealth(node_id), slow_read_nodes_.Contains(node_id, now), index,
+                    node_id};
+  }
+  std::ranges::sort(ranks);
+  NodeList sources;
+  for (const auto& rank : ranks) sources.push_back(std::get<NodeId>(rank));
+  std::ranges::remove_copy(group->former_node_ids, std::back_inserter(sources), NodeId{0});
+  return sources;
+}
+
+NodeHealth StorageClient::GetNodeHealth(NodeId node_id) const {
+  const pb::NodeInfo* node = map_follower_.map().FindNode(node_id);
+  if (node == nullptr || !node->is_up()) return NodeHealth::kDown;
+  const bool is_suspect =
+      !suspect_nodes_.empty() && suspect_nodes_.Contains(node_id, runtime().GetTime());
+  return is_suspect ? NodeHealth::kSuspect : NodeHealth::kHealthy;
+}
+
+const Address* StorageClient::FindAddress(NodeId node_id) const {
+  const pb::NodeInfo* node = map_follower_.map().FindNode(node_id);
+  return node != nullptr ? &node->address() : nullptr;
+}
+
+void StorageClient::ReportFailure(NodeId node_id, ErrorCode error_code) const {
+  const Address* address = FindAddress(node_id);
+  if (failure_reporter_ != nullptr && address != nullptr) {
+    failure_reporter_->ReportFailure(*address, error_code);
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,200 @@
+#include "stream/stream_recovery.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "runtime/backoff.h"
+#include "stream/storage_methods.h"
+#include "stream/stream_writer.h"
+#include "stream/write_assembler.h"
+
+namespace epochfs {
+namespace {
+
+// How long to wait for the other replicas after the first answer. They can only save a rewrite.
+constexpr Duration kFenceGracePeriod = 100ms;
+constexpr Duration kQueryTimeout = 3s;
+// The only replica of an unacknowledged part may fail after it answered.
+constexpr Duration kTailReadTimeout = 5s;
+constexpr uint32_t kRecordsPerPage = 4096;
+
+const Counter kRecoveryCount("epochfs_stream_recoveries_total", "Streams recovered.");
+const Counter kRewrittenByteCount("epochfs_stream_rewritten_bytes_total",
+                                  "Bytes of recovered tails that were copied to a healthy group.");
+
+// The answers of a segment's trusted replicas, each of which now rejects the writer.
+struct FenceResult {
+  std::vector<NodeId> nodes;
+  uint64_t shortest_length = UINT64_MAX;
+};
+
+Task<FenceResult> FenceReplicas(StorageClient& storage, const pb::QuerySegmentRequest& query,
+                                GroupMembers replicas) {
+  FenceResult result;
+  std::vector<NodeId> awaited_nodes(replicas.begin(), replicas.end());
+  Condition answered;
+  TaskScope calls;
+  for (const NodeId node_id : replicas) {
+    calls.Spawn([&, node_id]() -> Task<> {
+      const auto response =
+          co_await storage.CallNode(kQuerySegment, node_id, query, {.timeout = kQueryTimeout});
+      if (response) {
+        result.nodes.push_back(node_id);
+        result.shortest_length = std::min(result.shortest_length, response->length());
+      }
+      std::erase(awaited_nodes, node_id);
+      answered.NotifyAll();
+    });
+  }
+  while (result.nodes.empty() && !awaited_nodes.empty()) co_await answered.Wait();
+  const TimePoint deadline = storage.runtime().GetTime() + kFenceGracePeriod;
+  while (!awaited_nodes.empty() && co_await storage.runtime().WaitUntil(answered, deadline)) {
+  }
+  for (const NodeId node_id : awaited_nodes) storage.MarkSuspect(node_id);
+  co_return result;
+}
+
+// Returns the records in the first `length` bytes of one replica.
+Task<Result<std::vector<StoredPart>>> ListParts(StorageClient& storage, NodeId node_id,
+                                                const pb::SegmentGrant& segment,
+                                                pb::QuerySegmentRequest query, uint64_t length) {
+  std::vector<StoredPart> parts;
+  query.set_max_record_count(kRecordsPerPage);
+  while (query.start_offset() < length) {
+    CO_ASSIGN_OR_RETURN(const auto page,
+                        co_await storage.CallNode(kQuerySegment, node_id, query, {.timeout = 10s}));
+    const uint64_t page_offset = query.start_offset();
+    for (const pb::RecordInfo& record : page.records()) {
+      if (record.segment_offset() != query.start_offset() || query.start_offset() >= length) break;
+      parts.emplace_back(segment, record);
+      query.set_start_offset(record.segment_offset() + record.length());
+    }
+    if (query.start_offset() == page_offset) {
+      co_return MakeError(ErrorCode::kCorrupt, "segment_id={} has no record at offset={}",
+                          segment.segment_id(), page_offset);
+    }
+  }
+  co_return parts;
+}
+
+// Fences at least one trusted replica, and returns the records that every fenced replica has.
+Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
+                                                      const pb::SegmentGrant& segment) {
+  const ReplicaGroup* group = storage.FindGroup(GroupId{segment.group_id()});
+  // A group leaves the map only when it holds no record.
+  if (group == nullptr) co_return std::vector<StoredPart>{};
+  pb::QuerySegmentRequest query;
+  query.set_segment_id(segment.segment_id());
+  query.set_group_id(segment.group_id());
+  query.set_should_fence(true);
+  query.set_epoch(ToInteger(storage.GetEpoch()));
+  query.set_group_version(group->version);
+
+  const FenceResult fence = co_await FenceReplicas(storage, query, group->node_ids);
+  Result<std::vector<StoredPart>> parts = MakeError(
+      ErrorCode::kUntrusted, "no trusted replica of group_id={} answered", segment.group_id());
+  for (const NodeId node_id : fence.nodes) {
+    parts = co_await ListParts(storage, node_id, segment, query, fence.shortest_length);
+    if (!parts) continue;
+    for (StoredPart& part : *parts) {
+      part.has_all_replicas = fence.nodes.size() == kReplicaCount;
+    }
+    break;
+  }
+  co_return parts;
+}
+
+Task<> CollectSegment(StorageClient& storage, const RecoveryRequest& request,
+                      const pb::SegmentGrant& segment, WriteAssembler& assembler) {
+  co_await storage.WaitForEpoch(std::max(request.blocklist_epoch, Epoch{segment.epoch()}));
+  Backoff backoff(storage.runtime(), 10ms, 500ms);
+  auto parts = co_await TryFenceSegment(storage, segment);
+  while (!parts) {
+    LOG(kDebug, "recovery waits for segment_id={}: {}", segment.segment_id(),
+        parts.error().message);
+    storage.runtime().ReachTracePoint("stream.recovery_waiting");
+    co_await backoff.Wait();
+    parts = co_await TryFenceSegment(storage, segment);
+  }
+  for (StoredPart& part : *parts) {
+    if (StreamId{part.header.stream_id()} == request.stream_id) assembler.AddPart(std::move(part));
+  }
+}
+
+// Copies each of `extents`, which are single records, and makes it refer to its copy.
+Task<Status> RewriteExtents(StorageClient& storage, SegmentAllocator& allocator,
+                            const std::vector<pb::Extent*>& extents) {
+  StreamWriter writer(storage, allocator, kTailCopyStreamId, {}, {.spare_count = 0});
+  Semaphore buffer_bytes(8 * kMiB);
+  const auto rewrite_extent = [&](pb::Extent* extent) -> Task<Status> {
+    const auto permit = co_await buffer_bytes.Acquire(extent->length());
+    CO_RETURN_IF_ERROR(writer.status());
+    Result<Bytes> data =
+        (co_await storage.runtime().RunWithTimeout(storage.ReadExtent(*extent), kTailReadTimeout))
+            .value_or(MakeError(ErrorCode::kTimeout, "the tail in segment_id={} is unreadable",
+                                extent->segment_id()));
+    if (!data) {
+      writer.Abort(data.error());
+      co_return writer.status();
+    }
+    CO_ASSIGN_OR_RETURN(
+        const StreamWrite copy,
+        co_await writer.Write(extent->offset(), 0, *std::move(data), pb::SPACE_CLASS_REPAIR));
+    kRewrittenByteCount.Increment(static_cast<double>(extent->length()));
+    *extent = copy.extents.front();
+    co_return Status{};
+  };
+  std::vector<Task<Status>> tasks;
+  std::ranges::transform(extents, std::back_inserter(tasks), std::cref(rewrite_extent));
+  co_await WaitForAll(std::move(tasks));
+  storage.runtime().ReachTracePoint("stream.tail_rewritten");
+  co_return writer.status();
+}
+
+StreamWrite MakeWrite(const std::vector<StoredPart>& parts) {
+  StreamWrite write{.sequence = parts.front().header.sequence(),
+                    .mtime_ns = parts.front().header.mtime_ns()};
+  for (const StoredPart& part : parts) write.extents.push_back(part.extent);
+  write.CoalesceExtents();
+  return write;
+}
+
+}  // namespace
+
+Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
+                                                     RecoveryRequest request,
+                                                     SegmentAllocator* rewrite_allocator) {
+  WriteAssembler assembler(request.committed_sequence);
+  TaskScope queries;
+  for (const pb::SegmentGrant& segment : request.segments) {
+    queries.Spawn(CollectSegment(storage, request, segment, assembler));
+  }
+  co_await queries.Join();
+  storage.runtime().ReachTracePoint("stream.recovery_fenced");
+
+  std::vector<std::vector<StoredPart>> parts_by_write;
+  std::vector<pb::Extent*> tail_extents;
+  for (auto parts = assembler.TakeNextWrite(); !parts.empty(); parts = assembler.TakeNextWrite()) {
+    for (StoredPart& part : parts_by_write.emplace_back(std::move(parts))) {
+      if (!part.has_all_replicas && part.header.sequence() > assembler.acknowledged_sequence()) {
+        tail_extents.push_back(&part.extent);
+      }
+    }
+  }
+  if (rewrite_allocator != nullptr) {
+    if (assembler.next_sequence() <= assembler.acknowledged_sequence()) {
+      co_return MakeError(
+          ErrorCode::kCorrupt, "stream_id={} lacks sequence={} but acknowledged_sequence={}",
+          request.stream_id, assembler.next_sequence(), assembler.acknowledged_sequence());
+    }
+    if (!tail_extents.empty()) {
+      CO_RETURN_IF_ERROR(co_await RewriteExtents(storage, *rewrite_allocator, tail_extents));
+    }
+  }
+  kRecoveryCount.Increment();
+  std::vector<StreamWrite> writes;
+  std::ranges::transform(parts_by_write, std::back_inserter(writes), MakeWrite);
+  co_return writes;
+}
+
+}  // namespace epochfs

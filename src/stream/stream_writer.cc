@@ -1,0 +1,345 @@
+#include "stream/stream_writer.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <list>
+
+#include "base/checksum.h"
+#include "base/metrics.h"
+#include "stream/segment_appender.h"
+#include "stream/spare_segments.h"
+#include "stream/storage_methods.h"
+
+namespace epochfs {
+namespace {
+
+// Bounds the bytes that one resend repeats, and the tail that recovery may have to copy.
+constexpr uint64_t kMaxInFlightBytes = 8 * kMiB;
+// Bounds the records that recovery lists for one segment.
+constexpr uint64_t kMaxSegmentRecordCount = 16384;
+constexpr Duration kMinResendTimeout = 250ms;
+// Applies if a replica was suspect before the segment's first append.
+constexpr Duration kMinSuspectResendTimeout = 10ms;
+constexpr int kMaxTimeoutDoublingCount = 4;
+// How often a stalled segment is compared with the map and the retry budget again.
+constexpr Duration kStallCheckInterval = 50ms;
+
+const Counter kAbandonedSegmentCount(
+    "epochfs_stream_abandoned_segments_total",
+    "Segments whose pending records were resent to another group.");
+const Counter kDeferredResendCount("epochfs_stream_deferred_resends_total",
+                                   "Resends that the retry budget postponed.");
+
+bool IsEarlierRecord(const PendingRecord& left, const PendingRecord& right) {
+  return std::pair(left.header.sequence(), left.header.part_index()) <
+         std::pair(right.header.sequence(), right.header.part_index());
+}
+
+// Returns whether no other segment could accept the append either.
+bool IsFatalAppendError(ErrorCode code) {
+  return code == ErrorCode::kBlocklisted || code == ErrorCode::kNotPermitted ||
+         code == ErrorCode::kUnauthenticated || code == ErrorCode::kInvalidArgument;
+}
+
+}  // namespace
+
+// One task, which runs only while a write is pending, makes every decision.
+// Invariant: a record is in unsent_records_ or in exactly one segment, so only the copy with the
+// highest attempt number can be acknowledged. Recovery relies on that.
+class StreamWriter::Impl {
+ public:
+  Impl(StorageClient& storage, SegmentAllocator& allocator, StreamId stream_id,
+       std::vector<pb::SegmentGrant> grants, StreamWriterOptions options)
+      : storage_(storage),
+        stream_id_(stream_id),
+        options_(options),
+        spares_(storage, allocator, std::move(grants), options.spare_count, changed_) {}
+
+  Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
+                                  pb::SpaceClass space_class) {
+    CO_RETURN_IF_ERROR(status_);
+    if (data.empty()) co_return MakeError(ErrorCode::kInvalidArgument, "a write has 0 bytes");
+    const auto pending = std::make_shared<PendingWrite>();
+    StreamWrite& write = pending->write;
+    write.sequence = ++last_sequence_;
+    write.mtime_ns = mtime_ns;
+    write.extents.resize((data.size() + kMaxRecordSize - 1) / kMaxRecordSize);
+    pending->remaining_part_count = write.extents.size();
+    pending_writes_.emplace_hint(pending_writes_.end(), write.sequence, pending);
+    EnqueueParts(write, offset, data, space_class);
+    changed_.NotifyAll();
+    if (driver_.empty()) driver_.Spawn(DriveWrites());
+
+    if (status_) co_await pending->finished.Wait();
+    if (write.sequence > acknowledged_sequence_) co_return std::unexpected(status_.error());
+    write.CoalesceExtents();
+    co_return std::move(write);
+  }
+
+  void Abort(Error error) {
+    if (!status_) return;
+    status_ = std::unexpected(std::move(error));
+    spares_.CancelRequest();
+    segments_.clear();
+    unsent_records_.clear();
+    for (const auto& [sequence, pending] : pending_writes_) pending->finished.NotifyAll();
+    pending_writes_.clear();
+    changed_.NotifyAll();
+  }
+
+  std::vector<SegmentId> TakeFinishedSegments(uint64_t committed_sequence) {
+    std::vector<SegmentId> segment_ids = spares_.TakeDiscardedSegments();
+    std::erase_if(closed_segments_, [&](const ClosedSegment& segment) {
+      if (segment.max_sequence > committed_sequence) return false;
+      segment_ids.push_back(segment.segment_id);
+      return true;
+    });
+    return segment_ids;
+  }
+
+  const Status& status() const { return status_; }
+  uint64_t last_sequence() const { return last_sequence_; }
+  uint64_t acknowledged_sequence() const { return acknowledged_sequence_; }
+  const SpareSegments& spares() const { return spares_; }
+
+ private:
+  struct PendingWrite {
+    StreamWrite write;  // With one extent for each part.
+    size_t remaining_part_count = 0;
+    Condition finished;
+  };
+  struct OpenSegment {
+    OpenSegment(Impl& writer, pb::SegmentGrant grant, GroupMembers replicas)
+        : was_healthy(writer.spares_.GetHealth(grant) == SegmentHealth::kHealthy),
+          appender(writer.storage_, std::move(grant), replicas, writer.options_.lane,
+                   writer.changed_) {}
+
+    bool was_healthy;
+    bool is_sealed = false;  // True for every segment but the last.
+    SegmentAppender appender;
+  };
+  struct ClosedSegment {
+    SegmentId segment_id;
+    uint64_t max_sequence;
+  };
+
+  void EnqueueParts(const StreamWrite& write, uint64_t offset, const Bytes& data,
+                    pb::SpaceClass space_class) {
+    for (uint32_t index = 0; index < write.extents.size(); ++index) {
+      PendingRecord& record = unsent_records_.emplace_back();
+      record.payload = data.Slice(index * kMaxRecordSize, kMaxRecordSize);
+      record.checksum = ComputeCrc32c(record.payload.view());
+      record.space_class = space_class;
+      record.header.set_stream_id(ToInteger(stream_id_));
+      record.header.set_sequence(write.sequence);
+      record.header.set_part_index(index);
+      record.header.set_part_count(write.extents.size());
+      record.header.set_offset(offset + index * kMaxRecordSize);
+      record.header.set_mtime_ns(write.mtime_ns);
+    }
+  }
+
+  Task<> DriveWrites() {
+    while (status_) {
+      if (Status status = RunStep(); !status) {
+        storage_.runtime().ReachTracePoint("stream.failed");
+        Abort(std::move(status).error());
+      }
+      if (pending_writes_.empty()) break;
+      if (segments_.empty()) {
+        co_await changed_.Wait();
+      } else {
+        co_await storage_.runtime().WaitUntil(changed_, GetNextCheckTime());
+      }
+    }
+  }
+
+  Status RunStep() {
+    for (OpenSegment& segment : segments_) CollectDurableRecords(segment.appender);
+    AcknowledgeWrites();
+    for (OpenSegment& segment : segments_) {
+      if (segment.appender.has_pending_records()) RETURN_IF_ERROR(HandleStall(segment));
+    }
+    RETURN_IF_ERROR(SendRecords());
+    CloseDrainedSegments();
+    return {};
+  }
+
+  void CollectDurableRecords(SegmentAppender& appender) {
+    for (const PendingRecord& record : appender.TakeDurableRecords()) {
+      PendingWrite& pending = *pending_writes_.at(record.header.sequence());
+      pb::Extent& extent = pending.write.extents[record.header.part_index()];
+      extent.set_offset(record.header.offset());
+      extent.set_length(record.payload.size());
+      extent.set_segment_id(appender.grant().segment_id());
+      extent.set_group_id(appender.grant().group_id());
+      extent.set_segment_offset(record.segment_offset);
+      --pending.remaining_part_count;
+      in_flight_bytes_ -= record.payload.size();
+      timeout_doubling_count_ = 0;
+      spares_.ClearFullNodes();
+    }
+  }
+
+  void AcknowledgeWrites() {
+    while (!pending_writes_.empty() && pending_writes_.begin()->second->remaining_part_count == 0) {
+      ++acknowledged_sequence_;
+      pending_writes_.begin()->second->finished.NotifyAll();
+      pending_writes_.erase(pending_writes_.begin());
+    }
+  }
+
+  TimePoint GetStallTime(const OpenSegment& segment) const {
+    const Duration timeout = storage_.append_latency().GetTimeout(
+        segment.was_healthy ? kMinResendTimeout : kMinSuspectResendTimeout);
+    return segment.appender.progress_time() + timeout * (1 << timeout_doubling_count_);
+  }
+
+  TimePoint GetNextCheckTime() const {
+    const TimePoint now = storage_.runtime().GetTime();
+    TimePoint check_time = now + kMinResendTimeout;
+    for (const OpenSegment& segment : segments_) {
+      const TimePoint deadline =
+          segment.appender.status() ? GetStallTime(segment) : segment.appender.resend_time();
+      check_time = std::min(check_time, deadline > now ? deadline : now + kStallCheckInterval);
+    }
+    return check_time;
+  }
+
+  // Abandons `segment` if it can never accept its records, or if it is stalled and a healthy spare
+  // exists. A stalled segment without an alternative is kept and retried.
+  Status HandleStall(OpenSegment& segment) {
+    SegmentAppender& appender = segment.appender;
+    const Status& status = appender.status();
+    const TimePoint now = storage_.runtime().GetTime();
+    if (status && now < GetStallTime(segment)) return {};
+    if (!status && IsFatalAppendError(status.error().code)) return status;
+
+    for (const NodeId node_id : appender.GetBlockingNodes()) {
+      if (HasErrorCode(status, ErrorCode::kNoSpace)) spares_.AddFullNode(node_id);
+      if (!HasErrorCode(status, ErrorCode::kVersionMismatch)) storage_.MarkSuspect(node_id);
+    }
+    const SegmentHealth health = spares_.GetHealth(appender.grant());
+    const bool is_unusable =
+        health == SegmentHealth::kUnusable || (!status && !IsTransientError(status.error().code));
+    const bool is_only_slow = status && health < SegmentHealth::kDown;
+    if (!is_unusable && !spares_.HasHealthySpare()) {
+      spares_.RequestReplacement();
+      if (!status && now >= appender.resend_time()) appender.Resend();
+    } else if (is_only_slow && !storage_.retry_budget().TryConsume(now)) {
+      kDeferredResendCount.Increment();
+    } else {
+      if (is_only_slow && timeout_doubling_count_ < kMaxTimeoutDoublingCount) {
+        ++timeout_doubling_count_;
+      }
+      AbandonSegment(segment);
+    }
+    return {};
+  }
+
+  void AbandonSegment(OpenSegment& segment) {
+    storage_.runtime().ReachTracePoint("stream.segment_abandoned");
+    kAbandonedSegmentCount.Increment();
+    segment.is_sealed = true;
+    PendingRecordList records = segment.appender.Abandon();
+    for (PendingRecord& record : records) {
+      record.header.set_attempt(record.header.attempt() + 1);
+      in_flight_bytes_ -= record.payload.size();
+    }
+    unsent_records_.merge(records, IsEarlierRecord);
+  }
+
+  Status SendRecords() {
+    if (unsent_records_.empty()) return {};
+    SealUnhealthySegment();
+    while (!unsent_records_.empty() && in_flight_bytes_ < kMaxInFlightBytes) {
+      if ((segments_.empty() || segments_.back().is_sealed) && !OpenNextSegment()) {
+        return spares_.RequestRequired();
+      }
+      PendingRecord& record = unsent_records_.front();
+      record.header.set_acknowledged_sequence(acknowledged_sequence_);
+      in_flight_bytes_ += record.payload.size();
+      OpenSegment& segment = segments_.back();
+      segment.appender.AppendFirst(unsent_records_);
+      segment.is_sealed = segment.appender.length() >= options_.segment_size ||
+                          segment.appender.record_count() >= kMaxSegmentRecordCount;
+    }
+    spares_.Replenish();
+    return {};
+  }
+
+  // Leaves a segment that another request has shown to be failing, without a timeout of its own.
+  void SealUnhealthySegment() {
+    if (segments_.empty()) return;
+    const SegmentHealth health = spares_.GetHealth(segments_.back().appender.grant());
+    if (health == SegmentHealth::kUnusable ||
+        (health != SegmentHealth::kHealthy && spares_.HasHealthySpare())) {
+      segments_.back().is_sealed = true;
+    }
+  }
+
+  bool OpenNextSegment() {
+    std::optional<pb::SegmentGrant> grant = spares_.TakeBest();
+    if (!grant) return false;
+    const ReplicaGroup* group = storage_.FindGroup(GroupId{grant->group_id()});
+    CHECK(group != nullptr, "group_id={}", grant->group_id());
+    segments_.emplace_back(*this, *std::move(grant), group->node_ids);
+    return true;
+  }
+
+  void CloseDrainedSegments() {
+    segments_.remove_if([&](const OpenSegment& segment) {
+      const SegmentAppender& appender = segment.appender;
+      if (!segment.is_sealed || appender.has_pending_records()) return false;
+      closed_segments_.push_back(
+          {SegmentId{appender.grant().segment_id()}, appender.max_sequence()});
+      return true;
+    });
+  }
+
+  StorageClient& storage_;
+  StreamId stream_id_;
+  StreamWriterOptions options_;
+  Status status_;
+  uint64_t last_sequence_ = 0;
+  uint64_t acknowledged_sequence_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  int timeout_doubling_count_ = 0;
+  Condition changed_;
+  absl::btree_map<uint64_t, std::shared_ptr<PendingWrite>> pending_writes_;  // By sequence number.
+  PendingRecordList unsent_records_;
+  std::vector<ClosedSegment> closed_segments_;
+  SpareSegments spares_;
+  std::list<OpenSegment> segments_;
+  TaskScope driver_;
+};
+
+StreamWriter::StreamWriter(StorageClient& storage, SegmentAllocator& allocator, StreamId stream_id,
+                           std::vector<pb::SegmentGrant> grants, StreamWriterOptions options)
+    : impl_(std::make_unique<Impl>(storage, allocator, stream_id, std::move(grants), options)) {}
+
+StreamWriter::~StreamWriter() = default;
+
+Task<Result<StreamWrite>> StreamWriter::Write(uint64_t offset, int64_t mtime_ns, Bytes data,
+                                              pb::SpaceClass space_class) {
+  return impl_->Write(offset, mtime_ns, std::move(data), space_class);
+}
+
+void StreamWriter::Abort(Error error) { impl_->Abort(std::move(error)); }
+
+const Status& StreamWriter::status() const { return impl_->status(); }
+
+uint64_t StreamWriter::last_sequence() const { return impl_->last_sequence(); }
+
+uint64_t StreamWriter::acknowledged_sequence() const { return impl_->acknowledged_sequence(); }
+
+std::vector<SegmentId> StreamWriter::GetUnusedSegments() const {
+  return impl_->spares().GetSegmentIds();
+}
+
+std::vector<SegmentId> StreamWriter::TakeFinishedSegments(uint64_t committed_sequence) {
+  return impl_->TakeFinishedSegments(committed_sequence);
+}
+
+}  // namespace epochfs
