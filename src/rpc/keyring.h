@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "rpc/hmac.h"
 
 namespace epochfs {
 
@@ -21,10 +22,13 @@ constexpr Role operator|(Role left, Role right) {
 }
 inline constexpr Role kAnyRole = Role::kServer | Role::kAdmin | Role::kClient | Role::kConsumer;
 
+constexpr bool ContainsRole(Role roles, Role role) {
+  return (ToInteger(roles) & ToInteger(role)) != 0;
+}
+
 std::string_view GetRoleName(Role role);
 
 inline constexpr size_t kKeySize = 32;
-inline constexpr size_t kSignatureSize = 16;
 
 // An instance id and the map service's proof that it was issued to this process.
 struct Identity {
@@ -35,10 +39,12 @@ struct Identity {
 // One role's key. Copyable; each copy belongs to one thread.
 class Keyring {
  public:
-  Keyring(Role role, std::string key);
+  Keyring(Role role, std::string key) : role_(role), hmac_(std::move(key)) {}
 
   Role role() const { return role_; }
-  const std::string& key() const { return key_; }
+  const std::string& key() const { return hmac_.key(); }
+  // Returns kSignatureSize bytes of HMAC-SHA256 under this role's key.
+  std::string SignMessage(std::string_view purpose, std::string_view message) const;
 
   // The remaining methods require Role::kServer.
   Keyring DeriveKeyring(Role role) const;
@@ -50,7 +56,7 @@ class Keyring {
 
  private:
   Role role_;
-  std::string key_;
+  Hmac hmac_;
 };
 
 }  // namespace epochfs

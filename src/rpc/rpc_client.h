@@ -17,6 +17,9 @@ namespace epochfs {
 
 // Each lane has its own connection to a server, so bulk data does not delay small requests.
 enum class Lane : uint8_t { kControl, kData };
+inline constexpr size_t kLaneCount = 2;
+// Beyond this count, a new connection replaces the least recently used idle one.
+inline constexpr size_t kMaxConnectionCountPerLane = 2048;
 
 struct CallOptions {
   Duration timeout = 5s;  // Includes connecting.

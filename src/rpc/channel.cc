@@ -1,0 +1,159 @@
+#include "rpc/channel.h"
+
+#include "base/checksum.h"
+#include "base/metrics.h"
+#include "rpc/handshake.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kIdleTimeout = 60s;
+constexpr size_t kMaxBatchSize = 1 * kMiB;
+
+const Gauge kChannelCount("epochfs_rpc_outgoing_connections", "Open connections to servers.");
+
+}  // namespace
+
+Channel::Call::Call(Channel& channel, uint16_t method_id, InstanceId instance_id,
+                    std::string message, BytesList payload)
+    : channel_(&channel),
+      header_{.type = FrameType::kRequest,
+              .method_id = method_id,
+              .call_id = ++channel.last_call_id_,
+              .instance_id = instance_id},
+      message_(std::move(message)),
+      payload_(std::move(payload)),
+      initial_received_frame_count_(channel.received_frame_count_) {
+  channel.calls_.emplace_hint(channel.calls_.end(), header_.call_id, this);
+  channel.last_call_time_ = channel.runtime_.GetTime();
+  channel.output_added_.NotifyAll();
+}
+
+Channel::Call::~Call() {
+  if (channel_ == nullptr) return;
+  channel_->calls_.erase(header_.call_id);
+  if (channel_->received_frame_count_ == initial_received_frame_count_) channel_->StartProbe();
+}
+
+void Channel::Call::Complete(Result<Frame> result) {
+  channel_ = nullptr;
+  response.emplace(std::move(result));
+  completed.NotifyAll();
+}
+
+Channel::Channel(Runtime& runtime, const Keyring& keyring, Address address,
+                 std::move_only_function<void()> on_close)
+    : runtime_(runtime),
+      keyring_(keyring),
+      address_(std::move(address)),
+      on_close_(std::move(on_close)),
+      last_call_time_(runtime.GetTime()) {
+  kChannelCount.Add(1);
+}
+
+Channel::~Channel() {
+  Close({ErrorCode::kUnavailable, "the connection pool was destroyed"});
+  kChannelCount.Add(-1);
+}
+
+Task<> Channel::Run() {
+  co_await runtime_.WaitForIdle();  // The first call starts before a connection error can close.
+  TaskScope scope;
+  scope.Spawn(CloseOnError(ConnectAndReceive()));
+  CloseIfIdle();
+  co_await closed_.Wait();
+}
+
+void Channel::Close(const Error& error) {
+  if (closed_.is_set()) return;
+  LOG(kDebug, "closing the channel to {}: {}", address_, error.message);
+  closed_.Set();
+  on_close_();
+  for (const auto& [call_id, call] : std::exchange(calls_, {})) {
+    call->Complete(std::unexpected(error));
+  }
+}
+
+void Channel::AnnounceIdentity(const Identity& identity) {
+  if (identity.instance_id == InstanceId{}) return;
+  const uint32_t checksum = ComputeCrc32c(identity.ticket);
+  const auto [entry, is_new] = ticket_checksums_.try_emplace(identity.instance_id, checksum);
+  if (is_new || std::exchange(entry->second, checksum) != checksum) {
+    writer_.AddFrame({.type = FrameType::kIdentity, .instance_id = identity.instance_id},
+                     identity.ticket);
+  }
+}
+
+Task<> Channel::CloseOnError(Task<Status> task) {
+  Error error = (co_await task).error();
+  if (error.code != ErrorCode::kConnectionRefused && error.code != ErrorCode::kUnauthenticated) {
+    error = {ErrorCode::kUnavailable,
+             fmt::format("connection to {} failed: {}", address_, error.message)};
+  }
+  Close(error);
+}
+
+Task<Status> Channel::ConnectAndReceive() {
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await runtime_.network().Connect(address_));
+  CO_RETURN_IF_ERROR(co_await AuthenticateToServer(runtime_, keyring_, *connection));
+  TaskScope scope;
+  scope.Spawn(CloseOnError(SendRequests(*connection)));
+  FrameReader reader(*connection);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
+    ++received_frame_count_;
+    probe_timer_.Cancel();
+    if (frame.header.type != FrameType::kResponse) continue;
+    if (const auto entry = calls_.find(frame.header.call_id); entry != calls_.end()) {
+      entry->second->Complete(std::move(frame));
+      calls_.erase(entry);
+    }
+  }
+}
+
+Task<Status> Channel::SendRequests(Connection& connection) {
+  while (true) {
+    while (writer_.size() == 0 && !HasUnsentCalls()) co_await output_added_.Wait();
+    co_await runtime_.WaitForIdle();
+    EncodeUnsentCalls();
+    CO_RETURN_IF_ERROR(co_await writer_.Flush(connection));
+  }
+}
+
+bool Channel::HasUnsentCalls() const {
+  return !calls_.empty() && calls_.rbegin()->first > last_sent_call_id_;
+}
+
+void Channel::EncodeUnsentCalls() {
+  for (auto entry = calls_.upper_bound(last_sent_call_id_);
+       entry != calls_.end() && writer_.size() < kMaxBatchSize; ++entry) {
+    Call& call = *entry->second;
+    writer_.AddFrame(call.header_, std::exchange(call.message_, {}),
+                     std::exchange(call.payload_, {}));
+    last_sent_call_id_ = entry->first;
+  }
+}
+
+void Channel::StartProbe() {
+  if (probe_timer_.is_armed()) return;
+  writer_.AddFrame({.type = FrameType::kPing});
+  output_added_.NotifyAll();
+  runtime_.StartTimer(probe_timer_, runtime_.GetDeadline(kProbeTimeout), [this] {
+    runtime_.ReachTracePoint("rpc.probe_timed_out");
+    Close({ErrorCode::kUnavailable, fmt::format("{} did not answer a probe within {} s", address_,
+                                                ToSeconds(kProbeTimeout))});
+  });
+}
+
+void Channel::CloseIfIdle() {
+  const TimePoint now = runtime_.GetTime();
+  const TimePoint deadline = (has_calls() ? now : last_call_time_) + kIdleTimeout;
+  if (deadline <= now) {
+    Close({ErrorCode::kUnavailable, "the connection is idle"});
+  } else {
+    runtime_.StartTimer(idle_timer_, deadline, [this] { CloseIfIdle(); });
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+
+#include "rpc/frame.h"
+#include "rpc/keyring.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// The client's end of one connection: it connects, sends requests in order and matches responses.
+//
+// A request stays with its caller until the connection can take it, so a stalled connection buffers
+// nothing for calls that have ended. A call that ends without any frame from the server starts a
+// probe. The channel closes if the probe times out too, if the connection fails, or if it is idle.
+class Channel {
+ public:
+  // One call. Destroying it withdraws the request if it is still unsent.
+  class Call {
+   public:
+    Call(Channel& channel, uint16_t method_id, InstanceId instance_id, std::string message,
+         BytesList payload);
+    Call(const Call&) = delete;
+    ~Call();
+
+    // Notified when `response` is set.
+    Condition completed;
+    std::optional<Result<Frame>> response;
+
+   private:
+    friend class Channel;
+    void Complete(Result<Frame> result);
+
+    Channel* channel_;  // Null once the call is complete.
+    FrameHeader header_;
+    std::string message_;
+    BytesList payload_;
+    uint64_t initial_received_frame_count_;
+  };
+
+  // Close calls `on_close`. No call may start afterwards.
+  Channel(Runtime& runtime, const Keyring& keyring, Address address,
+          std::move_only_function<void()> on_close);
+  ~Channel();
+
+  // Connects, and serves calls until the channel closes.
+  Task<> Run();
+  // Fails the pending calls with `error`.
+  void Close(const Error& error);
+  // Sends the ticket of `identity` unless this connection has carried it.
+  void AnnounceIdentity(const Identity& identity);
+
+  const Address& address() const { return address_; }
+  size_t instance_count() const { return ticket_checksums_.size(); }
+  bool has_calls() const { return !calls_.empty(); }
+  TimePoint last_call_time() const { return last_call_time_; }
+
+ private:
+  Task<> CloseOnError(Task<Status> task);
+  Task<Status> ConnectAndReceive();
+  Task<Status> SendRequests(Connection& connection);
+  bool HasUnsentCalls() const;
+  void EncodeUnsentCalls();
+  void StartProbe();
+  void CloseIfIdle();
+
+  Runtime& runtime_;
+  const Keyring& keyring_;
+  Address address_;
+  std::move_only_function<void()> on_close_;
+  absl::btree_map<uint64_t, Call*> calls_;  // By call id.
+  uint64_t last_call_id_ = 0;
+  uint64_t last_sent_call_id_ = 0;
+  uint64_t received_frame_count_ = 0;
+  TimePoint last_call_time_;
+  absl::flat_hash_map<InstanceId, uint32_t> ticket_checksums_;
+  FrameWriter writer_;
+  Condition output_added_;
+  Event closed_;
+  Timer probe_timer_;
+  Timer idle_timer_;
+};
+
+}  // namespace epochfs

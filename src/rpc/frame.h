@@ -1,0 +1,118 @@
+// The wire format of RPC. A frame is a FrameHeader, a message and a payload.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "rpc/method.h"
+#include "runtime/network.h"
+
+namespace epochfs {
+
+// The first four bytes of every frame: "EFS" and the protocol version.
+inline constexpr uint32_t kFrameMagic = 0x01'53'46'45;
+
+enum class FrameType : uint8_t {
+  kHandshake = 1,  // See handshake.h.
+  kIdentity,       // The message is the ticket of `instance_id`. Precedes its first request.
+  kRequest,
+  kResponse,  // If `error_code` is set, the message is the error's text.
+  kPing,      // The server answers with the same frame.
+};
+
+struct FrameHeader {
+  uint32_t magic = kFrameMagic;
+  FrameType type{};
+  ErrorCode error_code{};
+  uint16_t method_id = 0;
+  uint64_t call_id = 0;
+  InstanceId instance_id{};
+  // FrameWriter sets the remaining fields.
+  uint32_t message_size = 0;
+  uint32_t payload_size = 0;
+  uint32_t body_crc = 0;    // Covers the message and the payload.
+  uint32_t header_crc = 0;  // Covers the fields above.
+};
+static_assert(sizeof(FrameHeader) == 40 && std::endian::native == std::endian::little);
+
+// The limit on the instances that announce their identity over one connection.
+inline constexpr size_t kMaxInstanceCountPerConnection = 65536;
+
+// A received frame. It has a buffer of its own, so keeping it retains no other frame.
+struct Frame {
+  FrameHeader header;
+  Bytes message;
+  Bytes payload;
+
+  // Returns the error that the frame carries, if any.
+  Status GetStatus() const;
+};
+
+// Fails with kTooLarge if `body_size` exceeds kMaxFrameSize.
+Status CheckFrameSize(const MethodInfo& method, size_t body_size);
+
+// Encodes frames, and sends all that have accumulated in one gathered write.
+class FrameWriter {
+ public:
+  // Copies `message` and small payload buffers, and references the large ones.
+  void AddFrame(FrameHeader header, std::string_view message = {}, const BytesList& payload = {});
+  // Sends the frames added so far. More may be added while it runs.
+  Task<Status> Flush(Connection& connection);
+  // The bytes added since the last Flush started.
+  size_t size() const { return size_; }
+
+ private:
+  void SealCopiedBytes();
+
+  std::vector<Bytes> buffers_;
+  std::string copied_bytes_;  // Follows buffers_.
+  size_t size_ = 0;
+};
+
+// Splits a byte stream into verified frames. Holds no buffer between frames.
+class FrameDecoder {
+ public:
+  // `max_body_size` limits a frame's message and payload together.
+  explicit FrameDecoder(size_t max_body_size) : max_body_size_(max_body_size) {}
+
+  // Consumes `data` and appends the completed frames. After an error the stream is unusable.
+  Status Decode(std::string_view data, std::vector<Frame>& frames);
+  // The unfilled rest of the current frame's body. The caller may fill its first `size` bytes
+  // directly, and then calls CommitBody.
+  std::span<char> GetMissingBody() const;
+  Status CommitBody(size_t size, std::vector<Frame>& frames);
+
+ private:
+  Status CheckHeader() const;
+
+  size_t max_body_size_;
+  FrameHeader header_;
+  size_t received_header_size_ = 0;
+  MutableBytes body_;
+  size_t received_body_size_ = 0;
+};
+
+// Reads frames from a connection.
+class FrameReader {
+ public:
+  explicit FrameReader(Connection& connection) : connection_(connection) {}
+
+  // Returns every frame that precedes an error before it returns that error.
+  Task<Result<Frame>> ReadFrame();
+
+ private:
+  Status ReadAvailableBytes();
+
+  Connection& connection_;
+  FrameDecoder decoder_{kMaxFrameSize};
+  std::vector<Frame> frames_;
+  size_t next_frame_index_ = 0;
+  Status stream_status_;
+};
+
+}  // namespace epochfs

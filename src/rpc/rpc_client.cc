@@ -1,0 +1,97 @@
+#include "rpc/rpc_client.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "base/metrics.h"
+#include "rpc/channel.h"
+
+namespace epochfs {
+namespace {
+
+const Counter kTimeoutCount("epochfs_rpc_timeouts_total", "Calls that ended by their timeout.");
+
+}  // namespace
+
+class ConnectionPool::Impl {
+ public:
+  Impl(Runtime& runtime, Keyring keyring) : runtime_(runtime), keyring_(std::move(keyring)) {}
+
+  Runtime& runtime() const { return runtime_; }
+  const Keyring& keyring() const { return keyring_; }
+
+  Result<Channel*> GetOrOpenChannel(const Address& address, Lane lane) {
+    ChannelMap& channels = channels_by_lane_[ToInteger(lane)];
+    if (const auto entry = channels.find(address); entry != channels.end()) {
+      if (entry->second->instance_count() < kMaxInstanceCountPerConnection) return entry->second;
+      entry->second->Close({ErrorCode::kUnavailable, "the connection reached its instance limit"});
+    }
+    if (channels.size() >= kMaxConnectionCountPerLane) RETURN_IF_ERROR(EvictChannel(channels));
+    auto channel = std::make_unique<Channel>(runtime_, keyring_, address,
+                                             [&channels, address] { channels.erase(address); });
+    Channel* opened_channel = channels[address] = channel.get();
+    channel_tasks_.Spawn([channel = std::move(channel)] { return channel->Run(); });
+    return opened_channel;
+  }
+
+ private:
+  using ChannelMap = absl::flat_hash_map<Address, Channel*>;
+
+  // Closes the least recently used channel that has no calls.
+  static Status EvictChannel(const ChannelMap& channels) {
+    const auto get_rank = [](const ChannelMap::value_type& entry) {
+      return std::tuple(entry.second->has_calls(), entry.second->last_call_time(),
+                        std::string_view(entry.first));
+    };
+    Channel& channel = *std::ranges::min_element(channels, {}, get_rank)->second;
+    if (channel.has_calls()) {
+      return MakeError(ErrorCode::kUnavailable, "all {} connections of the lane have pending calls",
+                       channels.size());
+    }
+    channel.Close({ErrorCode::kUnavailable, "the connection pool is full"});
+    return {};
+  }
+
+  Runtime& runtime_;
+  Keyring keyring_;
+  std::array<ChannelMap, kLaneCount> channels_by_lane_;
+  TaskScope channel_tasks_;  // Each task owns its channel.
+};
+
+ConnectionPool::ConnectionPool(Runtime& runtime, Keyring keyring)
+    : impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {}
+
+ConnectionPool::~ConnectionPool() = default;
+
+Runtime& ConnectionPool::runtime() const { return impl_->runtime(); }
+
+const Keyring& ConnectionPool::keyring() const { return impl_->keyring(); }
+
+Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& method,
+                                  const Address& address,
+                                  const google::protobuf::MessageLite& request,
+                                  google::protobuf::MessageLite& response, CallOptions options) {
+  std::string message = request.SerializeAsString();
+  CO_RETURN_IF_ERROR(CheckFrameSize(method, message.size() + GetTotalSize(options.payload)));
+  CO_ASSIGN_OR_RETURN(Channel* const channel, impl_->GetOrOpenChannel(address, options.lane));
+  channel->AnnounceIdentity(identity);
+  Channel::Call call(*channel, method.id, identity.instance_id, std::move(message),
+                     std::move(options.payload));
+  co_await runtime().WaitUntil(call.completed, runtime().GetDeadline(options.timeout));
+  if (!call.response) {  // The channel is still open, because closing it completes its calls.
+    kTimeoutCount.Increment();
+    co_return MakeError(ErrorCode::kTimeout, "{} to {} timed out after {} s", method.name,
+                        channel->address(), ToSeconds(options.timeout));
+  }
+  CO_ASSIGN_OR_RETURN(Frame frame, *std::move(call.response));
+  CO_RETURN_IF_ERROR(frame.GetStatus());
+  if (!response.ParseFromArray(frame.message.data(), static_cast<int>(frame.message.size()))) {
+    co_return MakeError(ErrorCode::kCorrupt, "malformed {} response of {} bytes", method.name,
+                        frame.message.size());
+  }
+  if (options.response_payload != nullptr) *options.response_payload = std::move(frame.payload);
+  co_return {};
+}
+
+}  // namespace epochfs

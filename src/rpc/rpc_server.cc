@@ -1,0 +1,217 @@
+#include "rpc/rpc_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "base/metrics.h"
+#include "rpc/frame.h"
+#include "rpc/handshake.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 30s;
+constexpr Duration kAcceptRetryInterval = 200ms;
+// A connection is not read while it exceeds either limit.
+constexpr size_t kMaxPendingRequestBytes = 256 * kMiB;
+constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
+// The approximate memory of one running handler, charged on top of the request's size.
+constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
+
+const Gauge kPeerCount("epochfs_rpc_incoming_connections", "Open connections from callers.");
+const Counter kRequestCount("epochfs_rpc_requests_total", "Requests received.");
+const Counter kRejectedConnectionCount(
+    "epochfs_rpc_rejected_connections_total",
+    "Connections closed because of a malformed frame or a failed handshake.");
+
+// The server's end of one connection. Its handlers share it, because they outlive the connection.
+struct Peer {
+  bool IsOverloaded() const {
+    return pending_request_bytes > kMaxPendingRequestBytes ||
+           writer.size() > kMaxUnsentResponseBytes;
+  }
+  void SendFrame(const FrameHeader& header, std::string_view message = {},
+                 const BytesList& payload = {}) {
+    if (is_closed) return;
+    writer.AddFrame(header, message, payload);
+    output_added.NotifyAll();
+  }
+
+  Role role{};
+  absl::flat_hash_map<InstanceId, bool> has_valid_ticket;
+  size_t pending_request_bytes = 0;
+  bool is_closed = false;
+  FrameWriter writer;
+  Condition output_added;
+  Condition load_decreased;
+};
+
+}  // namespace
+
+class RpcServer::Impl {
+ public:
+  Impl(Runtime& runtime, Keyring keyring) : runtime_(runtime), keyring_(std::move(keyring)) {}
+
+  void Register(const MethodInfo& method, UntypedHandler handler) {
+    const bool is_new = methods_.try_emplace(method.id, method, std::move(handler)).second;
+    CHECK(is_new, "method id={} name={} is already registered", method.id, method.name);
+  }
+
+  Result<Address> Listen(const Address& address) {
+    ASSIGN_OR_RETURN(auto listener, runtime_.network().Listen(address));
+    Address bound_address = listener->GetAddress();
+    tasks_.Spawn(AcceptConnections(std::move(listener)));
+    return bound_address;
+  }
+
+ private:
+  struct RegisteredMethod {
+    MethodInfo info;
+    UntypedHandler handler;
+  };
+
+  Task<> AcceptConnections(std::unique_ptr<Listener> listener) {
+    while (true) {
+      auto connection = co_await listener->Accept();
+      if (connection) {
+        tasks_.Spawn(ServeConnection(*std::move(connection)));
+      } else {
+        LOG(kWarning, "{}", connection.error().message);
+        co_await runtime_.Sleep(kAcceptRetryInterval);
+      }
+    }
+  }
+
+  Task<> ServeConnection(std::unique_ptr<Connection> connection) {
+    kPeerCount.Add(1);
+    const absl::Cleanup decrement_count = [] { kPeerCount.Add(-1); };
+    const auto peer = std::make_shared<Peer>();
+    const Status status = co_await ReceiveRequests(*connection, peer);
+    peer->is_closed = true;
+    peer->writer = {};
+    if (!status && status.error().code != ErrorCode::kUnavailable) {
+      kRejectedConnectionCount.Increment();
+      LOG(kWarning, "closing the connection from {}: {}", connection->GetPeerAddress(),
+          status.error().message);
+    }
+  }
+
+  Task<Status> ReceiveRequests(Connection& connection, const std::shared_ptr<Peer>& peer) {
+    const std::optional<Result<Role>> role = co_await runtime_.RunWithTimeout(
+        AuthenticateClient(runtime_, keyring_, connection), kHandshakeTimeout);
+    if (!role) co_return MakeError(ErrorCode::kTimeout, "the handshake timed out");
+    CO_ASSIGN_OR_RETURN(peer->role, *role);
+    TaskScope scope;
+    scope.Spawn(SendResponses(connection, *peer));
+    FrameReader reader(connection);
+    while (!peer->is_closed) {
+      if (peer->IsOverloaded()) {
+        co_await peer->load_decreased.Wait();
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
+      CO_RETURN_IF_ERROR(HandleFrame(peer, std::move(frame)));
+    }
+    co_return {};
+  }
+
+  Task<> SendResponses(Connection& connection, Peer& peer) {
+    while (!peer.is_closed) {
+      while (peer.writer.size() == 0) co_await peer.output_added.Wait();
+      co_await runtime_.WaitForIdle();
+      peer.is_closed = !co_await peer.writer.Flush(connection);
+      peer.load_decreased.NotifyAll();
+    }
+  }
+
+  Status HandleFrame(const std::shared_ptr<Peer>& peer, Frame frame) {
+    switch (frame.header.type) {
+      case FrameType::kRequest:
+        tasks_.Spawn(HandleRequest(peer, std::move(frame)));
+        return {};
+      case FrameType::kIdentity:
+        return VerifyTicket(*peer, frame.header.instance_id, frame.message.view());
+      case FrameType::kPing:
+        peer->SendFrame({.type = FrameType::kPing});
+        return {};
+      default:
+        return MakeError(ErrorCode::kCorrupt, "unexpected frame type={}", frame.header.type);
+    }
+  }
+
+  Status VerifyTicket(Peer& peer, InstanceId instance_id, std::string_view ticket) const {
+    peer.has_valid_ticket[instance_id] =
+        AreSignaturesEqual(ticket, keyring_.IssueIdentity(peer.role, instance_id).ticket);
+    if (peer.has_valid_ticket.size() <= kMaxInstanceCountPerConnection) return {};
+    return MakeError(ErrorCode::kTooLarge, "more than {} instances on one connection",
+                     kMaxInstanceCountPerConnection);
+  }
+
+  Result<const RegisteredMethod*> AuthorizeRequest(const Peer& peer,
+                                                   const FrameHeader& header) const {
+    const auto entry = methods_.find(header.method_id);
+    if (entry == methods_.end()) {
+      return MakeError(ErrorCode::kUnsupported, "unknown method id={}", header.method_id);
+    }
+    const RegisteredMethod& method = entry->second;
+    if (!ContainsRole(method.info.allowed_roles, peer.role)) {
+      return MakeError(ErrorCode::kNotPermitted, "role={} may not call {}", GetRoleName(peer.role),
+                       method.info.name);
+    }
+    if (header.instance_id == InstanceId{}) return &method;
+    const auto ticket = peer.has_valid_ticket.find(header.instance_id);
+    if (ticket == peer.has_valid_ticket.end() || !ticket->second) {
+      return MakeError(ErrorCode::kUnauthenticated, "invalid ticket for instance_id={} role={}",
+                       header.instance_id, GetRoleName(peer.role));
+    }
+    return &method;
+  }
+
+  // Runs the handler and sends a successful response.
+  Task<Status> ExecuteRequest(Peer& peer, Frame request) {
+    CO_ASSIGN_OR_RETURN(const RegisteredMethod* method, AuthorizeRequest(peer, request.header));
+    CallContext context{.role = peer.role,
+                        .instance_id = request.header.instance_id,
+                        .payload = std::move(request.payload)};
+    CO_ASSIGN_OR_RETURN(const std::string response,
+                        co_await method->handler(context, std::move(request.message)));
+    CO_RETURN_IF_ERROR(
+        CheckFrameSize(method->info, response.size() + GetTotalSize(context.response_payload)));
+    peer.SendFrame({.type = FrameType::kResponse, .call_id = request.header.call_id}, response,
+                   context.response_payload);
+    co_return {};
+  }
+
+  Task<> HandleRequest(std::shared_ptr<Peer> peer, Frame request) {
+    kRequestCount.Increment();
+    const uint64_t call_id = request.header.call_id;
+    const size_t size = request.message.size() + request.payload.size() + kHandlerOverheadBytes;
+    peer->pending_request_bytes += size;
+    if (const Status status = co_await ExecuteRequest(*peer, std::move(request)); !status) {
+      peer->SendFrame(
+          {.type = FrameType::kResponse, .error_code = status.error().code, .call_id = call_id},
+          status.error().message);
+    }
+    peer->pending_request_bytes -= size;
+    peer->load_decreased.NotifyAll();
+  }
+
+  Runtime& runtime_;
+  Keyring keyring_;
+  absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
+  TaskScope tasks_;
+};
+
+RpcServer::RpcServer(Runtime& runtime, Keyring keyring)
+    : impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {}
+
+RpcServer::~RpcServer() = default;
+
+Result<Address> RpcServer::Listen(const Address& address) { return impl_->Listen(address); }
+
+void RpcServer::RegisterUntyped(const MethodInfo& method, UntypedHandler handler) {
+  impl_->Register(method, std::move(handler));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,92 @@
+#include "rpc/frame.h"
+
+#include <absl/strings/escaping.h>
+
+#include "support/simulation/simulator.h"
+
+namespace epochfs {
+namespace {
+
+class RecordingConnection final : public Connection {
+ public:
+  Task<> WaitUntilReadable() override { co_return; }
+  Result<size_t> Read(std::span<char> /*buffer*/) override { return 0; }
+  Task<Status> Write(std::span<const Bytes> buffers) override {
+    written.insert(written.end(), buffers.begin(), buffers.end());
+    co_return {};
+  }
+  Address GetPeerAddress() const override { return {}; }
+
+  BytesList written;
+};
+
+BytesList EncodeRequest(std::string_view message, const BytesList& payload) {
+  FrameWriter writer;
+  writer.AddFrame({.type = FrameType::kRequest, .call_id = 7}, message, payload);
+  RecordingConnection connection;
+  EXPECT_OK(Simulator().Run(writer.Flush(connection)));
+  return connection.written;
+}
+
+std::string EncodeSmallRequest() {
+  return std::string(Concatenate(EncodeRequest("message", {Bytes::Copy("payload")})).view());
+}
+
+TEST(FrameTest, DecodesAStreamSplitAtAnyOffset) {
+  const std::string stream = EncodeSmallRequest() + EncodeSmallRequest();
+  for (size_t offset = 0; offset <= stream.size(); ++offset) {
+    FrameDecoder decoder(kMaxFrameSize);
+    std::vector<Frame> frames;
+    ASSERT_OK(decoder.Decode(stream.substr(0, offset), frames));
+    ASSERT_OK(decoder.Decode(stream.substr(offset), frames));
+    ASSERT_EQ(frames.size(), 2);
+    EXPECT_EQ(frames[1].header.call_id, 7);
+    EXPECT_EQ(frames[1].message.view(), "message");
+    EXPECT_EQ(frames[1].payload.view(), "payload");
+  }
+}
+
+TEST(FrameTest, RejectsEveryFlippedBit) {
+  const std::string encoded = EncodeSmallRequest();
+  for (size_t bit = 0; bit < encoded.size() * 8; ++bit) {
+    std::string corrupted = encoded;
+    corrupted[bit / 8] ^= static_cast<char>(1 << bit % 8);
+    std::vector<Frame> frames;
+    EXPECT_ERROR(FrameDecoder(kMaxFrameSize).Decode(corrupted, frames), ErrorCode::kCorrupt);
+    EXPECT_TRUE(frames.empty());
+  }
+}
+
+TEST(FrameTest, RejectsAnOversizedFrameFromItsHeader) {
+  std::vector<Frame> frames;
+  const std::string header = EncodeSmallRequest().substr(0, sizeof(FrameHeader));
+  EXPECT_OK(FrameDecoder(14).Decode(header, frames));
+  EXPECT_ERROR(FrameDecoder(13).Decode(header, frames), ErrorCode::kCorrupt);
+}
+
+TEST(FrameTest, DoesNotCopyALargePayload) {
+  const Bytes payload = Bytes::FromString(std::string(8 * kKiB, 'x'));
+  EXPECT_EQ(EncodeRequest("message", {payload}).back().data(), payload.data());
+}
+
+TEST(HmacTest, MatchesTheStandardTestVectorOnEveryUse) {
+  const Hmac hmac("Jefe");
+  for (int use = 0; use < 2; ++use) {
+    EXPECT_EQ(absl::BytesToHexString(hmac.Sign({"what do ya ", "want for nothing?"})),
+              "5bdcc146bf60754e6a042426089575c7");
+  }
+}
+
+TEST(KeyringTest, SignatureCoversTheKeyThePurposeAndEveryField) {
+  const Keyring keyring(Role::kServer, std::string(kKeySize, 'k'));
+  const Keyring other_keyring(Role::kServer, std::string(kKeySize, 'o'));
+  const std::string signature = keyring.SignFields("append", {1, 2});
+  EXPECT_TRUE(keyring.VerifySignature(signature, "append", {1, 2}));
+  EXPECT_FALSE(keyring.VerifySignature(signature, "append", {1, 3}));
+  EXPECT_FALSE(keyring.VerifySignature(signature, "delete", {1, 2}));
+  EXPECT_FALSE(keyring.VerifySignature("", "append", {1, 2}));
+  EXPECT_FALSE(other_keyring.VerifySignature(signature, "append", {1, 2}));
+}
+
+}  // namespace
+}  // namespace epochfs

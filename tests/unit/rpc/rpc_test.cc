@@ -1,0 +1,235 @@
+#include <gmock/gmock.h>
+#include <google/protobuf/wrappers.pb.h>
+
+#include "rpc/frame.h"
+#include "rpc/handshake.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "support/simulation/simulator.h"
+
+namespace epochfs {
+namespace {
+
+using Number = google::protobuf::Int64Value;
+
+// Echoes its request and payload.
+constexpr Method<Number, Number> kEcho{{1, "Echo", kAnyRole}};
+// Answers after the requested number of seconds.
+constexpr Method<Number, Number> kSleep{{2, "Sleep", kAnyRole}};
+constexpr Method<Number, Number> kFail{{3, "Fail", Role::kServer | Role::kAdmin}};
+constexpr Method<Number, Number> kUnregistered{{4, "Unregistered", kAnyRole}};
+
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() {
+    server_.Start([this](Runtime& runtime) { return Serve(runtime); });
+  }
+
+  Task<> Serve(Runtime& runtime) {
+    RpcServer server(runtime, keyring_);
+    server.Register(kEcho, [this](CallContext& context, Number& request) -> Task<Result<Number>> {
+      received_values_.push_back(request.value());
+      last_instance_id_ = context.instance_id;
+      context.response_payload = {context.payload};
+      co_return request;
+    });
+    server.Register(kSleep, [&](CallContext&, Number& request) -> Task<Result<Number>> {
+      received_values_.push_back(request.value());
+      co_await runtime.Sleep(request.value() * 1s);
+      co_return request;
+    });
+    server.Register(kFail, [](CallContext&, Number& request) -> Task<Result<Number>> {
+      co_return MakeError(ErrorCode::kNoSpace, "value={}", request.value());
+    });
+    for (uint16_t port = 7000; port < 7000 + port_count_; ++port) {
+      EXPECT_OK(server.Listen(server_.GetAddress(port)));
+    }
+    co_await std::suspend_always();
+  }
+
+  Task<Result<int64_t>> Call(RpcClient client, const Method<Number, Number>& method, int64_t value,
+                             CallOptions options = {}) {
+    Number request;
+    request.set_value(value);
+    CO_ASSIGN_OR_RETURN(const Number response,
+                        co_await client.Call(method, address_, request, std::move(options)));
+    co_return response.value();
+  }
+  Result<int64_t> RunCall(const Method<Number, Number>& method, int64_t value,
+                          CallOptions options = {}) {
+    return simulator_.Run(Call(client_, method, value, std::move(options)));
+  }
+  size_t GetConnectionCount() { return network_.GetConnectionCount(server_); }
+
+  const Keyring keyring_{Role::kServer, std::string(kKeySize, 'k')};
+  uint16_t port_count_ = 1;
+  Address address_ = "server:7000";
+  std::vector<int64_t> received_values_;
+  InstanceId last_instance_id_{};
+  Simulator simulator_;
+  SimulatedNetwork& network_ = simulator_.network();
+  SimulatedProcess& driver_ = simulator_.driver();
+  SimulatedProcess& server_ = simulator_.AddProcess("server");
+  ConnectionPool pool_{driver_, keyring_.DeriveKeyring(Role::kClient)};
+  RpcClient client_{pool_};
+};
+
+TEST_F(RpcTest, EchoesPayloadsUpToTheFrameLimit) {
+  for (const size_t size : {size_t{0}, size_t{1}, 70 * kKiB, kMaxFrameSize}) {
+    const Bytes payload = Bytes::FromString(driver_.GetSecureRandomBytes(size));
+    Bytes response_payload;
+    ASSERT_OK(RunCall(kEcho, 0, {.payload = {payload}, .response_payload = &response_payload}));
+    EXPECT_TRUE(response_payload.view() == payload.view()) << "size=" << size;
+  }
+  const Bytes oversized = MutableBytes(kMaxFrameSize + 1).Share();
+  EXPECT_ERROR(RunCall(kEcho, 0, {.payload = {oversized}}), ErrorCode::kTooLarge);
+}
+
+TEST_F(RpcTest, ConcurrentCallsStartInOrderOnOneConnection) {
+  std::vector<Task<Result<int64_t>>> calls;
+  std::vector<int64_t> values;
+  for (int64_t value = 0; value < 1000; ++value) {
+    calls.push_back(Call(client_, kEcho, value));
+    values.push_back(value);
+  }
+  EXPECT_THAT(simulator_.Run(WaitForAll(std::move(calls))), testing::ElementsAreArray(values));
+  EXPECT_EQ(received_values_, values);
+  EXPECT_EQ(GetConnectionCount(), 1);
+}
+
+TEST_F(RpcTest, EnforcesRolesAndReturnsHandlerErrors) {
+  EXPECT_ERROR(RunCall(kFail, 5), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(RunCall(kUnregistered, 5), ErrorCode::kUnsupported);
+  ConnectionPool admin_pool(driver_, keyring_.DeriveKeyring(Role::kAdmin));
+  const auto result = simulator_.Run(Call(RpcClient(admin_pool), kFail, 5));
+  EXPECT_ERROR(result, ErrorCode::kNoSpace);
+  EXPECT_EQ(result.error().message, "value=5");
+}
+
+TEST_F(RpcTest, RejectsTheKeyOfAnotherRole) {
+  ConnectionPool pool(driver_, Keyring(Role::kAdmin, pool_.keyring().key()));
+  EXPECT_ERROR(simulator_.Run(Call(RpcClient(pool), kEcho, 1)), ErrorCode::kUnauthenticated);
+  EXPECT_TRUE(received_values_.empty());
+}
+
+TEST_F(RpcTest, ServerRejectsAWrongClientProof) {
+  ASSERT_OK_AND_ASSIGN(const auto connection, simulator_.Run(driver_.network().Connect(address_)));
+  FrameWriter writer;
+  writer.AddFrame({.type = FrameType::kHandshake},
+                  std::string(17, static_cast<char>(Role::kClient)));
+  writer.AddFrame({.type = FrameType::kHandshake}, std::string(kSignatureSize, 'x'));
+  writer.AddFrame({.type = FrameType::kRequest, .method_id = kEcho.id});
+  ASSERT_OK(simulator_.Run(writer.Flush(*connection)));
+  simulator_.RunFor(1s);
+  EXPECT_EQ(GetConnectionCount(), 0);
+  EXPECT_TRUE(received_values_.empty());
+}
+
+TEST_F(RpcTest, TicketIsBoundToItsInstanceAndRole) {
+  const Identity identity = keyring_.IssueIdentity(Role::kClient, InstanceId{7});
+  const auto call_as = [&](const Identity& caller) {
+    return simulator_.Run(Call(RpcClient(pool_, caller), kEcho, 1));
+  };
+  EXPECT_ERROR(call_as({InstanceId{8}, identity.ticket}), ErrorCode::kUnauthenticated);
+  EXPECT_ERROR(call_as(keyring_.IssueIdentity(Role::kServer, InstanceId{7})),
+               ErrorCode::kUnauthenticated);
+  EXPECT_OK(call_as(identity));
+  EXPECT_EQ(last_instance_id_, InstanceId{7});
+}
+
+TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnection) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const auto connection, co_await driver_.network().Connect(address_));
+    CO_ASSERT_OK(co_await AuthenticateToServer(driver_, pool_.keyring(), *connection));
+    const Bytes random_bytes = Bytes::FromString(driver_.GetSecureRandomBytes(100));
+    CO_ASSERT_OK(co_await connection->Write({&random_bytes, 1}));
+    co_await driver_.Sleep(1s);
+    CO_ASSERT_EQ(GetConnectionCount(), 1U);
+  });
+  EXPECT_OK(RunCall(kEcho, 2));
+}
+
+TEST_F(RpcTest, CrashFailsPendingCallsAndRefusesNewOnes) {
+  Timer timer;
+  driver_.StartTimer(timer, driver_.GetDeadline(1s), [this] { server_.Crash(); });
+  EXPECT_ERROR(RunCall(kSleep, 3), ErrorCode::kUnavailable);
+  EXPECT_ERROR(RunCall(kEcho, 1), ErrorCode::kConnectionRefused);
+  server_.Restart();
+  EXPECT_OK(RunCall(kEcho, 1));
+}
+
+TEST_F(RpcTest, ReconnectsAfterAPowerLoss) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  server_.CutPower();
+  EXPECT_ERROR(RunCall(kEcho, 2, {.timeout = 1s}), ErrorCode::kTimeout);
+  server_.Restart();
+  simulator_.RunFor(10ms);
+  EXPECT_OK(RunCall(kEcho, 3));
+  EXPECT_THAT(received_values_, testing::ElementsAre(1, 3));
+}
+
+TEST_F(RpcTest, TimeoutDoesNotFailOtherCallsToAResponsiveServer) {
+  std::vector<Task<Result<int64_t>>> calls;
+  calls.push_back(Call(client_, kSleep, 100, {.timeout = 1s}));
+  calls.push_back(Call(client_, kSleep, 100, {.timeout = 200s}));
+  const auto results = simulator_.Run(WaitForAll(std::move(calls)));
+  EXPECT_ERROR(results[0], ErrorCode::kTimeout);
+  EXPECT_OK(results[1]);
+}
+
+TEST_F(RpcTest, ReplacesAConnectionThatStaysSilent) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  network_.Block(server_, driver_);
+  EXPECT_ERROR(RunCall(kEcho, 2), ErrorCode::kTimeout);
+  EXPECT_ERROR(RunCall(kEcho, 3, {.timeout = 1min}), ErrorCode::kUnavailable);
+  EXPECT_EQ(simulator_.GetTracePointCount("rpc.probe_timed_out"), 1);
+  network_.Heal();
+  EXPECT_EQ(RunCall(kEcho, 4), 4);
+}
+
+TEST_F(RpcTest, StalledConnectionDropsRequestsThatTimedOut) {
+  ASSERT_OK(RunCall(kEcho, 0));
+  server_.Pause();
+  const Bytes payload = Bytes::FromString(std::string(kMiB, 'x'));
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_ERROR(RunCall(kEcho, 1, {.timeout = 10ms, .payload = {payload}}), ErrorCode::kTimeout);
+  }
+  server_.Resume();
+  EXPECT_OK(RunCall(kEcho, 2));
+  EXPECT_LT(received_values_.size(), 10);
+}
+
+TEST_F(RpcTest, ServerBoundsThePendingRequestsOfAConnection) {
+  const Bytes payload = Bytes::FromString(std::string(16 * kMiB, 'x'));
+  TaskScope scope;
+  for (int index = 0; index < 20; ++index) {
+    scope.Spawn(
+        [&]() -> Task<> { EXPECT_OK(co_await Call(client_, kSleep, 2, {.payload = {payload}})); });
+  }
+  simulator_.RunFor(1s);
+  EXPECT_EQ(received_values_.size(), 16);
+  simulator_.Run(scope.Join());
+}
+
+TEST_F(RpcTest, ClosesIdleConnections) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  ASSERT_OK(RunCall(kEcho, 1, {.lane = Lane::kData}));
+  EXPECT_EQ(GetConnectionCount(), 2);
+  simulator_.RunFor(3min);
+  EXPECT_EQ(GetConnectionCount(), 0);
+  EXPECT_OK(RunCall(kEcho, 1));
+}
+
+TEST_F(RpcTest, PoolIsBounded) {
+  port_count_ = kMaxConnectionCountPerLane + 10;
+  server_.Restart();
+  for (uint16_t index = 0; index < port_count_; ++index) {
+    address_ = server_.GetAddress(7000 + index);
+    ASSERT_OK(RunCall(kEcho, index));
+  }
+  EXPECT_EQ(GetConnectionCount(), kMaxConnectionCountPerLane);
+}
+
+}  // namespace
+}  // namespace epochfs
