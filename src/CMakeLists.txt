@@ -29,7 +29,7 @@ add_module(storage epochfs_stream)
 
 add_module(shard epochfs_stream)
 
-add_module(feed epochfs_shard PkgConfig::zstd)
+add_module(feed epochfs_shard PkgConfig::libzstd)
 
 add_module(metadata epochfs_feed)
 
