@@ -58,6 +58,8 @@ enum class ErrorCode : uint8_t {
 struct Error {
   ErrorCode code;
   std::string message;  // Names the parameters and values involved.
+
+  bool operator==(const Error&) const = default;
 };
 
 template <typename T>
