@@ -20,6 +20,7 @@ SegmentAppender::SegmentAppender(StorageClient& storage, pb::SegmentGrant grant,
       changed_(changed),
       resend_backoff_(storage.runtime(), 20ms, 500ms) {
   *request_.mutable_grant() = std::move(grant);
+  request_.set_is_bulk(lane == Lane::kData);
 }
 
 void SegmentAppender::AppendFirst(PendingRecordList& records) {

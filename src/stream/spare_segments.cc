@@ -23,7 +23,7 @@ SegmentHealth SpareSegments::GetHealth(const pb::SegmentGrant& grant) const {
     return SegmentHealth::kUnusable;
   }
   SegmentHealth health = SegmentHealth::kHealthy;
-  for (const NodeId node_id : group->nodes) {
+  for (const NodeId node_id : group->node_ids) {
     const NodeHealth node_health = storage_.GetNodeHealth(node_id);
     if (node_health == NodeHealth::kDown) return SegmentHealth::kDown;
     if (node_health == NodeHealth::kSuspect) health = SegmentHealth::kSuspect;

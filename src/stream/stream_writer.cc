@@ -16,8 +16,6 @@ namespace {
 
 // Bounds the bytes that one resend repeats, and the tail that recovery may have to copy.
 constexpr uint64_t kMaxInFlightBytes = 8 * kMiB;
-// Bounds the records that recovery lists for one segment.
-constexpr uint64_t kMaxSegmentRecordCount = 16384;
 constexpr Duration kMinResendTimeout = 250ms;
 // Applies if a replica was suspect before the segment's first append.
 constexpr Duration kMinSuspectResendTimeout = 10ms;
@@ -80,7 +78,6 @@ class StreamWriter::Impl {
   void Abort(Error error) {
     if (!status_) return;
     status_ = std::unexpected(std::move(error));
-    spares_.CancelRequest();
     segments_.clear();
     unsent_records_.clear();
     for (const auto& [sequence, pending] : pending_writes_) pending->finished.NotifyAll();
@@ -153,6 +150,8 @@ class StreamWriter::Impl {
         co_await storage_.runtime().WaitUntil(changed_, GetNextCheckTime());
       }
     }
+    // Not in Abort, which the allocator may call from inside the request.
+    if (!status_) spares_.CancelRequest();
   }
 
   Status RunStep() {
