@@ -26,14 +26,14 @@ bool WriteAndSync(const FileDescriptor& file, std::string_view content) {
   return fsync(file.get()) == 0;
 }
 
+}  // namespace
+
 Status SyncParentDirectory(const std::string& path) {
   const std::string parent_path = std::filesystem::path(path).replace_filename(".");
   const FileDescriptor parent(open(parent_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!parent.is_valid() || fsync(parent.get()) != 0) return MakeSystemError(errno, parent_path);
   return {};
 }
-
-}  // namespace
 
 Result<std::string> ReadTextFile(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));

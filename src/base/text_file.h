@@ -19,4 +19,7 @@ Status ReplaceTextFile(const std::string& path, std::string_view content, mode_t
 // Creates `path` and its missing ancestors, durably.
 Status CreateDirectoryTree(const std::string& path);
 
+// Makes the creation, renaming or removal of `path` durable.
+Status SyncParentDirectory(const std::string& path);
+
 }  // namespace epochfs

@@ -7,12 +7,12 @@
 #include "base/metrics.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
+#include "runtime/accept_loop.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 30s;
-constexpr Duration kAcceptRetryInterval = 200ms;
 // A connection is not read while it exceeds either limit.
 constexpr size_t kMaxPendingRequestBytes = 256 * kMiB;
 constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
@@ -59,10 +59,8 @@ class RpcServer::Impl {
   }
 
   Result<Address> Listen(const Address& address) {
-    ASSIGN_OR_RETURN(auto listener, runtime_.network().Listen(address));
-    Address bound_address = listener->GetAddress();
-    tasks_.Spawn(AcceptConnections(std::move(listener)));
-    return bound_address;
+    return StartAcceptLoop(runtime_, tasks_, address,
+                           std::bind_front(&Impl::ServeConnection, this));
   }
 
  private:
@@ -70,18 +68,6 @@ class RpcServer::Impl {
     MethodInfo info;
     UntypedHandler handler;
   };
-
-  Task<> AcceptConnections(std::unique_ptr<Listener> listener) {
-    while (true) {
-      auto connection = co_await listener->Accept();
-      if (connection) {
-        tasks_.Spawn(ServeConnection(*std::move(connection)));
-      } else {
-        LOG(kWarning, "{}", connection.error().message);
-        co_await runtime_.Sleep(kAcceptRetryInterval);
-      }
-    }
-  }
 
   Task<> ServeConnection(std::unique_ptr<Connection> connection) {
     kPeerCount.Add(1);

@@ -42,6 +42,7 @@ class Disk {
   virtual ~Disk() = default;
   virtual Task<Result<std::unique_ptr<DiskFile>>> OpenFile(std::string path,
                                                            DiskFileOptions options) = 0;
+  // Reads a file of at most 16 MiB.
   virtual Task<Result<std::string>> ReadFile(std::string path) = 0;
   // Creates or replaces a small file, atomically and durably.
   virtual Task<Status> ReplaceFile(std::string path, std::string content) = 0;

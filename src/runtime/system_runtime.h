@@ -9,6 +9,14 @@
 
 namespace epochfs {
 
+// Keeps a file descriptor registered with the event loop. It does not own the descriptor, and must
+// be destroyed before the descriptor is closed.
+class DescriptorWatcher {
+ public:
+  virtual ~DescriptorWatcher() = default;
+  virtual Task<> WaitUntilReadable() = 0;
+};
+
 class SystemRuntime : public Runtime {
  public:
   static std::unique_ptr<SystemRuntime> Create();
@@ -30,7 +38,9 @@ class SystemRuntime : public Runtime {
   // must own everything that it uses.
   virtual Task<> RunOnWorker(std::move_only_function<void()> function) = 0;
   // Waits until the caller's non-blocking `file_descriptor` is readable.
-  virtual Task<> WaitUntilReadable(int file_descriptor) = 0;
+  Task<> WaitUntilReadable(int file_descriptor);
+  // The same for repeated waits, with fewer system calls. One watcher per descriptor.
+  virtual std::unique_ptr<DescriptorWatcher> WatchDescriptor(int file_descriptor) = 0;
   // Waits for SIGINT or SIGTERM.
   virtual Task<> WaitForTerminationSignal() = 0;
 };

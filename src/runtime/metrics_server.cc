@@ -1,0 +1,71 @@
+#include "runtime/metrics_server.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <sstream>
+
+#include "base/metrics.h"
+#include "runtime/accept_loop.h"
+
+namespace epochfs {
+namespace {
+
+namespace http = boost::beast::http;
+using Request = http::request<http::empty_body>;
+
+constexpr Duration kRequestTimeout = 30s;
+constexpr size_t kReadSize = 4 * kKiB;
+
+// Beast's parser limits the header to 8 KiB.
+Task<Result<Request>> ReadRequest(Connection& connection) {
+  http::request_parser<http::empty_body> parser;
+  boost::beast::flat_buffer buffer;
+  while (!parser.is_header_done()) {
+    co_await connection.WaitUntilReadable();
+    char* const data = static_cast<char*>(buffer.prepare(kReadSize).data());
+    CO_ASSIGN_OR_RETURN(const size_t size, connection.Read({data, kReadSize}));
+    buffer.commit(size);
+    boost::system::error_code error;
+    buffer.consume(parser.put(buffer.data(), error));
+    if (error && error != http::error::need_more) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "malformed HTTP request: {}",
+                          error.message());
+    }
+  }
+  co_return parser.release();
+}
+
+Bytes MakeResponse(const Result<Request>& request) {
+  http::response<http::string_body> response;
+  if (!request) {
+    response.result(http::status::bad_request);
+    response.body() = request.error().message + "\n";
+  } else if (request->method() == http::verb::get && request->target() == "/metrics") {
+    response.body() = SerializeMetrics();
+  } else {
+    response.result(http::status::not_found);
+    response.body() = "only GET /metrics is served\n";
+  }
+  response.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
+  response.keep_alive(false);
+  response.prepare_payload();
+  std::ostringstream stream;
+  stream << response;
+  return Bytes::FromString(std::move(stream).str());
+}
+
+Task<Status> ServeRequest(std::unique_ptr<Connection> connection) {
+  const Bytes response = MakeResponse(co_await ReadRequest(*connection));
+  co_return co_await connection->Write({&response, 1});
+}
+
+}  // namespace
+
+Result<Address> MetricsServer::Listen(const Address& address) {
+  return StartAcceptLoop(
+      runtime_, tasks_, address, [this](std::unique_ptr<Connection> connection) -> Task<> {
+        co_await runtime_.RunWithTimeout(ServeRequest(std::move(connection)), kRequestTimeout);
+      });
+}
+
+}  // namespace epochfs

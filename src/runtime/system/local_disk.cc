@@ -1,0 +1,201 @@
+#include "runtime/system/local_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+#include <span>
+
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+#include "runtime/system/rocksdb_store.h"
+
+namespace epochfs {
+namespace {
+
+constexpr mode_t kFileMode = 0600;
+// A read up to this size is served on the event loop if the page cache has all of it.
+constexpr size_t kMaxInlineReadSize = 256 * kKiB;
+
+// The blocking operations on one file. Pending worker functions share it.
+struct BlockingFile {
+  Result<Bytes> Read(uint64_t offset, const MutableBytes& buffer) const {
+    size_t total_size = 0;
+    // A direct read is unaligned only at the end of the file.
+    while (total_size < buffer.size() && (!is_direct || total_size % kDiskBlockSize == 0)) {
+      const ssize_t size = pread(descriptor.get(), buffer.data() + total_size,
+                                 buffer.size() - total_size, offset + total_size);
+      if (size < 0)
+        return MakeSystemError(errno, fmt::format("read {} at offset={}", path, offset));
+      if (size == 0) break;
+      total_size += size;
+    }
+    return buffer.Share().Slice(0, total_size);
+  }
+
+  Status Write(uint64_t offset, BytesList data, int flags) const {
+    for (std::span<Bytes> unwritten = data; !unwritten.empty();) {
+      absl::InlinedVector<iovec, 4> vectors;
+      for (const Bytes& bytes : unwritten.first(std::min<size_t>(unwritten.size(), IOV_MAX))) {
+        vectors.push_back({.iov_base = const_cast<char*>(bytes.data()), .iov_len = bytes.size()});
+      }
+      const ssize_t result =
+          pwritev2(descriptor.get(), vectors.data(), vectors.size(), offset, flags);
+      if (result < 0)
+        return MakeSystemError(errno, fmt::format("write {} at offset={}", path, offset));
+      offset += result;
+      size_t size = result;
+      for (; !unwritten.empty() && size >= unwritten[0].size(); unwritten = unwritten.subspan(1)) {
+        size -= unwritten[0].size();
+      }
+      if (size > 0) unwritten[0] = unwritten[0].Slice(size);
+    }
+    return {};
+  }
+
+  Status Sync() const {
+    if (fdatasync(descriptor.get()) != 0) return MakeSystemError(errno, "sync " + path);
+    return {};
+  }
+
+  Result<uint64_t> GetSize() const {
+    struct stat attributes{};
+    if (fstat(descriptor.get(), &attributes) != 0) return MakeSystemError(errno, "stat " + path);
+    return attributes.st_size;
+  }
+
+  std::string path;
+  FileDescriptor descriptor;
+  bool is_direct;
+};
+
+Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions options) {
+  const int flags = (options.should_create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0);
+  FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | flags, kFileMode));
+  if (!descriptor.is_valid()) return MakeSystemError(errno, "open " + path);
+  if (options.should_create) RETURN_IF_ERROR(SyncParentDirectory(path));
+  return BlockingFile{
+      .path = path, .descriptor = std::move(descriptor), .is_direct = options.is_direct};
+}
+
+class LocalFile final : public DiskFile {
+ public:
+  LocalFile(WorkerPool& read_workers, WorkerPool& write_workers, BlockingFile file)
+      : read_workers_(read_workers),
+        write_workers_(write_workers),
+        file_(std::make_shared<const BlockingFile>(std::move(file))) {}
+
+  Task<Result<Bytes>> Read(uint64_t offset, size_t length) override {
+    const MutableBytes buffer(length, file_->is_direct ? kDiskBlockSize : 1);
+    if (!file_->is_direct && length <= kMaxInlineReadSize) {
+      const iovec vector{.iov_base = buffer.data(), .iov_len = length};
+      const ssize_t size = preadv2(file_->descriptor.get(), &vector, 1, offset, RWF_NOWAIT);
+      if (std::cmp_equal(size, length)) co_return buffer.Share();
+    }
+    co_return co_await read_workers_.Evaluate(
+        [file = file_, offset, buffer] { return file->Read(offset, buffer); });
+  }
+
+  Task<Status> Write(uint64_t offset, BytesList data) override {
+    return write_workers_.Evaluate(
+        std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), 0));
+  }
+
+  Task<Status> WriteAndSync(uint64_t offset, BytesList data) override {
+    return write_workers_.Evaluate(
+        std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), RWF_DSYNC));
+  }
+
+  Task<Status> Sync() override {
+    return write_workers_.Evaluate(std::bind_front(&BlockingFile::Sync, file_));
+  }
+
+  Task<Result<uint64_t>> GetSize() override {
+    return read_workers_.Evaluate(std::bind_front(&BlockingFile::GetSize, file_));
+  }
+
+ private:
+  WorkerPool& read_workers_;
+  WorkerPool& write_workers_;
+  std::shared_ptr<const BlockingFile> file_;
+};
+
+class LocalDisk final : public Disk {
+ public:
+  LocalDisk(WorkerPool& workers, WorkerPool& file_write_workers)
+      : workers_(workers), file_write_workers_(file_write_workers) {}
+
+  Task<Result<std::unique_ptr<DiskFile>>> OpenFile(std::string path,
+                                                   DiskFileOptions options) override {
+    CO_ASSIGN_OR_RETURN(BlockingFile file, co_await workers_.Evaluate(
+                                               std::bind_front(OpenBlockingFile, path, options)));
+    co_return std::make_unique<LocalFile>(workers_, file_write_workers_, std::move(file));
+  }
+
+  Task<Result<std::string>> ReadFile(std::string path) override {
+    return workers_.Evaluate([path] { return ReadTextFile(path); });
+  }
+
+  Task<Status> ReplaceFile(std::string path, std::string content) override {
+    return workers_.Evaluate(
+        [path, content = std::move(content)] { return ReplaceTextFile(path, content, kFileMode); });
+  }
+
+  Task<Status> CreateDirectories(std::string path) override {
+    return workers_.Evaluate([path] { return CreateDirectoryTree(path); });
+  }
+
+  Task<Result<std::vector<std::string>>> ListDirectory(std::string path) override {
+    return workers_.Evaluate([path]() -> Result<std::vector<std::string>> {
+      std::vector<std::string> names;
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(path, error), end; entry != end;
+           entry.increment(error)) {
+        names.push_back(entry->path().filename());
+      }
+      if (error) return MakeSystemError(error.value(), "list " + path);
+      std::ranges::sort(names);
+      return names;
+    });
+  }
+
+  Task<Status> Rename(std::string old_path, std::string new_path) override {
+    return workers_.Evaluate([old_path, new_path]() -> Status {
+      if (rename(old_path.c_str(), new_path.c_str()) != 0) {
+        return MakeSystemError(errno, fmt::format("rename {} to {}", old_path, new_path));
+      }
+      RETURN_IF_ERROR(SyncParentDirectory(new_path));
+      return SyncParentDirectory(old_path);
+    });
+  }
+
+  Task<Status> RemoveAll(std::string path) override {
+    return workers_.Evaluate([path]() -> Status {
+      std::error_code error;
+      const uintmax_t removed_count = std::filesystem::remove_all(path, error);
+      if (error) return MakeSystemError(error.value(), "remove " + path);
+      return removed_count > 0 ? SyncParentDirectory(path) : Status();
+    });
+  }
+
+  Task<Result<std::unique_ptr<KeyValueStore>>> OpenKeyValueStore(
+      std::string directory, KeyValueStoreOptions options) override {
+    CO_RETURN_IF_ERROR(co_await CreateDirectories(directory));
+    co_return co_await OpenRocksDbStore(workers_, std::move(directory), options);
+  }
+
+ private:
+  WorkerPool& workers_;
+  WorkerPool& file_write_workers_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> CreateLocalDisk(WorkerPool& workers, WorkerPool& file_write_workers) {
+  return std::make_unique<LocalDisk>(workers, file_write_workers);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,185 @@
+#include "runtime/system/rocksdb_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+
+#include <algorithm>
+#include <shared_mutex>
+
+namespace epochfs {
+namespace {
+
+// A table is compacted early if this many of any kDeletionWindowSize consecutive entries are
+// tombstones, so that scans of ranges with many deleted keys stay fast.
+constexpr size_t kDeletionTriggerCount = 8192;
+constexpr size_t kDeletionWindowSize = 16384;
+constexpr double kBloomBitsPerKey = 10;
+
+Status ConvertStatus(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  ErrorCode code = ErrorCode::kIo;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  if (status.IsCorruption()) code = ErrorCode::kCorrupt;
+  return MakeError(code, "RocksDB: {}", status.ToString());
+}
+
+// Half of the budget is the block cache, with the index and filter blocks; half is two memtables.
+rocksdb::Options MakeOptions(uint64_t memory_budget_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(memory_budget_bytes / 2);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowSize, kDeletionTriggerCount));
+  options.write_buffer_size = memory_budget_bytes / 4;
+  options.max_write_buffer_number = 2;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base =
+      options.write_buffer_size * options.level0_file_num_compaction_trigger;
+  options.max_file_opening_threads = 1;
+  options.bytes_per_sync = 1 * kMiB;  // Spreads writeback, which competes with commits.
+  options.allow_fallocate = false;
+  options.avoid_flush_during_shutdown = true;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+Result<std::optional<std::string>> GetValue(rocksdb::DB& database, std::string_view key,
+                                            rocksdb::ReadTier read_tier) {
+  rocksdb::ReadOptions options;
+  options.read_tier = read_tier;
+  std::string value;
+  const rocksdb::Status status = database.Get(options, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  if (status.IsIncomplete()) return MakeError(ErrorCode::kWouldBlock, "not cached");
+  RETURN_IF_ERROR(ConvertStatus(status));
+  return value;
+}
+
+Result<std::vector<KeyValue>> ScanRange(rocksdb::DB& database, rocksdb::Slice begin_key,
+                                        rocksdb::Slice end_key, size_t max_count) {
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &end_key;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  std::vector<KeyValue> pairs;
+  for (iterator->Seek(begin_key); iterator->Valid() && pairs.size() < max_count;) {
+    pairs.push_back({.key = iterator->key().ToString(), .value = iterator->value().ToString()});
+    if (pairs.size() < max_count) iterator->Next();  // Next may have to skip many tombstones.
+  }
+  RETURN_IF_ERROR(ConvertStatus(iterator->status()));
+  return pairs;
+}
+
+Status WriteUpdates(rocksdb::DB& database, const std::vector<KeyUpdate>& updates) {
+  rocksdb::WriteBatch batch;
+  for (const auto& [key, value] : updates) {
+    RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key)));
+  }
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return ConvertStatus(database.Write(options, &batch));
+}
+
+Status FlushMemtables(rocksdb::DB& database) {
+  return ConvertStatus(database.Flush(rocksdb::FlushOptions()));
+}
+
+Result<std::vector<CheckpointFile>> WriteCheckpoint(rocksdb::DB& database,
+                                                    const std::string& directory) {
+  rocksdb::Checkpoint* created_checkpoint = nullptr;
+  RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(&database, &created_checkpoint)));
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created_checkpoint);
+  RETURN_IF_ERROR(ConvertStatus(checkpoint->CreateCheckpoint(directory)));
+  std::vector<rocksdb::Env::FileAttributes> entries;
+  RETURN_IF_ERROR(ConvertStatus(database.GetEnv()->GetChildrenFileAttributes(directory, &entries)));
+  std::vector<CheckpointFile> files;
+  files.reserve(entries.size());
+  for (const auto& [name, size] : entries) {
+    files.push_back({.name = name, .size = size, .is_immutable = name.ends_with(".sst")});
+  }
+  return files;
+}
+
+class RocksDbStore final : public KeyValueStore {
+  // Calls function(database, arguments...) on a worker.
+  template <typename T, typename... Parameters, typename... Arguments>
+  Task<T> RunOnWorker(T (*function)(rocksdb::DB&, Parameters...), Arguments... arguments) {
+    return workers_.Evaluate(
+        [state = state_, function, ... arguments = std::move(arguments)]() -> T {
+          const std::shared_lock lock(state->mutex);
+          if (!state->database) return MakeError(ErrorCode::kIo, "the store is closed");
+          return function(*state->database, arguments...);
+        });
+  }
+
+ public:
+  RocksDbStore(WorkerPool& workers, std::unique_ptr<rocksdb::DB> database) : workers_(workers) {
+    state_->database = std::move(database);
+  }
+
+  ~RocksDbStore() override {
+    const std::unique_lock lock(state_->mutex);
+    state_->database.reset();
+  }
+
+  Result<std::optional<std::string>> GetIfCached(std::string_view key) override {
+    return GetValue(*state_->database, key, rocksdb::kBlockCacheTier);
+  }
+  Task<Result<std::optional<std::string>>> Get(std::string key) override {
+    return RunOnWorker(GetValue, std::move(key), rocksdb::kReadAllTier);
+  }
+  Task<Result<std::vector<KeyValue>>> Scan(std::string begin_key, std::string end_key,
+                                           size_t max_count) override {
+    return RunOnWorker(ScanRange, std::move(begin_key), std::move(end_key), max_count);
+  }
+  Task<Status> Write(std::vector<KeyUpdate> batch) override {
+    return RunOnWorker(WriteUpdates, std::move(batch));
+  }
+  Task<Status> Flush() override { return RunOnWorker(FlushMemtables); }
+  Task<Result<std::vector<CheckpointFile>>> CreateCheckpoint(std::string directory) override {
+    return RunOnWorker(WriteCheckpoint, std::move(directory));
+  }
+
+ private:
+  // Shared with the worker functions, which outlive the store if their tasks were cancelled.
+  struct State {
+    std::shared_mutex mutex;  // Exclusive only for closing.
+    std::unique_ptr<rocksdb::DB> database;
+  };
+
+  WorkerPool& workers_;
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<KeyValueStore>>> OpenRocksDbStore(WorkerPool& workers,
+                                                              std::string directory,
+                                                              KeyValueStoreOptions options) {
+  return workers.Evaluate(
+      [&workers, directory, options]() -> Result<std::unique_ptr<KeyValueStore>> {
+        rocksdb::DB* database = nullptr;
+        RETURN_IF_ERROR(ConvertStatus(
+            rocksdb::DB::Open(MakeOptions(options.memory_budget_bytes), directory, &database)));
+        return std::make_unique<RocksDbStore>(workers, std::unique_ptr<rocksdb::DB>(database));
+      });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,50 @@
+#include "runtime/system/worker_pool.h"
+
+#include <pthread.h>
+
+#include "runtime/system/completion.h"
+
+namespace epochfs {
+
+WorkerPool::~WorkerPool() {
+  const std::scoped_lock lock(mutex_);
+  is_stopping_ = true;
+  job_added_.notify_all();
+}
+
+Task<> WorkerPool::Run(std::move_only_function<void()> function) {
+  const Completion<> finished;
+  AddJob([this, function = std::move(function), notify = finished.GetHandler()]() mutable {
+    function();
+    runtime_.Post([function = std::move(function), notify = std::move(notify)] { notify(); });
+  });
+  co_await finished.Wait();
+}
+
+void WorkerPool::AddJob(std::move_only_function<void()> job) {
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  if (jobs_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
+    threads_.emplace_back([this] { RunJobs(); });
+  }
+  lock.unlock();
+  job_added_.notify_one();
+}
+
+void WorkerPool::RunJobs() {
+  pthread_setname_np(pthread_self(), "epochfs-worker");
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_thread_count_;
+    job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    --idle_thread_count_;
+    if (jobs_.empty()) return;
+    std::move_only_function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+    lock.lock();
+  }
+}
+
+}  // namespace epochfs

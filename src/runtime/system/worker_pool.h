@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "runtime/system_runtime.h"
+
+namespace epochfs {
+
+// Threads for blocking calls. A thread starts only when all existing ones are busy.
+class WorkerPool {
+ public:
+  WorkerPool(SystemRuntime& runtime, size_t max_thread_count)
+      : runtime_(runtime), max_thread_count_(max_thread_count) {}
+  // Waits for the queued functions.
+  ~WorkerPool();
+
+  // See SystemRuntime::RunOnWorker. `function` is destroyed on the event loop.
+  Task<> Run(std::move_only_function<void()> function);
+  // The same for a function with a result.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> Evaluate(Function function) {
+    auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
+    co_await Run(
+        [result, function = std::move(function)]() mutable { result->emplace(function()); });
+    co_return std::move(**result);
+  }
+
+ private:
+  void AddJob(std::move_only_function<void()> job);
+  void RunJobs();
+
+  SystemRuntime& runtime_;
+  size_t max_thread_count_;
+  std::mutex mutex_;  // Guards the next three members.
+  std::deque<std::move_only_function<void()>> jobs_;
+  size_t idle_thread_count_ = 0;
+  bool is_stopping_ = false;
+  std::condition_variable job_added_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace epochfs

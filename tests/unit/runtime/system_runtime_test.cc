@@ -1,0 +1,123 @@
+#include "runtime/system_runtime.h"
+
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <latch>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+#include "runtime/disk.h"
+#include "runtime/network.h"
+#include "support/assertions.h"
+#include "support/temporary_directory.h"
+
+namespace epochfs {
+namespace {
+
+class SystemRuntimeTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory_;
+  std::unique_ptr<SystemRuntime> runtime_ = SystemRuntime::Create();
+};
+
+TEST_F(SystemRuntimeTest, PostRunsOnTheEventLoop) {
+  Event posted;
+  std::thread::id thread_id;
+  const std::jthread poster([&] {
+    runtime_->Post([&] {
+      thread_id = std::this_thread::get_id();
+      posted.Set();
+    });
+  });
+  runtime_->Run(posted.Wait());
+  EXPECT_EQ(thread_id, std::this_thread::get_id());
+}
+
+TEST_F(SystemRuntimeTest, CancelledWorkerFunctionStillRunsBesideOthers) {
+  const auto both_running = std::make_shared<std::latch>(2);
+  const auto wait_for_other = [both_running] { both_running->arrive_and_wait(); };
+  TaskScope().Spawn(runtime_->RunOnWorker(wait_for_other));
+  runtime_->Run(runtime_->RunOnWorker(wait_for_other));
+  EXPECT_TRUE(both_running->try_wait());
+}
+
+TEST_F(SystemRuntimeTest, DescriptorStaysReadableUntilItIsRead) {
+  const FileDescriptor descriptor(eventfd(7, EFD_NONBLOCK));
+  auto watcher = runtime_->WatchDescriptor(descriptor.get());
+  runtime_->Run(watcher->WaitUntilReadable());
+  runtime_->Run(watcher->WaitUntilReadable());
+  watcher.reset();
+  eventfd_t value = 0;
+  EXPECT_EQ(eventfd_read(descriptor.get(), &value), 0);
+  EXPECT_EQ(value, 7);
+}
+
+TEST_F(SystemRuntimeTest, ReceivesTerminationSignal) {
+  runtime_->Post([] { EXPECT_EQ(std::raise(SIGTERM), 0); });
+  runtime_->Run(runtime_->WaitForTerminationSignal());
+}
+
+TEST_F(SystemRuntimeTest, ResolvesHostNamesAndRejectsMalformedAddresses) {
+  Network& network = runtime_->network();
+  for (const char* address : {"", "localhost", ":80", "localhost:65536", "localhost:http"}) {
+    EXPECT_ERROR(network.Listen(address), ErrorCode::kInvalidArgument) << address;
+  }
+  ASSERT_OK_AND_ASSIGN(const auto listener, network.Listen("localhost:0"));
+  const Address address = listener->GetAddress();
+  EXPECT_OK(runtime_->Run(network.Connect("localhost" + address.substr(address.find(':')))));
+}
+
+TEST_F(SystemRuntimeTest, GetIfCachedNeverReturnsAWrongValueWithASmallCache) {
+  constexpr int kKeyCount = 50'000;
+  const auto get_value = [](int index, int version) {
+    return fmt::format("{:100}{}", index, version);
+  };
+  ASSERT_OK_AND_ASSIGN(const auto store, runtime_->Run(runtime_->disk().OpenKeyValueStore(
+                                             directory_.path(), {.memory_budget_bytes = kMiB})));
+  for (int version = 0; version < 2; ++version) {
+    std::vector<KeyUpdate> batch(kKeyCount);
+    for (int index = 0; index < kKeyCount; ++index) {
+      batch[index] = {std::to_string(index), get_value(index, version)};
+    }
+    ASSERT_OK(runtime_->Run(store->Write(std::move(batch))));
+    ASSERT_OK(runtime_->Run(store->Flush()));
+    int miss_count = 0;
+    for (int step = 0; step < kKeyCount; ++step) {
+      // The second pass starts with the keys whose old values are cached.
+      const int index = version == 0 ? step : kKeyCount - 1 - step;
+      auto value = store->GetIfCached(std::to_string(index));
+      if (HasErrorCode(value, ErrorCode::kWouldBlock)) {
+        ++miss_count;
+        value = runtime_->Run(store->Get(std::to_string(index)));
+      }
+      ASSERT_EQ(value.value(), get_value(index, version));
+    }
+    EXPECT_THAT(miss_count, testing::AllOf(testing::Gt(0), testing::Lt(kKeyCount / 2)));
+  }
+}
+
+TEST(CrashPointDeathTest, KillsAtTheOccurrenceAndKeepsTheAuditTrace) {
+  const TemporaryDirectory directory;
+  const auto run_until_crash = [&] {
+    setenv("EPOCHFS_CRASH_POINT", "step:2", 1);
+    setenv("EPOCHFS_AUDIT_DIRECTORY", directory.path().c_str(), 1);
+    const auto runtime = SystemRuntime::Create();
+    for (uint64_t epoch = 1; epoch <= 3; ++epoch) {
+      runtime->ReachTracePoint("other");
+      runtime->RecordAuditEvent({.type = AuditEventType::kEpochAdopted, .epoch = Epoch{epoch}});
+      runtime->ReachTracePoint("step");
+    }
+  };
+  EXPECT_EXIT(run_until_crash(), testing::KilledBySignal(SIGKILL), "EPOCHFS_CRASH_POINT=step");
+  ASSERT_OK_AND_ASSIGN(const std::string trace,
+                       ReadTextFile(std::filesystem::directory_iterator(directory.path())->path()));
+  EXPECT_EQ(std::ranges::count(trace, '\n'), 2);
+  EXPECT_THAT(trace,
+              testing::ContainsRegex(R"("type":"epoch_adopted","time_ns":[0-9]+,"epoch":2,)"));
+}
+
+}  // namespace
+}  // namespace epochfs
