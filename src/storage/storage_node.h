@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <string>
 
 #include "base/result.h"
@@ -26,15 +25,20 @@ struct StorageNodeOptions {
 // The storage server process.
 class StorageNode {
  public:
-  StorageNode(Runtime& runtime, ServerOptions server_options, StorageNodeOptions options);
-  ~StorageNode();
+  StorageNode(Runtime& runtime, ServerOptions server_options, StorageNodeOptions options)
+      : runtime_(runtime),
+        server_options_(std::move(server_options)),
+        options_(std::move(options)) {}
 
   // Serves until it is cancelled. Returns only on a fatal error, such as a failed disk write.
   Task<Status> Run();
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  Task<Status> RunInstance();
+
+  Runtime& runtime_;
+  ServerOptions server_options_;
+  StorageNodeOptions options_;
 };
 
 }  // namespace epochfs

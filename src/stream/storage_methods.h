@@ -13,21 +13,23 @@ inline constexpr size_t kMaxReadSize = 4 * kMiB;
 inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request.
 
 // Succeeds once the record is synced. The node waits until it has the request's and the grant's
-// epoch, keeping the order of each segment's appends, and then checks, in this order:
+// epoch, keeping the order of each segment's appends. It checks, in this order:
 //   kNotPermitted     the token is not the sender's, or a client names a class above file data;
+//   kCorrupt          the payload does not match its checksum;
 //   kBlocklisted      the sender is in the blocklist;
 //   kVersionMismatch  the group is at another version, or the node is not a member;
 //   (success)         the record is a duplicate;
-//   kOffsetMismatch   segment_offset is not the segment's length, as after a lost or refused
-//   append; kCorrupt          the payload does not match its checksum; kNoSpace space_class is
-//   exhausted on this node.
-// kUnavailable means that the epoch did not arrive in time, or that the node's disk failed.
+//   kNoSpace          the record is file data and its pool is full;
+//   kOffsetMismatch   segment_offset is not the segment's length, as after a refused append;
+//   kNoSpace          space_class is exhausted on this node.
+// kUnavailable means that the epoch or reclaimed space came too late, or that the disk failed.
 // A writer must never send two different records for one offset of a segment.
 inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{
     {200, "Append", Role::kServer | Role::kAdmin | Role::kClient}};
 
-// Returns exactly the requested committed range, with verified checksums, or fails with kNotFound
-// or kCorrupt. Any node that has the bytes answers, at any epoch, trusted or not.
+// Returns exactly the requested committed range, with verified checksums, or fails with kCorrupt.
+// Any node that has the bytes answers, at any epoch, trusted or not. Without them, a trusted member
+// fails with kNotFound and any other node with kUntrusted.
 inline constexpr Method<pb::ReadSegmentRequest, pb::ReadSegmentResponse> kReadSegment{
     {201, "ReadSegment", kAnyRole}};
 
@@ -50,6 +52,11 @@ inline constexpr Method<pb::ListSegmentsRequest, pb::ListSegmentsResponse> kList
 // corrupt one.
 inline constexpr Method<pb::VerifySegmentsRequest, pb::VerifySegmentsResponse> kVerifySegments{
     {205, "VerifySegments", Role::kServer | Role::kAdmin}};
+
+// Returns the groups of which the node holds a segment. Like a read, a query without should_fence
+// and a listing at epoch 0, it also works while the node waits for the map service.
+inline constexpr Method<pb::ListGroupsRequest, pb::ListGroupsResponse> kListGroups{
+    {206, "ListGroups", Role::kServer | Role::kAdmin}};
 
 // Served by a segment's authority (GetAuthority), and called by storage nodes, which delete the
 // segments returned. Returns those ids that the authority has issued and that, in its durable

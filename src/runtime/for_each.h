@@ -1,0 +1,30 @@
+#pragma once
+
+#include <iterator>
+
+#include "base/result.h"
+#include "runtime/task_scope.h"
+
+namespace epochfs {
+
+// Awaits `function(item)`, a Task<Status>, for each of `items`, at most `concurrency` at a time.
+// Starts no further item after an error, and returns the first error.
+template <typename Range, typename Function>
+Task<Status> ForEachConcurrently(Range& items, size_t concurrency, Function function) {
+  Status status;
+  auto next = std::begin(items);
+  const auto run_worker = [&]() -> Task<> {
+    while (status && next != std::end(items)) {
+      Status item_status = co_await function(*next++);
+      if (status) status = std::move(item_status);
+    }
+  };
+  TaskScope workers;
+  for (size_t count = 0; count < concurrency && next != std::end(items); ++count) {
+    workers.Spawn(run_worker());
+  }
+  co_await workers.Join();
+  co_return status;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,66 @@
+#include "storage/disk_identity.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace epochfs {
+namespace {
+
+// Covers the identity file, the containers and the index.
+constexpr uint32_t kFormatVersion = 1;
+
+uint32_t ComputeChecksum(pb::DiskIdentity identity) {
+  identity.clear_checksum();
+  return ComputeCrc32c(identity.SerializeAsString());
+}
+
+}  // namespace
+
+Task<Status> DiskIdentity::Load(const std::string& node_name) {
+  content_.set_format_version(kFormatVersion);
+  content_.set_node_name(node_name);
+  const Result<std::string> file = co_await disk_.ReadFile(path_);
+  if (HasErrorCode(file, ErrorCode::kNotFound)) co_return {};
+  CO_RETURN_IF_ERROR(file);
+  pb::DiskIdentity stored;
+  if (file->empty() || !stored.ParseFromString(*file) ||
+      stored.checksum() != ComputeChecksum(stored)) {
+    LOG(kError, "{} is damaged, so the disk check fails", path_);
+    co_return {};
+  }
+  if (stored.format_version() != kFormatVersion || stored.node_name() != node_name) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "{} has node_name={} format_version={}, expected {} and {}", path_,
+                        stored.node_name(), stored.format_version(), node_name, kFormatVersion);
+  }
+  content_ = std::move(stored);
+  co_return {};
+}
+
+Task<Result<bool>> DiskIdentity::CheckDisk(uint64_t disk_id, const pb::NodeInfo* node) {
+  const bool is_intact =
+      node == nullptr || (node->disk_id() == disk_id && content_.disk_id() == disk_id &&
+                          boot_count() >= node->boot_count());
+  content_.set_disk_id(is_intact ? disk_id : 0);
+  content_.set_boot_count(std::max(boot_count(), node == nullptr ? 0 : node->boot_count()) + 1);
+  CO_RETURN_IF_ERROR(co_await WriteFile());
+  co_return is_intact;
+}
+
+Task<Status> DiskIdentity::RecordStart(uint64_t disk_id, Epoch epoch) {
+  content_.set_disk_id(disk_id);
+  return RecordEpoch(epoch);
+}
+
+Task<Status> DiskIdentity::RecordEpoch(Epoch epoch) {
+  content_.set_epoch(ToInteger(epoch));
+  return WriteFile();
+}
+
+Task<Status> DiskIdentity::WriteFile() {
+  content_.set_checksum(ComputeChecksum(content_));
+  return disk_.ReplaceFile(path_, content_.SerializeAsString());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "proto/map.pb.h"
+#include "proto/storage_disk.pb.h"
+#include "runtime/disk.h"
+
+namespace epochfs {
+
+// The file by which a node detects that its disk is empty, an old copy, or another node's.
+class DiskIdentity {
+ public:
+  DiskIdentity(Disk& disk, const std::string& data_directory)
+      : disk_(disk), path_(data_directory + "/identity") {}
+
+  // Fails if the directory belongs to another node or has another format version.
+  Task<Status> Load(const std::string& node_name);
+
+  // The disk check. Returns whether the store `disk_id` is the one that `node` last started with,
+  // and durably increments the boot count. `node` is null for a new node. A failed check keeps
+  // failing until RecordStart, so a crash cannot hide it from the map service.
+  Task<Result<bool>> CheckDisk(uint64_t disk_id, const pb::NodeInfo* node);
+  Task<Status> RecordStart(uint64_t disk_id, Epoch epoch);
+  Task<Status> RecordEpoch(Epoch epoch);
+
+  uint64_t boot_count() const { return content_.boot_count(); }
+  Epoch epoch() const { return Epoch{content_.epoch()}; }
+
+ private:
+  Task<Status> WriteFile();
+
+  Disk& disk_;
+  std::string path_;
+  pb::DiskIdentity content_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,182 @@
+#include "storage/log/container_log.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kPageSize = 256 * kKiB;
+// Bounds the time for which a small append waits behind one write.
+constexpr size_t kMaxBatchSize = 2 * kMiB;
+// Until the marker follows it, a damaged last commit cannot be told from a torn one.
+constexpr Duration kMarkerDelay = 1s;
+constexpr std::array<char, kDiskBlockSize> kPadding{};
+
+const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
+                            "Bytes written to containers, with headers and padding.");
+const LatencyHistogram kCommitLatency("epochfs_storage_commit_seconds",
+                                      "Time to write and sync one group commit.");
+
+}  // namespace
+
+Task<Status> WaitForCommit(CommitPtr commit) {
+  if (!commit) co_return {};
+  co_await commit->finished.Wait();
+  co_return commit->status;
+}
+
+ContainerLog::ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache,
+                           Lsn& next_lsn, LogKind kind, CommitCallback on_commit)
+    : runtime_(runtime),
+      containers_(containers),
+      cache_(cache),
+      next_lsn_(next_lsn),
+      kind_(kind),
+      on_commit_(std::move(on_commit)) {
+  tasks_.Spawn(RunCommitLoop());
+}
+
+ContainerLog::Position ContainerLog::Append(EntryHeader header, std::string_view payload) {
+  if (!is_batch_open_) OpenBatch();
+  Position position{container_->header.id, offset_, batches_.back().commit};
+  AppendEntry(header, payload);
+  if (offset_ >= containers_.container_size()) {
+    SealContainer();
+  } else if (batches_.back().size >= kMaxBatchSize) {
+    CloseBatch();
+  }
+  return position;
+}
+
+CommitPtr ContainerLog::Seal(ContainerId id) {
+  if (container_ != nullptr && container_->header.id == id) {
+    if (!is_batch_open_) OpenBatch();
+    SealContainer();
+  }
+  return batches_.empty() ? nullptr : batches_.back().commit;
+}
+
+void ContainerLog::OpenBatch() {
+  if (container_ == nullptr) {
+    ContainerHeader header{
+        .id = ContainerId{next_lsn_++}, .log = kind_, .last_abandoned_id = last_abandoned_id_};
+    std::memcpy(&header.nonce, runtime_.GetSecureRandomBytes(sizeof(header.nonce)).data(),
+                sizeof(header.nonce));
+    // The other logs would occupy a whole file with a few entries. They recycle only after the
+    // disk has refused a write, because an overwrite needs no new blocks.
+    const bool should_recycle = kind_ == LogKind::kJournal || kind_ == LogKind::kData ||
+                                last_abandoned_id_ != ContainerId{};
+    container_ = &containers_.Create(header, should_recycle);
+    offset_ = 0;
+    entry_count_ = 0;
+    page_size_used_ = page_size_batched_ = page_.size();
+  }
+  batches_.push_back({.container = container_,
+                      .offset = offset_,
+                      .first_entry_index = entry_count_,
+                      .commit = std::make_shared<Commit>(kind_)});
+  container_->last_write_time = runtime_.GetTime();
+  is_batch_open_ = true;
+  marker_timer_.Cancel();
+  batch_opened_.NotifyAll();
+  if (offset_ == 0) AppendBytes(EncodeContainerHeader(container_->header));
+}
+
+void ContainerLog::CloseBatch() {
+  AppendBytes({kPadding.data(), RoundUpToBlock(offset_) - offset_});
+  AddPageToBatch();
+  is_batch_open_ = false;
+}
+
+void ContainerLog::SealContainer() {
+  EntryHeader seal{.fields = {.type = EntryType::kSeal}};
+  AppendEntry(seal, {});
+  CloseBatch();
+  std::exchange(container_, nullptr)->is_sealed = true;
+}
+
+void ContainerLog::AppendEntry(EntryHeader& header, std::string_view payload) {
+  header.fields.nonce = container_->header.nonce;
+  header.fields.index = entry_count_++;
+  header.fields.synced_entry_count = batches_.back().first_entry_index;
+  std::array<char, kMaxEntryHeaderSize> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  AppendBytes(EncodeEntryHeader(header, offset_, buffer));
+  AppendBytes(payload);
+  batches_.back().has_records |= header.fields.type == EntryType::kRecord;
+  container_->last_lsn = std::max(container_->last_lsn, header.fields.lsn);
+  containers_.Extend(*container_, offset_);
+}
+
+void ContainerLog::AppendBytes(std::string_view data) {
+  batches_.back().size += data.size();
+  container_->unsynced_bytes += data.size();
+  while (!data.empty()) {
+    if (page_size_used_ == page_.size()) {
+      AddPageToBatch();
+      page_ = MutableBytes(kPageSize, kDiskBlockSize);
+      page_size_used_ = page_size_batched_ = 0;
+      // Readers look up only synced ranges, so the rest of the page may still change.
+      cache_.Insert(container_->header.id, offset_, page_.Share());
+    }
+    const size_t size = data.copy(page_.data() + page_size_used_, page_.size() - page_size_used_);
+    page_size_used_ += size;
+    offset_ += size;
+    data.remove_prefix(size);
+  }
+}
+
+void ContainerLog::AddPageToBatch() {
+  if (page_size_batched_ == page_size_used_) return;
+  batches_.back().pages.push_back(
+      page_.Share().Slice(page_size_batched_, page_size_used_ - page_size_batched_));
+  page_size_batched_ = page_size_used_;
+}
+
+Task<> ContainerLog::RunCommitLoop() {
+  while (true) {
+    while (batches_.empty()) co_await batch_opened_.Wait();
+    if (batches_.size() == 1) co_await runtime_.WaitForIdle();
+    if (batches_.size() == 1 && is_batch_open_) CloseBatch();
+    Batch& batch = batches_.front();
+    const TimePoint start_time = runtime_.GetTime();
+    const Status status =
+        co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
+    if (!status) {
+      AbandonContainer(status);
+      continue;
+    }
+    kCommitLatency.Observe(runtime_.GetTime() - start_time);
+    kWrittenBytes.Increment(batch.size);
+    if (batch.has_records && batches_.size() == 1) ScheduleMarker();
+    FinishBatch(status);
+  }
+}
+
+void ContainerLog::FinishBatch(const Status& status) {
+  const Batch batch = std::move(batches_.front());
+  batches_.pop_front();
+  batch.container->unsynced_bytes -= batch.size;
+  batch.commit->status = status;
+  batch.commit->finished.Set();
+  on_commit_(*batch.commit);
+}
+
+void ContainerLog::AbandonContainer(const Status& error) {
+  runtime_.ReachTracePoint("storage.write_failed");
+  batches_.back().container->is_sealed = true;
+  last_abandoned_id_ = batches_.back().container->header.id;
+  container_ = nullptr;
+  is_batch_open_ = false;
+  while (!batches_.empty()) FinishBatch(error);
+}
+
+void ContainerLog::ScheduleMarker() {
+  runtime_.StartTimer(marker_timer_, runtime_.GetTime() + kMarkerDelay,
+                      [this] { Append({.fields = {.type = EntryType::kMarker}}, {}); });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "storage/log/container_set.h"
+#include "storage/log/range_cache.h"
+
+namespace epochfs {
+
+// The outcome of one group commit.
+struct Commit {
+  LogKind log{};
+  Event finished;
+  Status status;
+};
+using CommitPtr = std::shared_ptr<Commit>;
+
+// A null `commit` succeeds at once.
+Task<Status> WaitForCommit(CommitPtr commit);
+
+// Appends entries to a sequence of containers, with group commit.
+//
+// One write is in flight at a time, and it takes everything that was queued meanwhile. So only the
+// last commit of a log can be torn. A failed write also fails every later commit that is queued,
+// and the log continues in a new container: the failed range is never written or synced again.
+class ContainerLog {
+ public:
+  struct Position {
+    ContainerId container_id;
+    uint32_t offset;
+    CommitPtr commit;
+  };
+  // Runs for each commit, in order, before its waiters resume.
+  using CommitCallback = std::function<void(const Commit&)>;
+
+  // `next_lsn` is shared by all logs. The log adds the pages that it writes to `cache`.
+  ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache, Lsn& next_lsn,
+               LogKind kind, CommitCallback on_commit);
+
+  // Copies an entry into the next commit. Sets the header's nonce, index and synced_entry_count.
+  Position Append(EntryHeader header, std::string_view payload);
+  // Seals the container `id` if it is the open one. Returns the last queued commit, if any.
+  CommitPtr Seal(ContainerId id);
+
+ private:
+  struct Batch {
+    Container* container;
+    uint32_t offset;
+    uint32_t first_entry_index;
+    CommitPtr commit;
+    BytesList pages;
+    uint32_t size = 0;
+    bool has_records = false;
+  };
+
+  void OpenBatch();
+  void CloseBatch();
+  void SealContainer();
+  void AppendEntry(EntryHeader& header, std::string_view payload);
+  void AppendBytes(std::string_view data);
+  void AddPageToBatch();
+  Task<> RunCommitLoop();
+  void FinishBatch(const Status& status);
+  void AbandonContainer(const Status& error);
+  void ScheduleMarker();
+
+  Runtime& runtime_;
+  ContainerSet& containers_;
+  RangeCache& cache_;
+  Lsn& next_lsn_;
+  LogKind kind_;
+  CommitCallback on_commit_;
+
+  Container* container_ = nullptr;  // The open container.
+  uint32_t offset_ = 0;             // Of the next byte in container_.
+  uint32_t entry_count_ = 0;
+  ContainerId last_abandoned_id_{};
+
+  MutableBytes page_;  // The aligned write buffer, which the cache shares.
+  size_t page_size_used_ = 0;
+  size_t page_size_batched_ = 0;
+
+  std::deque<Batch> batches_;
+  bool is_batch_open_ = false;  // The last of batches_ takes more entries.
+  Condition batch_opened_;
+  Timer marker_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochfs

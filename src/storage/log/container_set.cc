@@ -1,0 +1,159 @@
+#include "storage/log/container_set.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 512;
+constexpr size_t kLoadConcurrency = 8;
+// A file that exceeds container_size by more than this fraction would waste the excess.
+constexpr uint64_t kMaxExcessDivisor = 32;
+
+}  // namespace
+
+Task<Result<size_t>> ContainerSet::Load() {
+  CO_RETURN_IF_ERROR(co_await runtime_.disk().CreateDirectories(options_.directory));
+  CO_ASSIGN_OR_RETURN(const auto names, co_await runtime_.disk().ListDirectory(options_.directory));
+  size_t damaged_count = 0;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      names, kLoadConcurrency, [&](const std::string& name) -> Task<Status> {
+        uint64_t file_number = 0;
+        if (!absl::SimpleAtoi(name, &file_number)) co_return {};
+        next_file_number_ = std::max(next_file_number_, file_number + 1);
+        CO_ASSIGN_OR_RETURN(const bool is_intact, co_await LoadFile(file_number));
+        if (!is_intact) ++damaged_count;
+        co_return {};
+      }));
+  co_return damaged_count;
+}
+
+Task<Result<bool>> ContainerSet::LoadFile(uint64_t file_number) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/false));
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->GetSize());
+  CO_ASSIGN_OR_RETURN(const Bytes block, co_await file->Read(0, kDiskBlockSize));
+  const std::optional<ContainerHeader> header = DecodeContainerHeader(block.view());
+  if (!header || containers_.contains(header->id)) {
+    AddFreeFile(file_number, size, /*is_recyclable=*/false);
+    // A crash before a new file's first sync leaves zeros.
+    co_return block.view().find_first_not_of('\0') >= kContainerHeaderSize;
+  }
+  Container& container = containers_[header->id];
+  container = {.header = *header,
+               .file_number = file_number,
+               .is_sealed = true,
+               .last_write_time = runtime_.GetTime()};
+  Extend(container, size);
+  co_return true;
+}
+
+Container& ContainerSet::Create(const ContainerHeader& header, bool should_recycle) {
+  Container& container = containers_[header.id];
+  container.header = header;
+  if (should_recycle && !free_files_.empty() &&
+      free_files_.back().release_time != TimePoint::min() &&
+      occupied_bytes_ + reserved_bytes_ + free_files_.back().size <=
+          options_.recycling_limit_bytes) {
+    container.file_number = free_files_.back().file_number;
+    Extend(container, free_files_.back().size);
+    free_bytes_ -= free_files_.back().size;
+    free_files_.pop_back();
+    runtime_.ReachTracePoint("storage.container_recycled");
+  } else {
+    container.file_number = next_file_number_++;
+  }
+  return container;
+}
+
+void ContainerSet::Extend(Container& container, uint64_t end_offset) {
+  const uint64_t size = std::max(container.size, RoundUpToBlock(end_offset));
+  occupied_bytes_ += size - std::exchange(container.size, size);
+}
+
+void ContainerSet::Release(ContainerId id) {
+  const Container container = containers_.extract(id).mapped();
+  occupied_bytes_ -= container.size;
+  AddFreeFile(container.file_number, container.size,
+              container.size <= container_size() + (container_size() / kMaxExcessDivisor));
+}
+
+void ContainerSet::AddFreeFile(uint64_t file_number, uint64_t size, bool is_recyclable) {
+  free_bytes_ += size;
+  if (is_recyclable) {
+    free_files_.push_back({file_number, size, runtime_.GetTime()});
+  } else {
+    free_files_.push_front({file_number, size, TimePoint::min()});
+  }
+}
+
+Task<Status> ContainerSet::RemoveUnusedFiles(TimePoint time) {
+  return RemoveFreeFilesWhile([this, time] { return free_files_.front().release_time < time; });
+}
+
+Task<Status> ContainerSet::RemoveFreeFilesWhile(std::function<bool()> predicate) {
+  while (true) {
+    const Semaphore::Permit permit = co_await removal_mutex_.Acquire();
+    if (free_files_.empty() || !predicate()) co_return {};
+    const FreeFile file = free_files_.front();
+    free_files_.pop_front();
+    open_files_.erase(file.file_number);
+    CO_RETURN_IF_ERROR(co_await runtime_.disk().RemoveAll(GetPath(file.file_number)));
+    open_files_.erase(file.file_number);  // A late read may have opened it again.
+    free_bytes_ -= file.size;
+  }
+}
+
+Task<Status> ContainerSet::WriteAndSync(const Container& container, uint64_t offset,
+                                        BytesList data) {
+  const auto exceeds_capacity = [this] {
+    return occupied_bytes_ + reserved_bytes_ + free_bytes_ > options_.capacity_bytes;
+  };
+  if (exceeds_capacity()) CO_RETURN_IF_ERROR(co_await RemoveFreeFilesWhile(exceeds_capacity));
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await OpenFile(container.file_number, /*should_create=*/offset == 0));
+  co_return co_await file->WriteAndSync(offset, std::move(data));
+}
+
+Task<Result<Bytes>> ContainerSet::ReadBlocks(ContainerRange range) {
+  const auto container = containers_.find(range.container_id);
+  if (container == containers_.end()) {
+    co_return MakeError(ErrorCode::kCorrupt, "container_id={} has no file", range.container_id);
+  }
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await OpenFile(container->second.file_number, /*should_create=*/false));
+  const uint64_t offset = RoundDownToBlock(range.offset);
+  co_return co_await file->Read(offset, RoundUpToBlock(range.end_offset()) - offset);
+}
+
+Task<Status> ContainerSet::Sync(const Container& container) {
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await OpenFile(container.file_number, /*should_create=*/false));
+  co_return co_await file->Sync();
+}
+
+Task<Result<std::shared_ptr<DiskFile>>> ContainerSet::OpenFile(uint64_t file_number,
+                                                               bool should_create) {
+  if (const auto file = open_files_.find(file_number); file != open_files_.end()) {
+    co_return file->second;
+  }
+  CO_ASSIGN_OR_RETURN(
+      std::shared_ptr<DiskFile> file,
+      co_await runtime_.disk().OpenFile(GetPath(file_number),
+                                        {.should_create = should_create, .is_direct = true}));
+  if (open_files_.size() >= kMaxOpenFileCount) {
+    const auto evicted_index = static_cast<ptrdiff_t>(runtime_.GetRandom(open_files_.size()));
+    open_files_.erase(std::next(open_files_.begin(), evicted_index));
+  }
+  open_files_[file_number] = file;
+  co_return file;
+}
+
+std::string ContainerSet::GetPath(uint64_t file_number) const {
+  return fmt::format("{}/{:08}", options_.directory, file_number);
+}
+
+}  // namespace epochfs

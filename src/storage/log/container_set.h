@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+#include "storage/log/entry_format.h"
+
+namespace epochfs {
+
+constexpr uint64_t RoundDownToBlock(uint64_t offset) { return offset - (offset % kDiskBlockSize); }
+constexpr uint64_t RoundUpToBlock(uint64_t offset) {
+  return RoundDownToBlock(offset + kDiskBlockSize - 1);
+}
+
+struct Container {
+  ContainerHeader header;
+  uint64_t file_number = 0;
+  uint64_t size = 0;            // Of the file, once the queued entries are written.
+  uint64_t unsynced_bytes = 0;  // Queued or being written.
+  Lsn last_lsn = 0;
+  bool is_sealed = false;  // It takes no more entries.
+  TimePoint last_write_time;
+
+  bool is_complete() const { return is_sealed && unsynced_bytes == 0; }
+};
+
+struct ContainerSetOptions {
+  std::string directory;
+  // A container is sealed by the entry that reaches this size, so no space is left unused.
+  uint64_t container_size = 0;
+  // Free files are removed as needed to keep the size of all files within this limit.
+  uint64_t capacity_bytes = 0;
+  // A free file is recycled only while that keeps occupied_bytes() within this limit.
+  uint64_t recycling_limit_bytes = 0;
+};
+
+// The container files of a node. A released container's file is kept for recycling, because a
+// synced overwrite needs no commit of the local file system's journal.
+class ContainerSet {
+ public:
+  ContainerSet(Runtime& runtime, ContainerSetOptions options)
+      : runtime_(runtime), options_(std::move(options)) {}
+
+  // Adds a sealed container for each existing file. Returns the number of files whose header is
+  // damaged; those become free files.
+  Task<Result<size_t>> Load();
+
+  // The reference is valid until Release. The file is created by the first Write.
+  Container& Create(const ContainerHeader& header, bool should_recycle);
+  // Accounts for entries that are queued up to `end_offset`.
+  void Extend(Container& container, uint64_t end_offset);
+  // Frees a complete container's file.
+  void Release(ContainerId id);
+  // Removes the free files that were released before `time`, or that are too large to recycle.
+  Task<Status> RemoveUnusedFiles(TimePoint time);
+
+  // `offset` and the buffer sizes are multiples of kDiskBlockSize.
+  Task<Status> WriteAndSync(const Container& container, uint64_t offset, BytesList data);
+  // Returns the blocks that overlap `range`, up to the end of the file. If the container is
+  // released meanwhile, they may have any content.
+  Task<Result<Bytes>> ReadBlocks(ContainerRange range);
+  Task<Status> Sync(const Container& container);
+
+  const std::map<ContainerId, Container>& containers() const { return containers_; }
+  uint64_t container_size() const { return options_.container_size; }
+  // The sum of the sizes of containers(), without the free files.
+  uint64_t occupied_bytes() const { return occupied_bytes_; }
+  // The space that other files need within capacity_bytes and recycling_limit_bytes.
+  uint64_t reserved_bytes() const { return reserved_bytes_; }
+  void set_reserved_bytes(uint64_t reserved_bytes) { reserved_bytes_ = reserved_bytes; }
+
+ private:
+  struct FreeFile {
+    uint64_t file_number;
+    uint64_t size;
+    TimePoint release_time;  // TimePoint::min() if the file must not be recycled.
+  };
+
+  Task<Result<bool>> LoadFile(uint64_t file_number);
+  void AddFreeFile(uint64_t file_number, uint64_t size, bool is_recyclable);
+  Task<Status> RemoveFreeFilesWhile(std::function<bool()> predicate);
+  Task<Result<std::shared_ptr<DiskFile>>> OpenFile(uint64_t file_number, bool should_create);
+  std::string GetPath(uint64_t file_number) const;
+
+  Runtime& runtime_;
+  ContainerSetOptions options_;
+  std::map<ContainerId, Container> containers_;
+  std::deque<FreeFile> free_files_;  // Ascending by release_time.
+  uint64_t next_file_number_ = 0;
+  uint64_t occupied_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
+  uint64_t free_bytes_ = 0;  // Includes a file that is being removed.
+  Semaphore removal_mutex_{1};
+  std::map<uint64_t, std::shared_ptr<DiskFile>> open_files_;
+};
+
+}  // namespace epochfs

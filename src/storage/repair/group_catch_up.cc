@@ -1,0 +1,84 @@
+#include "storage/repair/group_catch_up.h"
+
+#include "runtime/backoff.h"
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kSegmentConcurrency = 32;
+
+// The copy of a whole data group may be of any size. It must leave the space that unlink needs, or
+// a repair in a full pool could make it impossible to free space.
+pb::SpaceClass ChooseSpaceClass(const ReplicaGroup& group, NodeId node_id) {
+  if (GetPool(group.group_id) != PoolId::kData) return pb::SPACE_CLASS_RECLAMATION;
+  const std::optional<size_t> index = group.FindMemberIndex(node_id);
+  return index && group.member_states[*index] == MemberState::kRestarted
+             ? pb::SPACE_CLASS_REPAIR
+             : pb::SPACE_CLASS_NAMESPACE_GROWTH;
+}
+
+}  // namespace
+
+Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
+                                                 const ReplicaGroup& group, NodeId node_id) {
+  std::vector<NodeId> trusted_ids;
+  std::vector<NodeId> other_ids;
+  bool has_intact_disk = false;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const NodeId member_id = group.node_ids[index];
+    const pb::NodeInfo& node = *map.FindNode(member_id);
+    if (node.is_lost()) continue;
+    has_intact_disk |= group.member_states[index] != MemberState::kIncomplete;
+    if (member_id == node_id) continue;
+    other_ids.push_back(member_id);
+    if (node.is_up() && group.HasTrustedMember(member_id)) trusted_ids.push_back(member_id);
+  }
+  if (!trusted_ids.empty()) return std::vector{trusted_ids[runtime.GetRandom(trusted_ids.size())]};
+  if (has_intact_disk) return other_ids;
+  return MakeError(ErrorCode::kUnavailable, "no member of group_id={} has passed the disk check",
+                   group.group_id);
+}
+
+Task<> GroupCatchUp::CatchUp(GroupId group_id) {
+  Backoff backoff(runtime_, 20ms, 1s);
+  while (true) {
+    const Status status = co_await TryCatchUp(group_id);
+    if (status) co_return;
+    LOG(kDebug, "catch-up of group_id={} failed: {}", group_id, status.error().message);
+    co_await backoff.Wait();
+  }
+}
+
+Task<Status> GroupCatchUp::TryCatchUp(GroupId group_id) {
+  const Semaphore::Permit permit = co_await permits_[ToInteger(GetPool(group_id))].Acquire();
+  const ReplicaGroup group = *node_epoch_.map().FindGroup(group_id);
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<NodeId> sources,
+      ChooseCatchUpSources(runtime_, node_epoch_.map(), group, node_epoch_.node_id()));
+  Status status;
+  // A source that is down does not keep the others' records from getting another copy.
+  for (const NodeId source : sources) {
+    if (Status copied = co_await CopyFromSource(group, source); !copied) status = std::move(copied);
+  }
+  co_return status;
+}
+
+Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId source) {
+  CO_ASSIGN_OR_RETURN(const ReplicaDifference difference,
+                      co_await copier_.CompareGroup(group, source));
+  collector_.AddCandidates(difference.local_only_segments);
+  const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
+  Status corruption;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      difference.longer_segments, kSegmentConcurrency,
+      [&](const SegmentSummary& segment) -> Task<Status> {
+        Status status = co_await copier_.CopySegment(group.group_id, segment, source, space_class);
+        // One damaged segment does not keep the others from being copied.
+        if (HasErrorCode(status, ErrorCode::kCorrupt)) corruption = std::exchange(status, {});
+        co_return status;
+      }));
+  co_return corruption;
+}
+
+}  // namespace epochfs

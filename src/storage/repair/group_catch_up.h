@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/repair/orphan_collector.h"
+#include "storage/repair/replica_copier.h"
+
+namespace epochfs {
+
+// Returns the other nodes whose records `node_id` must hold before it may be trusted in `group`:
+// any one trusted member, or else all members that are not lost, provided that at least one of
+// them (possibly `node_id`) has passed the disk check. Fails with kUnavailable if neither exists.
+Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
+                                                 const ReplicaGroup& group, NodeId node_id);
+
+// Makes the local replica of a group hold every acknowledged record of its earlier versions.
+class GroupCatchUp {
+ public:
+  GroupCatchUp(Runtime& runtime, const NodeEpoch& node_epoch, ReplicaCopier& copier,
+               OrphanCollector& collector)
+      : runtime_(runtime), node_epoch_(node_epoch), copier_(copier), collector_(collector) {}
+
+  // Retries until it succeeds. Cancel it when the group's version changes: a source that restarts
+  // meanwhile may have lost its disk, and its start changes the version.
+  Task<> CatchUp(GroupId group_id);
+
+ private:
+  static constexpr size_t kGroupConcurrency = 4;
+
+  Task<Status> TryCatchUp(GroupId group_id);
+  Task<Status> CopyFromSource(const ReplicaGroup& group, NodeId source);
+
+  Runtime& runtime_;
+  const NodeEpoch& node_epoch_;
+  ReplicaCopier& copier_;
+  OrphanCollector& collector_;
+  // Each pool has its own limit, so that journal groups do not wait for the copy of file data.
+  std::array<Semaphore, kPoolCount> permits_{
+      Semaphore(kGroupConcurrency), Semaphore(kGroupConcurrency), Semaphore(kGroupConcurrency)};
+};
+
+}  // namespace epochfs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "map/heartbeat_sender.h"
+#include "storage/repair/group_catch_up.h"
+
+namespace epochfs {
+
+// Follows the node's part in each replica group: it catches up where the node is an untrusted
+// member, and deletes the data of a group that it has left once that has three trusted members.
+//
+// A group that is not in the map at all is left to the orphan collector, so that a map which was
+// restored from an old backup deletes nothing.
+class GroupTracker {
+ public:
+  GroupTracker(MapFollower& follower, NodeEpoch& node_epoch, LocalStore& store,
+               GroupCatchUp& catch_up, HeartbeatSender& heartbeats)
+      : follower_(follower),
+        node_epoch_(node_epoch),
+        store_(store),
+        catch_up_(catch_up),
+        heartbeats_(heartbeats) {}
+
+  // Requires that node_epoch has started.
+  void Start();
+  // Adds caught_up_groups and empty_groups.
+  void FillReport(pb::StorageReport& report) const;
+
+ private:
+  enum class Action : uint8_t { kKeep, kCatchUp, kDelete };
+
+  struct GroupState {
+    Action action = Action::kKeep;
+    uint64_t version = 0;
+    bool is_finished = false;
+    TaskScope task;
+  };
+
+  Action ChooseAction(const ReplicaGroup& group) const;
+  void UpdateGroup(GroupId group_id);
+  Task<> CatchUpGroup(GroupId group_id, GroupState& state);
+  Task<> DeleteGroup(GroupId group_id, GroupState& state);
+  Task<Status> TryDeleteGroup(GroupId group_id);
+
+  MapFollower& follower_;
+  NodeEpoch& node_epoch_;
+  LocalStore& store_;
+  GroupCatchUp& catch_up_;
+  HeartbeatSender& heartbeats_;
+  std::map<GroupId, GroupState> groups_;
+  MapFollower::Subscription subscription_;
+};
+
+}  // namespace epochfs

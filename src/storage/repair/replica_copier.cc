@@ -1,0 +1,165 @@
+#include "storage/repair/replica_copier.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kFetchTimeout = 15s;
+
+const Counter kCopiedBytes("epochfs_storage_copied_bytes_total",
+                           "Payload bytes copied from other nodes by catch-up and repair.");
+
+Result<std::vector<Record>> ParseRecords(const pb::QuerySegmentResponse& response, Bytes payload,
+                                         uint64_t group_version) {
+  std::vector<Record> records;
+  for (const pb::RecordInfo& info : response.records()) {
+    ASSIGN_OR_RETURN(records.emplace_back(),
+                     ValidateRecord({.segment_offset = info.segment_offset(),
+                                     .group_version = group_version,
+                                     .metadata = info.header().SerializeAsString(),
+                                     .payload = payload.Slice(0, info.length())},
+                                    info.checksum()));
+    payload = payload.Slice(records.back().payload.size());
+  }
+  return records;
+}
+
+}  // namespace
+
+Task<Result<ReplicaDifference>> ReplicaCopier::CompareGroup(const ReplicaGroup& group,
+                                                            NodeId source) {
+  CO_ASSIGN_OR_RETURN(RemoteListing remote, co_await ListRemoteSegments(group, source));
+  ReplicaDifference difference;
+  SegmentPage page;
+  do {
+    CO_ASSIGN_OR_RETURN(
+        page, co_await store_.ListSegments(group.group_id, page.next_segment_id, remote.digests));
+    for (const SegmentSummary& local : page.segments) {
+      const auto match = remote.segments.find(local.segment_id);
+      if (match == remote.segments.end()) {
+        difference.local_only_segments.push_back({group.group_id, local.segment_id});
+      } else if (match->second.length <= local.length) {
+        remote.segments.erase(match);
+      }
+    }
+  } while (page.next_segment_id != SegmentId{});
+  for (const auto& [id, segment] : remote.segments) {
+    if (segment.group_version < group.version) difference.longer_segments.push_back(segment);
+  }
+  co_return difference;
+}
+
+Task<Result<ReplicaCopier::RemoteListing>> ReplicaCopier::ListRemoteSegments(
+    const ReplicaGroup& group, NodeId source) {
+  CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
+  pb::ListSegmentsRequest request;
+  request.set_group_id(ToInteger(group.group_id));
+  request.set_epoch(group.version);
+  request.set_group_version(group.version);
+  const BucketDigests& digests = store_.usage().GetGroupUsage(group.group_id).bucket_digests;
+  request.mutable_bucket_digests()->Add(digests.begin(), digests.end());
+  RemoteListing listing;
+  do {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.Call(kListSegments, address, request));
+    for (const pb::SegmentInfo& info : response.segments()) {
+      const SegmentId id{info.segment_id()};
+      listing.segments[id] = {id, info.length(), info.group_version()};
+    }
+    std::copy_n(response.bucket_digests().begin(),
+                std::min<size_t>(response.bucket_digests_size(), kBucketCount),
+                listing.digests.begin());
+    request.set_start_segment_id(response.next_segment_id());
+  } while (request.start_segment_id() != 0);
+  co_return listing;
+}
+
+Task<Status> ReplicaCopier::CopySegment(GroupId group_id, SegmentSummary target, NodeId source,
+                                        pb::SpaceClass space_class) {
+  const SegmentKey key{group_id, target.segment_id};
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  const uint32_t deletion_count = segment->deletion_count();
+  while (segment->length() < target.length && segment->deletion_count() == deletion_count) {
+    const RecordQuery query{key, target.group_version, segment->length(), kMaxSegmentRecordCount};
+    const Semaphore::Permit permit =
+        co_await buffer_.Acquire(std::min(target.length - query.offset, kMaxReadSize));
+    Result<std::vector<Record>> fetched = co_await FetchRecords(source, query);
+    if (HasErrorCode(fetched, ErrorCode::kCorrupt))
+      fetched = co_await FetchRecordFromAnyMember(query);
+    CO_ASSIGN_OR_RETURN(const std::vector<Record> records, std::move(fetched));
+    if (records.empty()) break;
+    for (const Record& record : records) {
+      CO_RETURN_IF_ERROR(co_await WaitForAdmission([&]() -> Result<CommitPtr> {
+        if (segment->deletion_count() != deletion_count) return nullptr;
+        return store_.Append(*segment, record, space_class, LogKind::kBackground);
+      }));
+    }
+    CO_RETURN_IF_ERROR(co_await WaitForCommit(segment->pending().last_commit));
+    rpc_.runtime().ReachTracePoint("storage.records_copied");
+  }
+  co_return {};
+}
+
+Task<Status> ReplicaCopier::RepairRecord(Segment& segment, uint64_t offset) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<Record> records,
+      co_await FetchRecordFromAnyMember(
+          {.key = segment.key(), .group_version = segment.group_version(), .offset = offset}));
+  CO_ASSIGN_OR_RETURN(const CommitPtr commit, co_await WaitForAdmission([&] {
+                        return store_.Replace(segment, records.front());
+                      }));
+  co_return co_await WaitForCommit(commit);
+}
+
+Result<Address> ReplicaCopier::GetAddress(NodeId node_id) const {
+  const pb::NodeInfo* node = node_epoch_.map().FindNode(node_id);
+  if (node != nullptr && node->is_up()) return node->address();
+  return MakeError(ErrorCode::kUnavailable, "node_id={} is down", node_id);
+}
+
+Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, RecordQuery query) {
+  CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
+  pb::QuerySegmentRequest request;
+  request.set_segment_id(ToInteger(query.key.segment_id));
+  request.set_group_id(ToInteger(query.key.group_id));
+  request.set_start_offset(query.offset);
+  request.set_max_record_count(query.max_count);
+  request.set_should_include_payload(true);
+  Bytes payload;
+  CO_ASSIGN_OR_RETURN(
+      const pb::QuerySegmentResponse response,
+      co_await rpc_.Call(
+          kQuerySegment, address, request,
+          {.timeout = kFetchTimeout, .lane = Lane::kData, .response_payload = &payload}));
+  kCopiedBytes.Increment(static_cast<double>(payload.size()));
+  co_return ParseRecords(response, std::move(payload), query.group_version);
+}
+
+Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecordFromAnyMember(RecordQuery query) {
+  query.max_count = 1;
+  if (const ReplicaGroup* group = node_epoch_.map().FindGroup(query.key.group_id)) {
+    std::vector<NodeId> sources(group->node_ids.begin(), group->node_ids.end());
+    std::ranges::copy(group->former_node_ids, std::back_inserter(sources));
+    std::erase(sources, node_epoch_.node_id());
+    for (const NodeId source : sources) {
+      Result<std::vector<Record>> records = co_await FetchRecords(source, query);
+      if (records && !records->empty()) co_return records;
+    }
+  }
+  co_return MakeError(ErrorCode::kCorrupt,
+                      "no reachable node has an intact copy of segment_id={} at offset={}",
+                      query.key.segment_id, query.offset);
+}
+
+Task<Result<CommitPtr>> ReplicaCopier::WaitForAdmission(
+    std::function<Result<CommitPtr>()> try_admit) {
+  while (true) {
+    Result<CommitPtr> commit = try_admit();
+    if (!HasErrorCode(commit, ErrorCode::kWouldBlock)) co_return commit;
+    co_await store_.WaitForSpace();
+  }
+}
+
+}  // namespace epochfs

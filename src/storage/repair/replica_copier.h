@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "rpc/rpc_client.h"
+#include "storage/node_epoch.h"
+#include "storage/store/local_store.h"
+
+namespace epochfs {
+
+// How the local replica of a group differs from another node's.
+struct ReplicaDifference {
+  std::vector<SegmentSummary> longer_segments;  // As the other node has them.
+  std::vector<SegmentKey> local_only_segments;
+};
+
+// Copies records from other storage nodes into the local store. Replicas of a segment differ only
+// in length, so any node's copy of a record is the right one.
+class ReplicaCopier {
+ public:
+  // Concurrent copies buffer at most `buffer_bytes`.
+  ReplicaCopier(const RpcClient& rpc, const NodeEpoch& node_epoch, LocalStore& store,
+                uint64_t buffer_bytes)
+      : rpc_(rpc), node_epoch_(node_epoch), store_(store), buffer_(buffer_bytes) {}
+
+  // Compares the segments of the versions before group.version, once `source` has adopted that
+  // version, so that no writer can extend them any more. Lists only the buckets that differ.
+  Task<Result<ReplicaDifference>> CompareGroup(const ReplicaGroup& group, NodeId source);
+  // Extends the local segment to target.length, unless `source` has deleted it meanwhile.
+  Task<Status> CopySegment(GroupId group_id, SegmentSummary target, NodeId source,
+                           pb::SpaceClass space_class);
+  // Replaces the local record at `offset` with the copy of any other member.
+  Task<Status> RepairRecord(Segment& segment, uint64_t offset);
+
+ private:
+  // The records of a segment from `offset` on.
+  struct RecordQuery {
+    SegmentKey key;
+    uint64_t group_version;
+    uint64_t offset;
+    uint32_t max_count;
+  };
+
+  struct RemoteListing {
+    absl::btree_map<SegmentId, SegmentSummary> segments;
+    BucketDigests digests{};
+  };
+
+  Task<Result<RemoteListing>> ListRemoteSegments(const ReplicaGroup& group, NodeId source);
+  Result<Address> GetAddress(NodeId node_id) const;
+  Task<Result<std::vector<Record>>> FetchRecords(NodeId source, RecordQuery query);
+  // Returns exactly one record, because each member may have damage in a different one.
+  Task<Result<std::vector<Record>>> FetchRecordFromAnyMember(RecordQuery query);
+  Task<Result<CommitPtr>> WaitForAdmission(std::function<Result<CommitPtr>()> try_admit);
+
+  const RpcClient& rpc_;
+  const NodeEpoch& node_epoch_;
+  LocalStore& store_;
+  Semaphore buffer_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,82 @@
+#include "storage/repair/scrubber.h"
+
+#include "base/metrics.h"
+#include "runtime/backoff.h"
+#include "storage/store/segment_cursor.h"
+
+namespace epochfs {
+namespace {
+
+// A pass reads at most 32 MB or 1,000 segments a second.
+constexpr Duration kScrubTimePerByte = 31ns;
+constexpr Duration kScrubTimePerSegment = 1ms;
+
+const Counter kScrubbedBytes("epochfs_storage_scrubbed_bytes_total",
+                             "Payload bytes that scrub passes verified.");
+const Counter kRepairedCount("epochfs_storage_repaired_records_total",
+                             "Damaged records replaced with another node's copy.");
+
+}  // namespace
+
+Task<> Scrubber::RunPasses(Duration interval) {
+  DamageReports& damage = store_.damage();
+  Backoff jittered_interval(runtime_, interval, interval);
+  while (true) {
+    const TimePoint start_time = runtime_.GetTime() + jittered_interval.TakeNextDelay();
+    while (!damage.is_scrub_needed && runtime_.GetTime() < start_time) {
+      co_await runtime_.WaitUntil(damage.changed, start_time);
+    }
+    damage.is_scrub_needed = false;
+    if (const Status status = co_await ScrubAllSegments(); !status) {
+      LOG(kError, "the scrub pass failed: {}", status.error().message);
+    }
+  }
+}
+
+Task<Status> Scrubber::ScrubAllSegments() {
+  SegmentCursor cursor(runtime_, store_);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, co_await cursor.ReadNextBatch());
+    if (keys.empty()) co_return {};
+    for (const SegmentKey& key : keys) {
+      CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+      co_await store_.reader().FindDamagedRecords(*segment);
+      kScrubbedBytes.Increment(static_cast<double>(segment->length()));
+      co_await runtime_.Sleep(kScrubTimePerSegment +
+                              (static_cast<int64_t>(segment->length()) * kScrubTimePerByte));
+    }
+  }
+}
+
+Task<> Scrubber::RunRepairs() {
+  DamageReports& damage = store_.damage();
+  Backoff backoff(runtime_, 100ms, 10s);
+  while (true) {
+    while (damage.segments.empty()) {
+      backoff.Reset();
+      co_await damage.changed.Wait();
+    }
+    const std::vector<SegmentKey> keys(damage.segments.begin(), damage.segments.end());
+    for (const SegmentKey& key : keys) {
+      if (const Status status = co_await RepairSegment(key)) {
+        damage.segments.erase(key);
+      } else {
+        LOG(kWarning, "cannot repair segment_id={}: {}", key.segment_id, status.error().message);
+        collector_.AddCandidates({&key, 1});  // The other members may have deleted it.
+      }
+    }
+    co_await backoff.Wait();
+  }
+}
+
+Task<Status> Scrubber::RepairSegment(SegmentKey key) {
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  for (const uint64_t offset : co_await store_.reader().FindDamagedRecords(*segment)) {
+    CO_RETURN_IF_ERROR(co_await copier_.RepairRecord(*segment, offset));
+    runtime_.ReachTracePoint("storage.record_repaired");
+    kRepairedCount.Increment();
+  }
+  co_return {};
+}
+
+}  // namespace epochfs

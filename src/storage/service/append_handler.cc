@@ -1,0 +1,139 @@
+#include "storage/service/append_handler.h"
+
+#include "base/metrics.h"
+#include "map/segment_grant.h"
+
+namespace epochfs {
+namespace {
+
+const Counter kAppendedBytes("epochfs_storage_appended_bytes_total",
+                             "Payload bytes of acknowledged appends.");
+const LatencyHistogram kAppendLatency("epochfs_storage_append_seconds",
+                                      "Time from an append's arrival to its acknowledgement.");
+
+Counter DefineRejectionCounter(const char* reason) {
+  return {"epochfs_storage_rejected_appends_total", "Appends refused.", {"reason", reason}};
+}
+const Counter kBlocklistedCount = DefineRejectionCounter("blocklisted");
+const Counter kNoSpaceCount = DefineRejectionCounter("no_space");
+const Counter kOtherRejectionCount = DefineRejectionCounter("other");
+
+const Counter& GetRejectionCounter(ErrorCode code) {
+  if (code == ErrorCode::kBlocklisted) return kBlocklistedCount;
+  return code == ErrorCode::kNoSpace ? kNoSpaceCount : kOtherRejectionCount;
+}
+
+// Feed blocks and checkpoints outlive most files, so they would keep data containers from dying.
+LogKind ChooseLog(PoolId pool_id, bool is_bulk) {
+  if (pool_id == PoolId::kData) return LogKind::kData;
+  return pool_id == PoolId::kMetadata && !is_bulk ? LogKind::kJournal : LogKind::kBackground;
+}
+
+}  // namespace
+
+Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
+                                                       const pb::AppendRequest& request) {
+  const TimePoint start_time = runtime_.GetTime();
+  const size_t payload_size = context.payload.size();
+  const SegmentId segment_id{request.grant().segment_id()};
+  CO_ASSIGN_OR_RETURN(Record record, ValidateRequest(context, request));
+
+  Semaphore& mutex = admission_mutexes_.try_emplace(segment_id, 1).first->second;
+  Semaphore::Permit permit = co_await mutex.Acquire();
+  const Result<Admission> admission =
+      co_await Admit(context.instance_id, request, std::move(record), start_time + kParkTimeout);
+  permit.reset();
+  if (mutex.is_idle()) admission_mutexes_.erase(segment_id);
+  if (!admission) {
+    GetRejectionCounter(admission.error().code).Increment();
+    co_return std::unexpected(admission.error());
+  }
+
+  const Status status = co_await WaitForCommit(admission->commit);
+  if (status) {
+    runtime_.RecordAuditEvent({.type = AuditEventType::kAppendApplied,
+                               .epoch = node_epoch_.adopted_epoch(),
+                               .instance_id = context.instance_id,
+                               .object_id = ToInteger(segment_id)});
+  }
+  node_epoch_.FinishAppend(admission->epoch);
+  if (!status) {
+    const bool is_disk_full = status.error().code == ErrorCode::kNoSpace;
+    co_return MakeError(is_disk_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+                        "cannot write segment_id={}: {}", segment_id, status.error().message);
+  }
+  heartbeats_.AddWrittenBytes(payload_size);
+  kAppendedBytes.Increment(static_cast<double>(payload_size));
+  kAppendLatency.Observe(runtime_.GetTime() - start_time);
+  co_return pb::AppendResponse();
+}
+
+Result<Record> AppendHandler::ValidateRequest(CallContext& context,
+                                              const pb::AppendRequest& request) const {
+  if (!VerifySegmentGrant(keyring_, request.grant(), context.instance_id)) {
+    return MakeError(ErrorCode::kNotPermitted, "segment_id={} is not granted to instance_id={}",
+                     request.grant().segment_id(), context.instance_id);
+  }
+  const pb::SpaceClass max_class =
+      context.role == Role::kServer ? pb::SpaceClass_MAX : pb::SPACE_CLASS_FILE_DATA;
+  if (request.space_class() < pb::SpaceClass_MIN || request.space_class() > max_class) {
+    return MakeError(ErrorCode::kNotPermitted, "role={} may not use space_class={}",
+                     GetRoleName(context.role), static_cast<int>(request.space_class()));
+  }
+  return ValidateRecord({.segment_offset = request.segment_offset(),
+                         .group_version = request.grant().group_version(),
+                         .metadata = request.header().SerializeAsString(),
+                         .payload = std::exchange(context.payload, {})},
+                        request.checksum());
+}
+
+Task<Result<AppendHandler::Admission>> AppendHandler::Admit(InstanceId writer,
+                                                            const pb::AppendRequest& request,
+                                                            Record record, TimePoint deadline) {
+  const pb::SegmentGrant& grant = request.grant();
+  const Result<SegmentPtr> segment =
+      co_await store_.LoadSegment({GroupId{grant.group_id()}, SegmentId{grant.segment_id()}});
+  if (!segment) co_return MakeError(ErrorCode::kUnavailable, "{}", segment.error().message);
+  const Epoch epoch{std::max(request.epoch(), grant.epoch())};
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForMap(epoch, deadline));
+    Result<Admission> admission = TryAdmit(writer, request, record, **segment);
+    if (!HasErrorCode(admission, ErrorCode::kWouldBlock)) co_return admission;
+    if (runtime_.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "{}", admission.error().message);
+    }
+    co_await store_.WaitForSpace();
+  }
+}
+
+// The order of the checks matters. A duplicate must not be acknowledged to a blocklisted writer or
+// at an old version, because catch-up may have copied it after recovery saw a shorter length.
+Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
+                                                         const pb::AppendRequest& request,
+                                                         const Record& record, Segment& segment) {
+  const ClusterMap& map = node_epoch_.map();
+  if (map.IsBlocklisted(writer)) {
+    runtime_.ReachTracePoint("storage.blocklisted_append_rejected");
+    return MakeError(ErrorCode::kBlocklisted, "instance_id={} is blocklisted at epoch={}", writer,
+                     map.epoch());
+  }
+  const GroupId group_id = segment.key().group_id;
+  const ReplicaGroup* group = map.FindGroup(group_id);
+  if (group == nullptr || group->version != record.group_version ||
+      !group->HasMember(node_epoch_.node_id())) {
+    return MakeError(ErrorCode::kVersionMismatch,
+                     "at epoch={}, node_id={} is not in group_id={} with group_version={}",
+                     map.epoch(), node_epoch_.node_id(), group_id, record.group_version);
+  }
+  const PoolId pool_id = GetPool(group_id);
+  if (request.space_class() == pb::SPACE_CLASS_FILE_DATA && map.pool(pool_id).is_full() &&
+      record.segment_offset >= segment.admitted_length()) {
+    return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),
+                     map.epoch());
+  }
+  ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(),
+                                                   ChooseLog(pool_id, request.is_bulk())));
+  return Admission{std::move(commit), node_epoch_.AdmitAppend()};
+}
+
+}  // namespace epochfs

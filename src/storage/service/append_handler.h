@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "map/heartbeat_sender.h"
+#include "rpc/rpc_server.h"
+#include "storage/node_epoch.h"
+#include "storage/store/local_store.h"
+
+namespace epochfs {
+
+// How long a request may wait for an epoch or for space before it fails with kUnavailable.
+inline constexpr Duration kParkTimeout = 4s;
+
+// Serves kAppend.
+class AppendHandler {
+ public:
+  AppendHandler(Runtime& runtime, const Keyring& keyring, NodeEpoch& node_epoch, LocalStore& store,
+                HeartbeatSender& heartbeats)
+      : runtime_(runtime),
+        keyring_(keyring),
+        node_epoch_(node_epoch),
+        store_(store),
+        heartbeats_(heartbeats) {}
+
+  Task<Result<pb::AppendResponse>> Append(CallContext& context, const pb::AppendRequest& request);
+
+ private:
+  struct Admission {
+    CommitPtr commit;
+    Epoch epoch;
+  };
+
+  Result<Record> ValidateRequest(CallContext& context, const pb::AppendRequest& request) const;
+  Task<Result<Admission>> Admit(InstanceId writer, const pb::AppendRequest& request, Record record,
+                                TimePoint deadline);
+  Result<Admission> TryAdmit(InstanceId writer, const pb::AppendRequest& request,
+                             const Record& record, Segment& segment);
+
+  Runtime& runtime_;
+  const Keyring& keyring_;
+  NodeEpoch& node_epoch_;
+  LocalStore& store_;
+  HeartbeatSender& heartbeats_;
+  // Each is held from an append's arrival to its admission, and exists only while it is in use.
+  absl::node_hash_map<SegmentId, Semaphore> admission_mutexes_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,192 @@
+#include "storage/service/storage_service.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/checksum.h"
+#include "base/metrics.h"
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+// A response with more slices than this is copied into one buffer.
+constexpr size_t kMaxResponseSliceCount = 64;
+constexpr size_t kVerifyConcurrency = 4;
+
+const Counter kReadBytes("epochfs_storage_read_bytes_total", "Payload bytes returned to readers.");
+
+template <typename Message>
+SegmentKey ToSegmentKey(const Message& message) {
+  return {GroupId{message.group_id()}, SegmentId{message.segment_id()}};
+}
+
+Result<std::vector<SegmentKey>> ToSegmentKeys(
+    const google::protobuf::RepeatedPtrField<pb::SegmentReference>& references) {
+  if (std::cmp_greater(references.size(), kMaxSegmentBatchSize)) {
+    return MakeError(ErrorCode::kInvalidArgument, "segment_count={} exceeds the limit of {}",
+                     references.size(), kMaxSegmentBatchSize);
+  }
+  std::vector<SegmentKey> keys(references.size());
+  std::ranges::transform(references, keys.begin(), ToSegmentKey<pb::SegmentReference>);
+  return keys;
+}
+
+void SetResponsePayload(CallContext& context, BytesList payload) {
+  context.response_payload = payload.size() > kMaxResponseSliceCount
+                                 ? BytesList{Concatenate(payload)}
+                                 : std::move(payload);
+}
+
+}  // namespace
+
+void StorageService::RegisterMethods(RpcServer& server) {
+  server.Register(kAppend, std::bind_front(&AppendHandler::Append, &append_handler_));
+  server.Register(kReadSegment, std::bind_front(&StorageService::ReadSegment, this));
+  server.Register(kQuerySegment, std::bind_front(&StorageService::QuerySegment, this));
+  server.Register(kDeleteSegments, std::bind_front(&StorageService::DeleteSegments, this));
+  server.Register(kListSegments, std::bind_front(&StorageService::ListSegments, this));
+  server.Register(kVerifySegments, std::bind_front(&StorageService::VerifySegments, this));
+  server.Register(kListGroups, std::bind_front(&StorageService::ListGroups, this));
+}
+
+Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
+    CallContext& context, const pb::ReadSegmentRequest& request) {
+  if (request.length() > kMaxReadSize) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "length={} exceeds the limit of {}",
+                        request.length(), kMaxReadSize);
+  }
+  const SegmentKey key = ToSegmentKey(request);
+  // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.
+  const bool is_trusted = node_epoch_.IsTrustedMember(key.group_id);
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  const Semaphore::Permit permit = co_await read_buffer_.Acquire(request.length());
+  Result<BytesList> payload =
+      co_await store_.reader().ReadPayload(*segment, request.segment_offset(), request.length());
+  if (!is_trusted && HasErrorCode(payload, ErrorCode::kNotFound)) {
+    payload.error().code = ErrorCode::kUntrusted;
+  }
+  if (!payload) co_return std::unexpected(std::move(payload).error());
+  SetResponsePayload(context, *std::move(payload));
+  pb::ReadSegmentResponse response;
+  for (const Bytes& slice : context.response_payload) {
+    response.set_checksum(ComputeCrc32c(slice.view(), response.checksum()));
+  }
+  kReadBytes.Increment(static_cast<double>(request.length()));
+  co_return response;
+}
+
+Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
+    CallContext& context, const pb::QuerySegmentRequest& request) {
+  const SegmentKey key = ToSegmentKey(request);
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  if (request.should_fence()) {
+    CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForAdoption(Epoch{request.epoch()},
+                                                            runtime_.GetTime() + kParkTimeout));
+    CO_RETURN_IF_ERROR(CheckGroupVersion(key.group_id, request.group_version()));
+    CO_RETURN_IF_ERROR(CheckTrust(key.group_id));
+  }
+  pb::QuerySegmentResponse response;
+  response.set_length(segment->length());
+  if (request.max_record_count() == 0 || request.start_offset() >= response.length()) {
+    co_return response;
+  }
+  const Semaphore::Permit permit = co_await read_buffer_.Acquire(
+      std::min(response.length() - request.start_offset(), kMaxReadSize));
+  CO_ASSIGN_OR_RETURN(const std::vector<Record> records,
+                      co_await store_.reader().ReadRecords(*segment, request.start_offset(),
+                                                           request.max_record_count()));
+  BytesList payload;
+  for (const Record& record : records) {
+    if (record.segment_offset >= response.length()) break;
+    pb::RecordInfo& info = *response.add_records();
+    info.set_segment_offset(record.segment_offset);
+    info.set_length(record.payload.size());
+    info.mutable_header()->ParseFromString(record.metadata);
+    info.set_checksum(record.checksum());
+    if (request.should_include_payload()) payload.push_back(record.payload);
+  }
+  SetResponsePayload(context, std::move(payload));
+  co_return response;
+}
+
+Task<Result<pb::DeleteSegmentsResponse>> StorageService::DeleteSegments(
+    CallContext& /*context*/, const pb::DeleteSegmentsRequest& request) {
+  CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, ToSegmentKeys(request.segments()));
+  CO_RETURN_IF_ERROR(co_await store_.DeleteSegments(keys));
+  co_return pb::DeleteSegmentsResponse();
+}
+
+Task<Result<pb::ListSegmentsResponse>> StorageService::ListSegments(
+    CallContext& /*context*/, const pb::ListSegmentsRequest& request) {
+  const GroupId group_id{request.group_id()};
+  const bool has_digests = !request.bucket_digests().empty();
+  if (has_digests && request.bucket_digests_size() != kBucketCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "digest_count={}, expected {}",
+                        request.bucket_digests_size(), kBucketCount);
+  }
+  BucketDigests digests{};
+  std::ranges::copy(request.bucket_digests(), digests.begin());
+  if (request.epoch() != 0) {
+    CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForAdoption(Epoch{request.epoch()},
+                                                            runtime_.GetTime() + kParkTimeout));
+  }
+  CO_ASSIGN_OR_RETURN(
+      const SegmentPage page,
+      co_await store_.ListSegments(group_id, SegmentId{request.start_segment_id()}, digests));
+  if (request.group_version() != 0) {
+    CO_RETURN_IF_ERROR(CheckGroupVersion(group_id, request.group_version()));
+  }
+  pb::ListSegmentsResponse response;
+  for (const SegmentSummary& segment : page.segments) {
+    pb::SegmentInfo& info = *response.add_segments();
+    info.set_segment_id(ToInteger(segment.segment_id));
+    info.set_length(segment.length);
+    info.set_group_version(segment.group_version);
+  }
+  response.set_next_segment_id(ToInteger(page.next_segment_id));
+  if (has_digests) {
+    digests = store_.usage().GetGroupUsage(group_id).bucket_digests;
+    response.mutable_bucket_digests()->Add(digests.begin(), digests.end());
+  }
+  co_return response;
+}
+
+Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
+    CallContext& /*context*/, const pb::VerifySegmentsRequest& request) {
+  CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, ToSegmentKeys(request.segments()));
+  pb::VerifySegmentsResponse response;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      keys, kVerifyConcurrency, [&](const SegmentKey& key) -> Task<Status> {
+        pb::VerifySegmentsResponse::Replica& replica = *response.add_replicas();
+        CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+        replica.set_length(segment->length());
+        replica.set_is_corrupt(!(co_await store_.reader().FindDamagedRecords(*segment)).empty());
+        co_return {};
+      }));
+  co_return response;
+}
+
+Task<Result<pb::ListGroupsResponse>> StorageService::ListGroups(
+    CallContext& /*context*/, const pb::ListGroupsRequest& /*request*/) {
+  pb::ListGroupsResponse response;
+  for (const auto& [group_id, usage] : store_.usage().groups()) {
+    response.add_group_ids(ToInteger(group_id));
+  }
+  co_return response;
+}
+
+Status StorageService::CheckGroupVersion(GroupId group_id, uint64_t version) const {
+  const ReplicaGroup* group = node_epoch_.map().FindGroup(group_id);
+  if (group != nullptr && group->version == version) return {};
+  return MakeError(ErrorCode::kVersionMismatch, "group_id={} is not at version={} in epoch={}",
+                   group_id, version, node_epoch_.map().epoch());
+}
+
+Status StorageService::CheckTrust(GroupId group_id) const {
+  if (node_epoch_.IsTrustedMember(group_id)) return {};
+  return MakeError(ErrorCode::kUntrusted, "node_id={} is not a trusted member of group_id={}",
+                   node_epoch_.node_id(), group_id);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,198 @@
+#include "storage/storage_node.h"
+
+#include "base/metrics.h"
+#include "map/map_relay.h"
+#include "storage/disk_identity.h"
+#include "storage/repair/group_tracker.h"
+#include "storage/repair/scrubber.h"
+#include "storage/service/storage_service.h"
+
+namespace epochfs {
+namespace {
+
+// The share of the memory budget for the buffers of reads, and for those of copies.
+constexpr uint64_t kBufferDivisor = 8;
+constexpr Duration kEpochPersistInterval = 30s;
+
+const Gauge kUsedBytes("epochfs_storage_used_bytes", "Space of the live records, with overhead.");
+const Gauge kQuotaBytes("epochfs_storage_quota_bytes", "The node's quota.");
+const Gauge kFullFlag("epochfs_storage_full", "1 while the node refuses file data.");
+const Gauge kSegmentCount("epochfs_storage_segments", "Segments stored on the node.");
+const Gauge kDamagedSegmentCount("epochfs_storage_damaged_segments",
+                                 "Segments with a damaged record that is not repaired yet.");
+
+// One start of a storage node, with its own instance id.
+class NodeInstance {
+ public:
+  NodeInstance(Runtime& runtime, const ServerOptions& server_options,
+               const StorageNodeOptions& options)
+      : runtime_(runtime), server_options_(server_options), options_(options) {}
+
+  Task<Status> Run() {
+    CO_RETURN_IF_ERROR(co_await disk_identity_.Load(server_options_.name));
+    CO_RETURN_IF_ERROR(co_await store_.Open());
+    // Committed ranges are readable from here on, even while the map service is unavailable.
+    relay_.RegisterMethods(server_);
+    service_.RegisterMethods(server_);
+    CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
+    CO_RETURN_IF_ERROR(co_await JoinCluster());
+    group_tracker_.Start();
+    co_return co_await RunBackgroundTasks();
+  }
+
+ private:
+  Task<Status> JoinCluster() {
+    co_await follower_.WaitForEpoch(Epoch{1});
+    if (follower_.epoch() < disk_identity_.epoch()) {
+      LOG(kError, "the map service is at epoch={}, behind this node's epoch={}; waiting for it",
+          follower_.epoch(), disk_identity_.epoch());
+      co_await follower_.WaitForEpoch(disk_identity_.epoch());
+    }
+    CO_ASSIGN_OR_RETURN(
+        const bool is_disk_intact,
+        co_await disk_identity_.CheckDisk(store_.disk_id(),
+                                          follower_.map().FindNodeByName(server_options_.name)));
+    if (!is_disk_intact) {
+      runtime_.ReachTracePoint("storage.disk_check_failed");
+      LOG(kWarning, "{} is empty, outdated or damaged; its groups are copied from other nodes",
+          server_options_.data_directory);
+    }
+    Result<Registration> registration;
+    do {
+      registration = co_await map_client_.StartStorageNode(BuildStartRequest(is_disk_intact));
+    } while (!registration && IsTransientError(registration.error().code));
+    CO_RETURN_IF_ERROR(registration);
+    runtime_.ReachTracePoint("storage.start_committed");
+    CO_RETURN_IF_ERROR(co_await disk_identity_.RecordStart(store_.disk_id(), registration->epoch));
+    co_await follower_.WaitForEpoch(registration->epoch);
+    node_epoch_.Start(*registration);
+    LOG(kInfo, "started as node_id={} at epoch={} with used_bytes={}", registration->node_id,
+        registration->epoch, store_.GetUsedBytes());
+    co_return {};
+  }
+
+  pb::StartStorageNodeRequest BuildStartRequest(bool is_disk_intact) const {
+    pb::StartStorageNodeRequest request;
+    request.set_name(server_options_.name);
+    request.set_address(server_options_.address);
+    request.set_failure_domain(server_options_.failure_domain);
+    request.set_device_class(options_.device_class);
+    request.set_quota_bytes(options_.quota_bytes);
+    request.set_disk_id(store_.disk_id());
+    request.set_boot_count(disk_identity_.boot_count());
+    request.set_is_disk_intact(is_disk_intact);
+    request.set_persisted_epoch(ToInteger(disk_identity_.epoch()));
+    return request;
+  }
+
+  // Returns the first fatal error.
+  Task<Status> RunBackgroundTasks() {
+    Status failure;
+    Event failed;
+    const auto report_failure = [&](Task<Status> task) -> Task<> {
+      failure = co_await task;
+      failed.Set();
+    };
+    TaskScope tasks;
+    tasks.Spawn(report_failure(store_.WaitForFailure()));
+    tasks.Spawn(report_failure(heartbeats_.Run()));
+    tasks.Spawn(report_failure(PersistEpochs()));
+    tasks.Spawn(ReportFullFlagChanges());
+    tasks.Spawn(collector_.RunCandidateChecks());
+    tasks.Spawn(collector_.RunPasses(options_.collection_interval));
+    tasks.Spawn(scrubber_.RunPasses(options_.scrub_interval));
+    tasks.Spawn(scrubber_.RunRepairs());
+    co_await failed.Wait();
+    co_return failure;
+  }
+
+  Task<Status> PersistEpochs() {
+    while (true) {
+      co_await runtime_.Sleep(kEpochPersistInterval);
+      if (disk_identity_.epoch() == follower_.epoch()) continue;
+      const Status status = co_await disk_identity_.RecordEpoch(follower_.epoch());
+      if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
+    }
+  }
+
+  Task<> ReportFullFlagChanges() {
+    while (true) {
+      co_await store_.full_flag_changed().Wait();
+      heartbeats_.SendSoon();
+    }
+  }
+
+  pb::HeartbeatRequest BuildHeartbeat() {
+    pb::HeartbeatRequest request;
+    request.set_epoch(ToInteger(node_epoch_.adopted_epoch()));
+    pb::StorageReport& report = *request.mutable_storage();
+    report.mutable_pool_bytes()->Resize(kPoolCount, 0);
+    uint64_t segment_count = 0;
+    for (const auto& [group_id, usage] : store_.usage().groups()) {
+      report.mutable_pool_bytes()->at(ToInteger(GetPool(group_id))) += usage.payload_bytes;
+      segment_count += usage.segment_count;
+    }
+    report.set_used_bytes(store_.GetUsedBytes());
+    report.set_is_full(store_.is_full());
+    report.set_damaged_segment_count(store_.damage().segments.size());
+    group_tracker_.FillReport(report);
+
+    kUsedBytes.Set(static_cast<double>(report.used_bytes()));
+    kQuotaBytes.Set(static_cast<double>(options_.quota_bytes));
+    kFullFlag.Set(report.is_full() ? 1 : 0);
+    kSegmentCount.Set(static_cast<double>(segment_count));
+    kDamagedSegmentCount.Set(static_cast<double>(report.damaged_segment_count()));
+    return request;
+  }
+
+  Runtime& runtime_;
+  const ServerOptions& server_options_;
+  const StorageNodeOptions& options_;
+  uint64_t buffer_bytes_ = options_.memory_budget_bytes / kBufferDivisor;
+
+  DiskIdentity disk_identity_{runtime_.disk(), server_options_.data_directory};
+  LocalStore store_{
+      runtime_,
+      {server_options_.data_directory, options_.quota_bytes, options_.memory_budget_bytes}};
+
+  ConnectionPool connections_{runtime_, server_options_.keyring};
+  RpcClient rpc_{connections_};
+  MapServiceClient map_client_{connections_, server_options_.map_addresses};
+  MapFollower follower_{rpc_, {.source_addresses = server_options_.map_addresses}};
+  MapRelay relay_{runtime_, follower_.history()};
+  NodeEpoch node_epoch_{follower_};
+  HeartbeatSender heartbeats_{map_client_, [this] { return BuildHeartbeat(); }};
+
+  OrphanCollector collector_{rpc_, map_client_, follower_.map(), store_};
+  ReplicaCopier copier_{rpc_, node_epoch_, store_, buffer_bytes_};
+  Scrubber scrubber_{runtime_, store_, copier_, collector_};
+  GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_};
+  GroupTracker group_tracker_{follower_, node_epoch_, store_, catch_up_, heartbeats_};
+
+  AppendHandler append_handler_{runtime_, server_options_.keyring, node_epoch_, store_,
+                                heartbeats_};
+  StorageService service_{runtime_, node_epoch_, store_, append_handler_, buffer_bytes_};
+  RpcServer server_{runtime_, server_options_.keyring};
+};
+
+}  // namespace
+
+Task<Status> StorageNode::Run() {
+  if (options_.quota_bytes < kMinStorageQuota) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "quota_bytes={} is below the minimum of {}",
+                        options_.quota_bytes, kMinStorageQuota);
+  }
+  const Status status = co_await RunInstance();
+  if (!HasErrorCode(status, ErrorCode::kCorrupt)) co_return status;
+  LOG(kError, "rebuilding the index from the containers: {}", status.error().message);
+  CO_RETURN_IF_ERROR(
+      co_await LocalStore::RemoveIndex(runtime_.disk(), server_options_.data_directory));
+  co_return co_await RunInstance();
+}
+
+Task<Status> StorageNode::RunInstance() {
+  NodeInstance instance(runtime_, server_options_, options_);
+  co_return co_await instance.Run();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,231 @@
+#include "storage/store/local_store.h"
+
+#include <algorithm>
+
+#include "runtime/for_each.h"
+#include "storage/store/log_replay.h"
+
+namespace epochfs {
+namespace {
+
+// Shares of the memory budget. The rest is for connections, queued commits and the cluster map.
+constexpr uint64_t kWriteCacheDivisor = 3;
+constexpr uint64_t kReadCacheDivisor = 6;
+constexpr uint64_t kIndexDivisor = 8;
+constexpr uint64_t kKeyValueStoreDivisor = 8;
+
+// After the disk itself reports ENOSPC, file data is refused for this long.
+constexpr Duration kDiskFullDuration = 5s;
+constexpr Duration kSpacePollInterval = 50ms;
+// A container header, a seal and padding may come with a record.
+constexpr uint64_t kMaxFramingSize = 2 * kDiskBlockSize;
+constexpr size_t kDeletionConcurrency = 8;
+
+std::string GetIndexDirectory(const std::string& directory) { return directory + "/index"; }
+
+}  // namespace
+
+LocalStore::LocalStore(Runtime& runtime, LocalStoreOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      limits_(options_.quota_bytes),
+      containers_(runtime, {.directory = options_.directory + "/containers",
+                            .container_size = limits_.container_size(),
+                            .capacity_bytes = limits_.capacity(),
+                            .recycling_limit_bytes = limits_.file_data_limit()}),
+      write_cache_(options_.memory_budget_bytes / kWriteCacheDivisor),
+      container_reader_(containers_, write_cache_,
+                        options_.memory_budget_bytes / kReadCacheDivisor),
+      segment_reader_(container_reader_, damage_),
+      writer_(runtime, containers_, write_cache_, index_,
+              [this](const Status& status) { HandleChange(status); }),
+      checkpointer_(runtime, containers_, index_, writer_,
+                    options_.memory_budget_bytes / kIndexDivisor),
+      reclaimer_(runtime, limits_, containers_, index_, writer_, checkpointer_,
+                 {containers_, container_reader_, index_, writer_, damage_}) {}
+
+Task<Status> LocalStore::RemoveIndex(Disk& disk, const std::string& directory) {
+  return disk.RemoveAll(GetIndexDirectory(directory));
+}
+
+Task<Status> LocalStore::Open() {
+  CO_RETURN_IF_ERROR(co_await Recover());
+  is_full_ = true;  // The flag's state before the restart is unknown.
+  UpdateFullFlag();
+  tasks_.Spawn(RunBackgroundLoop([this] { return checkpointer_.RunOnce(); }));
+  tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunReleaseOnce(); }));
+  tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunCompactionOnce(); }));
+  co_return {};
+}
+
+Task<Status> LocalStore::Recover() {
+  CO_RETURN_IF_ERROR(co_await runtime_.disk().CreateDirectories(options_.directory));
+  // The key-value store is opened first, because its lock keeps a second process out.
+  CO_RETURN_IF_ERROR(co_await index_.Open(
+      runtime_.disk(), GetIndexDirectory(options_.directory),
+      {.memory_budget_bytes = options_.memory_budget_bytes / kKeyValueStoreDivisor}));
+  CO_ASSIGN_OR_RETURN(const size_t damaged_file_count, co_await containers_.Load());
+  CO_ASSIGN_OR_RETURN(const ReplayResult replay, co_await ReplayLogs(containers_, index_));
+  if (replay.has_torn_commit) runtime_.ReachTracePoint("storage.torn_commit_dropped");
+  const bool may_have_lost_records = damaged_file_count > 0 || replay.may_have_lost_records;
+  if (may_have_lost_records) {
+    runtime_.ReachTracePoint("storage.records_lost");
+    damage_.RequestScrub();
+  }
+  // The checkpoint that discards the evidence of a loss also stores the new id. Without an index
+  // the whole log was replayed, but nothing tells whether a container is missing too.
+  if (may_have_lost_records || disk_id() == 0)
+    index_.set_disk_id(1 + runtime_.GetRandom(UINT64_MAX));
+  writer_.SetNextLsn(replay.last_lsn + 1);
+  // The replayed containers leave the tail, so that a torn commit is never scanned again.
+  co_return co_await checkpointer_.WriteFullCheckpoint();
+}
+
+Task<Status> LocalStore::WaitForFailure() {
+  co_await failed_.Wait();
+  co_return failure_;
+}
+
+Task<Result<SegmentPtr>> LocalStore::LoadSegment(SegmentKey key) {
+  Result<SegmentPtr> segment = co_await index_.Load(key);
+  if (HasErrorCode(segment, ErrorCode::kCorrupt)) HandleError(segment.error());
+  co_return segment;
+}
+
+Task<Result<SegmentPage>> LocalStore::ListSegments(GroupId group_id, SegmentId start_id,
+                                                   const BucketDigests& skipped_digests) {
+  Result<SegmentPage> page = co_await index_.List(group_id, start_id, skipped_digests);
+  if (HasErrorCode(page, ErrorCode::kCorrupt)) HandleError(page.error());
+  co_return page;
+}
+
+Result<CommitPtr> LocalStore::Append(Segment& segment, const Record& record,
+                                     pb::SpaceClass space_class, LogKind log) {
+  const uint64_t offset = record.segment_offset;
+  if (segment.FindRecord(offset, record.payload.size()) != nullptr) return nullptr;
+  if (offset >= segment.length() && offset < segment.admitted_length() &&
+      offset + record.payload.size() <= segment.admitted_length()) {
+    return segment.pending().last_commit;
+  }
+  if (offset != segment.admitted_length()) {
+    return MakeError(ErrorCode::kOffsetMismatch,
+                     "segment_offset={} but segment_id={} has length={}", offset,
+                     segment.key().segment_id, segment.admitted_length());
+  }
+  if (segment.records().size() + segment.pending().record_count >= kMaxSegmentRecordCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "segment_id={} has the maximum of {} records",
+                     segment.key().segment_id, kMaxSegmentRecordCount);
+  }
+  RETURN_IF_ERROR(CheckSpace(record, space_class));
+  return writer_.AppendRecord(segment, record, log);
+}
+
+Result<CommitPtr> LocalStore::Replace(Segment& segment, const Record& record) {
+  if (segment.FindRecord(record.segment_offset, record.payload.size()) == nullptr) {
+    return MakeError(ErrorCode::kOffsetMismatch,
+                     "segment_id={} has no record with segment_offset={} length={}",
+                     segment.key().segment_id, record.segment_offset, record.payload.size());
+  }
+  RETURN_IF_ERROR(CheckSpace(record, pb::SPACE_CLASS_RECLAMATION));
+  return writer_.RewriteRecord(segment, record);
+}
+
+Status LocalStore::CheckSpace(const Record& record, pb::SpaceClass space_class) {
+  if (!failure_) {
+    return MakeError(ErrorCode::kUnavailable, "the disk failed: {}", failure_.error().message);
+  }
+  UpdateIndexReserve();
+  const bool is_file_data = space_class == pb::SPACE_CLASS_FILE_DATA;
+  const uint64_t size = record.entry_size() + kIndexBytesPerRecord;
+  const bool is_disk_full = is_file_data && IsDiskFull();
+  const bool needs_reclamation = NeedsReclamation(size, space_class);
+  if (is_disk_full || GetUsedBytes() + size > limits_.GetLiveLimit(space_class) ||
+      (needs_reclamation && !reclaimer_.CanReclaim())) {
+    if (is_file_data) refused_bytes_ = std::max(refused_bytes_, size);
+    SetFullFlag(true);
+    return MakeError(ErrorCode::kNoSpace,
+                     "no space for {} bytes of {}: used_bytes={} limit={} is_disk_full={}", size,
+                     pb::SpaceClass_Name(space_class), GetUsedBytes(),
+                     limits_.GetLiveLimit(space_class), is_disk_full);
+  }
+  if (needs_reclamation || checkpointer_.IsOverBudget()) {
+    runtime_.ReachTracePoint("storage.append_throttled");
+    return MakeError(ErrorCode::kWouldBlock, "compaction or the index checkpoint is behind");
+  }
+  return {};
+}
+
+bool LocalStore::IsDiskFull() const {
+  return is_full_ && runtime_.GetTime() < disk_full_expiry_time_;
+}
+
+bool LocalStore::NeedsReclamation(uint64_t size, pb::SpaceClass space_class) const {
+  return containers_.occupied_bytes() + containers_.reserved_bytes() + size + kMaxFramingSize >
+         limits_.GetOccupiedLimit(space_class);
+}
+
+Task<> LocalStore::WaitForSpace() {
+  HandleChange({});
+  co_await runtime_.WaitUntil(reclaimer_.space_released(), runtime_.GetTime() + kSpacePollInterval);
+}
+
+Task<Status> LocalStore::DeleteSegments(std::span<const SegmentKey> keys) {
+  // Deleted rows stay in memory until a checkpoint. On a full disk, that needs the deletions first.
+  while (checkpointer_.IsOverBudget() && !IsDiskFull()) co_await WaitForSpace();
+  co_return co_await ForEachConcurrently(
+      keys, kDeletionConcurrency, [this](const SegmentKey& key) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await LoadSegment(key));
+        writer_.DeleteSegment(*segment);
+        co_return {};
+      });
+}
+
+uint64_t LocalStore::GetUsedBytes() const {
+  return usage().live_bytes() + writer_.pending_bytes() + containers_.reserved_bytes();
+}
+
+void LocalStore::HandleChange(const Status& status) {
+  if (!status) HandleError(status.error());
+  UpdateIndexReserve();
+  checkpointer_.CheckMemory();
+  reclaimer_.NotifyChange();
+}
+
+void LocalStore::HandleError(const Error& error) {
+  if (error.code == ErrorCode::kNoSpace) {
+    if (!is_full_) LOG(kWarning, "the disk is full below the quota: {}", error.message);
+    disk_full_expiry_time_ = runtime_.GetTime() + kDiskFullDuration;
+    SetFullFlag(true);
+  } else if (failure_) {
+    failure_ = std::unexpected(error);
+    failed_.Set();
+  }
+}
+
+void LocalStore::UpdateIndexReserve() {
+  containers_.set_reserved_bytes((usage().record_count() + writer_.pending_record_count()) *
+                                 kIndexBytesPerRecord);
+}
+
+void LocalStore::UpdateFullFlag() {
+  if (!is_full_ || IsDiskFull()) return;
+  const uint64_t margin = std::max(refused_bytes_, limits_.file_data_limit() / 32);
+  if (GetUsedBytes() + margin <= limits_.file_data_limit() &&
+      !NeedsReclamation(margin, pb::SPACE_CLASS_FILE_DATA)) {
+    refused_bytes_ = 0;
+    SetFullFlag(false);
+  }
+}
+
+void LocalStore::SetFullFlag(bool is_full) {
+  if (std::exchange(is_full_, is_full) != is_full) full_flag_changed_.NotifyAll();
+}
+
+Task<> LocalStore::RunBackgroundLoop(std::function<Task<Status>()> run_once) {
+  while (failure_) {
+    if (const Status status = co_await run_once(); !status) HandleError(status.error());
+    UpdateFullFlag();
+  }
+}
+
+}  // namespace epochfs

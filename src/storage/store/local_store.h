@@ -1,0 +1,96 @@
+#pragma once
+
+#include <string>
+
+#include "storage/store/segment_reader.h"
+#include "storage/store/space_reclaimer.h"
+
+namespace epochfs {
+
+struct LocalStoreOptions {
+  std::string directory;
+  uint64_t quota_bytes = 0;  // At least kMinStorageQuota.
+  uint64_t memory_budget_bytes = 0;
+};
+
+// The segments on one node's disk. It knows nothing of the cluster map or of other nodes.
+//
+// Invariants:
+//  - A record is visible only once it is synced, and then survives a crash until it is deleted.
+//  - A segment has no gap. A crash may undo a recent deletion, wholly or for a prefix.
+//  - The files stay within the quota.
+class LocalStore {
+ public:
+  LocalStore(Runtime& runtime, LocalStoreOptions options);
+
+  // Removes the index of a store that is not open, so that the next Open rebuilds it.
+  static Task<Status> RemoveIndex(Disk& disk, const std::string& directory);
+  // Creates or recovers the store, and starts its background tasks. Call it first, and once.
+  // Fails with kCorrupt if the index is damaged.
+  Task<Status> Open();
+  // A random number that Open replaces if the store is new or synced records may be missing.
+  uint64_t disk_id() const { return index_.disk_id(); }
+  // Returns once a write has failed with anything but kNoSpace, or with kCorrupt once the index is
+  // found damaged. The store then admits nothing.
+  Task<Status> WaitForFailure();
+
+  Task<Result<SegmentPtr>> LoadSegment(SegmentKey key);
+  // See SegmentIndex::List.
+  Task<Result<SegmentPage>> ListSegments(GroupId group_id, SegmentId start_id,
+                                         const BucketDigests& skipped_digests = {});
+  SegmentReader& reader() { return segment_reader_; }
+
+  // Admits `record` and returns the commit to wait for, which for a duplicate may be null. Fails
+  // with kOffsetMismatch, kNoSpace, kInvalidArgument, kUnavailable, or kWouldBlock if the caller
+  // should retry after WaitForSpace.
+  Result<CommitPtr> Append(Segment& segment, const Record& record, pb::SpaceClass space_class,
+                           LogKind log);
+  // The same for a correct copy of a damaged record.
+  Result<CommitPtr> Replace(Segment& segment, const Record& record);
+  Task<> WaitForSpace();
+  // Also drops pending appends. The deletions become durable in the background.
+  Task<Status> DeleteSegments(std::span<const SegmentKey> keys);
+
+  const UsageTable& usage() const { return index_.usage(); }
+  DamageReports& damage() { return damage_; }
+  // Returns the space of the live and the pending records.
+  uint64_t GetUsedBytes() const;
+  // Set when file data is refused; cleared, with hysteresis, once it fits again.
+  bool is_full() const { return is_full_; }
+  Condition& full_flag_changed() { return full_flag_changed_; }
+
+ private:
+  Task<Status> Recover();
+  Status CheckSpace(const Record& record, pb::SpaceClass space_class);
+  bool IsDiskFull() const;
+  bool NeedsReclamation(uint64_t size, pb::SpaceClass space_class) const;
+  void HandleChange(const Status& status);
+  void HandleError(const Error& error);
+  void UpdateIndexReserve();
+  void UpdateFullFlag();
+  void SetFullFlag(bool is_full);
+  Task<> RunBackgroundLoop(std::function<Task<Status>()> run_once);
+
+  Runtime& runtime_;
+  LocalStoreOptions options_;
+  SpaceLimits limits_;
+  bool is_full_ = false;
+  uint64_t refused_bytes_ = 0;  // Of the largest file data record refused since is_full_ was set.
+  TimePoint disk_full_expiry_time_ = TimePoint::min();
+  Condition full_flag_changed_;
+  Status failure_;
+  Event failed_;
+  DamageReports damage_;
+
+  ContainerSet containers_;
+  RangeCache write_cache_;
+  ContainerReader container_reader_;
+  SegmentIndex index_;
+  SegmentReader segment_reader_;
+  SegmentWriter writer_;
+  IndexCheckpointer checkpointer_;
+  SpaceReclaimer reclaimer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,159 @@
+#include "storage/store/log_replay.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/for_each.h"
+#include "storage/store/record.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kScanConcurrency = 8;
+
+class LogReplay {
+ public:
+  LogReplay(ContainerSet& containers, SegmentIndex& index)
+      : containers_(containers), index_(index) {
+    result_.last_lsn = index.tail().checkpoint_lsn;
+    for (const auto& [id, container] : containers.containers()) {
+      newest_headers_[ToInteger(container.header.log)] = container.header;
+      result_.last_lsn = std::max(result_.last_lsn, ToInteger(id));
+    }
+  }
+
+  Task<Result<ReplayResult>> Run() {
+    // The deletion log comes first, because it names the containers that must not be scanned: the
+    // first write of a file's next use may have been torn and have left the old header.
+    CO_RETURN_IF_ERROR(co_await ScanContainers(/*is_deletion_log=*/true));
+    CO_RETURN_IF_ERROR(co_await ScanContainers(/*is_deletion_log=*/false));
+    std::ranges::sort(entries_, {}, [](const ScannedEntry& entry) {
+      return std::tuple(GetSegmentKey(entry), entry.fields.segment_offset, entry.fields.lsn);
+    });
+    for (auto begin = entries_.begin(); begin != entries_.end();) {
+      const auto end = std::find_if(begin, entries_.end(), [&](const ScannedEntry& entry) {
+        return GetSegmentKey(entry) != GetSegmentKey(*begin);
+      });
+      CO_RETURN_IF_ERROR(co_await ApplySegmentEntries({begin, end}));
+      begin = end;
+    }
+    for (const auto& [id, live_bytes] : index_.usage().containers()) {
+      result_.last_lsn = std::max(result_.last_lsn, ToInteger(id));
+      if (!containers_.containers().contains(id)) ReportLoss(id);
+    }
+    co_return result_;
+  }
+
+ private:
+  Task<Status> ScanContainers(bool is_deletion_log) {
+    return ForEachConcurrently(
+        containers_.containers(), kScanConcurrency,
+        [this, is_deletion_log](const auto& entry) -> Task<Status> {
+          const auto& [id, container] = entry;
+          if ((container.header.log == LogKind::kDeletion) != is_deletion_log ||
+              !index_.tail().Contains(id) || released_ids_.contains(id)) {
+            co_return {};
+          }
+          co_return co_await ScanContainer(container);
+        });
+  }
+
+  Task<Status> ScanContainer(const Container& container) {
+    // A process that was killed may have left writes that are visible but not durable.
+    CO_RETURN_IF_ERROR(co_await containers_.Sync(container));
+    std::vector<ScannedEntry> entries;
+    ContainerScanner scanner(containers_, container.header);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto entry, co_await scanner.ReadNextEntry());
+      if (!entry) break;
+      entries.push_back(*entry);
+    }
+    const ContainerId id = container.header.id;
+    const ContainerHeader& newest = newest_headers_[ToInteger(container.header.log)];
+    uint32_t expected_count = entries.empty() ? 0 : entries.back().fields.index + 1;
+    if (id == newest.id || id <= newest.last_abandoned_id) {
+      CO_ASSIGN_OR_RETURN(expected_count, co_await TruncateLastCommit(entries));
+    } else if (entries.empty() || entries.back().fields.type != EntryType::kSeal) {
+      ++expected_count;
+    }
+    if (entries.size() != expected_count && container.header.log != LogKind::kDeletion) {
+      ReportLoss(id);
+    }
+    for (const ScannedEntry& entry : entries) AddEntry(entry);
+    co_return {};
+  }
+
+  // Keeps the intact prefix of the last commit, and returns the index of the entry after it.
+  Task<Result<uint32_t>> TruncateLastCommit(std::vector<ScannedEntry>& entries) {
+    uint32_t next_index = entries.empty() ? 0 : entries.back().fields.synced_entry_count;
+    auto entry = std::ranges::find_if(
+        entries, [&](const ScannedEntry& other) { return other.fields.index >= next_index; });
+    for (; entry != entries.end() && entry->fields.index == next_index; ++entry, ++next_index) {
+      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await IsPayloadIntact(*entry));
+      if (!is_intact) break;
+    }
+    result_.has_torn_commit |= entry != entries.end();
+    entries.erase(entry, entries.end());
+    co_return next_index;
+  }
+
+  // An I/O error fails the replay: it is no evidence of a torn write.
+  Task<Result<bool>> IsPayloadIntact(const ScannedEntry& entry) {
+    if (entry.fields.type != EntryType::kRecord) co_return true;
+    const RecordLocation location = GetRecordLocation(entry);
+    CO_ASSIGN_OR_RETURN(const Bytes blocks,
+                        co_await containers_.ReadBlocks(location.GetEntryRange()));
+    const size_t offset = entry.offset % kDiskBlockSize;
+    co_return blocks.size() >= offset + location.entry_size() &&
+        DecodeRecord(GetSegmentKey(entry), location, blocks.Slice(offset, location.entry_size()));
+  }
+
+  void AddEntry(const ScannedEntry& entry) {
+    result_.last_lsn = std::max(result_.last_lsn, entry.fields.lsn);
+    if (entry.fields.type == EntryType::kRelease) {
+      released_ids_.insert(ContainerId{entry.fields.object_id});
+    } else if (entry.fields.lsn > index_.tail().checkpoint_lsn) {  // Markers and seals have LSN 0.
+      entries_.push_back(entry);
+    }
+  }
+
+  // `entries` are ordered by offset and then by LSN: the only remaining copy of an early record
+  // may be newer than the later records. The row may already include any of them.
+  Task<Status> ApplySegmentEntries(std::span<const ScannedEntry> entries) {
+    CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await index_.Load(GetSegmentKey(entries[0])));
+    Lsn deletion_lsn = 0;
+    for (const ScannedEntry& entry : entries) {
+      if (entry.fields.type == EntryType::kDeletion) deletion_lsn = entry.fields.lsn;
+    }
+    if (deletion_lsn != 0) index_.Delete(*segment, deletion_lsn);
+    for (const ScannedEntry& entry : entries) {
+      if (entry.fields.lsn <= deletion_lsn) continue;
+      index_.PutRecord(*segment, GetRecordLocation(entry), entry.fields.group_version,
+                       entry.fields.lsn);
+    }
+    co_return {};
+  }
+
+  void ReportLoss(ContainerId id) {
+    LOG(kError, "container_id={} is missing or has lost synced entries", id);
+    result_.may_have_lost_records = true;
+  }
+
+  ContainerSet& containers_;
+  SegmentIndex& index_;
+  std::array<ContainerHeader, kLogCount> newest_headers_;
+  absl::flat_hash_set<ContainerId> released_ids_;
+  std::vector<ScannedEntry> entries_;  // Records and deletions.
+  ReplayResult result_;
+};
+
+}  // namespace
+
+Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers, SegmentIndex& index) {
+  LogReplay replay(containers, index);
+  co_return co_await replay.Run();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/index/segment_index.h"
+#include "storage/log/container_reader.h"
+#include "storage/store/damage_reports.h"
+#include "storage/store/record.h"
+
+namespace epochfs {
+
+// Reads synced records and verifies their checksums. It takes no lock: a read that fails after a
+// concurrent relocation is repeated. Any other failure is reported as damage.
+class SegmentReader {
+ public:
+  SegmentReader(ContainerReader& reader, DamageReports& damage)
+      : reader_(reader), damage_(damage) {}
+
+  // Returns exactly [offset, offset + length), or kNotFound if the segment is shorter.
+  Task<Result<BytesList>> ReadPayload(const Segment& segment, uint64_t offset, uint64_t length);
+  // Returns the records that start at or after `offset`: at most `max_count`, and at most
+  // kMaxReadSize bytes with their headers.
+  Task<Result<std::vector<Record>>> ReadRecords(const Segment& segment, uint64_t offset,
+                                                size_t max_count);
+  // Reads the whole segment from the disk, and returns the offsets of its unreadable records.
+  Task<std::vector<uint64_t>> FindDamagedRecords(const Segment& segment);
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function> RetryAfterRelocation(const Segment& segment, Function read);
+  Task<Result<BytesList>> TryReadPayload(const Segment& segment, uint64_t offset, uint64_t length);
+  Task<Result<std::vector<Record>>> TryReadRecords(const Segment& segment, uint64_t offset,
+                                                   size_t max_count, CachePolicy cache_policy);
+
+  ContainerReader& reader_;
+  DamageReports& damage_;
+};
+
+}  // namespace epochfs

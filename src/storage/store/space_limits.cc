@@ -1,0 +1,27 @@
+#include "storage/store/space_limits.h"
+
+#include <algorithm>
+
+#include "storage/log/container_set.h"
+
+namespace epochfs {
+namespace {
+
+// For entries that need no admission: deletions, markers and seals, with their padding.
+constexpr uint64_t kControlEntryReserve = 128 * kKiB;
+
+}  // namespace
+
+SpaceLimits::SpaceLimits(uint64_t quota_bytes)
+    : capacity_(quota_bytes - std::min(quota_bytes / 32, 64 * kMiB)),
+      container_size_(RoundUpToBlock(std::clamp(quota_bytes / 128, 256 * kKiB, 512 * kMiB))),
+      garbage_allowance_(quota_bytes / 12),
+      class_reserve_(std::min(quota_bytes / 24, std::max(32 * kMiB, quota_bytes / 200))) {}
+
+uint64_t SpaceLimits::GetLiveLimit(pb::SpaceClass space_class) const {
+  const uint64_t compaction_reserve = container_size_ + kMaxRecordSize + kControlEntryReserve;
+  return capacity_ - compaction_reserve - garbage_allowance_ -
+         ((pb::SpaceClass_MAX - space_class) * class_reserve_);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/storage.pb.h"
+
+namespace epochfs {
+
+// Each record is charged this many bytes for its share of the index files.
+inline constexpr uint64_t kIndexBytesPerRecord = 96;
+
+// Divides a quota. From the top down: the index's fixed files, the output of one compaction, an
+// allowance for garbage, one reserve for each space class above file data, and file data.
+class SpaceLimits {
+ public:
+  explicit SpaceLimits(uint64_t quota_bytes);
+
+  // A record is admitted while live records, and containers with their garbage, are within these.
+  uint64_t GetLiveLimit(pb::SpaceClass space_class) const;
+  uint64_t GetOccupiedLimit(pb::SpaceClass space_class) const {
+    return GetLiveLimit(space_class) + garbage_allowance_;
+  }
+
+  uint64_t file_data_limit() const { return GetLiveLimit(pb::SPACE_CLASS_FILE_DATA); }
+  // For container files and kIndexBytesPerRecord together.
+  uint64_t capacity() const { return capacity_; }
+  uint64_t container_size() const { return container_size_; }
+  uint64_t garbage_allowance() const { return garbage_allowance_; }
+
+ private:
+  uint64_t capacity_;
+  uint64_t container_size_;
+  uint64_t garbage_allowance_;
+  uint64_t class_reserve_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,117 @@
+#include "storage/store/space_reclaimer.h"
+
+#include <algorithm>
+
+namespace epochfs {
+namespace {
+
+// All deletions of one interval share one sync.
+constexpr Duration kReleaseInterval = 100ms;
+constexpr Duration kIdleInterval = 5s;
+constexpr Duration kFreeFileLifetime = 30s;
+constexpr Duration kOldContainerAge = 30s;
+constexpr Duration kCompactionRetryDelay = 10s;
+
+// A compaction itself leaves up to this much padding, so less is not worth it.
+constexpr uint64_t kMinGarbageBytes = 4 * kDiskBlockSize;
+// The least share of garbage in a victim: when appends are about to wait; when the victim is old;
+// and when three quarters of the space for file data is occupied.
+constexpr double kUrgentGarbageRatio = 1.0 / 20;
+constexpr double kOldGarbageRatio = 1.0 / 2;
+constexpr double kPressureGarbageRatio = 7.0 / 8;
+
+}  // namespace
+
+Task<Status> SpaceReclaimer::RunReleaseOnce() {
+  if (!writer_.has_unlogged_deletions()) {
+    co_await runtime_.WaitUntil(store_changed_, runtime_.GetTime() + kIdleInterval);
+  }
+  co_await runtime_.Sleep(kReleaseInterval);
+  const Status status = co_await ReleaseDeadContainers();
+  CO_RETURN_IF_ERROR(
+      co_await containers_.RemoveUnusedFiles(runtime_.GetTime() - kFreeFileLifetime));
+  co_return status;
+}
+
+Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
+  const Semaphore::Permit permit = co_await release_mutex_.Acquire();
+  std::vector<ContainerId> dead_ids;
+  std::vector<ContainerId> dead_tail_ids;
+  for (const auto& [id, container] : containers_.containers()) {
+    if (!container.is_complete() || index_.usage().GetLiveBytes(id) > 0) continue;
+    if (index_.tail().Contains(id)) {
+      if (container.header.log == LogKind::kDeletion) continue;
+      dead_tail_ids.push_back(id);
+    }
+    dead_ids.push_back(id);
+  }
+  // The deletions must be durable before the containers are overwritten, or a restart would report
+  // their records as lost. On a full disk that order cannot hold: the log needs the space.
+  const Status status = co_await writer_.FlushDeletions(dead_tail_ids);
+  if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
+  for (const ContainerId id : dead_ids) {
+    containers_.Release(id);
+    retry_times_.erase(id);
+  }
+  space_released_.NotifyAll();
+  co_return status;
+}
+
+Task<Status> SpaceReclaimer::RunCompactionOnce() {
+  const Container* victim = nullptr;
+  while ((victim = ChooseVictim()) == nullptr) co_await space_released_.Wait();
+  const ContainerId id = victim->header.id;
+  is_compacting_ = true;
+  const Status status = co_await CompactContainer(victim->header);
+  is_compacting_ = false;
+  if (containers_.containers().contains(id)) {
+    retry_times_[id] = runtime_.GetTime() + kCompactionRetryDelay;
+  }
+  co_return status;
+}
+
+Task<Status> SpaceReclaimer::CompactContainer(ContainerHeader container) {
+  CO_RETURN_IF_ERROR(co_await writer_.SealContainer(container));
+  if (container.log == LogKind::kDeletion) {
+    CO_RETURN_IF_ERROR(co_await checkpointer_.WriteFullCheckpoint());
+  } else {
+    co_await compactor_.Compact(container, /*is_retry=*/retry_times_.contains(container.id));
+    runtime_.ReachTracePoint("storage.container_compacted");
+  }
+  co_return co_await ReleaseDeadContainers();
+}
+
+const Container* SpaceReclaimer::ChooseVictim() const {
+  const TimePoint now = runtime_.GetTime();
+  const UsageTable& usage = index_.usage();
+  const uint64_t occupied_bytes = containers_.occupied_bytes() + containers_.reserved_bytes();
+  const bool has_pressure = occupied_bytes > limits_.file_data_limit() / 4 * 3;
+  const bool is_urgent = occupied_bytes + kMaxRecordSize > limits_.file_data_limit() &&
+                         containers_.occupied_bytes() > usage.live_bytes() +
+                                                            writer_.pending_bytes() +
+                                                            (limits_.garbage_allowance() / 2);
+  const Container* victim = nullptr;
+  double victim_ratio = kUrgentGarbageRatio;
+  for (const auto& [id, container] : containers_.containers()) {
+    const uint64_t used_bytes = usage.GetLiveBytes(id) + container.unsynced_bytes;
+    if (container.size < used_bytes + kMinGarbageBytes) continue;
+    const double ratio =
+        1 - (static_cast<double>(used_bytes) / static_cast<double>(container.size));
+    const bool is_old = now - container.last_write_time >= kOldContainerAge;
+    // A deletion container is released after the next periodic checkpoints anyway.
+    const bool is_cheap = container.is_sealed && container.header.log != LogKind::kDeletion &&
+                          ratio >= kPressureGarbageRatio;
+    if (ratio <= victim_ratio ||
+        !(is_urgent || (is_old && ratio >= kOldGarbageRatio) || (has_pressure && is_cheap))) {
+      continue;
+    }
+    if (const auto retry = retry_times_.find(id);
+        retry == retry_times_.end() || retry->second <= now) {
+      victim = &container;
+      victim_ratio = ratio;
+    }
+  }
+  return victim;
+}
+
+}  // namespace epochfs

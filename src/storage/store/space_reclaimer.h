@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "storage/store/container_compactor.h"
+#include "storage/store/index_checkpointer.h"
+#include "storage/store/space_limits.h"
+
+namespace epochfs {
+
+// Frees the space of deleted records. A container whose records are all deleted is released without
+// any copying. Any other is compacted only when space is short or its garbage is old, because most
+// of its records will soon be deleted too.
+class SpaceReclaimer {
+ public:
+  SpaceReclaimer(Runtime& runtime, const SpaceLimits& limits, ContainerSet& containers,
+                 SegmentIndex& index, SegmentWriter& writer, IndexCheckpointer& checkpointer,
+                 ContainerCompactor compactor)
+      : runtime_(runtime),
+        limits_(limits),
+        containers_(containers),
+        index_(index),
+        writer_(writer),
+        checkpointer_(checkpointer),
+        compactor_(compactor) {}
+
+  // Each waits for work and performs one step. Run each in its own loop.
+  Task<Status> RunReleaseOnce();
+  Task<Status> RunCompactionOnce();
+
+  // Call it after a commit or a deletion.
+  void NotifyChange() { store_changed_.NotifyAll(); }
+  // Returns whether waiting can reduce the occupied space.
+  bool CanReclaim() const { return is_compacting_ || ChooseVictim() != nullptr; }
+  Condition& space_released() { return space_released_; }
+
+ private:
+  Task<Status> ReleaseDeadContainers();
+  // Returns the container with the largest share of garbage that is worth compacting now, if any.
+  const Container* ChooseVictim() const;
+  Task<Status> CompactContainer(ContainerHeader container);
+
+  Runtime& runtime_;
+  const SpaceLimits& limits_;
+  ContainerSet& containers_;
+  SegmentIndex& index_;
+  SegmentWriter& writer_;
+  IndexCheckpointer& checkpointer_;
+  ContainerCompactor compactor_;
+  bool is_compacting_ = false;
+  absl::btree_map<ContainerId, TimePoint> retry_times_;  // For compactions that failed.
+  Semaphore release_mutex_{1};
+  Condition store_changed_;
+  Condition space_released_;
+};
+
+}  // namespace epochfs
