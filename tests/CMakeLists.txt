@@ -16,3 +16,12 @@ foreach(module ${modules})
   target_link_libraries(${module}_test PRIVATE epochfs_test_support GTest::gmock_main)
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
+
+# Microbenchmarks: tests/benchmarks/<name>.cc becomes bin/<name>, built only on request.
+find_package(benchmark REQUIRED)
+file(GLOB benchmark_sources CONFIGURE_DEPENDS benchmarks/*.cc)
+foreach(source ${benchmark_sources})
+  cmake_path(GET source STEM name)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source})
+  target_link_libraries(${name} PRIVATE epochfs_test_support benchmark::benchmark)
+endforeach()
