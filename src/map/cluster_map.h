@@ -60,6 +60,9 @@ class ClusterMap {
 
   // In ascending order of id.
   std::span<const ReplicaGroup> groups(PoolId pool_id) const { return groups_[ToInteger(pool_id)]; }
+  void ForEachGroup(std::invocable<const ReplicaGroup&> auto visit) const {
+    for (const auto& pool_groups : groups_) std::ranges::for_each(pool_groups, visit);
+  }
   // A group that has left the map held no record, so all of its segments have length 0.
   const ReplicaGroup* FindGroup(GroupId group_id) const;
   // Returns the groups that have `node_id` as a member. O(groups).
@@ -76,13 +79,15 @@ class ClusterMap {
   // Returns a random one of the writable groups with the fewest `avoided_node_ids`, or nullptr.
   const ReplicaGroup* ChooseWritableGroup(Runtime& runtime, PoolId pool_id,
                                           std::span<const NodeId> avoided_node_ids = {}) const;
-  // Returns `count` such groups that share few nodes with each other, or none if no group is
-  // writable. A group may repeat.
+  // Returns `count` such groups of which each shares few nodes with the previous one, or none if no
+  // group is writable. A group may repeat.
   std::vector<const ReplicaGroup*> ChooseWritableGroups(
       Runtime& runtime, PoolId pool_id, size_t count,
       std::span<const NodeId> avoided_node_ids = {}) const;
 
   const MetadataServers& metadata_servers() const { return metadata_servers_; }
+  // Returns the addresses of the metadata servers that are up.
+  std::vector<std::string> ListRelayAddresses() const;
   // Indexed by ShardId. The count is fixed from epoch 1 on.
   std::span<const pb::ShardAssignment> shards() const { return shards_; }
   uint32_t shard_count() const { return shards_.size(); }
@@ -104,7 +109,12 @@ class ClusterMap {
   InstanceSet blocklist_;
 };
 
+inline bool IsNodeWritable(const pb::NodeInfo& node, PoolId pool_id) {
+  return node.is_up() && (!node.is_full() || pool_id != PoolId::kData);
+}
+
 pb::GroupInfo EncodeGroup(const ReplicaGroup& group);
+void EncodeBlocklist(const InstanceSet& instance_ids, pb::MapDelta& delta);
 // Adds the entries that `delta` names to `change`.
 void AccumulateChange(const pb::MapDelta& delta, MapChange& change);
 

@@ -16,6 +16,8 @@ class InstanceSet {
   void InsertRange(InstanceId first, InstanceId last);
   void Insert(InstanceId instance_id) { InsertRange(instance_id, instance_id); }
   bool Contains(InstanceId instance_id) const;
+  // Returns the ids of this set that are not in `excluded`.
+  InstanceSet ComputeDifference(const InstanceSet& excluded) const;
 
   bool empty() const { return ranges_.empty(); }
   const Ranges& ranges() const { return ranges_; }

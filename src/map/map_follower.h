@@ -64,17 +64,21 @@ class MapFollower {
   void SetSuspended(bool is_suspended);
 
  private:
-  std::vector<Address> ListSources() const;
-  Address ChooseNextSource();
-  Task<Status> FetchUpdate(Address source, Duration max_wait);
-  Task<> RunLongPoll(Address source);
+  std::vector<Address> ListPollSources() const;
+  std::vector<Address> ListAllSources() const;
+  Address ChooseNextSource(const std::vector<Address>& sources);
+  Task<Result<pb::MapUpdate>> RequestUpdate(Address source, Duration max_wait);
+  void StartLongPoll(Address source);
+  Task<> RunLongPoll();
   Task<> RunFetches();
+  Task<> FetchUpdate(Address source);
 
   RpcClient rpc_;
   MapFollowerOptions options_;
   MapHistory history_;
   std::vector<std::weak_ptr<Observer>> observers_;
-  size_t source_index_ = 0;
+  Address poll_source_;
+  size_t next_source_index_ = 0;
   size_t waiter_count_ = 0;
   bool is_refresh_requested_ = false;
   bool is_suspended_ = false;

@@ -9,6 +9,7 @@ namespace epochfs {
 
 // Served by every MapRelay.
 
+inline constexpr Duration kMaxWatchDuration = 20s;
 inline constexpr Method<pb::WatchMapRequest, pb::MapUpdate> kWatchMap{{100, "WatchMap", kAnyRole}};
 
 // Lists the instances that have called kWatchMap recently and are not blocklisted.
@@ -23,6 +24,9 @@ inline constexpr Method<pb::RegisterInstanceRequest, pb::RegisterInstanceRespons
 // Adds the caller to the blocklist with a later epoch.
 inline constexpr Method<pb::EndInstanceRequest, pb::EpochResponse> kEndInstance{
     {111, "EndInstance", kAnyRole}};
+
+// The caller of both Start methods is a newly registered instance, so a delayed duplicate of the
+// request cannot replace a later start.
 
 // Commits an epoch that blocklists the node's previous instance, increases the versions of its
 // groups and makes it untrusted in them. An unknown name joins the cluster. Fails with

@@ -31,9 +31,13 @@ class MapRelay {
     TimePoint expiry_time;
   };
 
+  void RecordWatcher(const CallContext& context, const pb::WatchMapRequest& request);
+  void RemoveEndedWatchers();
+
   Runtime& runtime_;
   MapHistory& history_;
   absl::btree_map<InstanceId, Watcher> watchers_;
+  TimePoint next_removal_time_ = TimePoint::min();
 };
 
 }  // namespace epochfs

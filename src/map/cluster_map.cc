@@ -1,0 +1,118 @@
+// The queries of ClusterMap. Its deltas are in cluster_map_delta.cc.
+#include "map/cluster_map.h"
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace epochfs {
+namespace {
+
+// How many random groups are tried before a scan.
+constexpr int kSampleCount = 24;
+
+size_t CountMembersIn(const ReplicaGroup& group, std::span<const NodeId> node_ids) {
+  return std::ranges::count_if(group.node_ids, [&](NodeId member) {
+    return std::ranges::find(node_ids, member) != node_ids.end();
+  });
+}
+
+}  // namespace
+
+ClusterMap::ClusterMap() {
+  for (size_t index = 0; index < kPoolCount; ++index) pools_[index].set_pool_id(index);
+}
+
+const pb::NodeInfo* ClusterMap::FindNode(NodeId node_id) const {
+  const auto entry = nodes_.find(node_id);
+  return entry == nodes_.end() ? nullptr : &entry->second;
+}
+
+const pb::NodeInfo* ClusterMap::FindNodeByName(std::string_view name) const {
+  for (const auto& [node_id, node] : nodes_) {
+    if (node.name() == name) return &node;
+  }
+  return nullptr;
+}
+
+const ReplicaGroup* ClusterMap::FindGroup(GroupId group_id) const {
+  const std::span<const ReplicaGroup> pool_groups = groups(GetPool(group_id));
+  const auto group = std::ranges::lower_bound(pool_groups, group_id, {}, &ReplicaGroup::group_id);
+  return group != pool_groups.end() && group->group_id == group_id ? &*group : nullptr;
+}
+
+std::vector<GroupId> ClusterMap::ListGroupsOfNode(NodeId node_id) const {
+  std::vector<GroupId> group_ids;
+  ForEachGroup([&](const ReplicaGroup& group) {
+    if (group.HasMember(node_id)) group_ids.push_back(group.group_id);
+  });
+  return group_ids;
+}
+
+bool ClusterMap::IsGroupWritable(const ReplicaGroup& group) const {
+  if (group.is_retired || !group.AreAllMembersTrusted()) return false;
+  return std::ranges::all_of(group.node_ids, [&](NodeId node_id) {
+    return IsNodeWritable(nodes_.at(node_id), GetPool(group.group_id));
+  });
+}
+
+const ReplicaGroup* ClusterMap::ChooseWritableGroupIf(
+    Runtime& runtime, PoolId pool_id,
+    absl::FunctionRef<bool(const ReplicaGroup&)> is_acceptable) const {
+  const std::span<const ReplicaGroup> candidates = groups(pool_id);
+  if (candidates.empty()) return nullptr;
+  size_t index = 0;
+  for (size_t attempt = 0; attempt < kSampleCount + candidates.size(); ++attempt) {
+    index = attempt < kSampleCount ? runtime.GetRandom(candidates.size())
+                                   : (index + 1) % candidates.size();
+    const ReplicaGroup& group = candidates[index];
+    if (is_acceptable(group) && IsGroupWritable(group)) return &group;
+  }
+  return nullptr;
+}
+
+const ReplicaGroup* ClusterMap::ChooseWritableGroup(
+    Runtime& runtime, PoolId pool_id, std::span<const NodeId> avoided_node_ids) const {
+  for (size_t max_overlap = 0; max_overlap <= kReplicaCount; ++max_overlap) {
+    const ReplicaGroup* chosen =
+        ChooseWritableGroupIf(runtime, pool_id, [&](const ReplicaGroup& group) {
+          return CountMembersIn(group, avoided_node_ids) <= max_overlap;
+        });
+    if (chosen != nullptr) return chosen;
+  }
+  return nullptr;
+}
+
+std::vector<const ReplicaGroup*> ClusterMap::ChooseWritableGroups(
+    Runtime& runtime, PoolId pool_id, size_t count,
+    std::span<const NodeId> avoided_node_ids) const {
+  std::vector<const ReplicaGroup*> chosen;
+  while (chosen.size() < count) {
+    const ReplicaGroup* next = nullptr;
+    for (size_t max_overlap = 0; !chosen.empty() && next == nullptr && max_overlap < kReplicaCount;
+         ++max_overlap) {
+      next = ChooseWritableGroupIf(runtime, pool_id, [&](const ReplicaGroup& group) {
+        return CountMembersIn(group, chosen.back()->node_ids) <= max_overlap &&
+               CountMembersIn(group, avoided_node_ids) == 0;
+      });
+    }
+    if (next == nullptr) next = ChooseWritableGroup(runtime, pool_id, avoided_node_ids);
+    if (next == nullptr) break;
+    chosen.push_back(next);
+  }
+  return chosen;
+}
+
+std::vector<std::string> ClusterMap::ListRelayAddresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [name, server] : metadata_servers_) {
+    if (server.is_up()) addresses.push_back(server.address());
+  }
+  return addresses;
+}
+
+const pb::ShardAssignment* ClusterMap::FindShard(ShardId shard_id) const {
+  return ToInteger(shard_id) < shards_.size() ? &shards_[ToInteger(shard_id)] : nullptr;
+}
+
+}  // namespace epochfs

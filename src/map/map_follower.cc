@@ -1,0 +1,176 @@
+#include "map/map_follower.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "map/map_methods.h"
+#include "runtime/backoff.h"
+
+namespace epochfs {
+namespace {
+
+// A short poll moves servers off a paused map leader. Clients are many, so they poll rarely.
+constexpr Duration kMapServicePollDuration = 2s;
+// The time allowed for a reply. Only a first snapshot is large, and may queue behind thousands.
+constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kFirstReplyTimeout = 10s;
+// How long the long poll has to deliver an awaited epoch before a fetch starts.
+constexpr Duration kInitialFetchDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+
+const Gauge kEpoch("epochfs_map_epoch", "The map epoch that this process applied last.");
+const Counter kFetchCount("epochfs_map_fetches_total", "Map requests made outside the long poll.");
+
+}  // namespace
+
+MapFollower::MapFollower(RpcClient rpc, MapFollowerOptions options)
+    : rpc_(std::move(rpc)), options_(std::move(options)) {
+  if (options_.source_addresses.empty()) return;
+  next_source_index_ = runtime().GetRandom(std::numeric_limits<uint32_t>::max());
+  StartLongPoll(ChooseNextSource(ListPollSources()));
+  fetches_.Spawn(RunFetches());
+}
+
+Task<> MapFollower::WaitForEpoch(Epoch epoch) {
+  if (this->epoch() >= epoch) co_return;
+  if (waiter_count_++ == 0) fetch_needed_.NotifyAll();
+  const absl::Cleanup stop_waiting = [this] { --waiter_count_; };
+  while (this->epoch() < epoch) co_await history_.epoch_advanced().Wait();
+}
+
+Task<Status> MapFollower::WaitForEpoch(Epoch epoch, Duration timeout) {
+  if (this->epoch() >= epoch) co_return {};
+  const auto wait_for_epoch = [&]() -> Task<bool> {
+    co_await WaitForEpoch(epoch);
+    co_return true;
+  };
+  if (co_await runtime().RunWithTimeout(wait_for_epoch(), timeout)) co_return {};
+  co_return MakeError(ErrorCode::kTimeout,
+                      "map epoch={} did not arrive within {} s; current epoch={}", epoch,
+                      ToSeconds(timeout), this->epoch());
+}
+
+Task<bool> MapFollower::WaitForChange(Duration timeout) {
+  co_return co_await runtime().WaitUntil(history_.epoch_advanced(), runtime().GetTime() + timeout);
+}
+
+void MapFollower::Refresh() {
+  is_refresh_requested_ = true;
+  fetch_needed_.NotifyAll();
+}
+
+void MapFollower::Apply(const pb::MapUpdate& update) {
+  if (is_suspended_) return;
+  const Epoch previous_epoch = epoch();
+  MapChange change;
+  if (const Status status = history_.Apply(update, change); !status) {
+    LOG(kError, "ignoring a map update: {}", status.error().message);
+  }
+  if (epoch() == previous_epoch) return;
+  kEpoch.Set(static_cast<double>(ToInteger(epoch())));
+  // Iterates over a copy, because an observer may subscribe another.
+  for (const std::weak_ptr<Observer>& entry : std::vector(observers_)) {
+    if (const Subscription observer = entry.lock()) (*observer)(change);
+  }
+}
+
+MapFollower::Subscription MapFollower::Subscribe(Observer observer) {
+  std::erase_if(observers_, [](const auto& entry) { return entry.expired(); });
+  auto subscription = std::make_shared<Observer>(std::move(observer));
+  observers_.push_back(subscription);
+  return subscription;
+}
+
+void MapFollower::SetSuspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  resumed_.NotifyAll();
+}
+
+std::vector<Address> MapFollower::ListPollSources() const {
+  if (options_.source == MapSource::kRelays) {
+    if (std::vector<Address> relays = map().ListRelayAddresses(); !relays.empty()) return relays;
+  }
+  return options_.source_addresses;
+}
+
+std::vector<Address> MapFollower::ListAllSources() const {
+  std::vector<Address> sources = options_.source_addresses;
+  for (const auto& [name, server] : map().metadata_servers()) {
+    if (std::ranges::count(sources, server.address()) == 0) sources.push_back(server.address());
+  }
+  return sources;
+}
+
+Address MapFollower::ChooseNextSource(const std::vector<Address>& sources) {
+  return sources[next_source_index_++ % sources.size()];
+}
+
+Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration max_wait) {
+  pb::WatchMapRequest request;
+  request.set_known_epoch(ToInteger(epoch()));
+  request.set_max_wait_ms(max_wait / 1ms);
+  *request.mutable_description() = options_.description;
+  const bool is_first_snapshot = epoch() == Epoch{} && options_.source == MapSource::kRelays;
+  co_return co_await rpc_.Call(
+      kWatchMap, source, request,
+      {.timeout = is_first_snapshot ? kFirstReplyTimeout : max_wait + kReplyTimeout});
+}
+
+void MapFollower::StartLongPoll(Address source) {
+  long_poll_.Cancel();
+  poll_source_ = std::move(source);
+  long_poll_.Spawn(RunLongPoll());
+}
+
+Task<> MapFollower::RunLongPoll() {
+  const bool uses_relays = options_.source == MapSource::kRelays;
+  Backoff backoff(runtime(), 2ms, kMaxRetryDelay);
+  while (true) {
+    while (is_suspended_) co_await resumed_.Wait();
+    const Epoch known_epoch = epoch();
+    const Result<pb::MapUpdate> update = co_await RequestUpdate(
+        poll_source_, uses_relays ? kMaxWatchDuration : kMapServicePollDuration);
+    if (update) Apply(*update);
+    if (update && (epoch() > known_epoch || update->ByteSizeLong() == 0)) {
+      backoff.Reset();
+      continue;
+    }
+    // A relay that this map shows as down may be the only one that is up by now.
+    const std::vector<Address> sources = uses_relays ? ListAllSources() : options_.source_addresses;
+    const size_t failed_index = std::ranges::find(sources, poll_source_) - sources.begin();
+    poll_source_ = sources[(failed_index + 1) % sources.size()];
+    co_await backoff.Wait();
+  }
+}
+
+Task<> MapFollower::RunFetches() {
+  Backoff backoff(runtime(), kInitialFetchDelay, kMaxRetryDelay);
+  while (true) {
+    if (waiter_count_ == 0 && !is_refresh_requested_) {
+      backoff.Reset();
+      co_await fetch_needed_.Wait();
+    }
+    const Epoch known_epoch = epoch();
+    co_await runtime().Sleep(known_epoch == Epoch{} ? kReplyTimeout : backoff.TakeNextDelay());
+    const bool is_needed = std::exchange(is_refresh_requested_, false) || waiter_count_ > 0;
+    if (!is_needed || is_suspended_ || epoch() > known_epoch) continue;
+    std::vector<Address> sources = ListAllSources();
+    if (sources.size() > 1) std::erase(sources, poll_source_);
+    fetches_.Spawn(FetchUpdate(ChooseNextSource(sources)));
+  }
+}
+
+Task<> MapFollower::FetchUpdate(Address source) {
+  kFetchCount.Increment();
+  const Result<pb::MapUpdate> update = co_await RequestUpdate(source, 0s);
+  if (!update) co_return;
+  const Epoch known_epoch = epoch();
+  Apply(*update);
+  if (epoch() > known_epoch && std::ranges::count(ListPollSources(), source) > 0) {
+    runtime().ReachTracePoint("map.follower_changed_source");
+    StartLongPoll(std::move(source));
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,104 @@
+#include "map/map_service_client.h"
+
+#include <fmt/format.h>
+
+#include "base/log.h"
+#include "runtime/backoff.h"
+
+namespace epochfs {
+namespace {
+
+// An attempt's timeout doubles, so that a slow leader is not flooded with retries.
+constexpr Duration kInitialAttemptTimeout = 2s;
+constexpr Duration kMaxAttemptTimeout = 8s;
+constexpr Duration kEndInstanceTimeout = 2s;
+constexpr Duration kFailureReportInterval = 1s;
+
+}  // namespace
+
+MapServiceClient::MapServiceClient(ConnectionPool& pool, std::vector<Address> map_addresses,
+                                   Identity identity)
+    : pool_(pool), map_addresses_(std::move(map_addresses)), identity_(std::move(identity)) {
+  CHECK(!map_addresses_.empty());
+}
+
+Task<Result<Registration>> MapServiceClient::RegisterInstance(Duration timeout) {
+  co_return AdoptIdentity(co_await Call(kRegisterInstance, {}, timeout));
+}
+
+Task<Result<Registration>> MapServiceClient::StartStorageNode(pb::StartStorageNodeRequest request) {
+  CO_RETURN_IF_ERROR(co_await RegisterInstance());
+  co_return AdoptIdentity(co_await Call(kStartStorageNode, std::move(request)));
+}
+
+Task<Result<Registration>> MapServiceClient::StartMetadataServer(
+    pb::StartMetadataServerRequest request) {
+  CO_RETURN_IF_ERROR(co_await RegisterInstance());
+  co_return AdoptIdentity(co_await Call(kStartMetadataServer, std::move(request)));
+}
+
+Task<Status> MapServiceClient::EndInstance() {
+  CO_RETURN_IF_ERROR(co_await Call(kEndInstance, {}, kEndInstanceTimeout));
+  co_return {};
+}
+
+Task<Result<Epoch>> MapServiceClient::Blocklist(std::vector<InstanceId> instance_ids) {
+  pb::BlocklistRequest request;
+  for (const InstanceId id : instance_ids) request.add_instance_ids(ToInteger(id));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await Call(kBlocklist, std::move(request)));
+  co_return Epoch{response.epoch()};
+}
+
+void MapServiceClient::ReportFailure(const Address& address, ErrorCode error_code) {
+  if (error_code != ErrorCode::kConnectionRefused && error_code != ErrorCode::kTimeout) return;
+  const TimePoint now = runtime().GetTime();
+  TimePoint& next_report_time = next_report_times_.try_emplace(address, now).first->second;
+  if (now < next_report_time) return;
+  next_report_time = now + kFailureReportInterval;
+  pb::ReportFailureRequest request;
+  request.set_address(address);
+  request.set_is_connection_refused(error_code == ErrorCode::kConnectionRefused);
+  reports_.Spawn([this, request]() -> Task<> {
+    std::ignore = co_await Call(kReportFailure, request, kFailureReportInterval);
+  });
+}
+
+Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
+                                          const google::protobuf::MessageLite& request,
+                                          google::protobuf::MessageLite& response,
+                                          Duration timeout) {
+  const TimePoint deadline = runtime().GetTime() + timeout;
+  const Identity identity = identity_;
+  Duration attempt_timeout = kInitialAttemptTimeout;
+  Backoff backoff(runtime(), 20ms, 400ms);
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    const size_t index = leader_index_;
+    const Status status =
+        co_await pool_.Call(identity, method, map_addresses_[index], request, response,
+                            {.timeout = std::min(attempt_timeout, deadline - runtime().GetTime())});
+    if (status || !IsTransientError(status.error().code)) co_return status;
+    if (leader_index_ == index) leader_index_ = (index + 1) % map_addresses_.size();
+    if (status.error().code == ErrorCode::kTimeout) {
+      attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
+    }
+    if (attempt_count % map_addresses_.size() == 0) co_await backoff.Wait();
+    if (runtime().GetTime() >= deadline) {
+      co_return MakeError(
+          ErrorCode::kUnavailable, "the map service at {} did not complete {} within {} s: {}",
+          fmt::join(map_addresses_, ", "), method.name, ToSeconds(timeout), status.error().message);
+    }
+  }
+}
+
+Result<Registration> MapServiceClient::AdoptIdentity(
+    Result<pb::RegisterInstanceResponse> response) {
+  if (!response) return std::unexpected(std::move(response).error());
+  identity_ = {.instance_id = InstanceId{response->instance_id()}, .ticket = response->ticket()};
+  return Registration{
+      .identity = identity_,
+      .epoch = Epoch{response->epoch()},
+      .relay_addresses = {response->relay_addresses().begin(), response->relay_addresses().end()},
+      .node_id = NodeId{response->node_id()}};
+}
+
+}  // namespace epochfs
