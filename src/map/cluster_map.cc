@@ -49,6 +49,27 @@ std::vector<GroupId> ClusterMap::ListGroupsOfNode(NodeId node_id) const {
   return group_ids;
 }
 
+size_t ClusterMap::CountGroupsNeedingNode(NodeId node_id) const {
+  size_t group_count = 0;
+  ForEachGroup([&](const ReplicaGroup& group) {
+    if (group.HasMember(node_id) || group.HasFormerMember(node_id)) ++group_count;
+  });
+  return group_count;
+}
+
+bool ClusterMap::IsReplicaAvailable(const ReplicaGroup& group, size_t index) const {
+  return group.member_states[index] == MemberState::kTrusted &&
+         nodes_.at(group.node_ids[index]).is_up();
+}
+
+size_t ClusterMap::CountAvailableReplicas(const ReplicaGroup& group) const {
+  size_t replica_count = 0;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (IsReplicaAvailable(group, index)) ++replica_count;
+  }
+  return replica_count;
+}
+
 bool ClusterMap::IsGroupWritable(const ReplicaGroup& group) const {
   if (group.is_retired || !group.AreAllMembersTrusted()) return false;
   return std::ranges::all_of(group.node_ids, [&](NodeId node_id) {

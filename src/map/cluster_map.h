@@ -67,7 +67,12 @@ class ClusterMap {
   const ReplicaGroup* FindGroup(GroupId group_id) const;
   // Returns the groups that have `node_id` as a member. O(groups).
   std::vector<GroupId> ListGroupsOfNode(NodeId node_id) const;
+  // Counts the groups that have `node_id` as a member or a former member. O(groups).
+  size_t CountGroupsNeedingNode(NodeId node_id) const;
 
+  // A replica is available if its member is trusted and up.
+  bool IsReplicaAvailable(const ReplicaGroup& group, size_t index) const;
+  size_t CountAvailableReplicas(const ReplicaGroup& group) const;
   // True if the group is not retired and each member is up, trusted and, in the data pool, not
   // full. Does not consider the pool's own full flag.
   bool IsGroupWritable(const ReplicaGroup& group) const;

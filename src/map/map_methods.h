@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proto/map_service.pb.h"
+#include "proto/map_state.pb.h"
 #include "proto/map_update.pb.h"
 #include "rpc/method.h"
 
@@ -15,6 +16,16 @@ inline constexpr Method<pb::WatchMapRequest, pb::MapUpdate> kWatchMap{{100, "Wat
 // Lists the instances that have called kWatchMap recently and are not blocklisted.
 inline constexpr Method<pb::ListWatchersRequest, pb::ListWatchersResponse> kListWatchers{
     {101, "ListWatchers", Role::kServer | Role::kAdmin}};
+
+// Served by every BackupMirror.
+
+// Fails with kStale, and stores nothing, if the mirror has a newer version of a record.
+inline constexpr Method<pb::BackupRecords, pb::PutBackupRecordsResponse> kPutBackupRecords{
+    {102, "PutBackupRecords", Role::kServer}};
+
+// The map leader serves it too.
+inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBackupRecords{
+    {103, "GetBackupRecords", Role::kServer | Role::kAdmin}};
 
 // The rest is served by the map leader. Call it through MapServiceClient. All are safe to retry.
 
@@ -31,11 +42,11 @@ inline constexpr Method<pb::EndInstanceRequest, pb::EpochResponse> kEndInstance{
 // Commits an epoch that blocklists the node's previous instance, increases the versions of its
 // groups and makes it untrusted in them. An unknown name joins the cluster. Fails with
 // kUnavailable while the map service is behind persisted_epoch.
-inline constexpr Method<pb::StartStorageNodeRequest, pb::RegisterInstanceResponse>
-    kStartStorageNode{{112, "StartStorageNode", Role::kServer}};
+inline constexpr Method<pb::StartStorageNodeRequest, pb::StartServerResponse> kStartStorageNode{
+    {112, "StartStorageNode", Role::kServer}};
 
 // Commits an epoch that blocklists the server's previous instance and its shards' writers.
-inline constexpr Method<pb::StartMetadataServerRequest, pb::RegisterInstanceResponse>
+inline constexpr Method<pb::StartMetadataServerRequest, pb::StartServerResponse>
     kStartMetadataServer{{113, "StartMetadataServer", Role::kServer}};
 
 // See HeartbeatSender.
@@ -83,5 +94,10 @@ inline constexpr Method<pb::SetPoolQuotaRequest, pb::EpochResponse> kSetPoolQuot
 
 inline constexpr Method<pb::ChangeNodeRequest, pb::EpochResponse> kChangeNode{
     {132, "ChangeNode", Role::kServer | Role::kAdmin}};
+
+// Replaces the state in etcd with the newest records among a backup and the storage nodes' mirrors,
+// and blocklists every instance. Fails with kBusy unless etcd is empty or has lost state.
+inline constexpr Method<pb::RestoreRequest, pb::EpochResponse> kRestoreState{
+    {133, "RestoreState", Role::kServer | Role::kAdmin}};
 
 }  // namespace epochfs

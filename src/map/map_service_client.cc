@@ -23,18 +23,31 @@ MapServiceClient::MapServiceClient(ConnectionPool& pool, std::vector<Address> ma
 }
 
 Task<Result<Registration>> MapServiceClient::RegisterInstance(Duration timeout) {
-  co_return AdoptIdentity(co_await Call(kRegisterInstance, {}, timeout));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await Call(kRegisterInstance, {}, timeout));
+  identity_ = {.instance_id = InstanceId{response.instance_id()}, .ticket = response.ticket()};
+  co_return Registration{
+      .identity = identity_,
+      .epoch = Epoch{response.epoch()},
+      .relay_addresses = {response.relay_addresses().begin(), response.relay_addresses().end()}};
+}
+
+template <typename Request>
+Task<Result<Registration>> MapServiceClient::StartServer(
+    const Method<Request, pb::StartServerResponse>& method, Request request) {
+  CO_ASSIGN_OR_RETURN(Registration registration, co_await RegisterInstance());
+  CO_ASSIGN_OR_RETURN(const auto response, co_await Call(method, std::move(request)));
+  registration.epoch = Epoch{response.epoch()};
+  registration.node_id = NodeId{response.node_id()};
+  co_return registration;
 }
 
 Task<Result<Registration>> MapServiceClient::StartStorageNode(pb::StartStorageNodeRequest request) {
-  CO_RETURN_IF_ERROR(co_await RegisterInstance());
-  co_return AdoptIdentity(co_await Call(kStartStorageNode, std::move(request)));
+  return StartServer(kStartStorageNode, std::move(request));
 }
 
 Task<Result<Registration>> MapServiceClient::StartMetadataServer(
     pb::StartMetadataServerRequest request) {
-  CO_RETURN_IF_ERROR(co_await RegisterInstance());
-  co_return AdoptIdentity(co_await Call(kStartMetadataServer, std::move(request)));
+  return StartServer(kStartMetadataServer, std::move(request));
 }
 
 Task<Status> MapServiceClient::EndInstance() {
@@ -71,12 +84,16 @@ Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
   const Identity identity = identity_;
   Duration attempt_timeout = kInitialAttemptTimeout;
   Backoff backoff(runtime(), 20ms, 400ms);
+  std::string failure;
   for (size_t attempt_count = 1;; ++attempt_count) {
     const size_t index = leader_index_;
     const Status status =
         co_await pool_.Call(identity, method, map_addresses_[index], request, response,
                             {.timeout = std::min(attempt_timeout, deadline - runtime().GetTime())});
     if (status || !IsTransientError(status.error().code)) co_return status;
+    // The leader's own error says more than the others' refusals.
+    if (failure.empty() || status.error().code == ErrorCode::kUnavailable)
+      failure = status.error().message;
     if (leader_index_ == index) leader_index_ = (index + 1) % map_addresses_.size();
     if (status.error().code == ErrorCode::kTimeout) {
       attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
@@ -85,20 +102,9 @@ Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
     if (runtime().GetTime() >= deadline) {
       co_return MakeError(
           ErrorCode::kUnavailable, "the map service at {} did not complete {} within {} s: {}",
-          fmt::join(map_addresses_, ", "), method.name, ToSeconds(timeout), status.error().message);
+          fmt::join(map_addresses_, ", "), method.name, ToSeconds(timeout), failure);
     }
   }
-}
-
-Result<Registration> MapServiceClient::AdoptIdentity(
-    Result<pb::RegisterInstanceResponse> response) {
-  if (!response) return std::unexpected(std::move(response).error());
-  identity_ = {.instance_id = InstanceId{response->instance_id()}, .ticket = response->ticket()};
-  return Registration{
-      .identity = identity_,
-      .epoch = Epoch{response->epoch()},
-      .relay_addresses = {response->relay_addresses().begin(), response->relay_addresses().end()},
-      .node_id = NodeId{response->node_id()}};
 }
 
 }  // namespace epochfs

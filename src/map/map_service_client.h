@@ -56,7 +56,9 @@ class MapServiceClient {
  private:
   Task<Status> CallLeader(const MethodInfo& method, const google::protobuf::MessageLite& request,
                           google::protobuf::MessageLite& response, Duration timeout);
-  Result<Registration> AdoptIdentity(Result<pb::RegisterInstanceResponse> response);
+  template <typename Request>
+  Task<Result<Registration>> StartServer(const Method<Request, pb::StartServerResponse>& method,
+                                         Request request);
 
   ConnectionPool& pool_;
   std::vector<Address> map_addresses_;

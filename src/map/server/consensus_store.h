@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace epochfs {
@@ -30,14 +31,16 @@ class ConsensusStore {
     std::vector<std::pair<std::string, std::string>> puts;
     std::vector<KeyRange> deletions;
   };
+  // Short, so that a leader finds another etcd member before its term times out.
+  static constexpr Duration kRequestTimeout = 1500ms;
   // etcd's default limits on a transaction.
   static constexpr size_t kMaxOperationCount = 128;
-  static constexpr size_t kMaxTransactionBytes = size_t{1536} * 1024;
+  static constexpr size_t kMaxTransactionBytes = 1536 * kKiB;
 
   virtual ~ConsensusStore() = default;
 
   // Returns the entries of `range` at one revision, in key order.
-  virtual Task<Result<std::vector<Entry>>> ReadRange(KeyRange range) = 0;
+  virtual Task<Result<std::vector<Entry>>> ReadRange(KeyRange range, Duration timeout) = 0;
   // Returns the transaction's revision, or kVersionMismatch if its guard fails.
   virtual Task<Result<int64_t>> Commit(const Transaction& transaction) = 0;
   // Discards the values that were overwritten or deleted before `revision`.

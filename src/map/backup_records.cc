@@ -1,0 +1,55 @@
+#include "map/backup_records.h"
+
+#include "base/checksum.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint32_t kBackupFormatVersion = 1;
+
+uint32_t ComputeChecksum(const pb::BackupRecord& record) {
+  return ComputeCrc32c(record.value(),
+                       ComputeCrc32c(fmt::format("{}/{}", record.key(), record.version())));
+}
+
+}  // namespace
+
+void BackupRecordSet::Add(ShardId key, uint64_t version, std::string value) {
+  if (version <= GetVersion(key)) return;
+  pb::BackupRecord& record = records_[key];
+  record.set_key(ToInteger(key));
+  record.set_version(version);
+  record.set_value(std::move(value));
+  record.set_checksum(ComputeChecksum(record));
+}
+
+Status BackupRecordSet::Merge(const pb::BackupRecords& message) {
+  if (message.format_version() != kBackupFormatVersion) {
+    return MakeError(ErrorCode::kCorrupt, "backup has format_version={}; expected {}",
+                     message.format_version(), kBackupFormatVersion);
+  }
+  for (const pb::BackupRecord& record : message.records()) {
+    if (record.checksum() != ComputeChecksum(record) ||
+        ShardId{record.key()} > kMapServiceAuthority) {
+      return MakeError(ErrorCode::kCorrupt, "backup record with key={} is damaged", record.key());
+    }
+  }
+  for (const pb::BackupRecord& record : message.records()) {
+    Add(ShardId{record.key()}, record.version(), record.value());
+  }
+  return {};
+}
+
+pb::BackupRecords BackupRecordSet::ToMessage() const {
+  pb::BackupRecords message;
+  message.set_format_version(kBackupFormatVersion);
+  for (const auto& [key, record] : records_) *message.add_records() = record;
+  return message;
+}
+
+uint64_t BackupRecordSet::GetVersion(ShardId key) const {
+  const auto entry = records_.find(key);
+  return entry == records_.end() ? 0 : entry->second.version();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "map/server/committer.h"
+#include "map/server/server_monitor.h"
+
+namespace epochfs {
+
+// The leader's status, quota, backup and restore methods. See map_methods.h for the contracts.
+class AdminService {
+ public:
+  AdminService(RpcClient rpc, std::string leader_name, Committer& committer, ServerMonitor& monitor)
+      : rpc_(std::move(rpc)),
+        leader_name_(std::move(leader_name)),
+        committer_(committer),
+        monitor_(monitor) {}
+
+  // Updates the cluster's gauges until it is cancelled.
+  Task<> ExportMetrics();
+
+  Task<Result<pb::ClusterStatus>> GetStatus(const CallContext& context,
+                                            const pb::GetClusterStatusRequest& request);
+  Task<Result<pb::SpaceUsage>> GetSpaceUsage(const CallContext& context,
+                                             const pb::GetSpaceUsageRequest& request);
+  Task<Result<pb::EpochResponse>> SetPoolQuota(const CallContext& context,
+                                               const pb::SetPoolQuotaRequest& request);
+  Task<Result<pb::BackupRecords>> GetBackup(const CallContext& context,
+                                            const pb::GetBackupRecordsRequest& request);
+  Task<Result<pb::EpochResponse>> RestoreState(const CallContext& context,
+                                               const pb::RestoreRequest& request);
+
+ private:
+  std::vector<pb::HealthProblem> FindProblems();
+
+  RpcClient rpc_;
+  std::string leader_name_;
+  Committer& committer_;
+  ServerMonitor& monitor_;
+};
+
+}  // namespace epochfs

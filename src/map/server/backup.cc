@@ -1,0 +1,128 @@
+#include "map/server/backup.h"
+
+#include <fmt/format.h>
+
+#include "map/map_methods.h"
+#include "map/server/state_store.h"
+
+namespace epochfs {
+namespace {
+
+// Exceeds the count of epochs, instances or segments issued since the newest record was written.
+constexpr uint64_t kCounterMargin = uint64_t{1} << 32;
+// The same for nodes and groups, whose creation is mirrored before it takes effect.
+constexpr uint32_t kTopologyCounterMargin = 100'000;
+
+Result<MapServiceState> DecodeBackup(const BackupRecordSet& records) {
+  MapServiceState state;
+  pb::MapBackup map_backup;
+  for (const auto& [key, record] : records.records()) {
+    const bool is_valid = key == kMapServiceAuthority
+                              ? map_backup.ParseFromString(record.value())
+                              : state.manifests[key].ParseFromString(record.value());
+    if (!is_valid)
+      return MakeError(ErrorCode::kCorrupt, "malformed backup record with key={}", key);
+  }
+  if (map_backup.snapshot().empty()) {
+    return MakeError(ErrorCode::kNotFound,
+                     "neither a backup file nor a running storage node has a copy of the map");
+  }
+  ASSIGN_OR_RETURN(state.map, ClusterMap::ParseSnapshot(map_backup.snapshot()));
+  state.counters = map_backup.counters();
+  RaiseSegmentCounter(state);
+  return state;
+}
+
+// Whether each queried address has answered.
+using Answers = absl::btree_map<Address, bool>;
+
+Task<> MergeMirrors(RpcClient rpc, std::vector<Address> addresses, BackupRecordSet& records,
+                    Answers& answers) {
+  TaskScope queries;
+  for (const Address& address : addresses) {
+    queries.Spawn([&]() -> Task<> {
+      const auto response = co_await rpc.Call(kGetBackupRecords, address, {}, {.timeout = 3s});
+      answers[address] = response && records.Merge(*response);
+    });
+  }
+  co_await queries.Join();
+}
+
+// A record was acknowledged by three nodes, so two may be silent.
+Status CheckEnoughAnswers(const ClusterMap& map, const Answers& answers) {
+  std::vector<std::string_view> silent_names;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (!node.is_lost() && !answers.at(node.address())) silent_names.emplace_back(node.name());
+  }
+  if (silent_names.size() < kReplicaCount) return {};
+  return MakeError(ErrorCode::kBusy,
+                   "the storage nodes {} do not answer and may hold the newest state; start them, "
+                   "or pass --force to accept the loss of data",
+                   fmt::join(silent_names, ", "));
+}
+
+Status FenceEarlierInstances(MapServiceState& state) {
+  pb::IdCounters& counters = state.counters;
+  counters.set_instance_id(counters.instance_id() + kCounterMargin);
+  counters.set_segment_counter(counters.segment_counter() + kCounterMargin);
+  counters.set_node_id(counters.node_id() + kTopologyCounterMargin);
+  counters.set_group_counter(counters.group_counter() + kTopologyCounterMargin);
+
+  pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
+  delta.set_epoch(delta.epoch() + kCounterMargin);
+  for (pb::NodeInfo& node : *delta.mutable_nodes()) node.set_is_up(false);
+  for (pb::MetadataServerInfo& server : *delta.mutable_metadata_servers()) server.set_is_up(false);
+  for (pb::ShardAssignment& shard : *delta.mutable_shards()) {
+    shard.clear_active();
+    shard.clear_standby();
+  }
+  delta.add_blocklisted_ranges(1);
+  delta.add_blocklisted_ranges(counters.instance_id());
+  return state.map.ApplyDelta(delta);
+}
+
+}  // namespace
+
+BackupKeys ListBackupKeys(const MapServiceState& state) {
+  BackupKeys keys = {kMapServiceAuthority};
+  for (const auto& [shard_id, manifest] : state.manifests) keys.insert(shard_id);
+  return keys;
+}
+
+BackupRecordSet EncodeBackup(const MapServiceState& state, const BackupKeys& keys) {
+  BackupRecordSet records;
+  for (const ShardId key : keys) {
+    if (key == kMapServiceAuthority) {
+      pb::MapBackup backup;
+      backup.set_snapshot(state.map.SerializeSnapshot());
+      *backup.mutable_counters() = state.counters;
+      records.Add(key, ToInteger(state.map.epoch()), backup.SerializeAsString());
+    } else {
+      const pb::ShardManifest& manifest = state.manifests.at(key);
+      records.Add(key, manifest.change_count(), manifest.SerializeAsString());
+    }
+  }
+  return records;
+}
+
+Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreRequest& request) {
+  BackupRecordSet records;
+  if (request.has_backup()) CO_RETURN_IF_ERROR(records.Merge(request.backup()));
+  std::vector<Address> addresses(request.storage_addresses().begin(),
+                                 request.storage_addresses().end());
+  Answers answers;
+  MapServiceState state;
+  // A newer map may name further nodes, which may hold a still newer one.
+  do {
+    co_await MergeMirrors(rpc, std::exchange(addresses, {}), records, answers);
+    CO_ASSIGN_OR_RETURN(state, DecodeBackup(records));
+    for (const auto& [node_id, node] : state.map.nodes()) {
+      if (!answers.contains(node.address())) addresses.push_back(node.address());
+    }
+  } while (!addresses.empty());
+  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(state.map, answers));
+  CO_RETURN_IF_ERROR(FenceEarlierInstances(state));
+  co_return state;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "map/map_history.h"
+#include "map/server/backup.h"
+#include "map/server/map_editor.h"
+#include "map/server/mirror_writer.h"
+#include "map/server/state_store.h"
+
+namespace epochfs {
+
+// The leader's state for one term. Callers edit the uncommitted state synchronously and then await
+// Commit. All edits made during one write to etcd form the next batch, and at most one epoch.
+// Nothing uncommitted may reach a reply before Commit has succeeded.
+class Committer {
+ public:
+  Committer(const RpcClient& rpc, Leadership leadership);
+
+  // Reads the state from etcd. Call it first.
+  Task<Status> Load();
+  // Writes batches and renews the leadership. Returns the error that ends the term.
+  Task<Error> Run();
+
+  // The committed map.
+  MapHistory& history() { return history_; }
+  const ClusterMap& committed_map() const { return history_.map(); }
+  // The committed manifests, and the committed map as of its latest change of nodes or groups.
+  const BackupRecordSet& backup() const { return mirror_writer_.records(); }
+
+  // The uncommitted state.
+  const MapServiceState& state() const { return state_; }
+  MapEditor& editor() { return editor_; }
+  pb::ShardManifest& EditManifest(ShardId shard_id);
+  uint64_t AllocateSegmentCounter();
+
+  // Fails once etcd is known to have lost state, until a restore.
+  Status CheckNotHalted() const;
+  // Halts the service and fails if a server has seen `epoch` but etcd has not.
+  Status CheckNotBehind(Epoch epoch);
+  // Makes the next batch bring the map in backup() up to date.
+  void RefreshMapBackup() { changed_keys_.insert(kMapServiceAuthority); }
+  // Makes the next batch store `state` instead of the current state, and end the term.
+  void ReplaceState(MapServiceState state);
+
+  // Starts a batch without waiting for it.
+  void RequestCommit();
+  // Waits until all earlier edits are committed and published. Success also proves that this server
+  // was still the leader when the call started, which makes a read linearizable.
+  Task<Status> Commit();
+  Task<Result<pb::EpochResponse>> CommitAndGetEpoch();
+
+ private:
+  void Halt(std::string reason);
+  Task<Status> WriteBatch();
+  Task<Status> WriteReplacement(MapServiceState state);
+  void PublishDelta(const pb::MapDelta& delta);
+
+  Runtime& runtime_;
+  StateStore store_;
+  MapHistory history_;
+  MapServiceState state_;
+  MapEditor editor_{state_};
+  BackupKeys changed_keys_;
+  std::optional<MapServiceState> replacement_;
+  uint64_t started_batch_count_ = 0;
+  uint64_t committed_batch_count_ = 0;
+  bool is_commit_requested_ = false;
+  bool has_term_ended_ = false;
+  Condition commit_requested_;
+  Condition batch_ended_;
+  MirrorWriter mirror_writer_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,84 @@
+#include "map/server/failure_detector.h"
+
+#include <algorithm>
+
+namespace epochfs {
+namespace {
+
+// The time that servers get to find a new leader, or to start along with it.
+constexpr Duration kDiscoveryGrace = 3s;
+constexpr Duration kStabilityDelay = 1s;
+constexpr int kLateIntervalCount = 2;
+
+constexpr Duration kPeerReportLifetime = 5s;
+constexpr Duration kMinPeerReportSpan = 10s;
+constexpr int kMinReportingDomainCount = 2;
+
+}  // namespace
+
+void FailureDetector::Add(InstanceId instance_id, HeartbeatTiming timing) {
+  servers_[instance_id] = {.timing = timing,
+                           .failure_time = observed_time_ + kDiscoveryGrace + timing.timeout,
+                           .next_probe_time = observed_time_ + (kDiscoveryGrace / 2)};
+}
+
+void FailureDetector::RecordHeartbeat(InstanceId instance_id) {
+  Server& server = servers_.at(instance_id);
+  if (!server.heartbeat_time || observed_time_ >= server.failure_time - kStabilityDelay) {
+    server.stable_time = observed_time_ + kStabilityDelay;
+  }
+  server.heartbeat_time = observed_time_;
+  server.failure_time = observed_time_ + server.timing.timeout;
+  server.next_probe_time = observed_time_ + kLateIntervalCount * server.timing.interval;
+}
+
+void FailureDetector::RecordRefusedConnection(InstanceId instance_id) {
+  servers_.at(instance_id).failure_time = observed_time_;
+}
+
+void FailureDetector::RecordPeerTimeout(InstanceId instance_id,
+                                        const std::string& reporter_failure_domain) {
+  auto [entry, is_new] =
+      servers_.at(instance_id).reports_by_domain.try_emplace(reporter_failure_domain);
+  PeerReports& reports = entry->second;
+  if (is_new || observed_time_ - reports.last_time > kPeerReportLifetime) {
+    reports.first_time = observed_time_;
+  }
+  reports.last_time = observed_time_;
+}
+
+Liveness FailureDetector::GetLiveness(InstanceId instance_id) const {
+  const Server& server = servers_.at(instance_id);
+  const auto domain_count = std::ranges::count_if(server.reports_by_domain, [&](const auto& entry) {
+    const PeerReports& reports = entry.second;
+    return observed_time_ - reports.last_time <= kPeerReportLifetime &&
+           reports.last_time - reports.first_time >= kMinPeerReportSpan;
+  });
+  if (observed_time_ >= server.failure_time || domain_count >= kMinReportingDomainCount) {
+    return Liveness::kFailed;
+  }
+  return IsHeartbeatRecent(server) ? Liveness::kAlive : Liveness::kUnknown;
+}
+
+bool FailureDetector::IsStable(InstanceId instance_id) const {
+  return GetLiveness(instance_id) == Liveness::kAlive &&
+         observed_time_ >= servers_.at(instance_id).stable_time;
+}
+
+std::vector<InstanceId> FailureDetector::TakeInstancesToProbe() {
+  std::vector<InstanceId> instance_ids;
+  for (auto& [instance_id, server] : servers_) {
+    if (observed_time_ >= server.next_probe_time && observed_time_ < server.failure_time) {
+      server.next_probe_time = observed_time_ + server.timing.interval;
+      instance_ids.push_back(instance_id);
+    }
+  }
+  return instance_ids;
+}
+
+bool FailureDetector::IsHeartbeatRecent(const Server& server) const {
+  return server.heartbeat_time &&
+         observed_time_ - *server.heartbeat_time <= kLateIntervalCount * server.timing.interval;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace epochfs {
+
+struct HeartbeatTiming {
+  Duration interval;
+  Duration timeout;
+};
+
+// A shard waits for its server to be replaced. Writers avoid a storage node without the map.
+inline constexpr HeartbeatTiming kMetadataHeartbeatTiming{.interval = 250ms, .timeout = 3s};
+inline constexpr HeartbeatTiming kStorageHeartbeatTiming{.interval = 1s, .timeout = 6s};
+
+enum class Liveness : uint8_t { kUnknown, kAlive, kFailed };
+
+// Decides which server instances have failed. Performs no I/O.
+// Its timers use the time that it has observed: a gap between ticks counts as one tick, so a pause
+// or an overload of the leader itself makes no server fail.
+class FailureDetector {
+ public:
+  static constexpr Duration kTickInterval = 100ms;
+
+  // Call it each time that a sleep of kTickInterval ends.
+  void Tick() { observed_time_ += kTickInterval; }
+  Duration observed_time() const { return observed_time_; }
+
+  // Starts or stops the monitoring of an instance. The other methods require a monitored instance.
+  void Add(InstanceId instance_id, HeartbeatTiming timing);
+  void Remove(InstanceId instance_id) { servers_.erase(instance_id); }
+
+  void RecordHeartbeat(InstanceId instance_id);
+  void RecordRefusedConnection(InstanceId instance_id);
+  void RecordPeerTimeout(InstanceId instance_id, const std::string& reporter_failure_domain);
+
+  // kFailed after a refused connection, after the heartbeat timeout, or while peers in two failure
+  // domains have been reporting timeouts for several seconds. kUnknown while a heartbeat is late.
+  Liveness GetLiveness(InstanceId instance_id) const;
+  // True if the instance has been sending heartbeats for long enough that any other server which
+  // became reachable with it has been heard too.
+  bool IsStable(InstanceId instance_id) const;
+  // Returns the instances whose heartbeat is late, each at most once per heartbeat interval.
+  std::vector<InstanceId> TakeInstancesToProbe();
+
+ private:
+  struct PeerReports {
+    Duration first_time;
+    Duration last_time;
+  };
+  struct Server {
+    HeartbeatTiming timing;
+    Duration failure_time{};
+    Duration next_probe_time{};
+    Duration stable_time{};
+    std::optional<Duration> heartbeat_time;
+    absl::btree_map<std::string, PeerReports> reports_by_domain;
+  };
+
+  bool IsHeartbeatRecent(const Server& server) const;
+
+  Duration observed_time_{};
+  absl::btree_map<InstanceId, Server> servers_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,175 @@
+#include "map/server/health.h"
+
+#include <fmt/format.h>
+
+#include "base/size.h"
+
+namespace epochfs {
+namespace {
+
+constexpr double kNearlyFullRatio = 0.75;
+
+class ProblemList {
+ public:
+  void AddWarning(const char* code, std::string message, std::string resolution) {
+    pb::HealthProblem& problem = problems_.emplace_back();
+    problem.set_code(code);
+    problem.set_message(std::move(message));
+    problem.set_resolution(std::move(resolution));
+  }
+  void AddError(const char* code, std::string message, std::string resolution) {
+    AddWarning(code, std::move(message), std::move(resolution));
+    problems_.back().set_is_error(true);
+  }
+  void Add(const pb::HealthProblem& problem) { problems_.push_back(problem); }
+  std::vector<pb::HealthProblem> TakeProblems() { return std::move(problems_); }
+
+ private:
+  std::vector<pb::HealthProblem> problems_;
+};
+
+bool IsNearlyFull(uint64_t used_bytes, uint64_t quota_bytes) {
+  return quota_bytes > 0 &&
+         static_cast<double>(used_bytes) >= kNearlyFullRatio * static_cast<double>(quota_bytes);
+}
+
+std::string DescribeStart(std::string_view name) {
+  return fmt::format("start it: `epochfs cluster start DIR {}`", name);
+}
+
+void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
+  for (const auto& [node_id, node] : map.nodes()) {
+    const std::string& name = node.name();
+    const uint64_t used_bytes = usage.GetReport(node_id).used_bytes();
+    if (node.membership() != pb::NodeInfo::IN && map.CountGroupsNeedingNode(node_id) == 0) {
+      continue;  // Its data has three replicas elsewhere.
+    }
+    if (!node.is_up()) {
+      problems.AddWarning("node_down", fmt::format("storage node {} is down", name),
+                          fmt::format("{}; if its disk is gone: `epochfs node lost {}`",
+                                      DescribeStart(name), name));
+    } else if (node.membership() == pb::NodeInfo::DRAINING) {
+      problems.AddWarning(
+          "node_draining",
+          fmt::format("storage node {} is draining; {} groups remain", name,
+                      map.CountGroupsNeedingNode(node_id)),
+          fmt::format("wait, then `epochfs node remove {0}`; to cancel: `epochfs node add {0}`",
+                      name));
+    } else if (node.is_full() || IsNearlyFull(used_bytes, node.quota_bytes())) {
+      problems.AddWarning(
+          node.is_full() ? "node_full" : "node_nearly_full",
+          fmt::format("storage node {} is {}full: {} of {}", name, node.is_full() ? "" : "nearly ",
+                      FormatSize(used_bytes), FormatSize(node.quota_bytes())),
+          "delete files, or add a node: `epochfs cluster add-storage DIR`");
+    }
+    if (const uint64_t count = usage.GetReport(node_id).damaged_segment_count(); count > 0) {
+      problems.AddWarning(
+          "segments_damaged", fmt::format("storage node {} has {} damaged segments", name, count),
+          "they are copied from other replicas; if this persists, run `epochfs fsck`");
+    }
+  }
+}
+
+void CheckGroups(const ClusterMap& map, ProblemList& problems) {
+  size_t degraded_count = 0;
+  size_t unavailable_count = 0;
+  absl::btree_set<std::string> awaited_names;
+  map.ForEachGroup([&](const ReplicaGroup& group) {
+    const size_t replica_count = map.CountAvailableReplicas(group);
+    if (replica_count == kReplicaCount) return;
+    ++(replica_count == 0 ? unavailable_count : degraded_count);
+    for (const NodeId node_id : group.node_ids) {
+      const pb::NodeInfo& node = *map.FindNode(node_id);
+      if (replica_count == 0 && !node.is_up() && !node.is_lost()) awaited_names.insert(node.name());
+    }
+  });
+  if (degraded_count > 0) {
+    problems.AddWarning(
+        "groups_degraded",
+        fmt::format("{} replica groups have fewer than three current replicas", degraded_count),
+        "repair is automatic while three failure domains have space; to add a node: `epochfs "
+        "cluster add-storage DIR`");
+  }
+  if (unavailable_count > 0) {
+    problems.AddError(
+        "groups_unavailable",
+        fmt::format("{} replica groups have no trusted member that is up", unavailable_count),
+        awaited_names.empty()
+            ? "wait for the members to catch up; if this persists, run `epochfs fsck`"
+            : fmt::format("start {}; for each one whose disk is gone: `epochfs node lost NAME`",
+                          fmt::join(awaited_names, ", ")));
+  }
+}
+
+void CheckPools(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
+  for (const PoolId pool_id : kAllPools) {
+    const pb::PoolInfo& pool = map.pool(pool_id);
+    const std::string_view name = GetPoolName(pool_id);
+    const uint64_t used_bytes = usage.GetPoolBytes(pool_id);
+    const bool is_near_quota = IsNearlyFull(used_bytes, pool.quota_bytes());
+    if (pool.is_full() || is_near_quota) {
+      problems.AddWarning(
+          pool.is_full() ? "pool_full" : "pool_nearly_full",
+          fmt::format("pool {} is {}full at {}", name, pool.is_full() ? "" : "nearly ",
+                      FormatSize(used_bytes)),
+          fmt::format("{}, or `epochfs {}`",
+                      pool_id == PoolId::kFeed ? "let the consumers of `epochfs feed list` catch up"
+                                               : "delete files",
+                      is_near_quota ? fmt::format("pool set-quota {} SIZE", name)
+                                    : "cluster add-storage DIR"));
+    }
+    const bool is_writable = std::ranges::any_of(
+        map.groups(pool_id), [&](const ReplicaGroup& group) { return map.IsGroupWritable(group); });
+    if (!is_writable && !pool.is_full()) {
+      problems.AddError("pool_unwritable",
+                        fmt::format("pool {} has no writable replica group", name),
+                        "start storage nodes in three failure domains: `epochfs cluster up DIR`");
+    }
+  }
+}
+
+void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemList& problems) {
+  for (const auto& [name, server] : map.metadata_servers()) {
+    if (server.is_up()) continue;
+    problems.AddWarning(
+        "metadata_server_down", fmt::format("metadata server {} is down", name),
+        fmt::format("{}; to give it up: `epochfs node remove {}`", DescribeStart(name), name));
+  }
+  for (const pb::ShardAssignment& shard : map.shards()) {
+    const auto server = map.metadata_servers().find(shard.active().name());
+    const pb::ShardReport* report = assigner.FindActiveReport(shard);
+    if (server == map.metadata_servers().end() || !server->second.is_up()) {
+      problems.AddError("shard_unassigned",
+                        fmt::format("shard {} has no running server", shard.shard_id()),
+                        "start a metadata server: `epochfs cluster up DIR`");
+    } else if (report == nullptr || !report->is_ready()) {
+      problems.AddError(
+          "shard_recovering",
+          fmt::format("shard {} is recovering on {}", shard.shard_id(), server->first),
+          "wait; if this persists, read that server's log");
+    } else {
+      for (const pb::HealthProblem& problem : report->problems()) problems.Add(problem);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
+                                                  const std::string& halt_reason,
+                                                  const UsageTracker& usage,
+                                                  const ShardAssigner& shard_assigner) {
+  ProblemList problems;
+  if (!halt_reason.empty()) {
+    problems.AddError("etcd_state_lost", "etcd has lost state: " + halt_reason,
+                      "with the storage nodes running: `epochfs map restore`");
+  } else {
+    CheckShards(map, shard_assigner, problems);
+    CheckPools(map, usage, problems);
+    CheckGroups(map, problems);
+    CheckNodes(map, usage, problems);
+  }
+  return problems.TakeProblems();
+}
+
+}  // namespace epochfs

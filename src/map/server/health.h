@@ -1,0 +1,15 @@
+#pragma once
+
+#include "map/server/shard_assigner.h"
+#include "map/server/usage_tracker.h"
+
+namespace epochfs {
+
+// Returns the cluster's problems, each with its resolution. A problem is an error if some data or
+// shard is unavailable. Without any, every shard serves and all data has three replicas.
+std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
+                                                  const std::string& halt_reason,
+                                                  const UsageTracker& usage,
+                                                  const ShardAssigner& shard_assigner);
+
+}  // namespace epochfs

@@ -1,0 +1,127 @@
+#include "map/server/instance_registry.h"
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kRelayAddressCount = 4;
+constexpr Duration kEndedInstanceDelay = 1s;
+constexpr Duration kAuditInterval = 1min;
+
+const Counter kRegistrationCount("epochfs_map_registrations_total", "Instance ids issued.");
+
+// Returns the instances that only a start, a removal or a failover may blocklist.
+InstanceSet ListServerInstances(const ClusterMap& map) {
+  InstanceSet instance_ids;
+  for (const auto& [node_id, node] : map.nodes())
+    instance_ids.Insert(InstanceId{node.instance_id()});
+  for (const auto& [name, server] : map.metadata_servers())
+    instance_ids.Insert(InstanceId{server.instance_id()});
+  for (const auto& shard : map.shards())
+    instance_ids.Insert(InstanceId{shard.writer_instance_id()});
+  return instance_ids;
+}
+
+InstanceSet ListLiveInstances(const MapServiceState& state) {
+  InstanceSet issued;
+  if (const uint64_t last = state.counters.instance_id(); last > 0)
+    issued.InsertRange(InstanceId{1}, InstanceId{last});
+  return issued.ComputeDifference(state.map.blocklist());
+}
+
+}  // namespace
+
+Task<> InstanceRegistry::Run() {
+  while (true) {
+    InstanceSet absent = ListLiveInstances(committer_.state());
+    for (int audit_count = 0; audit_count < kAbsenceTimeout / kAuditInterval;) {
+      co_await rpc_.runtime().Sleep(kAuditInterval);
+      if (const std::optional<InstanceSet> watchers = co_await ListWatchers()) {
+        absent = absent.ComputeDifference(*watchers);
+        ++audit_count;
+      }
+    }
+    BlocklistUnlessServer(absent);
+  }
+}
+
+Task<Result<pb::RegisterInstanceResponse>> InstanceRegistry::RegisterInstance(
+    const CallContext& context, const pb::RegisterInstanceRequest& /*request*/) {
+  const std::vector<Address> relays = committer_.committed_map().ListRelayAddresses();
+  if (relays.empty() && (context.role == Role::kClient || context.role == Role::kConsumer)) {
+    co_return MakeError(ErrorCode::kUnavailable, "no metadata server is up");
+  }
+  const InstanceId instance_id = committer_.editor().AllocateInstanceId();
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  kRegistrationCount.Increment();
+  pb::RegisterInstanceResponse response;
+  response.set_instance_id(ToInteger(instance_id));
+  response.set_ticket(rpc_.pool().keyring().IssueIdentity(context.role, instance_id).ticket);
+  response.set_epoch(ToInteger(committer_.committed_map().epoch()));
+  for (size_t index = 0; index < std::min(relays.size(), kRelayAddressCount); ++index) {
+    response.add_relay_addresses(relays[(ToInteger(instance_id) + index) % relays.size()]);
+  }
+  co_return response;
+}
+
+Task<Result<pb::EpochResponse>> InstanceRegistry::EndInstance(
+    const CallContext& context, const pb::EndInstanceRequest& /*request*/) {
+  if (ToInteger(context.instance_id) > committer_.state().counters.instance_id()) co_return {};
+  ended_instance_ids_.Insert(context.instance_id);
+  if (!blocklist_timer_.is_armed()) {
+    rpc_.runtime().StartTimer(
+        blocklist_timer_, rpc_.runtime().GetTime() + kEndedInstanceDelay,
+        [this] { BlocklistUnlessServer(std::exchange(ended_instance_ids_, {})); });
+  }
+  co_return {};
+}
+
+Task<Result<pb::EpochResponse>> InstanceRegistry::BlocklistInstances(
+    const CallContext& /*context*/, const pb::BlocklistRequest& request) {
+  const MapServiceState& state = committer_.state();
+  const InstanceSet server_ids = ListServerInstances(state.map);
+  for (const uint64_t id : request.instance_ids()) {
+    if (id == 0 || id > state.counters.instance_id()) {
+      CO_RETURN_IF_ERROR(co_await committer_.Commit());  // A newer leader may have issued it.
+      co_return MakeError(ErrorCode::kNotFound, "instance_id={} was never issued", id);
+    }
+    if (server_ids.Contains(InstanceId{id}) && !state.map.IsBlocklisted(InstanceId{id})) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "instance_id={} is a server, not a client",
+                          id);
+    }
+  }
+  for (const uint64_t id : request.instance_ids()) committer_.editor().Blocklist(InstanceId{id});
+  co_return co_await committer_.CommitAndGetEpoch();
+}
+
+Task<std::optional<InstanceSet>> InstanceRegistry::ListWatchers() {
+  const std::vector<Address> addresses = committer_.committed_map().ListRelayAddresses();
+  if (addresses.empty()) co_return std::nullopt;
+  const pb::ListWatchersRequest request;
+  std::vector<Task<Result<pb::ListWatchersResponse>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses)
+    calls.push_back(rpc_.Call(kListWatchers, address, request));
+  std::vector<Result<pb::ListWatchersResponse>> responses = co_await WaitForAll(std::move(calls));
+  responses.emplace_back(relay_.ListWatchers(request));
+  InstanceSet watchers;
+  for (const auto& response : responses) {
+    if (!response) co_return std::nullopt;
+    for (const auto& watcher : response->watchers())
+      watchers.Insert(InstanceId{watcher.instance_id()});
+  }
+  co_return watchers;
+}
+
+void InstanceRegistry::BlocklistUnlessServer(const InstanceSet& instance_ids) {
+  MapEditor& editor = committer_.editor();
+  const InstanceSet client_ids = instance_ids.ComputeDifference(ListServerInstances(editor.map()));
+  for (const auto& [first, last] : client_ids.ranges()) {
+    for (uint64_t id = ToInteger(first); id <= ToInteger(last); ++id)
+      editor.Blocklist(InstanceId{id});
+  }
+  committer_.RequestCommit();
+}
+
+}  // namespace epochfs

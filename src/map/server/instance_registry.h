@@ -1,0 +1,42 @@
+#pragma once
+
+#include "map/map_relay.h"
+#include "map/server/committer.h"
+
+namespace epochfs {
+
+// Issues instance ids and ends them. Every issued id that is not blocklisted counts as live, so a
+// registration stores nothing but the counter. Ended and vanished instances join the blocklist in
+// batches, which keeps its range count near the count of live instances.
+class InstanceRegistry {
+ public:
+  // An instance that no relay has seen for this long is blocklisted.
+  static constexpr Duration kAbsenceTimeout = 10min;
+
+  // `relay` is the leader's own.
+  InstanceRegistry(RpcClient rpc, Committer& committer, MapRelay& relay)
+      : rpc_(std::move(rpc)), committer_(committer), relay_(relay) {}
+
+  // Blocklists vanished instances until it is cancelled.
+  Task<> Run();
+
+  Task<Result<pb::RegisterInstanceResponse>> RegisterInstance(
+      const CallContext& context, const pb::RegisterInstanceRequest& request);
+  Task<Result<pb::EpochResponse>> EndInstance(const CallContext& context,
+                                              const pb::EndInstanceRequest& request);
+  Task<Result<pb::EpochResponse>> BlocklistInstances(const CallContext& context,
+                                                     const pb::BlocklistRequest& request);
+
+ private:
+  // Returns the instances that follow the map, or nullopt unless every relay that is up answers.
+  Task<std::optional<InstanceSet>> ListWatchers();
+  void BlocklistUnlessServer(const InstanceSet& instance_ids);
+
+  RpcClient rpc_;
+  Committer& committer_;
+  MapRelay& relay_;
+  InstanceSet ended_instance_ids_;
+  Timer blocklist_timer_;
+};
+
+}  // namespace epochfs

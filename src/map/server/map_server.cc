@@ -1,0 +1,138 @@
+#include "map/server/map_server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/log.h"
+#include "map/map_relay.h"
+#include "map/server/admin_service.h"
+#include "map/server/committer.h"
+#include "map/server/instance_registry.h"
+#include "map/server/segment_authority.h"
+#include "map/server/server_monitor.h"
+
+namespace epochfs {
+namespace {
+
+// The services of one term of leadership. Each running handler shares its ownership.
+struct Term {
+  Term(const RpcClient& rpc, Leadership leadership, const std::string& name,
+       const MapServerOptions& options)
+      : committer(rpc, std::move(leadership)),
+        relay(rpc.runtime(), committer.history()),
+        registry(rpc, committer, relay),
+        monitor(rpc, committer, options),
+        authority(rpc.runtime(), rpc.pool().keyring(), committer),
+        admin(rpc, name, committer, monitor) {}
+
+  Committer committer;
+  MapRelay relay;
+  InstanceRegistry registry;
+  ServerMonitor monitor;
+  SegmentAuthority authority;
+  AdminService admin;
+};
+
+}  // namespace
+
+class MapServer::Impl {
+ public:
+  Impl(Runtime& runtime, ServerOptions server_options, MapServerOptions options,
+       std::unique_ptr<ConsensusStore> store)
+      : server_options_(std::move(server_options)),
+        options_(std::move(options)),
+        store_(std::move(store)),
+        pool_(runtime, server_options_.keyring),
+        server_(runtime, server_options_.keyring) {
+    Route(kWatchMap, &Term::relay, &MapRelay::WatchMap);
+    Route(kRegisterInstance, &Term::registry, &InstanceRegistry::RegisterInstance);
+    Route(kEndInstance, &Term::registry, &InstanceRegistry::EndInstance);
+    Route(kBlocklist, &Term::registry, &InstanceRegistry::BlocklistInstances);
+    Route(kStartStorageNode, &Term::monitor, &ServerMonitor::HandleStorageStart);
+    Route(kStartMetadataServer, &Term::monitor, &ServerMonitor::HandleMetadataStart);
+    Route(kHeartbeat, &Term::monitor, &ServerMonitor::HandleHeartbeat);
+    Route(kReportFailure, &Term::monitor, &ServerMonitor::HandleFailureReport);
+    Route(kChangeNode, &Term::monitor, &ServerMonitor::ChangeNode);
+    Route(kRegisterShardSegments, &Term::authority, &SegmentAuthority::RegisterSegments);
+    Route(kReadManifest, &Term::authority, &SegmentAuthority::ReadManifest);
+    Route(kSwapManifest, &Term::authority, &SegmentAuthority::SwapManifest);
+    Route(kFindUnregisteredSegments, &Term::authority, &SegmentAuthority::FindUnregisteredSegments);
+    Route(kGetSpaceUsage, &Term::admin, &AdminService::GetSpaceUsage);
+    Route(kSetPoolQuota, &Term::admin, &AdminService::SetPoolQuota);
+    Route(kGetBackupRecords, &Term::admin, &AdminService::GetBackup);
+    Route(kGetClusterStatus, &Term::admin, &AdminService::GetStatus,
+          /*is_served_when_halted=*/true);
+    Route(kRestoreState, &Term::admin, &AdminService::RestoreState, /*is_served_when_halted=*/true);
+  }
+
+  Task<Status> Run() {
+    if (options_.shard_count == 0 || options_.shard_count > kMaxShardCount) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "shard_count={} is not between 1 and {}",
+                          options_.shard_count, kMaxShardCount);
+    }
+    CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
+    while (true) {
+      Error error =
+          co_await RunTerm(co_await Leadership::Acquire(rpc_, *store_, server_options_.address));
+      if (error.code == ErrorCode::kCorrupt) co_return std::unexpected(std::move(error));
+      LOG(kWarning, "{} is no longer the map leader: {}", server_options_.name, error.message);
+    }
+  }
+
+ private:
+  // Serves `method` with `handler`, a member function of the current term's `service`.
+  template <typename Request, typename Response, typename Service, typename Handler>
+  void Route(const Method<Request, Response>& method, Service Term::* service, Handler handler,
+             bool is_served_when_halted = false) {
+    server_.Register(
+        method, [=, this](CallContext& context, Request& request) -> Task<Result<Response>> {
+          const std::shared_ptr<Term> term = term_;
+          if (term == nullptr) {
+            co_return MakeError(ErrorCode::kWrongServer,
+                                "{} is not the map leader (a leader needs a majority of etcd)",
+                                server_options_.name);
+          }
+          if (!is_served_when_halted) CO_RETURN_IF_ERROR(term->committer.CheckNotHalted());
+          co_return co_await std::invoke(handler, *term.*service, context, request);
+        });
+  }
+
+  Task<Error> RunTerm(Leadership leadership) {
+    const auto term =
+        std::make_shared<Term>(rpc_, std::move(leadership), server_options_.name, options_);
+    Committer& committer = term->committer;
+    if (Status status = co_await committer.Load(); !status) co_return std::move(status).error();
+    LOG(kInfo, "{} is the map leader at epoch={}", server_options_.name,
+        committer.history().epoch());
+    rpc_.runtime().ReachTracePoint("map.leader_elected");
+    if (committer.history().epoch() == Epoch{}) {
+      for (uint32_t index = 0; index < options_.shard_count; ++index) committer.editor().AddShard();
+      committer.RequestCommit();
+    }
+    TaskScope tasks;
+    tasks.Spawn(term->monitor.Run());
+    tasks.Spawn(term->registry.Run());
+    tasks.Spawn(term->admin.ExportMetrics());
+    term_ = term;
+    const absl::Cleanup end_term = [this] { term_ = nullptr; };
+    co_return co_await committer.Run();
+  }
+
+  ServerOptions server_options_;
+  MapServerOptions options_;
+  std::unique_ptr<ConsensusStore> store_;
+  ConnectionPool pool_;
+  RpcClient rpc_{pool_};
+  std::shared_ptr<Term> term_;  // Null unless this server is the leader.
+  RpcServer server_;
+};
+
+MapServer::MapServer(Runtime& runtime, ServerOptions server_options, MapServerOptions options,
+                     std::unique_ptr<ConsensusStore> store)
+    : impl_(std::make_unique<Impl>(runtime, std::move(server_options), std::move(options),
+                                   std::move(store))) {}
+
+MapServer::~MapServer() = default;
+
+Task<Status> MapServer::Run() { return impl_->Run(); }
+
+}  // namespace epochfs

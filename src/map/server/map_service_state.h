@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "map/cluster_map.h"
+#include "proto/map_service.pb.h"
+#include "proto/map_state.pb.h"
+
+namespace epochfs {
+
+// Everything that the map service keeps in etcd.
+struct MapServiceState {
+  ClusterMap map;
+  pb::IdCounters counters;
+  absl::btree_map<ShardId, pb::ShardManifest> manifests;
+  std::string halt_reason;  // See pb::MapHeadRecord.
+};
+
+}  // namespace epochfs

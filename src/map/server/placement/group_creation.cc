@@ -1,0 +1,164 @@
+#include "map/server/placement/group_creation.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+namespace epochfs {
+namespace {
+
+// Groups per node of mean quota, indexed by PoolId.
+constexpr std::array<double, kPoolCount> kGroupsPerNode = {64, 16, 16};
+// Larger clusters get fewer groups per node, which bounds the size of the map.
+constexpr double kFullDensityNodeCount = 1000;
+constexpr double kMinGroupsPerNode = 10;  // Every group of a six-node cluster.
+constexpr double kExcessFactor = 1.5;
+constexpr size_t kMinUsableGroupCount = 4;
+
+// Up to 16 candidates, the search for two partners is exhaustive.
+constexpr size_t kMaxPairAttemptCount = 256;
+constexpr size_t kPairStride = 1'000'003;  // A prime above the node limit: it visits every pair.
+
+GroupMembers SortMembers(GroupMembers node_ids) {
+  std::ranges::sort(node_ids);
+  return node_ids;
+}
+
+// One pass over one pool. It does not edit nodes, so pointers to them stay valid.
+class PoolPlanner {
+ public:
+  PoolPlanner(Runtime& runtime, MapEditor& editor, PoolId pool_id, const NodeList& eligible_nodes)
+      : runtime_(runtime), editor_(editor), pool_id_(pool_id), eligible_nodes_(eligible_nodes) {
+    const auto node_count = static_cast<double>(eligible_nodes.size());
+    double total_quota = 0;
+    for (const pb::NodeInfo* node : eligible_nodes) total_quota += GetWeight(*node);
+    const double total_target =
+        kGroupsPerNode[ToInteger(pool_id)] * std::min(node_count, kFullDensityNodeCount);
+    for (const pb::NodeInfo* node : eligible_nodes) {
+      loads_[NodeId{node->node_id()}].target =
+          std::max(kMinGroupsPerNode, total_target * GetWeight(*node) / total_quota);
+    }
+  }
+
+  void CountGroupsAndRetireDuplicates() {
+    for (const ReplicaGroup& group : editor_.map().groups(pool_id_)) {
+      if (group.is_retired) continue;
+      if (AreEligible(group.node_ids) && group.AreAllMembersTrusted() &&
+          member_sets_.contains(SortMembers(group.node_ids))) {
+        RetireGroup(group);
+      } else {
+        CountGroup(group.node_ids);
+      }
+    }
+  }
+
+  void RetireExcessGroups() {
+    const std::span<const ReplicaGroup> groups = editor_.map().groups(pool_id_);
+    // The newest groups hold the least data.
+    for (size_t index = groups.size();
+         index-- > 0 && usable_group_count_ > 2 * kMinUsableGroupCount;) {
+      const ReplicaGroup& group = groups[index];
+      const bool is_excess = std::ranges::all_of(group.node_ids, [&](NodeId node_id) {
+        return loads_.contains(node_id) && GetLoadRatio(node_id) > kExcessFactor;
+      });
+      if (group.is_retired || !is_excess || !group.AreAllMembersTrusted()) continue;
+      for (const NodeId node_id : group.node_ids) --loads_.at(node_id).group_count;
+      --usable_group_count_;
+      RetireGroup(group);
+    }
+  }
+
+  void CreateGroups() {
+    NodeList open_nodes = eligible_nodes_;
+    // Each round adds at most one group per node, which spreads the partners evenly.
+    for (bool has_progress = true; has_progress;) {
+      std::erase_if(open_nodes,
+                    [&](const auto* node) { return GetLoadRatio(NodeId{node->node_id()}) >= 1; });
+      has_progress = false;
+      for (const pb::NodeInfo* node : open_nodes) {
+        const double load_ratio = GetLoadRatio(NodeId{node->node_id()});
+        if (load_ratio >= 1) continue;
+        // A node that joins a settled cluster has to take partners that are at their target.
+        has_progress |= CreateGroupWith(*node, open_nodes) ||
+                        (load_ratio < 0.5 && CreateGroupWith(*node, eligible_nodes_));
+      }
+    }
+    for (const pb::NodeInfo* node : eligible_nodes_) {
+      if (usable_group_count_ < kMinUsableGroupCount) CreateGroupWith(*node, eligible_nodes_);
+    }
+  }
+
+ private:
+  struct NodeLoad {
+    double target = 0;
+    int group_count = 0;
+  };
+
+  static double GetWeight(const pb::NodeInfo& node) {
+    return static_cast<double>(node.quota_bytes()) + 1;
+  }
+
+  double GetLoadRatio(NodeId node_id) const {
+    const NodeLoad& load = loads_.at(node_id);
+    return load.group_count / load.target;
+  }
+
+  bool AreEligible(const GroupMembers& node_ids) const {
+    return std::ranges::all_of(node_ids, [&](NodeId id) { return loads_.contains(id); });
+  }
+
+  void CountGroup(const GroupMembers& node_ids) {
+    member_sets_.insert(SortMembers(node_ids));
+    if (AreEligible(node_ids)) ++usable_group_count_;
+    for (const NodeId node_id : node_ids) {
+      if (const auto load = loads_.find(node_id); load != loads_.end()) ++load->second.group_count;
+    }
+  }
+
+  void RetireGroup(ReplicaGroup group) {
+    runtime_.ReachTracePoint("map.group_retired");
+    group.is_retired = true;
+    group.version = editor_.next_epoch();
+    editor_.PutGroup(group);
+  }
+
+  bool CreateGroupWith(const pb::NodeInfo& first, const NodeList& candidates) {
+    const size_t pair_count = candidates.size() * candidates.size();
+    size_t pair_index = runtime_.GetRandom(pair_count);
+    for (size_t attempt = 0; attempt < std::min(pair_count, kMaxPairAttemptCount); ++attempt) {
+      pair_index = (pair_index + kPairStride) % pair_count;
+      const pb::NodeInfo& second = *candidates[pair_index / candidates.size()];
+      const pb::NodeInfo& third = *candidates[pair_index % candidates.size()];
+      const GroupMembers node_ids = {NodeId{first.node_id()}, NodeId{second.node_id()},
+                                     NodeId{third.node_id()}};
+      if (first.failure_domain() != second.failure_domain() &&
+          first.failure_domain() != third.failure_domain() &&
+          second.failure_domain() != third.failure_domain() &&
+          !member_sets_.contains(SortMembers(node_ids))) {
+        editor_.AddGroup(pool_id_, node_ids);
+        CountGroup(node_ids);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Runtime& runtime_;
+  MapEditor& editor_;
+  PoolId pool_id_;
+  const NodeList& eligible_nodes_;
+  absl::flat_hash_map<NodeId, NodeLoad> loads_;    // Of eligible nodes.
+  absl::flat_hash_set<GroupMembers> member_sets_;  // Of active groups, each sorted.
+  size_t usable_group_count_ = 0;                  // Active groups of eligible nodes only.
+};
+
+}  // namespace
+
+void CreateAndRetireGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
+                           const NodeList& eligible_nodes) {
+  PoolPlanner planner(runtime, editor, pool_id, eligible_nodes);
+  planner.CountGroupsAndRetireDuplicates();
+  planner.RetireExcessGroups();
+  planner.CreateGroups();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,68 @@
+#include "map/server/placement/placement_rules.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace epochfs {
+namespace {
+
+// With five failure domains, three remain after two failures.
+constexpr size_t kMinDeviceClassDomainCount = 5;
+
+}  // namespace
+
+size_t CountFailureDomains(const ClusterMap& map,
+                           absl::FunctionRef<bool(const pb::NodeInfo&)> predicate) {
+  absl::flat_hash_set<std::string_view> domains;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (predicate(node)) domains.insert(node.failure_domain());
+  }
+  return domains.size();
+}
+
+NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id, const MapServerOptions& options) {
+  const auto is_available = [&](const pb::NodeInfo& node) {
+    return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, pool_id);
+  };
+  const auto is_preferred = [&](const pb::NodeInfo& node) {
+    return is_available(node) && node.device_class() == options.metadata_device_class;
+  };
+  const bool uses_device_class =
+      pool_id != PoolId::kData &&
+      CountFailureDomains(map, is_preferred) >= kMinDeviceClassDomainCount;
+  NodeList nodes;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (uses_device_class ? is_preferred(node) : is_available(node)) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
+                      const pb::NodeInfo& node) {
+  const NodeId node_id{node.node_id()};
+  if (group.HasMember(node_id)) return false;
+  for (size_t other = 0; other < kReplicaCount; ++other) {
+    if (other == index) continue;
+    if (group.former_node_ids[other] == node_id ||
+        map.FindNode(group.node_ids[other])->failure_domain() == node.failure_domain()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id) {
+  // No segment is registered while a group has a former member, so that member's copy is complete.
+  const bool is_former_member = group.former_node_ids[index] == node_id;
+  if (is_former_member) group.former_node_ids[index] = NodeId{};
+  if (group.member_states[index] != MemberState::kIncomplete &&
+      !editor.map().FindNode(group.node_ids[index])->is_lost()) {
+    group.former_node_ids[index] = group.node_ids[index];
+  }
+  group.node_ids[index] = node_id;
+  group.member_states[index] =
+      is_former_member ? MemberState::kRestarted : MemberState::kIncomplete;
+  group.version = editor.next_epoch();
+  editor.PutGroup(group);
+}
+
+}  // namespace epochfs

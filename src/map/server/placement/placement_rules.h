@@ -1,0 +1,25 @@
+// The rules that group creation, repair and rebalancing share.
+#pragma once
+
+#include "map/server/map_editor.h"
+#include "map/server/map_server_options.h"
+
+namespace epochfs {
+
+using NodeList = std::vector<const pb::NodeInfo*>;
+
+// Counts the failure domains of the nodes that satisfy `predicate`.
+size_t CountFailureDomains(const ClusterMap& map,
+                           absl::FunctionRef<bool(const pb::NodeInfo&)> predicate);
+
+// Returns the nodes that may receive a group of the pool: in, writable and of its device class.
+NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id, const MapServerOptions& options);
+
+// True if the group would have three failure domains with `node` as a new member at `index`.
+bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
+                      const pb::NodeInfo& node);
+
+// Makes `node_id` an untrusted member at `index`. The replaced member keeps its data.
+void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id);
+
+}  // namespace epochfs

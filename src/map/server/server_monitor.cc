@@ -1,0 +1,186 @@
+#include "map/server/server_monitor.h"
+
+#include "map/server/probe.h"
+#include "map/server/storage_membership.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxStartRequestSize = kKiB;
+
+constexpr HeartbeatTiming GetHeartbeatTiming(NodeId node_id) {
+  return node_id == NodeId{} ? kMetadataHeartbeatTiming : kStorageHeartbeatTiming;
+}
+
+InstanceId GetMetadataInstanceId(const ClusterMap& map, const std::string& name) {
+  const auto entry = map.metadata_servers().find(name);
+  return InstanceId{entry == map.metadata_servers().end() ? 0 : entry->second.instance_id()};
+}
+
+}  // namespace
+
+ServerMonitor::ServerMonitor(const RpcClient& rpc, Committer& committer,
+                             const MapServerOptions& options)
+    : rpc_(rpc),
+      committer_(committer),
+      editor_(committer.editor()),
+      storage_controller_(rpc.runtime(), editor_, detector_, options),
+      shard_assigner_(rpc.runtime(), editor_, detector_) {}
+
+template <typename Request>
+Status ServerMonitor::ValidateStart(const Request& request, InstanceId instance_id,
+                                    InstanceId previous_id) {
+  if (request.name().empty() || request.address().empty() || instance_id == InstanceId{} ||
+      request.ByteSizeLong() > kMaxStartRequestSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a start request needs an instance id, a name and an address, within {} bytes",
+                     kMaxStartRequestSize);
+  }
+  RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.persisted_epoch()}));
+  if (instance_id < previous_id || editor_.map().IsBlocklisted(instance_id)) {
+    return MakeError(ErrorCode::kBlocklisted, "instance_id={} of {} has been superseded",
+                     instance_id, request.name());
+  }
+  return {};
+}
+
+template <typename Info>
+void ServerMonitor::AddServer(const Info& info, NodeId node_id) {
+  const InstanceId instance_id{info.instance_id()};
+  servers_[instance_id] = {
+      .node_id = node_id, .address = info.address(), .failure_domain = info.failure_domain()};
+  detector_.Add(instance_id, GetHeartbeatTiming(node_id));
+}
+
+void ServerMonitor::RemoveServer(InstanceId instance_id) {
+  servers_.erase(instance_id);
+  detector_.Remove(instance_id);
+}
+
+Task<> ServerMonitor::Run() {
+  for (const auto& [node_id, node] : editor_.map().nodes()) AddServer(node, node_id);
+  for (const auto& [name, server] : editor_.map().metadata_servers()) AddServer(server, NodeId{});
+  while (true) {
+    co_await rpc_.runtime().Sleep(FailureDetector::kTickInterval);
+    detector_.Tick();
+    for (const InstanceId id : detector_.TakeInstancesToProbe()) probes_.Spawn(Probe(id));
+    Reconcile();
+  }
+}
+
+Task<Result<pb::StartServerResponse>> ServerMonitor::HandleStorageStart(
+    const CallContext& context, const pb::StartStorageNodeRequest& request) {
+  const pb::NodeInfo* previous = editor_.map().FindNodeByName(request.name());
+  const InstanceId previous_id{previous == nullptr ? 0 : previous->instance_id()};
+  CO_RETURN_IF_ERROR(ValidateStart(request, context.instance_id, previous_id));
+  if (!servers_.contains(context.instance_id)) {
+    CO_ASSIGN_OR_RETURN(const NodeId node_id,
+                        StartStorageNode(editor_, request, context.instance_id));
+    RemoveServer(previous_id);
+    AddServer(*editor_.map().FindNode(node_id), node_id);
+    detector_.RecordHeartbeat(context.instance_id);
+  }
+  pb::StartServerResponse response;
+  response.set_node_id(ToInteger(servers_.at(context.instance_id).node_id));
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  response.set_epoch(ToInteger(committer_.committed_map().epoch()));
+  co_return response;
+}
+
+Task<Result<pb::StartServerResponse>> ServerMonitor::HandleMetadataStart(
+    const CallContext& context, const pb::StartMetadataServerRequest& request) {
+  const InstanceId previous_id = GetMetadataInstanceId(editor_.map(), request.name());
+  CO_RETURN_IF_ERROR(ValidateStart(request, context.instance_id, previous_id));
+  if (!servers_.contains(context.instance_id)) {
+    CO_RETURN_IF_ERROR(shard_assigner_.StartServer(request, context.instance_id));
+    RemoveServer(previous_id);
+    AddServer(editor_.map().metadata_servers().at(request.name()), NodeId{});
+    detector_.RecordHeartbeat(context.instance_id);
+    shard_assigner_.Reconcile();
+  }
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  pb::StartServerResponse response;
+  response.set_epoch(ToInteger(committer_.committed_map().epoch()));
+  co_return response;
+}
+
+Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
+    const CallContext& context, const pb::HeartbeatRequest& request) {
+  CO_RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.epoch()}));
+  const auto server = servers_.find(context.instance_id);
+  if (server == servers_.end()) {
+    // The server exits on this reply, so it must not rest on stale or uncommitted state.
+    CO_RETURN_IF_ERROR(co_await committer_.Commit());
+    co_return MakeError(ErrorCode::kBlocklisted,
+                        "instance_id={} is no longer a server of the cluster", context.instance_id);
+  }
+  detector_.RecordHeartbeat(context.instance_id);
+  const NodeId node_id = server->second.node_id;
+  if (node_id == NodeId{}) {
+    shard_assigner_.RecordReports(context.instance_id, request.shards());
+  } else {
+    storage_controller_.HandleReport(node_id, request.storage());
+    if (editor_.has_edits()) committer_.RequestCommit();
+  }
+  pb::HeartbeatResponse response;
+  response.set_interval_ms(GetHeartbeatTiming(node_id).interval / 1ms);
+  response.set_report_after_bytes(usage().GetReportThreshold(editor_.map()));
+  co_return response;
+}
+
+Task<Result<pb::EpochResponse>> ServerMonitor::HandleFailureReport(
+    const CallContext& context, const pb::ReportFailureRequest& request) {
+  const auto reporter = servers_.find(context.instance_id);
+  for (const auto& [instance_id, server] : servers_) {
+    if (server.address != request.address()) continue;
+    if (request.is_connection_refused()) {
+      probes_.Spawn(Probe(instance_id));  // The report may predate a restart.
+    } else if (reporter != servers_.end()) {
+      detector_.RecordPeerTimeout(instance_id, reporter->second.failure_domain);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*context*/,
+                                                          const pb::ChangeNodeRequest& request) {
+  const bool is_removal = request.action() == pb::ChangeNodeRequest::REMOVE;
+  InstanceId instance_id = GetMetadataInstanceId(editor_.map(), request.name());
+  if (const pb::NodeInfo* node = editor_.map().FindNodeByName(request.name())) {
+    const NodeId node_id{node->node_id()};
+    instance_id = InstanceId{node->instance_id()};
+    CO_RETURN_IF_ERROR(ChangeStorageNode(editor_, node_id, request.action()));
+    if (is_removal) usage().RemoveReport(node_id);
+  } else if (is_removal && instance_id != InstanceId{}) {
+    CO_RETURN_IF_ERROR(shard_assigner_.RemoveServer(request.name()));
+  } else {
+    co_return MakeError(
+        ErrorCode::kNotFound,
+        "the cluster has no storage node named {}; a new node joins when it first starts",
+        request.name());
+  }
+  if (is_removal) RemoveServer(instance_id);
+  co_return co_await committer_.CommitAndGetEpoch();
+}
+
+Task<> ServerMonitor::ProbeAllServers() {
+  TaskScope probes;
+  for (const auto& [instance_id, server] : servers_) probes.Spawn(Probe(instance_id));
+  co_await probes.Join();
+  Reconcile();
+}
+
+Task<> ServerMonitor::Probe(InstanceId instance_id) {
+  if (detector_.GetLiveness(instance_id) == Liveness::kFailed) co_return;
+  const bool is_refused = co_await IsConnectionRefused(rpc_, servers_.at(instance_id).address);
+  if (is_refused && servers_.contains(instance_id)) detector_.RecordRefusedConnection(instance_id);
+}
+
+void ServerMonitor::Reconcile() {
+  if (!committer_.CheckNotHalted()) return;
+  storage_controller_.Reconcile();
+  shard_assigner_.Reconcile();
+  if (editor_.has_edits()) committer_.RequestCommit();
+}
+
+}  // namespace epochfs

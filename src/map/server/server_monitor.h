@@ -1,0 +1,62 @@
+#pragma once
+
+#include "map/server/committer.h"
+#include "map/server/failure_detector.h"
+#include "map/server/shard_assigner.h"
+#include "map/server/storage_controller.h"
+#include "rpc/rpc_server.h"
+
+namespace epochfs {
+
+// The leader's contact with storage nodes and metadata servers: their starts, heartbeats, failure
+// reports and membership. It drives the failure detector and the two controllers.
+// Invariant: servers_ and the detector hold exactly the server instances of the uncommitted map.
+class ServerMonitor {
+ public:
+  ServerMonitor(const RpcClient& rpc, Committer& committer, const MapServerOptions& options);
+
+  // Call it once the state is loaded. It runs until it is cancelled.
+  Task<> Run();
+  // Marks the servers that refuse connections as down, without waiting for their heartbeats.
+  Task<> ProbeAllServers();
+
+  UsageTracker& usage() { return storage_controller_.usage(); }
+  const ShardAssigner& shard_assigner() const { return shard_assigner_; }
+
+  Task<Result<pb::StartServerResponse>> HandleStorageStart(
+      const CallContext& context, const pb::StartStorageNodeRequest& request);
+  Task<Result<pb::StartServerResponse>> HandleMetadataStart(
+      const CallContext& context, const pb::StartMetadataServerRequest& request);
+  Task<Result<pb::HeartbeatResponse>> HandleHeartbeat(const CallContext& context,
+                                                      const pb::HeartbeatRequest& request);
+  Task<Result<pb::EpochResponse>> HandleFailureReport(const CallContext& context,
+                                                      const pb::ReportFailureRequest& request);
+  Task<Result<pb::EpochResponse>> ChangeNode(const CallContext& context,
+                                             const pb::ChangeNodeRequest& request);
+
+ private:
+  struct Server {
+    NodeId node_id{};  // 0 for a metadata server.
+    Address address;
+    std::string failure_domain;
+  };
+
+  template <typename Request>
+  Status ValidateStart(const Request& request, InstanceId instance_id, InstanceId previous_id);
+  template <typename Info>
+  void AddServer(const Info& info, NodeId node_id);
+  void RemoveServer(InstanceId instance_id);
+  Task<> Probe(InstanceId instance_id);
+  void Reconcile();
+
+  RpcClient rpc_;
+  Committer& committer_;
+  MapEditor& editor_;
+  FailureDetector detector_;
+  StorageController storage_controller_;
+  ShardAssigner shard_assigner_;
+  absl::btree_map<InstanceId, Server> servers_;
+  TaskScope probes_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,150 @@
+#include "map/server/state_store.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/log.h"
+
+namespace epochfs {
+namespace {
+
+constexpr const char* kStateBegin = "epochfs/state/";
+constexpr const char* kStateEnd = "epochfs/state0";
+constexpr const char* kHeadKey = "epochfs/state/head";
+constexpr std::string_view kManifestPrefix = "epochfs/state/manifest/";
+constexpr std::string_view kMapPrefix = "epochfs/state/map/";
+
+// A transaction is closed at these sizes, which leave room for one more value of any kind.
+constexpr size_t kTransactionBytes = ConsensusStore::kMaxTransactionBytes / 4;
+constexpr size_t kTransactionPutCount = ConsensusStore::kMaxOperationCount / 2;
+constexpr size_t kChunkSize = 512 * kKiB;
+
+constexpr size_t kDeltaCountPerSnapshot = 1000;
+constexpr size_t kDeltaBytesPerSnapshot = kMiB;
+constexpr size_t kBytesPerCompaction = 4 * kMiB;
+constexpr size_t kTransactionOverheadBytes = kKiB;
+
+std::string GetMapKeyPrefix(uint64_t epoch) { return fmt::format("{}{:020}/", kMapPrefix, epoch); }
+
+std::unexpected<Error> MakeCorruptionError(std::string_view key) {
+  return MakeError(ErrorCode::kCorrupt, "etcd key {} is malformed or not of format_version={}", key,
+                   kMapFormatVersion);
+}
+
+// Joins the chunks of the map records up to `epoch`.
+pb::MapUpdate AssembleMapRecords(const std::vector<ConsensusStore::Entry>& entries,
+                                 uint64_t epoch) {
+  pb::MapUpdate update;
+  const std::string end_key = GetMapKeyPrefix(epoch + 1);
+  std::string* record = nullptr;
+  std::string_view record_prefix;
+  for (const ConsensusStore::Entry& entry : entries) {
+    if (!entry.key.starts_with(kMapPrefix) || entry.key >= end_key) continue;
+    if (record == nullptr || !entry.key.starts_with(record_prefix)) {
+      record = record == nullptr ? update.mutable_snapshot() : update.add_deltas();
+      record_prefix = std::string_view(entry.key).substr(0, end_key.size());
+    }
+    record->append(entry.value);
+  }
+  update.set_first_delta_epoch(epoch + 1 - update.deltas_size());
+  return update;
+}
+
+}  // namespace
+
+void RaiseSegmentCounter(MapServiceState& state) {
+  for (const auto& [shard_id, manifest] : state.manifests) {
+    state.counters.set_segment_counter(
+        std::max(state.counters.segment_counter(), manifest.last_segment_counter()));
+  }
+}
+
+Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await leadership_.store().ReadRange(
+                          {.begin = kStateBegin, .end = kStateEnd}, kLeaderTimeout));
+  MapServiceState state;
+  pb::MapHeadRecord head;
+  for (const auto& [key, value, revision] : entries) {
+    uint32_t shard_id = 0;
+    if (key == kHeadKey) {
+      if (!head.ParseFromString(value) || head.format_version() != kMapFormatVersion) {
+        co_return MakeCorruptionError(key);
+      }
+    } else if (key.starts_with(kManifestPrefix)) {
+      if (!absl::SimpleAtoi(key.substr(kManifestPrefix.size()), &shard_id) ||
+          !state.manifests[ShardId{shard_id}].ParseFromString(value)) {
+        co_return MakeCorruptionError(key);
+      }
+    }
+  }
+
+  const pb::MapUpdate update = AssembleMapRecords(entries, head.epoch());
+  MapChange change;
+  CO_RETURN_IF_ERROR(history.Apply(update, change));
+  if (history.epoch() != Epoch{head.epoch()}) co_return MakeCorruptionError(kMapPrefix);
+  delta_count_ = update.deltas_size();
+  delta_bytes_ = update.ByteSizeLong() - update.snapshot().size();
+  state.map = history.map();
+  state.counters = head.counters();
+  state.halt_reason = head.halt_reason();
+  RaiseSegmentCounter(state);
+
+  // Deletes the chunks of a batch that the previous leader did not complete, and compacts.
+  uncompacted_bytes_ = kBytesPerCompaction;
+  CO_RETURN_IF_ERROR(co_await CommitTransaction(
+      {.deletions = {{.begin = GetMapKeyPrefix(head.epoch() + 1), .end = kStateEnd}}}));
+  co_return state;
+}
+
+bool StateStore::IsSnapshotDue() const {
+  return delta_count_ >= kDeltaCountPerSnapshot || delta_bytes_ >= kDeltaBytesPerSnapshot;
+}
+
+Task<Status> StateStore::Write(Batch batch) {
+  std::vector<std::pair<std::string, std::string>> puts;
+  puts.reserve(batch.manifests.size());
+  for (auto& [shard_id, manifest] : batch.manifests) {
+    puts.emplace_back(fmt::format("{}{}", kManifestPrefix, shard_id), std::move(manifest));
+  }
+  const std::string map_prefix = GetMapKeyPrefix(batch.head.epoch());
+  for (size_t offset = 0; offset < batch.map_record.size(); offset += kChunkSize) {
+    puts.emplace_back(fmt::format("{}{:04}", map_prefix, offset / kChunkSize),
+                      batch.map_record.substr(offset, kChunkSize));
+  }
+
+  ConsensusStore::Transaction transaction;
+  size_t transaction_bytes = 0;
+  for (auto& put : puts) {
+    if (transaction_bytes >= kTransactionBytes || transaction.puts.size() >= kTransactionPutCount) {
+      CO_RETURN_IF_ERROR(co_await CommitTransaction(std::exchange(transaction, {})));
+      transaction_bytes = 0;
+    }
+    transaction_bytes += put.second.size();
+    transaction.puts.push_back(std::move(put));
+  }
+  transaction.puts.emplace_back(kHeadKey, batch.head.SerializeAsString());
+  if (batch.is_snapshot) {
+    transaction.deletions.push_back({.begin = std::string(kMapPrefix), .end = map_prefix});
+    delta_count_ = delta_bytes_ = 0;
+  } else if (!batch.map_record.empty()) {
+    ++delta_count_;
+    delta_bytes_ += batch.map_record.size();
+  }
+  co_return co_await CommitTransaction(std::move(transaction));
+}
+
+Task<Status> StateStore::CommitTransaction(ConsensusStore::Transaction transaction) {
+  uncompacted_bytes_ += kTransactionOverheadBytes;
+  for (const auto& [key, value] : transaction.puts) uncompacted_bytes_ += value.size();
+  CO_RETURN_IF_ERROR(co_await leadership_.Commit(std::move(transaction)));
+  if (uncompacted_bytes_ >= kBytesPerCompaction) {
+    uncompacted_bytes_ = 0;
+    if (const Status status = co_await leadership_.store().Compact(leadership_.revision());
+        !status) {
+      LOG(kWarning, "cannot compact etcd: {}", status.error().message);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "map/map_history.h"
+#include "map/server/leadership.h"
+#include "map/server/map_service_state.h"
+
+namespace epochfs {
+
+// The layout of MapServiceState in etcd, under "epochfs/state/":
+//   head                   pb::MapHeadRecord
+//   manifest/<shard>       pb::ShardManifest
+//   map/<epoch>/<chunk>    a snapshot for the first epoch, then one delta for each later epoch
+// A batch may need several transactions. The head is in the last one, which commits the epoch.
+class StateStore {
+ public:
+  // A serialized copy of what has changed, so that the state may change during the write.
+  struct Batch {
+    pb::MapHeadRecord head;
+    std::vector<std::pair<ShardId, std::string>> manifests;
+    std::string map_record;  // The delta or snapshot of head.epoch, if that epoch is new.
+    bool is_snapshot = false;
+  };
+
+  explicit StateStore(Leadership leadership) : leadership_(std::move(leadership)) {}
+
+  // Reads the state and fills the empty `history`. Call it once, before Write.
+  Task<Result<MapServiceState>> Load(MapHistory& history);
+  // True once the stored deltas should be replaced with a snapshot.
+  bool IsSnapshotDue() const;
+  // A failure ends the term.
+  Task<Status> Write(Batch batch);
+
+ private:
+  Task<Status> CommitTransaction(ConsensusStore::Transaction transaction);
+
+  Leadership leadership_;
+  size_t delta_count_ = 0;
+  size_t delta_bytes_ = 0;
+  size_t uncompacted_bytes_ = 0;
+};
+
+// Raises the segment counter above every id in the manifests, which may be newer than the counters.
+void RaiseSegmentCounter(MapServiceState& state);
+
+}  // namespace epochfs

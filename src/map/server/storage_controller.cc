@@ -1,0 +1,71 @@
+#include "map/server/storage_controller.h"
+
+#include "base/log.h"
+#include "map/server/placement/group_creation.h"
+#include "map/server/placement/group_repair.h"
+#include "map/server/placement/rebalancing.h"
+#include "map/server/storage_membership.h"
+
+namespace epochfs {
+namespace {
+
+// Lets usage reports reflect the previous change of the groups.
+constexpr Duration kRebalancingDelay = 10s;
+
+}  // namespace
+
+void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& report) {
+  const bool has_flag_changed = editor_.map().FindNode(node_id)->is_full() != report.is_full();
+  usage_.RecordReport(node_id, report);
+  ApplyStorageReport(editor_, node_id, report);
+  for (const auto& group : report.empty_groups()) RemoveGroupIfEmpty(GroupId{group.group_id()});
+  if (has_flag_changed || usage_.IsFullFlagMissing(editor_.map())) usage_.UpdateFullFlags(editor_);
+}
+
+void StorageController::Reconcile() {
+  UpdateLiveness();
+  const Duration now = detector_.observed_time();
+  if (placed_edit_count_ != editor_.topology_edit_count()) {
+    placed_edit_count_ = editor_.topology_edit_count();
+    next_rebalancing_time_ = now + kRebalancingDelay;
+    for (const PoolId pool_id : kAllPools) {
+      const NodeList eligible_nodes = ListEligibleNodes(editor_.map(), pool_id, options_);
+      RepairGroups(runtime_, editor_, pool_id, eligible_nodes);
+      CreateAndRetireGroups(runtime_, editor_, pool_id, eligible_nodes);
+    }
+  } else if (now >= next_rebalancing_time_) {
+    next_rebalancing_time_ = now + kRebalancingDelay;
+    RebalanceData(runtime_, editor_, usage_);
+  }
+  usage_.UpdateFullFlags(editor_);
+}
+
+void StorageController::UpdateLiveness() {
+  const Duration now = detector_.observed_time();
+  for (const auto& [node_id, node] : editor_.map().nodes()) {
+    const Liveness liveness = detector_.GetLiveness(InstanceId{node.instance_id()});
+    if (liveness != Liveness::kUnknown) SetNodeUp(editor_, node_id, liveness == Liveness::kAlive);
+    if (!node.is_up() && node.membership() != pb::NodeInfo::IN) usage_.RemoveReport(node_id);
+    if (node.is_up() || node.membership() != pb::NodeInfo::IN) {
+      repair_times_.erase(node_id);
+    } else if (now >=
+               repair_times_.try_emplace(node_id, now + options_.repair_delay).first->second) {
+      LOG(kWarning, "repairing the groups of storage node {} on other nodes", node.name());
+      editor_.EditNode(node_id).set_membership(pb::NodeInfo::OUT);
+    }
+  }
+}
+
+void StorageController::RemoveGroupIfEmpty(GroupId group_id) {
+  const ReplicaGroup* group = editor_.map().FindGroup(group_id);
+  if (group == nullptr || !group->is_retired || !group->AreAllMembersTrusted()) return;
+  const auto is_this_group = [&](const pb::GroupVersion& reported) {
+    return GroupId{reported.group_id()} == group_id && reported.version() == group->version;
+  };
+  const bool is_empty = std::ranges::all_of(group->node_ids, [&](NodeId node_id) {
+    return std::ranges::any_of(usage_.GetReport(node_id).empty_groups(), is_this_group);
+  });
+  if (is_empty) editor_.RemoveGroup(group_id);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,140 @@
+#include "map/server/storage_membership.h"
+
+#include "base/log.h"
+#include "map/server/placement/placement_rules.h"
+
+namespace epochfs {
+namespace {
+
+// Stops relying on the copies that the node kept of groups in which it was replaced.
+void RemoveFormerMember(MapEditor& editor, NodeId node_id) {
+  editor.map().ForEachGroup([&](ReplicaGroup group) {
+    if (!group.HasFormerMember(node_id)) return;
+    std::ranges::replace(group.former_node_ids, node_id, NodeId{});
+    editor.PutGroup(group);
+  });
+}
+
+void RevokeTrust(MapEditor& editor, NodeId node_id, bool is_disk_intact) {
+  editor.map().ForEachGroup([&](ReplicaGroup group) {
+    const std::optional<size_t> index = group.FindMemberIndex(node_id);
+    if (!index) return;
+    MemberState& state = group.member_states[*index];
+    state = is_disk_intact && state != MemberState::kIncomplete ? MemberState::kRestarted
+                                                                : MemberState::kIncomplete;
+    group.version = editor.next_epoch();
+    editor.PutGroup(group);
+  });
+  if (!is_disk_intact) RemoveFormerMember(editor, node_id);
+}
+
+Status DrainNode(MapEditor& editor, const pb::NodeInfo& node) {
+  const size_t domain_count = CountFailureDomains(editor.map(), [&](const pb::NodeInfo& other) {
+    return other.node_id() != node.node_id() && other.membership() == pb::NodeInfo::IN;
+  });
+  if (domain_count < kReplicaCount) {
+    return MakeError(ErrorCode::kBusy, "draining {} would leave {} failure domains; {} are needed",
+                     node.name(), domain_count, kReplicaCount);
+  }
+  editor.EditNode(NodeId{node.node_id()}).set_membership(pb::NodeInfo::DRAINING);
+  return {};
+}
+
+Status RemoveNode(MapEditor& editor, const pb::NodeInfo& node) {
+  const NodeId node_id{node.node_id()};
+  if (const size_t group_count = editor.map().CountGroupsNeedingNode(node_id); group_count > 0) {
+    return MakeError(ErrorCode::kBusy,
+                     "{0} still holds {1} replica groups; run `epochfs node drain {0}` first",
+                     node.name(), group_count);
+  }
+  editor.Blocklist(InstanceId{node.instance_id()});
+  editor.RemoveNode(node_id);
+  return {};
+}
+
+Status DeclareNodeLost(MapEditor& editor, const pb::NodeInfo& node) {
+  if (node.is_up()) {
+    return MakeError(ErrorCode::kBusy, "{} is up; only a node that is down can be declared lost",
+                     node.name());
+  }
+  pb::NodeInfo& edited = editor.EditNode(NodeId{node.node_id()});
+  edited.set_is_lost(true);
+  if (edited.membership() == pb::NodeInfo::IN) edited.set_membership(pb::NodeInfo::OUT);
+  RemoveFormerMember(editor, NodeId{node.node_id()});
+  return {};
+}
+
+}  // namespace
+
+Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeRequest& request,
+                                InstanceId instance_id) {
+  const pb::NodeInfo* existing = editor.map().FindNodeByName(request.name());
+  if (existing == nullptr && editor.map().nodes().size() >= kMaxNodeCount) {
+    return MakeError(ErrorCode::kTooLarge, "the cluster has its limit of {} storage nodes",
+                     kMaxNodeCount);
+  }
+  pb::NodeInfo& node = existing != nullptr ? editor.EditNode(NodeId{existing->node_id()})
+                                           : editor.AddNode(request.name());
+  const NodeId node_id{node.node_id()};
+  // The node may have checked its disk against an outdated map.
+  const bool is_disk_intact = request.is_disk_intact() && request.disk_id() == node.disk_id() &&
+                              request.boot_count() >= node.boot_count();
+  editor.Blocklist(InstanceId{node.instance_id()});
+  node.set_address(request.address());
+  node.set_failure_domain(request.failure_domain().empty() ? request.name()
+                                                           : request.failure_domain());
+  node.set_device_class(request.device_class());
+  node.set_quota_bytes(request.quota_bytes());
+  node.set_instance_id(ToInteger(instance_id));
+  node.set_start_epoch(editor.next_epoch());
+  node.set_disk_id(request.disk_id());
+  node.set_boot_count(request.boot_count());
+  SetNodeUp(editor, node_id, true);
+  if (existing != nullptr) RevokeTrust(editor, node_id, is_disk_intact);
+  return node_id;
+}
+
+void ApplyStorageReport(MapEditor& editor, NodeId node_id, const pb::StorageReport& report) {
+  if (editor.map().FindNode(node_id)->is_full() != report.is_full()) {
+    editor.EditNode(node_id).set_is_full(report.is_full());
+  }
+  for (const pb::GroupVersion& caught_up : report.caught_up_groups()) {
+    const ReplicaGroup* current = editor.map().FindGroup(GroupId{caught_up.group_id()});
+    if (current == nullptr || current->version != caught_up.version()) continue;
+    const std::optional<size_t> index = current->FindMemberIndex(node_id);
+    if (!index || current->HasTrustedMember(node_id)) continue;
+    ReplicaGroup group = *current;
+    group.member_states[*index] = MemberState::kTrusted;
+    if (group.AreAllMembersTrusted()) group.former_node_ids = {};
+    editor.PutGroup(group);
+  }
+}
+
+void SetNodeUp(MapEditor& editor, NodeId node_id, bool is_up) {
+  if (editor.map().FindNode(node_id)->is_up() == is_up) return;
+  pb::NodeInfo& node = editor.EditNode(node_id);
+  LOG(kInfo, "storage node {} is {}", node.name(), is_up ? "up" : "down");
+  node.set_is_up(is_up);
+  if (!is_up) return;
+  node.set_is_lost(false);
+  if (node.membership() == pb::NodeInfo::OUT) node.set_membership(pb::NodeInfo::IN);
+}
+
+Status ChangeStorageNode(MapEditor& editor, NodeId node_id, pb::ChangeNodeRequest::Action action) {
+  const pb::NodeInfo& node = *editor.map().FindNode(node_id);
+  switch (action) {
+    case pb::ChangeNodeRequest::ADD:
+      editor.EditNode(node_id).set_membership(node.is_up() ? pb::NodeInfo::IN : pb::NodeInfo::OUT);
+      return {};
+    case pb::ChangeNodeRequest::DRAIN:
+      return DrainNode(editor, node);
+    case pb::ChangeNodeRequest::REMOVE:
+      return RemoveNode(editor, node);
+    case pb::ChangeNodeRequest::DECLARE_LOST:
+      return DeclareNodeLost(editor, node);
+    default:
+      return MakeError(ErrorCode::kInvalidArgument, "unknown action={}", static_cast<int>(action));
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,128 @@
+#include "map/server/usage_tracker.h"
+
+#include "base/log.h"
+#include "base/units.h"
+#include "map/server/placement/placement_rules.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kHysteresisDivisor = 20;
+constexpr uint64_t kUnreportedSpaceDivisor = 4;
+constexpr uint64_t kMinReportThreshold = 256 * kKiB;
+constexpr uint64_t kMaxReportThreshold = 16 * kMiB;
+
+// True if full nodes, and not failed ones, are why no group can be formed.
+bool AreNodesExhausted(const ClusterMap& map, PoolId pool_id) {
+  const auto is_in_service = [](const pb::NodeInfo& node) {
+    return node.is_up() && node.membership() == pb::NodeInfo::IN;
+  };
+  const size_t writable_domain_count = CountFailureDomains(map, [&](const pb::NodeInfo& node) {
+    return is_in_service(node) && IsNodeWritable(node, pool_id);
+  });
+  return writable_domain_count < kReplicaCount &&
+         CountFailureDomains(map, is_in_service) >= kReplicaCount;
+}
+
+}  // namespace
+
+void UsageTracker::RecordReport(NodeId node_id, pb::StorageReport report) {
+  RemoveReport(node_id);
+  reports_[node_id] = std::move(report);
+  for (const PoolId pool_id : kAllPools) {
+    replica_bytes_[ToInteger(pool_id)] += GetNodePoolBytes(node_id, pool_id);
+  }
+}
+
+void UsageTracker::RemoveReport(NodeId node_id) {
+  for (const PoolId pool_id : kAllPools) {
+    replica_bytes_[ToInteger(pool_id)] -= GetNodePoolBytes(node_id, pool_id);
+  }
+  reports_.erase(node_id);
+}
+
+const pb::StorageReport& UsageTracker::GetReport(NodeId node_id) const {
+  const auto entry = reports_.find(node_id);
+  return entry == reports_.end() ? pb::StorageReport::default_instance() : entry->second;
+}
+
+bool UsageTracker::HasAllReports(const ClusterMap& map) const {
+  return std::ranges::all_of(map.nodes(), [&](const auto& entry) {
+    return !entry.second.is_up() || reports_.contains(entry.first);
+  });
+}
+
+uint64_t UsageTracker::GetNodePoolBytes(NodeId node_id, PoolId pool_id) const {
+  const pb::StorageReport& report = GetReport(node_id);
+  return ToInteger(pool_id) < report.pool_bytes_size() ? report.pool_bytes(ToInteger(pool_id)) : 0;
+}
+
+uint64_t UsageTracker::GetPoolBytes(PoolId pool_id) const {
+  return replica_bytes_[ToInteger(pool_id)] / kReplicaCount;
+}
+
+pb::SpaceUsage UsageTracker::GetSpaceUsage(const ClusterMap& map) const {
+  uint64_t available_bytes = 0;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, PoolId::kData)) {
+      available_bytes +=
+          node.quota_bytes() - std::min(node.quota_bytes(), GetReport(node_id).used_bytes());
+    }
+  }
+  available_bytes =
+      std::min(available_bytes / kReplicaCount, GetBytesBelowQuota(map.pool(PoolId::kData)));
+  pb::SpaceUsage usage;
+  usage.set_used_bytes(GetPoolBytes(PoolId::kData));
+  usage.set_available_bytes(map.pool(PoolId::kData).is_full() ? 0 : available_bytes);
+  return usage;
+}
+
+uint64_t UsageTracker::GetReportThreshold(const ClusterMap& map) const {
+  uint64_t threshold = kMaxReportThreshold;
+  for (const PoolId pool_id : kAllPools) {
+    if (map.pool(pool_id).is_full()) continue;
+    const uint64_t unreported_bytes =
+        GetBytesBelowQuota(map.pool(pool_id)) / kUnreportedSpaceDivisor;
+    threshold = std::min(
+        threshold, unreported_bytes * kReplicaCount / std::max<size_t>(map.nodes().size(), 1));
+  }
+  return std::max(threshold, kMinReportThreshold);
+}
+
+bool UsageTracker::IsFullFlagMissing(const ClusterMap& map) const {
+  return std::ranges::any_of(kAllPools, [&](PoolId pool_id) {
+    return !map.pool(pool_id).is_full() && GetBytesBelowQuota(map.pool(pool_id)) == 0;
+  });
+}
+
+void UsageTracker::UpdateFullFlags(MapEditor& editor) const {
+  for (const PoolId pool_id : kAllPools) {
+    const pb::PoolInfo& pool = editor.map().pool(pool_id);
+    // A new leader underestimates the usage until every node has reported.
+    if (pool.is_full() && !HasAllReports(editor.map())) continue;
+    UpdateFullFlag(editor, pool_id, pool.is_full() ? pool.quota_bytes() / kHysteresisDivisor : 0);
+  }
+}
+
+void UsageTracker::SetQuota(MapEditor& editor, PoolId pool_id, uint64_t quota_bytes) const {
+  editor.EditPool(pool_id).set_quota_bytes(quota_bytes);
+  UpdateFullFlag(editor, pool_id, 0);
+}
+
+uint64_t UsageTracker::GetBytesBelowQuota(const pb::PoolInfo& pool) const {
+  if (pool.quota_bytes() == 0) return std::numeric_limits<uint64_t>::max();
+  return pool.quota_bytes() - std::min(pool.quota_bytes(), GetPoolBytes(kAllPools[pool.pool_id()]));
+}
+
+void UsageTracker::UpdateFullFlag(MapEditor& editor, PoolId pool_id, uint64_t margin_bytes) const {
+  const ClusterMap& map = editor.map();
+  const bool is_full =
+      GetBytesBelowQuota(map.pool(pool_id)) <= margin_bytes || AreNodesExhausted(map, pool_id);
+  if (is_full == map.pool(pool_id).is_full()) return;
+  LOG(kInfo, "pool {} is {}", GetPoolName(pool_id), is_full ? "full" : "no longer full");
+  pb::PoolInfo& pool = editor.EditPool(pool_id);
+  pool.set_is_full(is_full);
+  if (is_full) pool.set_last_full_epoch(editor.next_epoch());
+}
+
+}  // namespace epochfs
