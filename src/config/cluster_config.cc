@@ -13,7 +13,6 @@ namespace epochfs {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-constexpr std::array<std::string_view, 4> kNodeRoleNames = {"etcd", "map", "metadata", "storage"};
 
 std::string GetDefaultFailureDomain(const NodeConfig& node) {
   return node.host.empty() ? node.name : node.host;
@@ -37,7 +36,10 @@ NodeConfig ReadNode(TomlTable table) {
   node.listen_address = table.GetAddress("listen_address", node.address);
   node.failure_domain = table.GetName("failure_domain", GetDefaultFailureDomain(node));
   if (node.role == NodeRole::kEtcd) node.peer_address = table.GetAddress("peer_address");
-  if (node.role == NodeRole::kStorage) node.quota_bytes = table.GetSize("quota", kMinNodeQuota);
+  if (node.role == NodeRole::kStorage) {
+    node.device_class = table.GetName("device_class", "");
+    node.quota_bytes = table.GetSize("quota", kMinNodeQuota);
+  }
   if (node.role == NodeRole::kStorage || node.role == NodeRole::kMetadata) {
     node.memory_budget_bytes = table.GetSize("memory_budget", kMinNodeMemoryBudget, 0);
   }
@@ -63,8 +65,6 @@ void ReadNodes(TomlTable root, ClusterConfig& config) {
 }
 
 }  // namespace
-
-std::string_view GetNodeRoleName(NodeRole role) { return kNodeRoleNames[ToInteger(role)]; }
 
 std::string ClusterConfig::ResolvePath(std::string_view relative_path) const {
   return (std::filesystem::path(path).parent_path() / relative_path).lexically_normal();
@@ -92,6 +92,7 @@ Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
     root.GetInteger("version", 1, kFormatVersion);
     config.key_directory = root.GetString("key_directory", config.key_directory);
     config.shard_count = root.GetInteger("shard_count", 1, kMaxShardCount);
+    config.repair_delay_seconds = root.GetInteger("repair_delay_seconds", 1, INT32_MAX, 0);
     ReadNodes(root, config);
   }));
   return config;
@@ -102,6 +103,9 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
       "# An EpochFS cluster. Relative paths start at the directory of this file.\n"
       "version = {}\nkey_directory = {}\nshard_count = {}\n",
       kFormatVersion, QuoteTomlString(config.key_directory), config.shard_count);
+  if (config.repair_delay_seconds != 0) {
+    text += fmt::format("repair_delay_seconds = {}\n", config.repair_delay_seconds);
+  }
   for (const NodeConfig& node : config.nodes) text += FormatNodeConfig(node);
   return text;
 }
@@ -121,6 +125,7 @@ std::string FormatNodeConfig(const NodeConfig& node) {
   add_key("peer_address", node.peer_address);
   add_key("data_directory", node.data_directory);
   add_key("failure_domain", node.failure_domain, GetDefaultFailureDomain(node));
+  add_key("device_class", node.device_class);
   add_key("quota", FormatExactSize(node.quota_bytes), FormatExactSize(0));
   add_key("memory_budget", FormatExactSize(node.memory_budget_bytes), FormatExactSize(0));
   return text;

@@ -1,6 +1,7 @@
 // epochfs.toml: the nodes of a cluster and the location of its keys.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -15,13 +16,16 @@ namespace epochfs {
 
 inline constexpr const char* kConfigEnvironmentVariable = "EPOCHFS_CONFIG";
 inline constexpr const char* kConfigFileName = "epochfs.toml";
-inline constexpr uint64_t kMinNodeQuota = 64 * kMiB;
+inline constexpr uint64_t kMinNodeQuota = 16 * kMiB;
 inline constexpr uint64_t kMinNodeMemoryBudget = 16 * kMiB;
 
 enum class NodeRole : uint8_t { kEtcd, kMap, kMetadata, kStorage };
+inline constexpr std::array<std::string_view, 4> kNodeRoleNames = {"etcd", "map", "metadata",
+                                                                   "storage"};
 
-// Returns "etcd", "map", "metadata" or "storage".
-std::string_view GetNodeRoleName(NodeRole role);
+constexpr std::string_view GetNodeRoleName(NodeRole role) {
+  return kNodeRoleNames[ToInteger(role)];
+}
 
 // One [[node]] table.
 struct NodeConfig {
@@ -34,6 +38,7 @@ struct NodeConfig {
   Address peer_address;     // etcd only.
   std::string data_directory;
   std::string failure_domain;        // Defaults to `host`, or to `name` without one.
+  std::string device_class;          // Storage only.
   uint64_t quota_bytes = 0;          // Storage only.
   uint64_t memory_budget_bytes = 0;  // Storage and metadata. 0 derives it from the host's memory.
 
@@ -49,6 +54,8 @@ struct ClusterConfig {
   std::string path;  // The absolute path of the file.
   std::string key_directory = "keys";
   uint32_t shard_count = 0;  // Fixed when the cluster first starts.
+  // How long a storage node is down before its data is repaired elsewhere. 0 is the default.
+  uint32_t repair_delay_seconds = 0;
   std::vector<NodeConfig> nodes;
 
   bool operator==(const ClusterConfig&) const = default;

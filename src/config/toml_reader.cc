@@ -33,7 +33,7 @@ struct TomlTable::State {
 
 namespace {
 
-constexpr size_t kMaxNameLength = 64;
+constexpr size_t kMaxNameLength = 128;
 
 struct Document {
   std::deque<TomlTable::State> tables;
@@ -61,24 +61,24 @@ std::optional<Diagnostic> FindUnknownKey(const Document& document) {
   return std::nullopt;
 }
 
-bool HasOnlyNameCharacters(std::string_view text) {
-  return !text.empty() && absl::ascii_isalnum(text.front()) &&
-         std::ranges::all_of(text, [](char character) {
-           return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
-         });
-}
-
 bool IsValidAddress(const std::string& address) {
   const size_t colon_index = address.rfind(':');
   if (colon_index == std::string::npos) return false;
   const std::string port_text = address.substr(colon_index + 1);
   uint32_t port = 0;
-  return HasOnlyNameCharacters(address.substr(0, colon_index)) &&
+  return IsValidName(address.substr(0, colon_index)) &&
          std::ranges::all_of(port_text, absl::ascii_isdigit) &&
          absl::SimpleAtoi(port_text, &port) && port > 0 && port <= UINT16_MAX;
 }
 
 }  // namespace
+
+bool IsValidName(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxNameLength && absl::ascii_isalnum(text.front()) &&
+         std::ranges::all_of(text, [](char character) {
+           return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
+         });
+}
 
 std::string TomlTable::GetString(std::string_view key, const std::optional<std::string>& fallback) {
   const toml::node* const value = FindValue(*state_, key, fallback.has_value());
@@ -92,7 +92,7 @@ std::string TomlTable::GetString(std::string_view key, const std::optional<std::
 
 std::string TomlTable::GetName(std::string_view key, const std::optional<std::string>& fallback) {
   std::string name = GetString(key, fallback);
-  if (name != fallback && (name.size() > kMaxNameLength || !HasOnlyNameCharacters(name))) {
+  if (name != fallback && !IsValidName(name)) {
     ReportError(key, fmt::format("expected at most {} letters, digits, '.', '_' or '-', got {:?}",
                                  kMaxNameLength, name));
   }

@@ -12,6 +12,9 @@
 
 namespace epochfs {
 
+// Accepts at most 128 letters, digits, '.', '_' and '-', starting with a letter or digit.
+bool IsValidName(std::string_view text);
+
 // A handle to one table, valid during ReadTomlFile. A getter without a `fallback` requires its key.
 // After an error, a getter returns a placeholder, and ReadTomlFile fails.
 class TomlTable {
@@ -21,7 +24,7 @@ class TomlTable {
 
   // A value in the file must not be empty.
   std::string GetString(std::string_view key, const std::optional<std::string>& fallback = {});
-  // A string of at most 64 letters, digits, '.', '_' and '-' that starts with a letter or digit.
+  // A string that IsValidName accepts.
   std::string GetName(std::string_view key, const std::optional<std::string>& fallback = {});
   // A "host:port" string.
   std::string GetAddress(std::string_view key, const std::optional<std::string>& fallback = {});
