@@ -3,4 +3,8 @@
 
 #include "cli/command.h"
 
-namespace epochfs {}  // namespace epochfs
+namespace epochfs {
+
+void AddBenchCommand(Command root);
+
+}  // namespace epochfs

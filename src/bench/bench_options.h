@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/units.h"
+
+namespace epochfs::bench {
+
+enum class Workload : uint8_t {
+  kMainJob,
+  kSmallFiles,      // Each worker writes many files of `size_bytes`.
+  kSequentialFiles  // Each worker writes one file, in calls of `size_bytes`.
+};
+
+struct BenchCase {
+  std::string_view name;
+  Workload workload;
+  uint32_t default_concurrency;
+  uint64_t default_size_bytes = 0;
+  bool has_single_directory = false;
+  bool is_each_write_synced = false;  // Otherwise `should_fsync` applies once, before close.
+  bool is_read_phase_primary = false;
+  std::string_view write_operation = "create to rename";  // What one latency sample covers.
+  std::string_view read_operation = "open to close";
+};
+
+inline constexpr std::array<BenchCase, 6> kBenchCases = {{
+    {.name = "main",
+     .workload = Workload::kMainJob,
+     .default_concurrency = 128,
+     .write_operation = "create to close, up to 64 KiB",
+     .read_operation = "verification of a task"},
+    {.name = "private-directories",
+     .workload = Workload::kSmallFiles,
+     .default_concurrency = 256,
+     .default_size_bytes = 16 * kKiB},
+    {.name = "shared-directory",
+     .workload = Workload::kSmallFiles,
+     .default_concurrency = 64,
+     .default_size_bytes = 16 * kKiB,
+     .has_single_directory = true},
+    {.name = "small-reads",
+     .workload = Workload::kSmallFiles,
+     .default_concurrency = 256,
+     .default_size_bytes = 16 * kKiB,
+     .is_read_phase_primary = true},
+    {.name = "appends",
+     .workload = Workload::kSequentialFiles,
+     .default_concurrency = 1,
+     .default_size_bytes = 4 * kKiB,
+     .is_each_write_synced = true,
+     .write_operation = "one durable append"},
+    {.name = "streams",
+     .workload = Workload::kSequentialFiles,
+     .default_concurrency = 8,
+     .default_size_bytes = kMiB,
+     .write_operation = "one write"},
+}};
+
+struct BenchOptions {
+  BenchCase bench_case = kBenchCases.front();
+  std::string config_path;                // Needed only for EpochFS.
+  std::vector<std::string> mount_points;  // If empty, `client_count` library clients are used.
+  uint32_t client_count = 8;
+  uint32_t thread_count = 0;  // Event loops for the library clients.
+  std::string directory;      // Relative to the root of the file system.
+
+  double seconds = 20;
+  uint32_t concurrency = 0;  // Tasks in flight or workers; ignored with `files_per_second`.
+  bool should_fsync = false;
+  uint32_t epochs_per_minute = 0;
+
+  // Several processes, usually on different hosts, each run one part of the same benchmark.
+  uint32_t part_index = 0;
+  uint32_t part_count = 1;
+
+  // The main job only.
+  double files_per_second = 0;  // The arrival rate of all parts together; 0 saturates.
+  double warmup_seconds = 0;
+  uint32_t consumer_count = 3;
+  bool is_shared_directory_disabled = false;
+  // Listing the shared directory costs time in proportion to the square of the rate, but it belongs
+  // to the job. Disable it only to profile the rest; see journal/benchmark-method.md.
+  bool is_shared_listing_disabled = false;
+
+  // The other cases only.
+  uint64_t size_bytes = 0;
+  uint64_t max_total_bytes = 3 * kGiB;  // Ends the write phase before `seconds`.
+};
+
+}  // namespace epochfs::bench

@@ -1,0 +1,22 @@
+#include "bench/run_context.h"
+
+namespace epochfs::bench {
+
+void RunContext::StartStep(std::string name) {
+  step_name = std::move(name);
+  step_item_count = 0;
+}
+
+Task<> RunContext::RunConcurrently(size_t item_count, size_t concurrency,
+                                   std::function<Task<Status>(size_t)> run_item) {
+  size_t next_index = 0;
+  TaskScope workers;
+  for (size_t worker_index = 0; worker_index < concurrency; ++worker_index) {
+    workers.Spawn([&]() -> Task<> {
+      while (next_index < item_count) result.failures.Check(co_await run_item(next_index++));
+    });
+  }
+  co_await workers.Join();
+}
+
+}  // namespace epochfs::bench
