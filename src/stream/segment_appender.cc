@@ -57,12 +57,12 @@ PendingRecordList SegmentAppender::Abandon() {
 void SegmentAppender::Resend() {
   storage_.runtime().ReachTracePoint("stream.resent_to_same_segment");
   calls_.Cancel();
-  status_ = {};
+  resend_time_ = storage_.runtime().GetTime() + resend_backoff_.TakeNextDelay();
   for (PendingRecord& record : records_) SendRecord(record);
 }
 
 std::vector<NodeId> SegmentAppender::GetBlockingNodes() const {
-  if (!status_) return {failed_node_};
+  if (!status()) return {records_.front().failed_node};
   std::vector<NodeId> nodes;
   for (size_t index = 0; index < replicas_.size(); ++index) {
     if (!records_.front().synced_replicas[index]) nodes.push_back(replicas_[index]);
@@ -71,6 +71,7 @@ std::vector<NodeId> SegmentAppender::GetBlockingNodes() const {
 }
 
 void SegmentAppender::SendRecord(PendingRecord& record) {
+  record.status = {};
   request_.set_epoch(ToInteger(storage_.GetEpoch()));
   request_.set_segment_offset(record.segment_offset);
   request_.set_space_class(record.space_class);
@@ -89,10 +90,9 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   if (response) {
     storage_.suspect_nodes().Remove(node_id);
     if (record.synced_replicas.set(replica_index).all()) changed_.NotifyAll();
-  } else if (status_) {
-    status_ = std::unexpected(std::move(response).error());
-    failed_node_ = node_id;
-    resend_time_ = storage_.runtime().GetTime() + resend_backoff_.TakeNextDelay();
+  } else if (record.status) {
+    record.status = std::unexpected(std::move(response).error());
+    record.failed_node = node_id;
     changed_.NotifyAll();
   }
 }

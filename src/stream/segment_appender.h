@@ -19,6 +19,8 @@ struct PendingRecord {
   // Set by the SegmentAppender that holds the record.
   uint64_t segment_offset = 0;
   std::bitset<kReplicaCount> synced_replicas;
+  Status status;  // The first error since the record was last sent.
+  NodeId failed_node{};
 };
 
 using PendingRecordList = std::list<PendingRecord>;
@@ -50,8 +52,9 @@ class SegmentAppender {
   bool has_pending_records() const { return !records_.empty(); }
   // When the first pending record was sent or its predecessor became durable, whichever is later.
   TimePoint progress_time() const { return progress_time_; }
-  // The first error since the last Resend.
-  const Status& status() const { return status_; }
+  // The status of the first pending record, so the records before a refused one finish here instead
+  // of consuming space elsewhere. Requires has_pending_records().
+  const Status& status() const { return records_.front().status; }
   // The earliest time to call Resend after an error.
   TimePoint resend_time() const { return resend_time_; }
 
@@ -69,8 +72,6 @@ class SegmentAppender {
   uint64_t record_count_ = 0;
   uint64_t max_sequence_ = 0;
   TimePoint progress_time_;
-  Status status_;
-  NodeId failed_node_{};
   TimePoint resend_time_;
   Backoff resend_backoff_;
   TaskScope calls_;

@@ -42,6 +42,7 @@ std::optional<pb::SegmentGrant> SpareSegments::TakeBest() {
   if (best == grants_.end() || GetHealth(*best) >= SegmentHealth::kUnknown) return std::nullopt;
   pb::SegmentGrant grant = std::move(*best);
   grants_.erase(best);
+  required_status_ = {};
   return grant;
 }
 
@@ -58,7 +59,7 @@ void SpareSegments::RequestReplacement() {
 }
 
 Status SpareSegments::RequestRequired() {
-  RETURN_IF_ERROR(required_status_);
+  RETURN_IF_ERROR(std::exchange(required_status_, {}));
   if (request_.empty()) request_.Spawn(RunRequiredRequest());
   return {};
 }

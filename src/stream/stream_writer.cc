@@ -199,6 +199,7 @@ class StreamWriter::Impl {
     const TimePoint now = storage_.runtime().GetTime();
     TimePoint check_time = now + kMinResendTimeout;
     for (const OpenSegment& segment : segments_) {
+      if (!segment.appender.has_pending_records()) continue;
       const TimePoint deadline =
           segment.appender.status() ? GetStallTime(segment) : segment.appender.resend_time();
       check_time = std::min(check_time, deadline > now ? deadline : now + kStallCheckInterval);
@@ -254,7 +255,10 @@ class StreamWriter::Impl {
     SealUnhealthySegment();
     while (!unsent_records_.empty() && in_flight_bytes_ < kMaxInFlightBytes) {
       if ((segments_.empty() || segments_.back().is_sealed) && !OpenNextSegment()) {
-        return spares_.RequestRequired();
+        const Status status = spares_.RequestRequired();
+        // The records in flight already have their space, so they finish first.
+        return HasErrorCode(status, ErrorCode::kNoSpace) && in_flight_bytes_ > 0 ? Status{}
+                                                                                 : status;
       }
       PendingRecord& record = unsent_records_.front();
       record.header.set_acknowledged_sequence(acknowledged_sequence_);
