@@ -1,0 +1,125 @@
+#include "unit/stream/stream_fixture.h"
+
+namespace epochfs {
+namespace {
+
+class StreamWriterTest : public testing::Test, public StreamFixture {};
+
+TEST_F(StreamWriterTest, SmallFileUsesOneSegmentAndNoAllocation) {
+  for (uint64_t sequence = 1; sequence <= 8; ++sequence) {
+    ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(8 * kKiB));
+    EXPECT_EQ(write.sequence, sequence);
+    EXPECT_EQ(CountReplicas(write.extents[0]), 3U);
+    EXPECT_TRUE(IsReadable(write));
+  }
+  const auto& segments = writer_instance.registered_segments();
+  ASSERT_EQ(segments.size(), 2U);
+  EXPECT_THAT(writer.GetUnusedSegments(),
+              testing::ElementsAre(SegmentId{segments[1].segment_id()}));
+}
+
+TEST_F(StreamWriterTest, StripesLargeWriteAndReportsFinishedSegments) {
+  ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(40 * kMiB));
+  ASSERT_EQ(write.extents.size(), 3U);
+  EXPECT_TRUE(IsReadable(write));
+  EXPECT_THAT(writer.TakeFinishedSegments(0), testing::IsEmpty());
+  EXPECT_THAT(writer.TakeFinishedSegments(1),
+              testing::UnorderedElementsAre(SegmentId{write.extents[0].segment_id()},
+                                            SegmentId{write.extents[1].segment_id()}));
+}
+
+TEST_F(StreamWriterTest, ResendsAfterCrashWithoutNewMap) {
+  ASSERT_OK(Write(100));
+  writer_instance.follower().SetSuspended(true);
+  GetReplicas()[0]->Crash();
+  const Duration start_time = simulator.elapsed();
+  ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(100));
+  EXPECT_LT(simulator.elapsed() - start_time, 50ms);
+  EXPECT_EQ(CountReplicas(write.extents[0]), 3U);
+}
+
+TEST_F(StreamWriterTest, ResendsWhenSegmentAndSpareEachHavePausedReplica) {
+  ASSERT_OK(Write(100));
+  writer_instance.follower().SetSuspended(true);
+  GetReplicas(0)[0]->Pause();
+  GetReplicas(1)[0]->Pause();
+  const Duration start_time = simulator.elapsed();
+  ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(100));
+  EXPECT_LT(simulator.elapsed() - start_time, 1s);
+  EXPECT_EQ(CountReplicas(write.extents[0]), 3U);
+}
+
+TEST_F(StreamWriterTest, SkipsGrantWithSuspectNode) {
+  const auto& segments = writer_instance.registered_segments();
+  writer_instance.storage().MarkSuspect(
+      cluster.map().FindGroup(GroupId{segments[0].group_id()})->node_ids[0]);
+  ASSERT_OK(Write(100));
+  EXPECT_THAT(writer.GetUnusedSegments(),
+              testing::ElementsAre(SegmentId{segments[0].segment_id()}));
+}
+
+TEST_F(StreamWriterTest, ContinuesAfterEveryGroupVersionChanges) {
+  ASSERT_OK(Write(100));
+  for (SimulatedProcess* node : cluster.nodes()) node->Restart();
+  ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(100));
+  EXPECT_TRUE(IsReadable(write));
+}
+
+TEST_F(StreamWriterTest, AbortFailsPendingAndLaterWrites) {
+  const WriteResult pending = StartWrite(100);
+  writer.Abort({ErrorCode::kIo, "evicted"});
+  EXPECT_ERROR(FinishWrite(pending), ErrorCode::kIo);
+  EXPECT_ERROR(Write(100), ErrorCode::kIo);
+}
+
+TEST(StreamWriterFaultTest, KeepsLastUsableSegmentThroughOutage) {
+  StreamFixture stream(/*seed=*/1, /*node_count=*/3);
+  ASSERT_OK_AND_ASSIGN(const StreamWrite first, stream.Write(100));
+  stream.writer_instance.SetAllocationError(ErrorCode::kUnavailable);
+  stream.simulator.network().Partition(stream.writer_instance.process(), *stream.GetReplicas()[0]);
+  const auto pending = stream.StartWrite(100);
+  stream.simulator.RunFor(30s);
+  EXPECT_FALSE(pending->has_value());
+  stream.simulator.network().ResetConnections(stream.writer_instance.process());
+  stream.simulator.network().Heal();
+  ASSERT_OK_AND_ASSIGN(const StreamWrite second, stream.FinishWrite(pending));
+  EXPECT_EQ(second.extents[0].segment_id(), first.extents[0].segment_id());
+  EXPECT_GT(stream.simulator.GetTracePointCount("stream.resent_to_same_segment"), 0U);
+}
+
+TEST(StreamWriterFaultTest, UniformlySlowDisksCauseFewResends) {
+  StreamFixture stream;
+  ASSERT_OK(stream.Write(100));
+  for (SimulatedProcess* node : stream.cluster.nodes()) node->disk().SetLatency({400ms, 500ms});
+  for (int count = 0; count < 100; ++count) ASSERT_OK(stream.Write(100));
+  EXPECT_LE(stream.simulator.GetTracePointCount("stream.segment_abandoned"), 5U);
+}
+
+TEST(StreamWriterFaultTest, FullNodesFailOneWriteAndAllLaterOnes) {
+  StreamFixture stream(/*seed=*/1, /*node_count=*/5, {.quota_bytes = 16 * kMiB});
+  std::vector<StreamFixture::WriteResult> results(200);
+  std::ranges::generate(results, [&] { return stream.StartWrite(256 * kKiB); });
+  EXPECT_ERROR(stream.FinishWrite(results.back()), ErrorCode::kNoSpace);
+  const uint64_t acknowledged_count = stream.writer.acknowledged_sequence();
+  EXPECT_GT(acknowledged_count, 10U);
+  for (size_t index = 0; index < acknowledged_count; ++index) {
+    ASSERT_OK_AND_ASSIGN(const StreamWrite write, stream.FinishWrite(results[index]));
+    EXPECT_TRUE(stream.IsReadable(write));
+  }
+  for (size_t index = acknowledged_count; index < results.size(); ++index) {
+    EXPECT_ERROR(stream.FinishWrite(results[index]), ErrorCode::kNoSpace);
+  }
+  // The failure ends the stream, so a cancelled sequence number is neither skipped nor reused.
+  EXPECT_ERROR(stream.Write(1), ErrorCode::kNoSpace);
+  EXPECT_EQ(stream.writer.last_sequence(), results.size());
+}
+
+TEST(StreamWriterFaultTest, OneFullNodeFailsNoWrite) {
+  StreamFixture stream(/*seed=*/1, /*node_count=*/5, {}, {.segment_size = kMiB});
+  stream.GetReplicas()[0]->disk().SetFaults({.is_full = true});
+  for (int count = 0; count < 40; ++count) ASSERT_OK(stream.Write(kMiB));
+  EXPECT_GT(stream.simulator.GetTracePointCount("stream.segment_abandoned"), 0U);
+}
+
+}  // namespace
+}  // namespace epochfs
