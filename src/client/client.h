@@ -1,0 +1,117 @@
+// The asynchronous file system client, addressed by inode. The mount, the C API and the benchmark
+// are adapters over it; client/paths.h resolves paths.
+//
+// Every operation is linearizable across clients, and a successful mutation or write is durable.
+// Operations wait through failovers and partitions without a timeout. Each may be cancelled; a
+// cancelled mutation or write may still take effect, completely. After an eviction, operations in
+// progress and open files fail with kIo, and later operations use a new instance.
+// Not thread-safe. Arguments passed by reference or view must outlive the task.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "client/client_types.h"
+#include "proto/metadata.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace epochfs {
+
+class ClientInstance;
+class MapFollower;
+
+class Client {
+ public:
+  // `pool` may be shared by the clients of one event loop.
+  Client(ConnectionPool& pool, ClientOptions options);
+  // Without Stop, this is a crash to the cluster. Cancel the operations in progress first.
+  ~Client();
+
+  // Registers with the map service. Call it once, before any operation.
+  Task<Status> Start();
+  // Commits every stream, closes the sessions and ends the instance. No operation may follow.
+  Task<> Stop();
+
+  InstanceId instance_id() const;
+  // The current instance's map. An eviction replaces the object.
+  MapFollower& map_follower() const;
+
+  Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
+                                      std::string_view name,
+                                      Freshness freshness = Freshness::kExact);
+  Task<Result<pb::Attributes>> GetAttributes(InodeId inode,
+                                             Freshness freshness = Freshness::kExact);
+  // Return how long the caller may cache a subdirectory's entry, or a directory's attributes, and
+  // delay the matching revocation by that long. Possibly 0. Call them directly after the operation
+  // that returned `attributes`.
+  Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
+  Duration LeaseAttributes(const pb::Attributes& attributes);
+
+  // Returns the entries after `cookie` (0 at first), without "." and "..". An entry that exists
+  // throughout a listing appears exactly once. `should_prefetch` also caches their attributes.
+  Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
+                                            uint64_t cookie, bool should_prefetch = false);
+  Task<Result<std::string>> ReadSymlink(InodeId inode);
+
+  // Creates a directory, regular file, FIFO, socket or device, by the file type in `mode`.
+  Task<Result<pb::Attributes>> MakeNode(const Credentials& caller, InodeId parent,
+                                        std::string_view name, uint32_t mode, uint64_t device = 0);
+  Task<Result<pb::Attributes>> MakeSymlink(const Credentials& caller, InodeId parent,
+                                           std::string_view name, std::string_view target);
+  Task<Result<pb::Attributes>> Link(const Credentials& caller, InodeId inode, InodeId parent,
+                                    std::string_view name);
+  Task<Status> Unlink(const Credentials& caller, InodeId parent, std::string_view name);
+  Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name);
+  Task<Status> Rename(const Credentials& caller, InodeId parent, std::string_view name,
+                      InodeId new_parent, std::string_view new_name, bool is_no_replace = false);
+  // With a `file` that is open for writing, a size change needs no write permission.
+  Task<Result<pb::Attributes>> SetAttributes(const Credentials& caller, InodeId inode,
+                                             const pb::AttributeChanges& changes,
+                                             std::optional<FileHandle> file = std::nullopt);
+
+  Task<Result<std::string>> GetXattr(const Credentials& caller, InodeId inode,
+                                     std::string_view name);
+  Task<Result<std::vector<std::string>>> ListXattrs(const Credentials& caller, InodeId inode);
+  // A `value` of nullopt removes the attribute. `flags` is 0, XATTR_CREATE or XATTR_REPLACE.
+  Task<Status> SetXattr(const Credentials& caller, InodeId inode, std::string_view name,
+                        std::optional<std::string_view> value, uint32_t flags = 0);
+
+  // Opens a regular file. Of `flags`, the access mode and O_TRUNC count.
+  Task<Result<OpenedFile>> Open(const Credentials& caller, InodeId inode, int flags);
+  // Creates and opens a regular file. Fails with kAlreadyExists if the name exists.
+  Task<Result<OpenedFile>> Create(const Credentials& caller, InodeId parent, std::string_view name,
+                                  uint32_t mode, int flags);
+  // Never waits: written data is already durable. Does not release locks.
+  Status Close(FileHandle file);
+  Result<InodeId> GetInodeId(FileHandle file) const;
+
+  // The result is shorter than `length` only at the end of the file.
+  Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
+  // Applies all of `data` or, on kNoSpace, none of it. An `offset` of nullopt appends atomically.
+  // Returns the offset of the first byte.
+  Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, Bytes data);
+  // `whence` is SEEK_DATA or SEEK_HOLE.
+  Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
+  // Returns all extents in ascending order.
+  Task<Result<std::vector<pb::Extent>>> ListExtents(FileHandle file);
+
+  // Sets or removes a lock; fails with kWouldBlock on a conflict. Removing the locks of an owner
+  // that has none costs no request. A blocking lock alternates SetLock and WaitForLock.
+  Task<Status> SetLock(FileHandle file, const pb::FileLock& lock);
+  // Waits until `lock` has no conflict. Changes nothing, so an interrupt may cancel it.
+  Task<Status> WaitForLock(FileHandle file, const pb::FileLock& lock);
+  // Returns a lock that conflicts with `lock`, if any.
+  Task<Result<std::optional<pb::FileLock>>> TestLock(FileHandle file, const pb::FileLock& lock);
+
+  Task<Result<SpaceUsage>> GetSpaceUsage();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace epochfs

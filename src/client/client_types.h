@@ -1,0 +1,58 @@
+// The parameter and result types of Client.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "proto/inode.pb.h"
+#include "runtime/network.h"
+
+namespace epochfs {
+
+using Credentials = pb::Credentials;
+
+struct ClientOptions {
+  std::vector<Address> map_addresses;
+  std::string host_name;                   // Shown by `client list`.
+  std::string mount_point;                 // Shown by `client list`; empty for a library client.
+  uint64_t data_cache_bytes = 256 * kMiB;  // Allocated lazily. Also bounds the readahead.
+  size_t max_grant_count = 65536;          // Above it, the least recently used are released.
+};
+
+enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.
+
+enum class Freshness : uint8_t {
+  kExact,
+  // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout.
+  kRecentDirectoryTimes,
+};
+
+inline constexpr Duration kDirectoryCacheTimeout = 250ms;
+
+struct OpenedFile {
+  FileHandle handle{};
+  pb::Attributes attributes;
+};
+
+struct DirectoryPage {
+  struct Entry {
+    std::string name;
+    InodeId inode{};
+    uint32_t file_type = 0;  // The S_IFMT bits.
+    uint64_t cookie = 0;     // Resumes the listing after this entry. In [3, 2^63).
+  };
+  std::vector<Entry> entries;
+  InodeId parent{};  // The inode of "..".
+  bool is_end = false;
+};
+
+// Logical bytes of the data pool.
+struct SpaceUsage {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+}  // namespace epochfs

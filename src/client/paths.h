@@ -1,0 +1,29 @@
+// Path resolution over Client. Paths are relative to the file system's root, with or without a
+// leading slash, and so are the absolute targets of symbolic links.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "client/client.h"
+
+namespace epochfs {
+
+struct ParentAndName {
+  InodeId parent{};
+  std::string name;
+};
+
+// Returns the attributes at `path`. `should_follow` applies to the last component.
+Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& caller,
+                                         std::string_view path, bool should_follow = true);
+
+// Resolves all but the last component, for an operation that creates or removes a name.
+Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& caller,
+                                          std::string_view path);
+
+// open(2) for regular files, with O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW.
+Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
+                                  int flags, uint32_t mode = 0644);
+
+}  // namespace epochfs

@@ -1,0 +1,52 @@
+// The methods that clients call on metadata shards. proto/metadata.proto has their contracts.
+#pragma once
+
+#include "proto/metadata.pb.h"
+#include "rpc/method.h"
+
+namespace epochfs::metadata_methods {
+
+inline constexpr Role kCallers = Role::kClient | Role::kAdmin;
+
+// Sessions.
+inline constexpr Method<pb::OpenSessionRequest, pb::OpenSessionResponse> kOpenSession{
+    {300, "OpenSession", kCallers}};
+inline constexpr Method<pb::PollSessionRequest, pb::PollSessionResponse> kPollSession{
+    {301, "PollSession", kCallers}};
+inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kReleaseGrants{
+    {302, "ReleaseGrants", kCallers}};
+// The client closes its streams first.
+inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kCloseSession{
+    {303, "CloseSession", kCallers}};
+inline constexpr Method<pb::ConfirmEvictionRequest, pb::EmptyResponse> kConfirmEviction{
+    {304, "ConfirmEviction", kCallers}};
+
+// Queries.
+inline constexpr Method<pb::LookupRequest, pb::EntryResponse> kLookup{{310, "Lookup", kCallers}};
+inline constexpr Method<pb::GetInodeRequest, pb::InodeResponse> kGetInode{
+    {311, "GetInode", kCallers}};
+inline constexpr Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse> kReadDirectory{
+    {312, "ReadDirectory", kCallers}};
+inline constexpr Method<pb::GetXattrRequest, pb::GetXattrResponse> kGetXattr{
+    {313, "GetXattr", kCallers}};
+inline constexpr Method<pb::LockRequest, pb::TestLockResponse> kTestLock{
+    {314, "TestLock", kCallers}};
+
+// Mutations: each request id takes effect at most once.
+inline constexpr Method<pb::CreateRequest, pb::EntryResponse> kCreate{{330, "Create", kCallers}};
+inline constexpr Method<pb::LinkRequest, pb::EntryResponse> kLink{{331, "Link", kCallers}};
+inline constexpr Method<pb::RemoveRequest, pb::EmptyResponse> kRemove{{332, "Remove", kCallers}};
+inline constexpr Method<pb::RenameRequest, pb::RenameResponse> kRename{{333, "Rename", kCallers}};
+inline constexpr Method<pb::SetAttributesRequest, pb::InodeResponse> kSetAttributes{
+    {334, "SetAttributes", kCallers}};
+inline constexpr Method<pb::SetXattrRequest, pb::EmptyResponse> kSetXattr{
+    {335, "SetXattr", kCallers}};
+inline constexpr Method<pb::OpenStreamRequest, pb::OpenStreamResponse> kOpenStream{
+    {336, "OpenStream", kCallers}};
+inline constexpr Method<pb::AddSegmentsRequest, pb::AddSegmentsResponse> kAddSegments{
+    {337, "AddSegments", kCallers}};
+inline constexpr Method<pb::CommitStreamRequest, pb::CommitStreamResponse> kCommitStream{
+    {338, "CommitStream", kCallers}};
+inline constexpr Method<pb::LockRequest, pb::EmptyResponse> kSetLock{{339, "SetLock", kCallers}};
+
+}  // namespace epochfs::metadata_methods

@@ -1,0 +1,97 @@
+// The replicated, transactional key-value state of one shard. It knows nothing about files.
+//
+// A transaction body is a synchronous function, so it is atomic without locks. If it needs
+// something that is not at hand (a key on disk, a revocation), it returns kRetry: its writes are
+// discarded, and it runs again from the start once the wait is over. A journal entry holds the
+// writes and feed records of successful bodies, so replay needs no file system logic.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "proto/feed_record.pb.h"
+#include "runtime/task.h"
+
+namespace epochfs {
+
+// The values are part of the disk format: append only.
+enum class Table : uint8_t {
+  kShardState = 0,  // Private to the store.
+  kInode,
+  kDirectoryEntry,
+  kExtent,
+  kXattr,
+  kSession,
+  kRequestResult,
+  kStream,
+  kSegment,
+  kFileLock,
+  kOrphan,
+  kDeletionQueue,
+  kPreparedTransaction,
+  kTransactionDecision,
+  kFeedConsumer,
+  kFeedBlock,
+  kFeedState,
+};
+
+// The keys of one table that share an owner, such as a directory's entries. It is the unit of
+// scans, and of the cache's knowledge that a key is absent.
+struct Partition {
+  Table table;
+  uint64_t owner = 0;
+};
+
+// Sees the writes of earlier transactions, acknowledged or not, and its own.
+// Views are valid until the next write through this object, or the end of the body.
+class Transaction {
+ public:
+  // Reads fail with kRetry if they need the disk.
+  virtual Result<std::optional<std::string_view>> Get(Partition partition,
+                                                      std::string_view key) = 0;
+  // Visits the keys from `begin_key` on in ascending order, until `visitor` returns false.
+  // The visitor may read, but not write.
+  virtual Status Scan(
+      Partition partition, std::string_view begin_key,
+      absl::FunctionRef<bool(std::string_view key, std::string_view value)> visitor) = 0;
+
+  virtual void Put(Partition partition, std::string_view key, std::string value) = 0;
+  virtual void Delete(Partition partition, std::string_view key) = 0;
+  // States that `partition` has never had a key, so that reading it needs no disk access.
+  virtual void DeclareNew(Partition partition) = 0;
+  // Returns a number in [2, 2^52) that no committed transaction of this shard has been given.
+  virtual uint64_t AllocateId() = 0;
+  // The store assigns the record number. Fails with kNoSpace if the record grows the namespace
+  // and the space for that is exhausted.
+  virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
+
+  // Runs `effect` synchronously if the body succeeds, before any other body. A body changes
+  // memory outside the store only this way. Effects must not start a transaction inline.
+  virtual void OnCommit(std::move_only_function<void()> effect) = 0;
+  // Returns kRetry, which the body must return. The body runs again after `wait`.
+  virtual std::unexpected<Error> RetryAfter(Task<> wait) = 0;
+
+ protected:
+  ~Transaction() = default;
+};
+
+// Exists while this process is active for the shard. When that ends, the tasks that use it are
+// cancelled, so they need no error path for a failover.
+class ShardStore {
+ public:
+  virtual ~ShardStore() = default;
+
+  // Runs `body`, at once and after each kRetry, and applies its writes if it succeeds. Returns its
+  // status only when everything that it read or wrote is acknowledged by the journal and, if it
+  // wrote nothing, the shard's lease is valid. The outcome may then be exposed.
+  // `body` must outlive the task.
+  virtual Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) = 0;
+};
+
+}  // namespace epochfs
