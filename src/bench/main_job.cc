@@ -27,9 +27,8 @@ class MainJob {
     TaskScope deletion_scheduler;
     deletion_scheduler.Spawn(ScheduleDeletions());
     co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
-    // The tasks that were in flight at end_time_ are counted, and so is the time they needed.
-    context_.result.write.seconds = context_.result.read.seconds =
-        ToSeconds(Clock::now() - measurement_start_time_);
+    context_.result.write.seconds = context_.result.read.seconds = ToSeconds(
+        std::clamp(Clock::now(), window_start_time_, window_end_time_) - window_start_time_);
 
     deletion_scheduler.Cancel();
     context_.StartStep("deleted files");
@@ -51,8 +50,8 @@ class MainJob {
     // The parts take turns in one arrival sequence.
     for (uint64_t index = options_.part_index;; index += options_.part_count) {
       const TimePoint arrival_time = start_time_ + FromSeconds(interval_seconds * index);
-      co_await SleepUntil(std::min(arrival_time, end_time_));
-      if (arrival_time >= end_time_ || context_.is_stop_requested) break;
+      co_await SleepUntil(std::min(arrival_time, arrival_end_time_));
+      if (arrival_time >= arrival_end_time_ || context_.is_stop_requested) break;
       if (running_task_count_ == kMaxRunningTaskCount) {
         context_.result.failures.Check(
             MakeError(ErrorCode::kBusy, "rate={} is not sustainable: {} tasks are in flight",
@@ -68,7 +67,7 @@ class MainJob {
     TaskScope workers;
     for (uint32_t index = 0; index < options_.concurrency; ++index) {
       workers.Spawn([this]() -> Task<> {
-        while (Clock::now() < end_time_ && !context_.is_stop_requested) {
+        while (Clock::now() < arrival_end_time_ && !context_.is_stop_requested) {
           co_await RunTask(Clock::now());
         }
       });
@@ -95,23 +94,24 @@ class MainJob {
 
     if (context_.result.failures.Check(status)) {
       context_.step_item_count += kFilesPerTask;
-      if (arrival_time >= measurement_start_time_) {
-        RecordVerifiedTask(task, Clock::now() - verification_start_time);
-      }
+      RecordVerifiedTask(task, verification_start_time);
     }
     retained_tasks_.push_back({std::move(task), Clock::now() + kTaskRetention});
     if (!status) co_await context_.runtime.Sleep(kDelayAfterFailure);
   }
 
-  void RecordVerifiedTask(const PipelineTask& task, Duration verification_latency) {
+  void RecordVerifiedTask(const PipelineTask& task, TimePoint verification_start_time) {
+    const TimePoint now = Clock::now();
+    if (now < window_start_time_) return;
     PartResult& result = context_.result;
+    for (const Duration latency : task.small_file_latencies()) result.write.latency.Record(latency);
+    result.read.latency.Record(now - verification_start_time);
+    if (now > window_end_time_) return;
     for (PhaseResult* phase : {&result.write, &result.read}) {
       phase->file_count += kFilesPerTask;
       for (const FilePlan& file : task.plan().files) phase->byte_count += file.size;
     }
-    for (const Duration latency : task.small_file_latencies()) result.write.latency.Record(latency);
     result.read.byte_count += kReferenceFileSize;
-    result.read.latency.Record(verification_latency);
   }
 
   Task<> ScheduleDeletions() {
@@ -147,8 +147,12 @@ class MainJob {
   const TaskPlanner planner_;
   TaskHistory& history_;
   const TimePoint start_time_ = Clock::now();
-  const TimePoint measurement_start_time_ = start_time_ + FromSeconds(options_.warmup_seconds);
-  const TimePoint end_time_ = measurement_start_time_ + FromSeconds(options_.seconds);
+  const TimePoint window_start_time_ = start_time_ + FromSeconds(options_.warmup_seconds);
+  const TimePoint arrival_end_time_ = window_start_time_ + FromSeconds(options_.seconds);
+  // The rate counts the tasks that are verified within the window. A window that starts with tasks
+  // in flight also ends with some; one that starts with none lasts until the last task is verified.
+  const TimePoint window_end_time_ = options_.warmup_seconds > 0 ? arrival_end_time_
+                                                                 : TimePoint::max();
   uint64_t running_task_count_ = 0;
   bool is_finishing_ = false;
   std::deque<RetainedTask> retained_tasks_;  // In the order of deletion_time.
