@@ -6,5 +6,7 @@
 namespace epochfs {
 
 void AddBenchCommand(Command root);
+void AddClusterCommand(Command root);
+void AddServeCommand(Command root);
 
 }  // namespace epochfs

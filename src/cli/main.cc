@@ -4,7 +4,11 @@ namespace epochfs {
 namespace {
 
 // The order here is the order in --help.
-void AddCommands(Command root) { AddBenchCommand(root); }
+void AddCommands(Command root) {
+  AddClusterCommand(root);
+  AddServeCommand(root);
+  AddBenchCommand(root);
+}
 
 }  // namespace
 }  // namespace epochfs

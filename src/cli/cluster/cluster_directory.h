@@ -1,0 +1,34 @@
+// A cluster directory holds epochfs.toml, keys/, logs/, run/ and, by default, the data in nodes/.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// The size of a local cluster. An unset field takes its default, or the existing cluster's value.
+struct LocalClusterSize {
+  std::optional<uint32_t> metadata_server_count;
+  std::optional<uint32_t> storage_node_count;
+  std::optional<uint64_t> storage_quota_bytes;
+};
+
+Result<ClusterConfig> LoadClusterDirectory(const std::string& directory);
+
+// Writes new keys and `config`. Fails if `directory` already holds a cluster or its data.
+Result<ClusterConfig> CreateClusterDirectory(Runtime& runtime, const std::string& directory,
+                                             const ClusterConfig& config);
+
+// Loads the cluster in `directory`, which must agree with `size`, or creates one on loopback.
+Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,
+                                               const LocalClusterSize& size);
+
+// Appends a storage node to the configuration of a local cluster, and returns the result, in which
+// it is the last node. The default quota is that of the last storage node.
+Result<ClusterConfig> AddLocalStorageNode(const std::string& directory,
+                                          std::optional<uint64_t> quota_bytes);
+
+}  // namespace epochfs

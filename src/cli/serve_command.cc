@@ -1,0 +1,137 @@
+// `epochfs serve`: runs one node in the foreground.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+#include "cli/cluster/etcd_member.h"
+#include "cli/commands.h"
+#include "cli/termination.h"
+#include "cli/version.h"
+#include "config/cluster_layout.h"
+#include "config/key_files.h"
+#include "map/server/etcd_store.h"
+#include "map/server/map_server.h"
+#include "runtime/metrics_server.h"
+#include "storage/storage_node.h"
+
+namespace epochfs {
+namespace {
+
+// A killed predecessor releases its lock only once its disk requests have completed.
+constexpr Duration kLockTimeout = 3s;
+constexpr Duration kLockRetryInterval = 10ms;
+
+struct ServeArguments {
+  std::string role;
+  std::string node_name;
+  std::string config_path;
+};
+
+// Without a name, selects the only node of the role whose `host` is this machine's name.
+Result<NodeConfig> SelectNode(const ClusterConfig& config, const ServeArguments& arguments) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), host_name.size());
+  std::vector<NodeConfig> nodes = config.nodes;
+  std::erase_if(nodes, [&](const NodeConfig& node) {
+    return GetNodeRoleName(node.role) != arguments.role ||
+           (arguments.node_name.empty() ? node.host != host_name.data()
+                                        : node.name != arguments.node_name);
+  });
+  if (nodes.size() == 1) return nodes.front();
+  if (!arguments.node_name.empty()) {
+    return MakeError(ErrorCode::kNotFound, "{} has no {} node named {:?}", config.path,
+                     arguments.role, arguments.node_name);
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "--name is required: {} has {} {} nodes on host {}",
+                   config.path, nodes.size(), arguments.role, host_name.data());
+}
+
+// Keeps a second process out of `data_directory`. The lock survives the execution of etcd.
+Task<Result<FileDescriptor>> LockDataDirectory(Runtime& runtime,
+                                               const std::string& data_directory) {
+  CO_RETURN_IF_ERROR(CreateDirectoryTree(data_directory));
+  FileDescriptor lock(open(data_directory.c_str(), O_RDONLY | O_DIRECTORY));
+  if (!lock.is_valid()) co_return MakeSystemError(errno, data_directory);
+  const TimePoint deadline = runtime.GetTime() + kLockTimeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) co_return MakeSystemError(errno, data_directory);
+    if (runtime.GetTime() > deadline) {
+      co_return MakeError(ErrorCode::kBusy, "another process is using data_directory={}",
+                          data_directory);
+    }
+    co_await runtime.Sleep(kLockRetryInterval);
+  }
+  co_return lock;
+}
+
+Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
+                          const ServerOptions& server_options) {
+  const std::vector<Address> etcd_addresses = config.GetAddresses(NodeRole::kEtcd);
+  if (etcd_addresses.empty()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{} has no etcd node", config.path);
+  }
+  MapServerOptions options{.shard_count = config.shard_count};
+  if (config.repair_delay_seconds != 0) options.repair_delay = config.repair_delay_seconds * 1s;
+  MapServer server(runtime, server_options, options, CreateEtcdStore(runtime, etcd_addresses));
+  co_return co_await server.Run();
+}
+
+Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const NodeConfig& node) {
+  CO_ASSIGN_OR_RETURN(const Keyring keyring,
+                      LoadKeyring(config.ResolvePath(config.key_directory), Role::kServer));
+  const ServerOptions options{.name = node.name,
+                              .address = node.address,
+                              .listen_address = node.listen_address,
+                              .data_directory = config.ResolvePath(node.data_directory),
+                              .failure_domain = node.failure_domain,
+                              .map_addresses = config.GetAddresses(NodeRole::kMap),
+                              .keyring = keyring};
+  MetricsServer metrics_server(runtime);
+  if (!node.metrics_address.empty())
+    CO_RETURN_IF_ERROR(metrics_server.Listen(node.metrics_address));
+
+  if (node.role == NodeRole::kMap) co_return co_await RunMapServer(runtime, config, options);
+  const uint64_t memory_budget_bytes =
+      GetMemoryBudget(config, node, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  if (node.role == NodeRole::kMetadata) {
+    co_return MakeError(ErrorCode::kUnsupported, "the metadata server is not implemented yet");
+  }
+  StorageNode server(runtime, options,
+                     {.quota_bytes = node.quota_bytes,
+                      .memory_budget_bytes = memory_budget_bytes,
+                      .device_class = node.device_class});
+  co_return co_await server.Run();
+}
+
+Task<Status> RunServe(SystemRuntime& runtime, const ServeArguments& arguments) {
+  SetDefaultLogLevel(LogLevel::kInfo);
+  umask(S_IRWXG | S_IRWXO);  // A node's files hold the data of every user.
+  CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(arguments.config_path));
+  CO_ASSIGN_OR_RETURN(const NodeConfig node, SelectNode(config, arguments));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock,
+                      co_await LockDataDirectory(runtime, config.ResolvePath(node.data_directory)));
+  LOG(kInfo, "starting name={} address={} version={}", node.name, node.address, GetVersion());
+  if (node.role == NodeRole::kEtcd) co_return co_await ExecuteEtcdMember(runtime, config, node);
+  co_return co_await RunUntilTerminationSignal(runtime, RunServer(runtime, config, node));
+}
+
+}  // namespace
+
+void AddServeCommand(Command root) {
+  Command serve =
+      root.AddCommand("serve", "Run one node in the foreground, until SIGINT or SIGTERM",
+                      "epochfs serve storage --name storage-0 --config /etc/epochfs/epochfs.toml");
+  ServeArguments& arguments = serve.SetHandler(RunServe);
+  serve.AddOption("ROLE", &arguments.role, "The node's role")
+      .SetChoices({kNodeRoleNames.begin(), kNodeRoleNames.end()})
+      .SetRequired();
+  serve.AddOption("--name", &arguments.node_name,
+                  "The node's name (default: this host's only node of the role)");
+  serve.AddConfigOption(&arguments.config_path);
+}
+
+}  // namespace epochfs
