@@ -1,0 +1,44 @@
+// The inodes of one shard.
+#pragma once
+
+#include <optional>
+
+#include "metadata/prepared_locks.h"
+#include "proto/stored_inode.pb.h"
+#include "shard/shard_store.h"
+
+namespace epochfs {
+
+class InodeTable {
+ public:
+  // Fails with kStale if the inode does not exist, and with kRetry while a prepared cross-shard
+  // transaction holds a lock that conflicts with `mode`. With the default mode, the caller may
+  // expose, change and grant everything. Whatever a revocation waits for (a stream's commit or
+  // recovery) must use LockMode::kNone; it may then change the content and times, but not grant.
+  Result<pb::StoredInode> Load(Transaction& transaction, InodeId inode_id,
+                               LockMode mode = LockMode::kExclusive);
+  // The same, but returns nullopt if the inode does not exist.
+  Result<std::optional<pb::StoredInode>> Find(Transaction& transaction, InodeId inode_id,
+                                              LockMode mode = LockMode::kExclusive);
+  // Returns whether Load with the default mode would wait for a lock.
+  bool IsLocked(InodeId inode_id) const { return locks_.HasConflict({.inode_id = inode_id}); }
+
+  // Returns an unused id, and declares the partitions that an inode with `mode` owns as new.
+  static InodeId AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode);
+  // Increments the version of `inode` and writes it. The change needs a feed record.
+  static void Store(Transaction& transaction, pb::StoredInode& inode);
+  // Writes `inode`, whose attributes must be unchanged.
+  static void StoreSameVersion(Transaction& transaction, const pb::StoredInode& inode);
+  // Deletes `inode` and its extended attributes, but not its content.
+  static Status Delete(Transaction& transaction, const pb::StoredInode& inode);
+
+  PreparedLocks& locks() { return locks_; }
+
+ private:
+  PreparedLocks locks_;
+};
+
+// Returns the record of a change of one inode, at its ctime. Call it after InodeTable::Store.
+pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::Attributes& attributes);
+
+}  // namespace epochfs
