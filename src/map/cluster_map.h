@@ -118,7 +118,7 @@ inline bool IsNodeWritable(const pb::NodeInfo& node, PoolId pool_id) {
   return node.is_up() && (!node.is_full() || pool_id != PoolId::kData);
 }
 
-pb::GroupInfo EncodeGroup(const ReplicaGroup& group);
+void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta);
 void EncodeBlocklist(const InstanceSet& instance_ids, pb::MapDelta& delta);
 // Adds the entries that `delta` names to `change`.
 void AccumulateChange(const pb::MapDelta& delta, MapChange& change);

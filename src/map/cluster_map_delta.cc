@@ -1,4 +1,6 @@
 // Encodes, validates and applies the deltas of ClusterMap.
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "map/cluster_map.h"
@@ -6,27 +8,46 @@
 namespace epochfs {
 namespace {
 
-// Requires that `info` has passed ValidateDelta.
-ReplicaGroup DecodeGroup(const pb::GroupInfo& info) {
-  ReplicaGroup group{.group_id = GroupId{info.group_id()},
-                     .version = info.version(),
-                     .is_retired = info.is_retired()};
-  for (int index = 0; index < info.node_ids_size(); ++index) {
-    group.node_ids[index] = NodeId{info.node_ids(index)};
-    group.former_node_ids[index] = NodeId{info.former_node_ids(index)};
-    group.member_states[index] = static_cast<MemberState>(info.member_states(index));
+// Requires that `table` has passed ValidateGroups.
+ReplicaGroup DecodeGroup(const pb::GroupTable& table, int row) {
+  ReplicaGroup group{.group_id = GroupId{table.group_ids(row)},
+                     .version = table.versions(row),
+                     .is_retired = table.retired_flags(row)};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const auto element = static_cast<int>((row * kReplicaCount) + index);
+    group.node_ids[index] = NodeId{table.node_ids(element)};
+    group.former_node_ids[index] = NodeId{table.former_node_ids(element)};
+    group.member_states[index] = static_cast<MemberState>(table.member_states(element));
   }
   return group;
 }
 
-bool IsGroupValid(const pb::GroupInfo& info, absl::FunctionRef<bool(uint32_t)> is_known_node) {
-  return info.node_ids_size() == kReplicaCount && info.member_states_size() == kReplicaCount &&
-         info.former_node_ids_size() == kReplicaCount &&
-         std::ranges::all_of(info.node_ids(), is_known_node) &&
-         std::ranges::all_of(
-             info.former_node_ids(),
-             [&](uint32_t node_id) { return node_id == 0 || is_known_node(node_id); }) &&
-         std::ranges::max(info.member_states()) <= ToInteger(MemberState::kIncomplete);
+Status ValidateGroups(const ClusterMap& map, const pb::MapDelta& delta) {
+  const pb::GroupTable& table = delta.groups();
+  const int row_count = table.group_ids_size();
+  const int64_t member_count = row_count * int64_t{kReplicaCount};
+  const auto is_valid_state = [](uint32_t state) {
+    return state <= ToInteger(MemberState::kIncomplete);
+  };
+  if (table.versions_size() != row_count || table.retired_flags_size() != row_count ||
+      table.node_ids_size() != member_count || table.former_node_ids_size() != member_count ||
+      table.member_states_size() != member_count ||
+      !std::ranges::all_of(table.member_states(), is_valid_state)) {
+    return MakeError(ErrorCode::kCorrupt, "map delta has a malformed table of {} groups",
+                     row_count);
+  }
+  absl::flat_hash_set<uint32_t> node_ids;
+  for (const uint32_t node_id : table.node_ids()) node_ids.insert(node_id);
+  for (const uint32_t node_id : table.former_node_ids()) {
+    if (node_id != 0) node_ids.insert(node_id);
+  }
+  for (const pb::NodeInfo& node : delta.nodes()) node_ids.erase(node.node_id());
+  if (!std::ranges::all_of(node_ids,
+                           [&](uint32_t id) { return map.nodes().contains(NodeId{id}); })) {
+    return MakeError(ErrorCode::kCorrupt, "map delta for epoch={} has a group with an unknown node",
+                     delta.epoch());
+  }
+  return {};
 }
 
 Status ValidateBlocklist(const pb::MapDelta& delta) {
@@ -72,7 +93,7 @@ void AddNodeDifferences(const ClusterMap& base, const ClusterMap& map, pb::MapDe
 void AddGroupDifferences(const ClusterMap& base, const ClusterMap& map, pb::MapDelta& delta) {
   map.ForEachGroup([&](const ReplicaGroup& group) {
     const ReplicaGroup* base_group = base.FindGroup(group.group_id);
-    if (base_group == nullptr || *base_group != group) *delta.add_groups() = EncodeGroup(group);
+    if (base_group == nullptr || *base_group != group) EncodeGroup(group, delta);
   });
   base.ForEachGroup([&](const ReplicaGroup& group) {
     if (map.FindGroup(group.group_id) == nullptr)
@@ -82,17 +103,16 @@ void AddGroupDifferences(const ClusterMap& base, const ClusterMap& map, pb::MapD
 
 }  // namespace
 
-pb::GroupInfo EncodeGroup(const ReplicaGroup& group) {
-  pb::GroupInfo info;
-  info.set_group_id(ToInteger(group.group_id));
-  info.set_version(group.version);
-  info.set_is_retired(group.is_retired);
+void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta) {
+  pb::GroupTable& table = *delta.mutable_groups();
+  table.add_group_ids(ToInteger(group.group_id));
+  table.add_versions(group.version);
+  table.add_retired_flags(group.is_retired);
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    info.add_node_ids(ToInteger(group.node_ids[index]));
-    info.add_former_node_ids(ToInteger(group.former_node_ids[index]));
-    info.add_member_states(ToInteger(group.member_states[index]));
+    table.add_node_ids(ToInteger(group.node_ids[index]));
+    table.add_former_node_ids(ToInteger(group.former_node_ids[index]));
+    table.add_member_states(ToInteger(group.member_states[index]));
   }
-  return info;
 }
 
 void EncodeBlocklist(const InstanceSet& instance_ids, pb::MapDelta& delta) {
@@ -106,7 +126,7 @@ void AccumulateChange(const pb::MapDelta& delta, MapChange& change) {
   DecodeBlocklist(delta, change.blocklisted);
   for (const auto& node : delta.nodes()) change.node_ids.push_back(NodeId{node.node_id()});
   for (const uint32_t id : delta.removed_node_ids()) change.node_ids.push_back(NodeId{id});
-  for (const auto& group : delta.groups()) change.group_ids.push_back(GroupId{group.group_id()});
+  for (const uint32_t id : delta.groups().group_ids()) change.group_ids.push_back(GroupId{id});
   for (const uint32_t id : delta.removed_group_ids()) change.group_ids.push_back(GroupId{id});
   for (const auto& pool : delta.pools()) change.pool_ids.push_back(kAllPools[pool.pool_id()]);
   for (const auto& shard : delta.shards()) change.shard_ids.push_back(ShardId{shard.shard_id()});
@@ -158,16 +178,7 @@ Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
         "map delta has format_version={} and epoch={}; expected {} and an epoch after {}",
         delta.format_version(), delta.epoch(), kMapFormatVersion, epoch_);
   }
-  const auto is_known_node = [&](uint32_t node_id) {
-    return nodes_.contains(NodeId{node_id}) ||
-           std::ranges::binary_search(delta.nodes(), node_id, {}, &pb::NodeInfo::node_id);
-  };
-  for (const pb::GroupInfo& group : delta.groups()) {
-    if (!IsGroupValid(group, is_known_node)) {
-      return MakeError(ErrorCode::kCorrupt, "map delta has invalid members for group_id={}",
-                       group.group_id());
-    }
-  }
+  RETURN_IF_ERROR(ValidateGroups(*this, delta));
   for (const pb::PoolInfo& pool : delta.pools()) {
     if (pool.pool_id() >= kPoolCount) {
       return MakeError(ErrorCode::kCorrupt, "map delta has unknown pool_id={}", pool.pool_id());
@@ -187,7 +198,9 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
   for (const pb::NodeInfo& node : delta.nodes()) nodes_[NodeId{node.node_id()}] = node;
   for (const uint32_t node_id : delta.removed_node_ids()) nodes_.erase(NodeId{node_id});
   for (const pb::PoolInfo& pool : delta.pools()) pools_[pool.pool_id()] = pool;
-  for (const pb::GroupInfo& group : delta.groups()) PutGroup(DecodeGroup(group));
+  for (int row = 0; row < delta.groups().group_ids_size(); ++row) {
+    PutGroup(DecodeGroup(delta.groups(), row));
+  }
   for (const uint32_t group_id : delta.removed_group_ids()) RemoveGroup(GroupId{group_id});
   for (const auto& server : delta.metadata_servers()) metadata_servers_[server.name()] = server;
   for (const std::string& name : delta.removed_metadata_servers()) metadata_servers_.erase(name);
@@ -201,6 +214,10 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
 
 void ClusterMap::PutGroup(const ReplicaGroup& group) {
   std::vector<ReplicaGroup>& pool_groups = groups_[ToInteger(GetPool(group.group_id))];
+  if (pool_groups.empty() || pool_groups.back().group_id < group.group_id) {
+    pool_groups.push_back(group);
+    return;
+  }
   const auto position =
       std::ranges::lower_bound(pool_groups, group.group_id, {}, &ReplicaGroup::group_id);
   if (position != pool_groups.end() && position->group_id == group.group_id) {

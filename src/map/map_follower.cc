@@ -151,8 +151,10 @@ Task<> MapFollower::RunFetches() {
       backoff.Reset();
       co_await fetch_needed_.Wait();
     }
+    // A second request for the first snapshot would add to the load that delays it.
+    if (epoch() == Epoch{}) co_await WaitForChange(kReplyTimeout);
     const Epoch known_epoch = epoch();
-    co_await runtime().Sleep(known_epoch == Epoch{} ? kReplyTimeout : backoff.TakeNextDelay());
+    co_await backoff.Wait();
     const bool is_needed = std::exchange(is_refresh_requested_, false) || waiter_count_ > 0;
     if (!is_needed || is_suspended_ || epoch() > known_epoch) continue;
     std::vector<Address> sources = ListAllSources();

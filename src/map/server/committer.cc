@@ -25,7 +25,7 @@ StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet
 
 // True if a restore without `delta` could look for data on the wrong nodes.
 bool ChangesTopology(const pb::MapDelta& delta) {
-  return !delta.groups().empty() || !delta.nodes().empty() || !delta.removed_node_ids().empty();
+  return delta.has_groups() || !delta.nodes().empty() || !delta.removed_node_ids().empty();
 }
 
 }  // namespace

@@ -95,6 +95,13 @@ Task<Result<pb::EpochResponse>> InstanceRegistry::BlocklistInstances(
   co_return co_await committer_.CommitAndGetEpoch();
 }
 
+Task<Result<pb::MapUpdate>> InstanceRegistry::WatchMap(const CallContext& context,
+                                                       const pb::WatchMapRequest& request) {
+  // A storage node checks its disk against its first map, so a deposed leader must not supply it.
+  if (request.known_epoch() == 0) CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  co_return co_await relay_.WatchMap(context, request);
+}
+
 Task<std::optional<InstanceSet>> InstanceRegistry::ListWatchers() {
   const std::vector<Address> addresses = committer_.committed_map().ListRelayAddresses();
   if (addresses.empty()) co_return std::nullopt;

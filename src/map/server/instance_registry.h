@@ -13,9 +13,8 @@ class InstanceRegistry {
   // An instance that no relay has seen for this long is blocklisted.
   static constexpr Duration kAbsenceTimeout = 10min;
 
-  // `relay` is the leader's own.
-  InstanceRegistry(RpcClient rpc, Committer& committer, MapRelay& relay)
-      : rpc_(std::move(rpc)), committer_(committer), relay_(relay) {}
+  InstanceRegistry(RpcClient rpc, Committer& committer)
+      : rpc_(std::move(rpc)), committer_(committer), relay_(rpc_.runtime(), committer.history()) {}
 
   // Blocklists vanished instances until it is cancelled.
   Task<> Run();
@@ -26,6 +25,8 @@ class InstanceRegistry {
                                               const pb::EndInstanceRequest& request);
   Task<Result<pb::EpochResponse>> BlocklistInstances(const CallContext& context,
                                                      const pb::BlocklistRequest& request);
+  Task<Result<pb::MapUpdate>> WatchMap(const CallContext& context,
+                                       const pb::WatchMapRequest& request);
 
  private:
   // Returns the instances that follow the map, or nullopt unless every relay that is up answers.
@@ -34,7 +35,7 @@ class InstanceRegistry {
 
   RpcClient rpc_;
   Committer& committer_;
-  MapRelay& relay_;
+  MapRelay relay_;
   InstanceSet ended_instance_ids_;
   Timer blocklist_timer_;
 };

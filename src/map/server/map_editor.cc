@@ -95,7 +95,7 @@ pb::MapDelta MapEditor::TakeDelta() {
   }
   for (const GroupId group_id : edits.group_ids) {
     if (const ReplicaGroup* group = map_.FindGroup(group_id)) {
-      *delta.add_groups() = EncodeGroup(*group);
+      EncodeGroup(*group, delta);
     } else {
       delta.add_removed_group_ids(ToInteger(group_id));
     }

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
-#include "map/map_relay.h"
 #include "map/server/admin_service.h"
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
@@ -18,14 +17,12 @@ struct Term {
   Term(const RpcClient& rpc, Leadership leadership, const std::string& name,
        const MapServerOptions& options)
       : committer(rpc, std::move(leadership)),
-        relay(rpc.runtime(), committer.history()),
-        registry(rpc, committer, relay),
+        registry(rpc, committer),
         monitor(rpc, committer, options),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
         admin(rpc, name, committer, monitor) {}
 
   Committer committer;
-  MapRelay relay;
   InstanceRegistry registry;
   ServerMonitor monitor;
   SegmentAuthority authority;
@@ -43,7 +40,7 @@ class MapServer::Impl {
         store_(std::move(store)),
         pool_(runtime, server_options_.keyring),
         server_(runtime, server_options_.keyring) {
-    Route(kWatchMap, &Term::relay, &MapRelay::WatchMap);
+    Route(kWatchMap, &Term::registry, &InstanceRegistry::WatchMap);
     Route(kRegisterInstance, &Term::registry, &InstanceRegistry::RegisterInstance);
     Route(kEndInstance, &Term::registry, &InstanceRegistry::EndInstance);
     Route(kBlocklist, &Term::registry, &InstanceRegistry::BlocklistInstances);
@@ -105,7 +102,10 @@ class MapServer::Impl {
         committer.history().epoch());
     rpc_.runtime().ReachTracePoint("map.leader_elected");
     if (committer.history().epoch() == Epoch{}) {
-      for (uint32_t index = 0; index < options_.shard_count; ++index) committer.editor().AddShard();
+      for (uint32_t index = 0; index < options_.shard_count; ++index) {
+        committer.editor().AddShard();
+        committer.EditManifest(ShardId{index});
+      }
       committer.RequestCommit();
     }
     TaskScope tasks;

@@ -1,0 +1,89 @@
+#include "unit/map/fake_cluster.h"
+
+namespace epochfs {
+namespace {
+
+class FullFlagTest : public testing::Test, protected FakeCluster {
+ protected:
+  void SetUp() override {
+    AddStorageNodes(6);
+    AddMetadataServers(1);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+
+  bool IsDataPoolFull() const { return map().pool(PoolId::kData).is_full(); }
+  void SetLogicalUsage(uint64_t used_bytes) {
+    for (const auto& [node_id, node] : map().nodes())
+      GetServer(node.name()).data_bytes = used_bytes / 2;
+    simulator.RunFor(2s);
+  }
+};
+
+TEST_F(FullFlagTest, QuotaOvershootAt200MiBPerSecondIsBelowFivePercent) {
+  for (const uint64_t quota_bytes : {kGiB, 64 * kMiB}) {
+    SetDataQuota(quota_bytes);
+    SetLogicalUsage(0);
+    uint64_t written_bytes = 0;
+    for (; !IsDataPoolFull() && written_bytes < 2 * quota_bytes; written_bytes += 128 * kKiB) {
+      for (const NodeId node_id :
+           map().ChooseWritableGroup(simulator.driver(), PoolId::kData)->node_ids) {
+        GetServer(map().FindNode(node_id)->name()).add_written_bytes(128 * kKiB);
+      }
+      simulator.RunFor(625us);
+    }
+    EXPECT_GE(written_bytes, quota_bytes);
+    EXPECT_LT(written_bytes, quota_bytes * 105 / 100);
+    EXPECT_EQ(Epoch{map().pool(PoolId::kData).last_full_epoch()}, map().epoch());
+  }
+}
+
+TEST_F(FullFlagTest, QuotaFlagHasHysteresisAndSurvivesALeaderChange) {
+  SetDataQuota(100 * kMiB);
+  SetLogicalUsage(100 * kMiB);
+  EXPECT_EQ(GetProblemCodes(), std::set<std::string>{"pool_full"});
+  const Epoch full_epoch = map().epoch();
+  service.leader()->Crash();
+  SetLogicalUsage(97 * kMiB);
+  simulator.RunFor(10s);
+  EXPECT_EQ(map().epoch(), full_epoch);
+  EXPECT_EQ(Call(kGetSpaceUsage).value().available_bytes(), 0);
+  SetLogicalUsage(90 * kMiB);
+  EXPECT_FALSE(IsDataPoolFull());
+  EXPECT_EQ(Call(kGetSpaceUsage).value().available_bytes(), 10 * kMiB);
+}
+
+TEST_F(FullFlagTest, NewQuotaTakesEffectInItsOwnEpoch) {
+  SetLogicalUsage(100 * kMiB);
+  simulator.Run(service.follower().WaitForEpoch(SetDataQuota(kMiB)));
+  EXPECT_TRUE(IsDataPoolFull());
+  simulator.Run(service.follower().WaitForEpoch(SetDataQuota(101 * kMiB)));
+  EXPECT_FALSE(IsDataPoolFull());
+}
+
+TEST_F(FullFlagTest, PoolIsFullOnceFewerThanThreeFailureDomainsHaveSpace) {
+  for (const char* name : {"s1", "s2", "s3", "s4"}) {
+    EXPECT_FALSE(IsDataPoolFull());
+    EXPECT_NE(map().ChooseWritableGroup(simulator.driver(), PoolId::kData), nullptr);
+    GetServer(name).is_full = true;
+    simulator.RunFor(2s);
+  }
+  EXPECT_TRUE(IsDataPoolFull());
+  EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
+  GetServer("s1").is_full = false;
+  simulator.RunFor(2s);
+  EXPECT_FALSE(IsDataPoolFull());
+}
+
+TEST_F(FullFlagTest, GroupIsCreatedForTheLastThreeNodesWithSpace) {
+  AddStorageNodes(54);
+  for (int index = 1; index <= 60; ++index) {
+    simulator.RunFor(100ms);
+    GetServer(fmt::format("s{}", index)).is_full = index % 20 != 1;
+  }
+  simulator.RunFor(2s);
+  EXPECT_FALSE(IsDataPoolFull());
+  EXPECT_NE(map().ChooseWritableGroup(simulator.driver(), PoolId::kData), nullptr);
+}
+
+}  // namespace
+}  // namespace epochfs

@@ -1,0 +1,104 @@
+#include "unit/map/fake_cluster.h"
+
+namespace epochfs {
+namespace {
+
+class MapFollowerTest : public testing::Test, protected FakeCluster {
+ protected:
+  void SetUp() override {
+    AddStorageNodes(3);
+    AddMetadataServers(2);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+};
+
+TEST_F(MapFollowerTest, ObserverRunsBeforeWaitersAndNotAfterItsRemoval) {
+  const auto client = StartClient();
+  InstanceSet observed;
+  auto subscription =
+      client->follower->Subscribe([&](const MapChange& change) { observed = change.blocklisted; });
+  ASSERT_OK_AND_ASSIGN(const Epoch epoch,
+                       simulator.Run(service.client().Blocklist({client->instance_id()})));
+  ASSERT_OK(simulator.Run(client->follower->WaitForEpoch(epoch, 5ms)));
+  subscription.reset();
+  simulator.Run(client->follower->WaitForEpoch(SetDataQuota(kGiB)));
+  EXPECT_TRUE(observed.Contains(client->instance_id()));
+}
+
+TEST_F(MapFollowerTest, SuspendedFollowerGetsNoMapUntilItResumes) {
+  const auto client = StartClient();
+  client->follower->SetSuspended(true);
+  const Epoch epoch = SetDataQuota(kGiB);
+  EXPECT_ERROR(simulator.Run(client->follower->WaitForEpoch(epoch, 1min)), ErrorCode::kTimeout);
+  client->follower->SetSuspended(false);
+  EXPECT_OK(simulator.Run(client->follower->WaitForEpoch(epoch, 10ms)));
+}
+
+TEST_F(MapFollowerTest, ClientsLeaveAKilledRelayAtOnce) {
+  std::vector<std::unique_ptr<FakeClient>> clients(8);
+  for (auto& client : clients) client = StartClient();
+  GetProcess("m1").Crash();
+  const Epoch epoch = SetDataQuota(kGiB);
+  simulator.RunFor(20ms);
+  for (const auto& client : clients) EXPECT_GE(client->follower->epoch(), epoch);
+}
+
+TEST_F(MapFollowerTest, RefreshMovesClientsOffAPausedRelay) {
+  std::vector<std::unique_ptr<FakeClient>> clients(8);
+  for (auto& client : clients) client = StartClient();
+  GetProcess("m1").Pause();
+  SetDataQuota(kGiB);
+  for (const auto& client : clients) client->follower->Refresh();
+  simulator.RunFor(200ms);
+  const Epoch epoch = SetDataQuota(2 * kGiB);
+  simulator.RunFor(5ms);
+  for (const auto& client : clients) EXPECT_GE(client->follower->epoch(), epoch);
+  EXPECT_GT(simulator.GetTracePointCount("map.follower_changed_source"), 0);
+}
+
+TEST_F(MapFollowerTest, ServerFetchesFromARelayWhileTheMapServiceIsDown) {
+  service.follower().SetSuspended(true);
+  const Epoch epoch = SetDataQuota(kGiB);
+  simulator.RunFor(10ms);
+  for (SimulatedProcess* process : service.processes()) process->Crash();
+  service.follower().SetSuspended(false);
+  EXPECT_OK(simulator.Run(service.follower().WaitForEpoch(epoch, 5s)));
+}
+
+TEST_F(MapFollowerTest, MapServerTrafficDoesNotGrowWithTheClientCount) {
+  const auto measure_churn_bytes = [&] {
+    const uint64_t start_bytes = simulator.network().GetSentByteCount(*service.leader());
+    for (int index = 0; index < 200; ++index) {
+      SetDataQuota(kGiB + index);
+      simulator.RunFor(300ms);
+    }
+    return simulator.network().GetSentByteCount(*service.leader()) - start_bytes;
+  };
+  const uint64_t bytes_without_clients = measure_churn_bytes();
+  std::vector<std::unique_ptr<FakeClient>> clients(200);
+  for (auto& client : clients) client = StartClient();
+  EXPECT_LT(measure_churn_bytes(), bytes_without_clients * 11 / 10);
+  EXPECT_EQ(clients.back()->follower->epoch(), map().epoch());
+}
+
+TEST_F(MapFollowerTest, EndedAndVanishedClientsJoinTheBlocklist) {
+  const auto live_client = StartClient();
+  std::vector<InstanceId> vanished_ids;
+  for (int index = 0; index < 20; ++index) {
+    vanished_ids.push_back(StartClient()->instance_id());
+    const auto ended_client = StartClient();
+    ASSERT_OK(simulator.Run(ended_client->map_client.EndInstance()));
+  }
+  simulator.RunFor(2s);
+  EXPECT_EQ(map().blocklist().ranges().size(), 20);
+  simulator.RunFor(9min);
+  EXPECT_FALSE(map().IsBlocklisted(vanished_ids.front()));
+  simulator.RunFor(22min);
+  EXPECT_TRUE(map().IsBlocklisted(vanished_ids.front()));
+  EXPECT_EQ(map().blocklist().ranges().size(), 1);
+  EXPECT_FALSE(map().IsBlocklisted(live_client->instance_id()));
+  EXPECT_TRUE(WaitUntilHealthy(0s));
+}
+
+}  // namespace
+}  // namespace epochfs

@@ -1,0 +1,150 @@
+// Shard manifests, and their restore after etcd has lost state.
+#include <gmock/gmock.h>
+
+#include "map/segment_grant.h"
+#include "unit/map/fake_cluster.h"
+
+namespace epochfs {
+namespace {
+
+using testing::ElementsAre;
+
+class SegmentAuthorityTest : public testing::Test, protected FakeCluster {
+ protected:
+  SegmentAuthorityTest() : FakeCluster({.shard_count = 8}) {}
+
+  void SetUp() override {
+    AddStorageNodes(6);
+    AddMetadataServers(1);
+    ASSERT_TRUE(WaitUntilHealthy());
+    writer_ = GetWriterIdentity(0);
+  }
+
+  Result<pb::SegmentGrant> RegisterSegment() {
+    pb::RegisterShardSegmentsRequest request;
+    request.set_count(1);
+    ASSIGN_OR_RETURN(const auto response, Call(kRegisterShardSegments, request, writer_));
+    return response.grants(0);
+  }
+  Result<pb::SwapManifestResponse> SwapManifest(uint64_t expected_version, const std::string& body,
+                                                uint64_t deregistered_id = 0) {
+    pb::SwapManifestRequest request;
+    request.set_expected_version(expected_version);
+    request.set_body(body);
+    request.add_deregistered_segment_ids(deregistered_id);
+    return Call(kSwapManifest, request, writer_);
+  }
+
+  Identity writer_;
+};
+
+TEST_F(SegmentAuthorityTest, ManifestSurvivesALeaderChange) {
+  ASSERT_OK_AND_ASSIGN(const pb::SegmentGrant first, RegisterSegment());
+  ASSERT_OK_AND_ASSIGN(const pb::SegmentGrant second, RegisterSegment());
+  EXPECT_TRUE(VerifySegmentGrant(MapServiceFixture::GetKeyring(), first, writer_.instance_id));
+  ASSERT_OK(SwapManifest(0, "checkpoint", second.segment_id()));
+  service.leader()->Crash();
+
+  EXPECT_OK(SwapManifest(0, "checkpoint", second.segment_id())) << "a retry must succeed";
+  EXPECT_ERROR(SwapManifest(0, "other"), ErrorCode::kVersionMismatch);
+  ASSERT_OK_AND_ASSIGN(const pb::ShardManifest manifest, Call(kReadManifest));
+  EXPECT_EQ(manifest.version(), 1);
+  EXPECT_EQ(manifest.body(), "checkpoint");
+  ASSERT_EQ(manifest.segments_size(), 1);
+  EXPECT_EQ(manifest.segments(0).segment_id(), first.segment_id());
+
+  pb::FindUnregisteredSegmentsRequest request;
+  for (const uint64_t id : {first.segment_id(), second.segment_id(), second.segment_id() + 1, 5UL})
+    request.add_segment_ids(id);
+  EXPECT_THAT(Call(kFindUnregisteredSegments, request).value().segment_ids(),
+              ElementsAre(second.segment_id()));
+  EXPECT_GT(RegisterSegment().value().segment_id(), second.segment_id());
+}
+
+TEST_F(SegmentAuthorityTest, OnlyTheCurrentWriterOfTheShardChangesItsManifest) {
+  GetProcess("m1").Restart();
+  ASSERT_TRUE(WaitUntilHealthy());
+  for (const Identity& identity : {writer_, GetWriterIdentity(1), Identity()}) {
+    writer_ = identity;
+    EXPECT_ERROR(RegisterSegment(), ErrorCode::kBlocklisted);
+    EXPECT_ERROR(SwapManifest(0, "body"), ErrorCode::kBlocklisted);
+  }
+}
+
+TEST_F(SegmentAuthorityTest, LargeManifestsOfOneBatchAreSplitIntoTransactions) {
+  EXPECT_ERROR(SwapManifest(0, std::string(kMaxManifestBodySize + 1, 'x')), ErrorCode::kTooLarge);
+  TaskScope swaps;
+  for (uint32_t shard_id = 0; shard_id < map().shard_count(); ++shard_id) {
+    swaps.Spawn([this, shard_id]() -> Task<> {
+      MapServiceClient client(service.pool(), service.addresses(), GetWriterIdentity(shard_id));
+      pb::SwapManifestRequest request;
+      request.set_shard_id(shard_id);
+      request.set_body(std::string(kMaxManifestBodySize, 'x'));
+      EXPECT_OK(co_await client.Call(kSwapManifest, request));
+    });
+  }
+  simulator.Run(swaps.Join());
+  service.leader()->Crash();
+  EXPECT_EQ(Call(kReadManifest).value().body().size(), kMaxManifestBodySize);
+}
+
+class RestoreTest : public SegmentAuthorityTest {
+ protected:
+  void ReplaceEtcdContents(SimulatedEtcd::Contents contents) {
+    service.etcd().contents() = std::move(contents);
+    simulator.RunFor(15s);
+    EXPECT_EQ(GetProblemCodes(), std::set<std::string>{"etcd_state_lost"});
+    EXPECT_ERROR(Call(kReadManifest), ErrorCode::kUnavailable);
+  }
+  void RestoreAndRestart(const pb::RestoreRequest& request) {
+    const Epoch old_epoch = map().epoch();
+    ASSERT_OK_AND_ASSIGN(const auto response, Call(kRestoreState, request));
+    EXPECT_GT(Epoch{response.epoch()}, old_epoch);
+    for (const char* name : {"m1", "s1", "s2", "s3", "s4", "s5", "s6"}) GetProcess(name).Restart();
+    ASSERT_TRUE(WaitUntilHealthy());
+    simulator.Run(service.follower().WaitForEpoch(Epoch{response.epoch()}));
+    EXPECT_TRUE(map().IsBlocklisted(writer_.instance_id));
+    writer_ = GetWriterIdentity(0);
+  }
+};
+
+TEST_F(RestoreTest, OldBackupIsCompletedFromTheMirrorsAfterEtcdIsErased) {
+  pb::RestoreRequest request;
+  ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
+  EXPECT_ERROR(Call(kRestoreState, request), ErrorCode::kBusy);
+  ASSERT_OK(SwapManifest(0, "after the backup"));
+  ASSERT_OK_AND_ASSIGN(const pb::SegmentGrant grant, RegisterSegment());
+  GetProcess("s1").CutPower();
+  GetProcess("s2").CutPower();
+
+  ReplaceEtcdContents({});
+  GetProcess("s3").Pause();
+  EXPECT_ERROR(Call(kRestoreState, request), ErrorCode::kBusy);
+  GetProcess("s3").Resume();
+  RestoreAndRestart(request);
+  ASSERT_OK_AND_ASSIGN(const pb::ShardManifest manifest, Call(kReadManifest));
+  EXPECT_EQ(manifest.body(), "after the backup");
+  EXPECT_EQ(manifest.segments_size(), 1);
+  EXPECT_GT(RegisterSegment().value().segment_id(), grant.segment_id());
+}
+
+TEST_F(RestoreTest, RollbackOfEtcdWithinOneEpochIsDetected) {
+  const SimulatedEtcd::Contents old_contents = service.etcd().contents();
+  ASSERT_OK(SwapManifest(0, "after the copy"));
+  ReplaceEtcdContents(old_contents);
+  pb::RestoreRequest request;
+  request.add_storage_addresses("s1:7000");
+  request.add_storage_addresses("s2:7000");
+  RestoreAndRestart(request);
+  EXPECT_EQ(Call(kReadManifest).value().body(), "after the copy");
+}
+
+TEST_F(RestoreTest, DamagedBackupIsRefused) {
+  pb::RestoreRequest request;
+  ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
+  request.mutable_backup()->mutable_records(0)->mutable_value()->push_back('x');
+  EXPECT_ERROR(Call(kRestoreState, request), ErrorCode::kCorrupt);
+}
+
+}  // namespace
+}  // namespace epochfs
