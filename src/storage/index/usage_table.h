@@ -20,6 +20,8 @@ struct GroupUsage {
   uint64_t segment_count = 0;
   uint64_t record_count = 0;
   BucketDigests bucket_digests{};
+
+  bool operator==(const GroupUsage& other) const = default;
 };
 
 // Totals over a set of records, by group and by container. Totals of zero have no entry.

@@ -62,8 +62,10 @@ CommitPtr ContainerLog::Seal(ContainerId id) {
 
 void ContainerLog::OpenBatch() {
   if (container_ == nullptr) {
-    ContainerHeader header{
-        .id = ContainerId{next_lsn_++}, .log = kind_, .last_abandoned_id = last_abandoned_id_};
+    ContainerHeader header{.id = ContainerId{next_lsn_++},
+                           .log = kind_,
+                           .previous_id = last_id_,
+                           .last_abandoned_id = last_abandoned_id_};
     std::memcpy(&header.nonce, runtime_.GetSecureRandomBytes(sizeof(header.nonce)).data(),
                 sizeof(header.nonce));
     // The other logs would occupy a whole file with a few entries. They recycle only after the
@@ -71,6 +73,7 @@ void ContainerLog::OpenBatch() {
     const bool should_recycle = kind_ == LogKind::kJournal || kind_ == LogKind::kData ||
                                 last_abandoned_id_ != ContainerId{};
     container_ = &containers_.Create(header, should_recycle);
+    last_id_ = header.id;
     offset_ = 0;
     entry_count_ = 0;
     page_size_used_ = page_size_batched_ = page_.size();

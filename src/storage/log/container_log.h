@@ -76,6 +76,7 @@ class ContainerLog {
   Container* container_ = nullptr;  // The open container.
   uint32_t offset_ = 0;             // Of the next byte in container_.
   uint32_t entry_count_ = 0;
+  ContainerId last_id_{};
   ContainerId last_abandoned_id_{};
 
   MutableBytes page_;  // The aligned write buffer, which the cache shares.

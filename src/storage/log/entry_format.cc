@@ -17,6 +17,7 @@ struct StoredContainerHeader {
   uint64_t magic;
   ContainerId id;
   uint64_t nonce;
+  ContainerId previous_id;
   ContainerId last_abandoned_id;
   uint32_t log;
   uint32_t checksum;
@@ -42,6 +43,7 @@ std::string EncodeContainerHeader(const ContainerHeader& header) {
   StoredContainerHeader stored{.magic = kContainerMagic,
                                .id = header.id,
                                .nonce = header.nonce,
+                               .previous_id = header.previous_id,
                                .last_abandoned_id = header.last_abandoned_id,
                                .log = ToInteger(header.log)};
   stored.checksum = stored.ComputeChecksum();
@@ -60,7 +62,7 @@ std::optional<ContainerHeader> DecodeContainerHeader(std::string_view data) {
     const bool is_valid = stored.magic == kContainerMagic && stored.log < kLogCount &&
                           stored.checksum == stored.ComputeChecksum();
     if (is_valid && (!header || stored.id > header->id)) {
-      header = {stored.id, static_cast<LogKind>(stored.log), stored.nonce,
+      header = {stored.id, static_cast<LogKind>(stored.log), stored.nonce, stored.previous_id,
                 stored.last_abandoned_id};
     }
   }

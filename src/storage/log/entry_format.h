@@ -43,6 +43,7 @@ struct ContainerHeader {
   LogKind log{};
   // Random. Every entry repeats it, which tells it from the entries of the file's earlier uses.
   uint64_t nonce = 0;
+  ContainerId previous_id{};  // In the same log; 0 for the first container after a restart.
   // A write failed in this earlier container of the log, so containers through it may have no seal.
   ContainerId last_abandoned_id{};
 };

@@ -91,7 +91,7 @@ Task<Status> ReplicaCopier::CopySegment(GroupId group_id, SegmentSummary target,
     CO_ASSIGN_OR_RETURN(const std::vector<Record> records, std::move(fetched));
     if (records.empty()) break;
     for (const Record& record : records) {
-      CO_RETURN_IF_ERROR(co_await WaitForAdmission([&]() -> Result<CommitPtr> {
+      CO_RETURN_IF_ERROR(co_await store_.RetryWhileBlocked([&]() -> Result<CommitPtr> {
         if (segment->deletion_count() != deletion_count) return nullptr;
         return store_.Append(*segment, record, space_class, LogKind::kBackground);
       }));
@@ -107,9 +107,9 @@ Task<Status> ReplicaCopier::RepairRecord(Segment& segment, uint64_t offset) {
       const std::vector<Record> records,
       co_await FetchRecordFromAnyMember(
           {.key = segment.key(), .group_version = segment.group_version(), .offset = offset}));
-  CO_ASSIGN_OR_RETURN(const CommitPtr commit, co_await WaitForAdmission([&] {
-                        return store_.Replace(segment, records.front());
-                      }));
+  CO_ASSIGN_OR_RETURN(const CommitPtr commit, co_await store_.RetryWhileBlocked([&] {
+    return store_.Replace(segment, records.front());
+  }));
   co_return co_await WaitForCommit(commit);
 }
 
@@ -151,15 +151,6 @@ Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecordFromAnyMember(Record
   co_return MakeError(ErrorCode::kCorrupt,
                       "no reachable node has an intact copy of segment_id={} at offset={}",
                       query.key.segment_id, query.offset);
-}
-
-Task<Result<CommitPtr>> ReplicaCopier::WaitForAdmission(
-    std::function<Result<CommitPtr>()> try_admit) {
-  while (true) {
-    Result<CommitPtr> commit = try_admit();
-    if (!HasErrorCode(commit, ErrorCode::kWouldBlock)) co_return commit;
-    co_await store_.WaitForSpace();
-  }
 }
 
 }  // namespace epochfs

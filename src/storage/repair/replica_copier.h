@@ -51,7 +51,6 @@ class ReplicaCopier {
   Task<Result<std::vector<Record>>> FetchRecords(NodeId source, RecordQuery query);
   // Returns exactly one record, because each member may have damage in a different one.
   Task<Result<std::vector<Record>>> FetchRecordFromAnyMember(RecordQuery query);
-  Task<Result<CommitPtr>> WaitForAdmission(std::function<Result<CommitPtr>()> try_admit);
 
   const RpcClient& rpc_;
   const NodeEpoch& node_epoch_;

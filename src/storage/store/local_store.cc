@@ -50,6 +50,7 @@ Task<Status> LocalStore::RemoveIndex(Disk& disk, const std::string& directory) {
 
 Task<Status> LocalStore::Open() {
   CO_RETURN_IF_ERROR(co_await Recover());
+  UpdateIndexReserve();
   is_full_ = true;  // The flag's state before the restart is unknown.
   UpdateFullFlag();
   tasks_.Spawn(RunBackgroundLoop([this] { return checkpointer_.RunOnce(); }));
@@ -167,6 +168,15 @@ bool LocalStore::NeedsReclamation(uint64_t size, pb::SpaceClass space_class) con
 Task<> LocalStore::WaitForSpace() {
   HandleChange({});
   co_await runtime_.WaitUntil(reclaimer_.space_released(), runtime_.GetTime() + kSpacePollInterval);
+}
+
+Task<Result<CommitPtr>> LocalStore::RetryWhileBlocked(
+    std::function<Result<CommitPtr>()> try_admit) {
+  while (true) {
+    Result<CommitPtr> commit = try_admit();
+    if (!HasErrorCode(commit, ErrorCode::kWouldBlock)) co_return commit;
+    co_await WaitForSpace();
+  }
 }
 
 Task<Status> LocalStore::DeleteSegments(std::span<const SegmentKey> keys) {

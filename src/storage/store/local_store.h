@@ -48,6 +48,8 @@ class LocalStore {
   // The same for a correct copy of a damaged record.
   Result<CommitPtr> Replace(Segment& segment, const Record& record);
   Task<> WaitForSpace();
+  // Repeats `try_admit` for as long as it fails with kWouldBlock.
+  Task<Result<CommitPtr>> RetryWhileBlocked(std::function<Result<CommitPtr>()> try_admit);
   // Also drops pending appends. The deletions become durable in the background.
   Task<Status> DeleteSegments(std::span<const SegmentKey> keys);
 

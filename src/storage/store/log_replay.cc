@@ -29,6 +29,7 @@ class LogReplay {
     // first write of a file's next use may have been torn and have left the old header.
     CO_RETURN_IF_ERROR(co_await ScanContainers(/*is_deletion_log=*/true));
     CO_RETURN_IF_ERROR(co_await ScanContainers(/*is_deletion_log=*/false));
+    FindMissingTailContainers();
     std::ranges::sort(entries_, {}, [](const ScannedEntry& entry) {
       return std::tuple(GetSegmentKey(entry), entry.fields.segment_offset, entry.fields.lsn);
     });
@@ -83,6 +84,17 @@ class LogReplay {
     }
     for (const ScannedEntry& entry : entries) AddEntry(entry);
     co_return {};
+  }
+
+  void FindMissingTailContainers() {
+    for (const auto& [id, container] : containers_.containers()) {
+      const ContainerId previous_id = container.header.previous_id;
+      if (index_.tail().Contains(previous_id) && !containers_.containers().contains(previous_id) &&
+          !released_ids_.contains(previous_id) &&
+          previous_id > container.header.last_abandoned_id) {
+        ReportLoss(previous_id);
+      }
+    }
   }
 
   // Keeps the intact prefix of the last commit, and returns the index of the entry after it.

@@ -81,16 +81,14 @@ void SegmentWriter::DeleteSegment(Segment& segment) {
 }
 
 Task<Status> SegmentWriter::FlushDeletions(std::span<const ContainerId> container_ids) {
+  for (const ContainerId id : container_ids) {
+    unlogged_deletions_.push_back(
+        {.type = EntryType::kRelease, .lsn = next_lsn_++, .object_id = ToInteger(id)});
+  }
   const auto deletion_count = std::ssize(unlogged_deletions_);
-  ContainerLog& log = *logs_[ToInteger(LogKind::kDeletion)];
   CommitPtr commit;
   for (const EntryFields& deletion : unlogged_deletions_) {
-    commit = log.Append({.fields = deletion}, {}).commit;
-  }
-  for (const ContainerId id : container_ids) {
-    const EntryFields release{
-        .type = EntryType::kRelease, .lsn = next_lsn_++, .object_id = ToInteger(id)};
-    commit = log.Append({.fields = release}, {}).commit;
+    commit = logs_[ToInteger(LogKind::kDeletion)]->Append({.fields = deletion}, {}).commit;
   }
   CO_RETURN_IF_ERROR(co_await WaitForCommit(commit));
   unlogged_deletions_.erase(unlogged_deletions_.begin(),

@@ -1,0 +1,199 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "runtime/for_each.h"
+#include "unit/storage/store_fixture.h"
+
+namespace epochfs {
+namespace {
+
+class LocalStoreTest : public testing::Test, public StoreFixture {};
+
+TEST_F(LocalStoreTest, ReadsAnyRangeFromTheCacheAndFromTheDisk) {
+  uint64_t length = 0;
+  RunInStore([&]() -> Task<> {
+    for (const size_t size :
+         {size_t{1}, kChecksumBlockSize, size_t{5000}, kMaxRecordSize, kChecksumBlockSize + 1}) {
+      CO_ASSERT_OK(co_await Append(1, std::exchange(length, length + size), size));
+    }
+  });
+  for (int pass = 0; pass < 2; ++pass) {
+    RunInStore([&]() -> Task<> {
+      EXPECT_OK(co_await ReadAndCompare(1, 0, length));
+      for (int count = 0; count < 100; ++count) {
+        const uint64_t offset = process().GetRandom(length);
+        EXPECT_OK(co_await ReadAndCompare(1, offset, 1 + process().GetRandom(length - offset)));
+      }
+      EXPECT_ERROR(co_await ReadAndCompare(1, 1, length), ErrorCode::kNotFound);
+      EXPECT_ERROR(co_await ReadAndCompare(1, UINT64_MAX, 2), ErrorCode::kNotFound);
+      EXPECT_ERROR(co_await ReadAndCompare(2, 0, 1), ErrorCode::kNotFound);
+    });
+    Reopen();
+  }
+}
+
+TEST_F(LocalStoreTest, ReadsRecentlyWrittenRecordsWithoutTheDisk) {
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, 300 * kKiB));
+    disk().SetFaults({.read_error_probability = 1});
+    EXPECT_OK(co_await ReadAndCompare(1, 0, 300 * kKiB));
+  });
+}
+
+TEST_F(LocalStoreTest, AcceptsDuplicatesAndRefusesGapsAndOverlaps) {
+  RunInStore([&]() -> Task<> {
+    TaskScope original;
+    original.Spawn([&]() -> Task<> { EXPECT_OK(co_await Append(1, 0, 100)); });
+    CO_ASSERT_EQ(co_await GetLength(1), 0U);
+    EXPECT_OK(co_await Append(1, 0, 100));
+    CO_ASSERT_EQ(co_await GetLength(1), 100U);  // The duplicate waited for the original's sync.
+    EXPECT_OK(co_await Append(1, 0, 100));
+    EXPECT_ERROR(co_await Append(1, 101, 100), ErrorCode::kOffsetMismatch);
+    EXPECT_ERROR(co_await Append(1, 50, 50), ErrorCode::kOffsetMismatch);
+    EXPECT_ERROR(co_await Append(1, 0, 200), ErrorCode::kOffsetMismatch);
+    EXPECT_EQ(store().usage().record_count(), 1U);
+  });
+}
+
+TEST_F(LocalStoreTest, DeletionDropsPendingAppendsAndSurvivesPowerLoss) {
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, 100));
+    TaskScope pending;
+    pending.Spawn([&]() -> Task<> { EXPECT_OK(co_await Append(1, 100, 100)); });
+    co_await Delete(1);
+    co_await pending.Join();
+    CO_ASSERT_EQ(co_await GetLength(1), 0U);
+    EXPECT_EQ(store().GetUsedBytes(), 0U);
+    co_await process().Sleep(500ms);
+  });
+  process().CutPower();
+  Reopen();
+  EXPECT_EQ(store().usage().record_count(), 0U);
+}
+
+TEST_F(LocalStoreTest, LimitsTheRecordsOfASegment) {
+  RunInStore([&]() -> Task<> {
+    std::vector<uint64_t> offsets(kMaxSegmentRecordCount);
+    std::iota(offsets.begin(), offsets.end(), 0);
+    CO_ASSERT_OK(co_await ForEachConcurrently(
+        offsets, offsets.size(), [&](uint64_t offset) { return Append(1, offset, 1); }));
+    EXPECT_ERROR(co_await Append(1, kMaxSegmentRecordCount, 1), ErrorCode::kInvalidArgument);
+    EXPECT_OK(co_await ReadAndCompare(1, 0, kMaxSegmentRecordCount));
+  });
+}
+
+TEST_F(LocalStoreTest, ListsRowsAndDirtySegmentsAcrossPages) {
+  // One bucket of one group gets more segments than fit in a page.
+  std::vector<uint64_t> numbers;
+  for (uint64_t index = 1; index <= 6000; ++index) {
+    numbers.push_back(index * 3 * kBucketCount);
+    numbers.push_back(numbers.back() + 1 + (index % 100));
+  }
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ForEachConcurrently(
+        numbers, 64, [&](uint64_t number) { return Append(number, 0, 10); }));
+    // The memory budget has forced checkpoints long before the periodic one.
+    EXPECT_GT(simulator().GetTracePointCount("storage.index_checkpointed"), 3U);
+    for (const uint64_t number : numbers) {
+      if (number % 7 == 0) co_await Delete(number);
+    }
+    std::erase_if(numbers, [](uint64_t number) { return number % 7 == 0; });
+    EXPECT_EQ(co_await ListSegments(), numbers);
+  });
+}
+
+TEST_F(LocalStoreTest, ShortLivedSegmentsNeedNoCompactionAndNoIndexRows) {
+  RunInStore([&]() -> Task<> {
+    for (uint64_t number = 1; number <= 3000; ++number) {
+      CO_ASSERT_OK(co_await Append(number, 0, 3000));
+      if (number > 300) co_await Delete(number - 300);
+      co_await process().Sleep(30ms);
+    }
+  });
+  EXPECT_GT(simulator().GetTracePointCount("storage.container_recycled"), 30U);
+  EXPECT_GT(simulator().GetTracePointCount("storage.index_checkpointed"), 2U);
+  EXPECT_EQ(simulator().GetTracePointCount("storage.container_compacted"), 0U);
+  EXPECT_LT(disk().GetUsedBytes("/data/index"), 2 * kKiB);
+  EXPECT_LT(disk().GetUsedBytes(), 4 * kMiB);
+}
+
+TEST_F(LocalStoreTest, ReturnsTheSpaceOfOldGarbage) {
+  RunInStore([&]() -> Task<> {
+    for (uint64_t number = 1; number <= 500; ++number)
+      CO_ASSERT_OK(co_await Append(number, 0, 20'000));
+    for (uint64_t number = 1; number <= 500; ++number) {
+      if (number % 10 != 0) co_await Delete(number);
+    }
+    co_await process().Sleep(2min);
+    EXPECT_LT(disk().GetUsedBytes(), 1'200'000U);
+    const uint64_t compaction_count = simulator().GetTracePointCount("storage.container_compacted");
+    co_await process().Sleep(5min);
+    EXPECT_EQ(simulator().GetTracePointCount("storage.container_compacted"), compaction_count);
+    for (uint64_t number = 10; number <= 500; number += 10) {
+      EXPECT_OK(co_await ReadAndCompare(number, 0, 20'000));
+    }
+  });
+}
+
+TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
+  RunInStore([&]() -> Task<> {
+    uint64_t number = 0;
+    for (int value = pb::SpaceClass_MIN; value <= pb::SpaceClass_MAX; ++value) {
+      const uint64_t used_bytes = store().GetUsedBytes();
+      Status status;
+      while (status) status = co_await Append(++number, 0, 100'000, pb::SpaceClass(value));
+      EXPECT_ERROR(status, ErrorCode::kNoSpace);
+      EXPECT_GT(store().GetUsedBytes() - used_bytes, value == 0 ? 40 * kMiB : 2 * kMiB);
+      EXPECT_TRUE(store().is_full());
+    }
+    // No container dies, so only compaction on the exhausted node can free space.
+    for (uint64_t deleted = 1; deleted <= number; deleted += 2) co_await Delete(deleted);
+    for (int count = 0; count < 100; ++count) {
+      CO_ASSERT_OK(co_await Append(++number, 0, 100'000));
+      EXPECT_LE(disk().GetUsedBytes(), 64 * kMiB);
+    }
+    co_await process().Sleep(1s);
+    EXPECT_FALSE(store().is_full());
+  });
+}
+
+TEST_F(LocalStoreTest, ContinuesAfterTheDiskWasFull) {
+  const uint64_t disk_id = store().disk_id();
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, 10'000));
+    CO_ASSERT_OK(co_await Append(2, 0, 10'000));
+    disk().SetFaults({.is_full = true});
+    EXPECT_ERROR(co_await Append(1, 10'000, 10'000), ErrorCode::kNoSpace);
+    EXPECT_TRUE(store().is_full());
+    EXPECT_OK(co_await ReadAndCompare(1, 0, 10'000));
+    co_await Delete(2);
+    co_await process().Sleep(1min);
+    disk().SetFaults({});
+    co_await process().Sleep(12s);
+    EXPECT_FALSE(store().is_full());
+    EXPECT_OK(co_await Append(1, 10'000, 10'000));
+  });
+  process().CutPower();
+  Reopen();
+  EXPECT_EQ(store().disk_id(), disk_id);
+  RunInStore([&]() -> Task<> {
+    EXPECT_OK(co_await ReadAndCompare(1, 0, 20'000));
+    EXPECT_THAT(co_await ListSegments(), testing::ElementsAre(1));
+  });
+}
+
+TEST_F(LocalStoreTest, AdmitsNothingAfterAFailedSync) {
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, 100));
+    disk().SetFaults({.write_error_probability = 1});
+    EXPECT_ERROR(co_await Append(1, 100, 100), ErrorCode::kIo);
+    disk().SetFaults({});
+    EXPECT_ERROR(co_await store().WaitForFailure(), ErrorCode::kIo);
+    EXPECT_ERROR(co_await Append(1, 100, 100), ErrorCode::kUnavailable);
+    CO_ASSERT_EQ(co_await GetLength(1), 100U);
+  });
+}
+
+}  // namespace
+}  // namespace epochfs

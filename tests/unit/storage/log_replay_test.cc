@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "unit/storage/store_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kSegmentCount = 30;
+constexpr size_t kSegmentSize = 20'000;
+
+// Starts with a killed store whose log tail has three containers, and one commit for each segment.
+class LogReplayTest : public testing::Test, public StoreFixture {
+ protected:
+  LogReplayTest() {
+    RunInStore([&]() -> Task<> {
+      for (uint64_t number = 1; number <= kSegmentCount; ++number) {
+        CO_ASSERT_OK(co_await Append(number, 0, kSegmentSize));
+      }
+      co_await process().Sleep(2s);
+    });
+    process().Crash();
+  }
+
+  bool HasReportedLoss() { return store().disk_id() != original_disk_id_; }
+  SimulatedFile& GetContainerFile(size_t index) {
+    return *disk().FindFile(disk().ListFiles(kContainerDirectory).at(index));
+  }
+  std::vector<uint64_t> ReopenAndListUnreadableSegments() {
+    Reopen();
+    std::vector<uint64_t> numbers;
+    RunInStore([&]() -> Task<> {
+      for (uint64_t number = 1; number <= kSegmentCount; ++number) {
+        if (!co_await ReadAndCompare(number, 0, kSegmentSize)) numbers.push_back(number);
+      }
+    });
+    return numbers;
+  }
+  void RemoveFiles(const std::string& prefix) {
+    SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();
+    std::erase_if(snapshot, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+    disk().RestoreSnapshot(snapshot);
+  }
+
+ private:
+  uint64_t original_disk_id_ = store().disk_id();
+};
+
+// The parameter is a segment: in the middle of a container, last in one, and last in the log.
+class DamagedRecordTest : public LogReplayTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Positions, DamagedRecordTest, testing::Values(5, 13, kSegmentCount));
+
+TEST_P(DamagedRecordTest, DamagedPayloadKeepsTheLength) {
+  ASSERT_EQ(disk().CorruptPattern(MakePayload(SegmentId{GetParam()}, 800, 16)), 1U);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::ElementsAre(GetParam()));
+  EXPECT_FALSE(HasReportedLoss());
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_EQ(co_await GetLength(GetParam()), kSegmentSize);
+    EXPECT_ERROR(co_await ReadAndCompare(GetParam(), 0, 1), ErrorCode::kCorrupt);
+    EXPECT_OK(co_await ReadAndCompare(GetParam(), kChecksumBlockSize, 1));
+  });
+  EXPECT_TRUE(store().damage().segments.contains(GetKey(GetParam())));
+}
+
+TEST_P(DamagedRecordTest, DamagedHeaderIsALossThatLaterRestartsRemember) {
+  ASSERT_EQ(disk().CorruptPattern(MakeRecord(SegmentId{GetParam()}, 0, 1).metadata), 1U);
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::ElementsAre(GetParam()));
+    EXPECT_TRUE(HasReportedLoss());
+  }
+}
+
+TEST_F(LogReplayTest, UsesTheSecondCopyOfAContainerHeader) {
+  GetContainerFile(1).CorruptByte(10);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::IsEmpty());
+  EXPECT_FALSE(HasReportedLoss());
+}
+
+TEST_F(LogReplayTest, ReportsTheLossOfBothContainerHeaders) {
+  GetContainerFile(2).CorruptByte(10);
+  GetContainerFile(2).CorruptByte((kContainerHeaderSize / 2) + 10);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::Contains(kSegmentCount));
+  EXPECT_TRUE(HasReportedLoss());
+}
+
+TEST_F(LogReplayTest, ReportsAMissingContainerOfTheTail) {
+  RemoveFiles(disk().ListFiles(kContainerDirectory).at(1));
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::Contains(20));
+  EXPECT_TRUE(HasReportedLoss());
+}
+
+TEST_F(LogReplayTest, ReportsAMissingContainerOfTheIndex) {
+  Reopen();
+  process().Crash();
+  RemoveFiles(disk().ListFiles(kContainerDirectory).at(2));
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::Contains(kSegmentCount));
+  EXPECT_TRUE(HasReportedLoss());
+  EXPECT_TRUE(store().damage().is_scrub_needed);
+}
+
+TEST_F(LogReplayTest, RebuildsAMissingIndex) {
+  Reopen();
+  process().Crash();
+  RemoveFiles("/data/index");
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::IsEmpty());
+  EXPECT_TRUE(HasReportedLoss());
+}
+
+}  // namespace
+}  // namespace epochfs
