@@ -1,6 +1,7 @@
 #include "storage/storage_node.h"
 
 #include "base/metrics.h"
+#include "map/backup_mirror.h"
 #include "map/map_relay.h"
 #include "storage/disk_identity.h"
 #include "storage/repair/group_tracker.h"
@@ -33,6 +34,7 @@ class NodeInstance {
     CO_RETURN_IF_ERROR(co_await store_.Open());
     // Committed ranges are readable from here on, even while the map service is unavailable.
     relay_.RegisterMethods(server_);
+    backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
     CO_RETURN_IF_ERROR(co_await JoinCluster());
@@ -160,6 +162,7 @@ class NodeInstance {
   MapServiceClient map_client_{connections_, server_options_.map_addresses};
   MapFollower follower_{rpc_, {.source_addresses = server_options_.map_addresses}};
   MapRelay relay_{runtime_, follower_.history()};
+  BackupMirror backup_mirror_{runtime_, server_options_.data_directory};
   NodeEpoch node_epoch_{follower_};
   HeartbeatSender heartbeats_{map_client_, [this] { return BuildHeartbeat(); }};
 

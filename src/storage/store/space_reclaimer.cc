@@ -14,11 +14,6 @@ constexpr Duration kCompactionRetryDelay = 10s;
 
 // A compaction itself leaves up to this much padding, so less is not worth it.
 constexpr uint64_t kMinGarbageBytes = 4 * kDiskBlockSize;
-// The least share of garbage in a victim: when appends are about to wait; when the victim is old;
-// and when three quarters of the space for file data is occupied.
-constexpr double kUrgentGarbageRatio = 1.0 / 20;
-constexpr double kOldGarbageRatio = 1.0 / 2;
-constexpr double kPressureGarbageRatio = 7.0 / 8;
 
 }  // namespace
 
@@ -81,35 +76,40 @@ Task<Status> SpaceReclaimer::CompactContainer(ContainerHeader container) {
   co_return co_await ReleaseDeadContainers();
 }
 
+SpaceReclaimer::Pressure SpaceReclaimer::GetPressure() const {
+  const uint64_t occupied_bytes = containers_.occupied_bytes() + containers_.reserved_bytes();
+  const uint64_t used_bytes = index_.usage().live_bytes() + writer_.pending_bytes();
+  if (occupied_bytes + kMaxRecordSize > limits_.file_data_limit() &&
+      containers_.occupied_bytes() > used_bytes + (limits_.garbage_allowance() / 2)) {
+    return Pressure::kUrgent;
+  }
+  return occupied_bytes > limits_.file_data_limit() / 4 * 3 ? Pressure::kModerate : Pressure::kNone;
+}
+
+double SpaceReclaimer::GetMinGarbageRatio(const Container& container, Pressure pressure,
+                                          TimePoint now) {
+  if (pressure == Pressure::kUrgent) return 1.0 / 20;
+  // The periodic checkpoints release it soon, without writing the rows of young segments.
+  if (container.is_sealed && container.header.log == LogKind::kDeletion) return 1;
+  if (now - container.last_write_time >= kOldContainerAge) return 1.0 / 2;
+  return container.is_sealed && pressure == Pressure::kModerate ? 7.0 / 8 : 1;
+}
+
 const Container* SpaceReclaimer::ChooseVictim() const {
   const TimePoint now = runtime_.GetTime();
-  const UsageTable& usage = index_.usage();
-  const uint64_t occupied_bytes = containers_.occupied_bytes() + containers_.reserved_bytes();
-  const bool has_pressure = occupied_bytes > limits_.file_data_limit() / 4 * 3;
-  const bool is_urgent = occupied_bytes + kMaxRecordSize > limits_.file_data_limit() &&
-                         containers_.occupied_bytes() > usage.live_bytes() +
-                                                            writer_.pending_bytes() +
-                                                            (limits_.garbage_allowance() / 2);
+  const Pressure pressure = GetPressure();
   const Container* victim = nullptr;
-  double victim_ratio = kUrgentGarbageRatio;
+  double victim_ratio = 0;
   for (const auto& [id, container] : containers_.containers()) {
-    const uint64_t used_bytes = usage.GetLiveBytes(id) + container.unsynced_bytes;
+    const uint64_t used_bytes = index_.usage().GetLiveBytes(id) + container.unsynced_bytes;
     if (container.size < used_bytes + kMinGarbageBytes) continue;
     const double ratio =
         1 - (static_cast<double>(used_bytes) / static_cast<double>(container.size));
-    const bool is_old = now - container.last_write_time >= kOldContainerAge;
-    // A deletion container is released after the next periodic checkpoints anyway.
-    const bool is_cheap = container.is_sealed && container.header.log != LogKind::kDeletion &&
-                          ratio >= kPressureGarbageRatio;
-    if (ratio <= victim_ratio ||
-        !(is_urgent || (is_old && ratio >= kOldGarbageRatio) || (has_pressure && is_cheap))) {
-      continue;
-    }
-    if (const auto retry = retry_times_.find(id);
-        retry == retry_times_.end() || retry->second <= now) {
-      victim = &container;
-      victim_ratio = ratio;
-    }
+    if (ratio <= std::max(victim_ratio, GetMinGarbageRatio(container, pressure, now))) continue;
+    const auto retry = retry_times_.find(id);
+    if (retry != retry_times_.end() && now < retry->second) continue;
+    victim = &container;
+    victim_ratio = ratio;
   }
   return victim;
 }

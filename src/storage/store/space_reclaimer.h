@@ -35,6 +35,15 @@ class SpaceReclaimer {
   Condition& space_released() { return space_released_; }
 
  private:
+  enum class Pressure : uint8_t {
+    kNone,
+    kModerate,  // Three quarters of the space for file data is occupied.
+    kUrgent,    // Appends are about to wait for garbage to be reclaimed.
+  };
+
+  Pressure GetPressure() const;
+  // A container is compacted only if its share of garbage exceeds the result.
+  static double GetMinGarbageRatio(const Container& container, Pressure pressure, TimePoint now);
   Task<Status> ReleaseDeadContainers();
   // Returns the container with the largest share of garbage that is worth compacting now, if any.
   const Container* ChooseVictim() const;

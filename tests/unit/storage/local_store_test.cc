@@ -111,11 +111,12 @@ TEST_F(LocalStoreTest, ShortLivedSegmentsNeedNoCompactionAndNoIndexRows) {
       co_await process().Sleep(30ms);
     }
   });
-  EXPECT_GT(simulator().GetTracePointCount("storage.container_recycled"), 30U);
+  EXPECT_GT(simulator().GetTracePointCount("storage.container_recycled"), 15U);
   EXPECT_GT(simulator().GetTracePointCount("storage.index_checkpointed"), 2U);
   EXPECT_EQ(simulator().GetTracePointCount("storage.container_compacted"), 0U);
   EXPECT_LT(disk().GetUsedBytes("/data/index"), 2 * kKiB);
-  EXPECT_LT(disk().GetUsedBytes(), 4 * kMiB);
+  // Of 12 MiB written: three data containers, four of the deletion log, and two free files.
+  EXPECT_LT(disk().GetUsedBytes(), 5 * kMiB);
 }
 
 TEST_F(LocalStoreTest, ReturnsTheSpaceOfOldGarbage) {

@@ -6,7 +6,7 @@ namespace epochfs {
 namespace {
 
 constexpr uint64_t kSegmentCount = 30;
-constexpr size_t kSegmentSize = 20'000;
+constexpr size_t kSegmentSize = 40'000;
 
 // Starts with a killed store whose log tail has three containers, and one commit for each segment.
 class LogReplayTest : public testing::Test, public StoreFixture {

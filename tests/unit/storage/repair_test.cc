@@ -1,0 +1,154 @@
+#include "map/heartbeat_sender.h"
+#include "rpc/rpc_server.h"
+#include "unit/storage/group_test_fixture.h"
+
+namespace epochfs {
+namespace {
+
+class RepairTest : public GroupTestFixture {
+ protected:
+  // The caches are smaller than one write buffer, so the first read of a record goes to the disk.
+  RepairTest()
+      : GroupTestFixture({.node_count = 3,
+                          .node = {.quota_bytes = 64 * kMiB,
+                                   .memory_budget_bytes = 256 * kKiB,
+                                   .scrub_interval = 4min}}) {
+    simulator().Run([&]() -> Task<> {
+      for (uint64_t offset = 0; offset < kLength; offset += kRecordSize) {
+        EXPECT_OK(co_await AppendToAllMembers(grant_, offset, kRecordSize));
+      }
+    });
+  }
+
+  void CorruptRecord(NodeId node_id, uint64_t record_index) {
+    const std::string pattern =
+        MakePayload(SegmentId{grant_.segment_id()}, record_index * kRecordSize, 16);
+    EXPECT_GT(GetProcess(node_id).disk().CorruptPattern(pattern), 0U);
+  }
+
+  // Starts a metadata server that references only grant_'s segment.
+  void StartAuthority() {
+    simulator().AddProcess("metadata").Start([this](Runtime& runtime) -> Task<> {
+      const ServerOptions options = cluster().MakeServerOptions("metadata");
+      RpcServer server(runtime, options.keyring);
+      server.Register(kFindUnreferencedSegments,
+                      [this](CallContext&, const pb::FindUnreferencedSegmentsRequest& request)
+                          -> Task<Result<pb::FindUnreferencedSegmentsResponse>> {
+                        pb::FindUnreferencedSegmentsResponse response;
+                        for (const uint64_t id : request.segment_ids()) {
+                          if (id != grant_.segment_id()) response.add_segment_ids(id);
+                        }
+                        co_return response;
+                      });
+      CO_ASSERT_OK(server.Listen(options.address));
+      ConnectionPool pool(runtime, options.keyring);
+      MapServiceClient client(pool, options.map_addresses);
+      pb::StartMetadataServerRequest request;
+      request.set_name(options.name);
+      request.set_address(options.address);
+      request.set_failure_domain(options.failure_domain);
+      CO_ASSERT_OK(co_await client.StartMetadataServer(request));
+      HeartbeatSender heartbeats(client, [] { return pb::HeartbeatRequest(); });
+      EXPECT_OK(co_await heartbeats.Run());
+    });
+  }
+
+  static constexpr uint64_t kLength = 3 * kRecordSize;
+};
+
+TEST_F(RepairTest, ReadOfADamagedRecordFailsAndStartsItsRepair) {
+  simulator().Run([&]() -> Task<> {
+    CorruptRecord(node_a_, 1);
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, grant_, kLength), ErrorCode::kCorrupt);
+    co_await Sleep(1s);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+    co_await RestartNode(node_a_);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, ScrubRepairsADifferentRecordOnEachMember) {
+  simulator().Run([&]() -> Task<> {
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      CorruptRecord(group_.node_ids[index], index);
+    co_await Sleep(5min);
+    for (const NodeId node_id : group_.node_ids)
+      EXPECT_OK(co_await ReadAndCompare(node_id, grant_, kLength));
+  });
+  EXPECT_EQ(simulator().GetTracePointCount("storage.record_repaired"), 3U);
+}
+
+TEST_F(RepairTest, VerificationBypassesTheCache) {
+  simulator().Run([&]() -> Task<> {
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+    CorruptRecord(node_a_, 2);
+    pb::VerifySegmentsRequest request;
+    request.add_segments()->set_segment_id(grant_.segment_id());
+    request.mutable_segments(0)->set_group_id(grant_.group_id());
+    request.add_segments();
+    for (const bool is_corrupt : {true, false}) {
+      CO_ASSERT_OK_AND_ASSIGN(
+          const auto response,
+          co_await server().Call(kVerifySegments, GetAddress(node_a_), request));
+      EXPECT_EQ(response.replicas(0).is_corrupt(), is_corrupt);
+      EXPECT_EQ(response.replicas(0).length(), kLength);
+      EXPECT_EQ(response.replicas(1).length(), 0U);
+      co_await Sleep(1s);
+    }
+  });
+}
+
+TEST_F(RepairTest, CatchUpCombinesTwoDamagedCopies) {
+  simulator().Run([&]() -> Task<> {
+    CorruptRecord(node_b_, 0);
+    CorruptRecord(node_c_, 1);
+    simulator().network().Partition(GetProcess(node_b_), GetProcess(node_c_));
+    co_await RestartWithEmptyDisk(node_a_);
+    CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, DamagedIndexIsRebuiltWithoutOtherNodes) {
+  simulator().Run([&]() -> Task<> {
+    co_await Sleep(1min);
+    for (const NodeId node_id : group_.node_ids) GetProcess(node_id).Crash();
+    SimulatedDisk& disk = GetProcess(node_a_).disk();
+    for (const std::string& path : disk.ListFiles("/data/index"))
+      disk.FindFile(path)->CorruptByte(0);
+    co_await RestartNode(node_a_);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+  EXPECT_EQ(simulator().GetTracePointCount("storage.disk_check_failed"), 1U);
+}
+
+TEST_F(RepairTest, SegmentThatALateAppendRestoredIsCollectedOnceItsAuthorityAnswers) {
+  simulator().Run([&]() -> Task<> {
+    const pb::SegmentGrant orphan = GrantSegment(group_.group_id);
+    CO_ASSERT_OK(co_await DeleteSegment(node_a_, orphan));
+    CO_ASSERT_OK(co_await Append(node_a_, orphan, 0, kRecordSize));
+    co_await Sleep(2min);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, orphan, kRecordSize));
+    StartAuthority();
+    co_await Sleep(40s);
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, orphan, kRecordSize), ErrorCode::kNotFound);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, CatchUpFindsMissedDeletions) {
+  StartAuthority();
+  simulator().Run([&]() -> Task<> {
+    const pb::SegmentGrant orphan = GrantSegment(group_.group_id);
+    CO_ASSERT_OK(co_await Append(node_a_, orphan, 0, kRecordSize));
+    co_await Sleep(10s - simulator().elapsed());
+    CO_ASSERT_OK(co_await ReadAndCompare(node_a_, orphan, kRecordSize));
+    co_await RestartNode(node_a_);
+    co_await Sleep(3s);
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, orphan, kRecordSize), ErrorCode::kNotFound);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+}  // namespace
+}  // namespace epochfs
