@@ -32,6 +32,9 @@ class Node:
     role: str
     pid: int | None
     data_directory: Path
+    host: str
+    address: str
+    metrics_address: str
 
 
 class Cluster:
@@ -95,7 +98,7 @@ class Cluster:
 
     def list_nodes(self, role: str | None = None) -> list[Node]:
         return [
-            Node(row["name"], row["role"], row["pid"], Path(row["data_directory"]))
+            Node(**(row | {"data_directory": Path(row["data_directory"])}))
             for row in self.run_json("cluster", "ps", self.directory)
             if role in (None, row["role"])
         ]
