@@ -70,6 +70,8 @@ class Transaction {
   // The store assigns the record number. Fails with kNoSpace if the record grows the namespace
   // and the space for that is exhausted.
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
+  // Journals that the feed no longer needs the journal for the records through `last_record`.
+  virtual void ReleaseFeedRecords(uint64_t last_record) = 0;
 
   // Runs `effect` synchronously if the body succeeds, before any other body. A body changes
   // memory outside the store only this way. Effects must not start a transaction inline.

@@ -102,12 +102,14 @@ Task<Status> StorageClient::DeleteFromNode(NodeId node_id, std::vector<SegmentLo
   co_return Status{};
 }
 
+const ClusterMap& StorageClient::map() const { return map_follower_.map(); }
+
 Epoch StorageClient::GetEpoch() const { return map_follower_.epoch(); }
 
 Task<> StorageClient::WaitForEpoch(Epoch epoch) { return map_follower_.WaitForEpoch(epoch); }
 
 const ReplicaGroup* StorageClient::FindGroup(GroupId group_id) const {
-  return map_follower_.map().FindGroup(group_id);
+  return map().FindGroup(group_id);
 }
 
 StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) const {
@@ -129,7 +131,7 @@ StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) const {
 }
 
 NodeHealth StorageClient::GetNodeHealth(NodeId node_id) const {
-  const pb::NodeInfo* node = map_follower_.map().FindNode(node_id);
+  const pb::NodeInfo* node = map().FindNode(node_id);
   if (node == nullptr || !node->is_up()) return NodeHealth::kDown;
   const bool is_suspect =
       !suspect_nodes_.empty() && suspect_nodes_.Contains(node_id, runtime().GetTime());
@@ -137,7 +139,7 @@ NodeHealth StorageClient::GetNodeHealth(NodeId node_id) const {
 }
 
 const Address* StorageClient::FindAddress(NodeId node_id) const {
-  const pb::NodeInfo* node = map_follower_.map().FindNode(node_id);
+  const pb::NodeInfo* node = map().FindNode(node_id);
   return node != nullptr ? &node->address() : nullptr;
 }
 

@@ -15,6 +15,7 @@
 
 namespace epochfs {
 
+class ClusterMap;
 class MapFollower;
 class MapServiceClient;
 
@@ -77,6 +78,8 @@ class StorageClient {
   // Affects only ListReadSources: one slow read is no reason for writers to change segments.
   void MarkSlowForReads(NodeId node_id) { slow_read_nodes_.Add(node_id, runtime().GetTime()); }
 
+  const ClusterMap& map() const;
+  const RpcClient& rpc() const { return rpc_; }
   Runtime& runtime() const { return rpc_.runtime(); }
   SuspectNodes& suspect_nodes() { return suspect_nodes_; }
   LatencyEstimator& append_latency() { return append_latency_; }

@@ -1,0 +1,120 @@
+#include "feed/feed_client.h"
+
+#include <algorithm>
+
+#include "runtime/backoff.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kCallTimeout = kMaxFeedWait + 2s;
+
+pb::FeedConsumerRequest MakeConsumerRequest(std::string name) {
+  pb::FeedConsumerRequest request;
+  request.set_consumer_name(std::move(name));
+  return request;
+}
+
+}  // namespace
+
+FeedClient::FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> map_service,
+                       Registration registration, Duration retry_timeout)
+    : map_service_(std::move(map_service)),
+      retry_timeout_(retry_timeout),
+      rpc_(pool, std::move(registration.identity)),
+      map_follower_(rpc_, {.source = MapSource::kRelays,
+                           .source_addresses = std::move(registration.relay_addresses)}),
+      storage_(rpc_, map_follower_) {}
+
+Task<Result<std::unique_ptr<FeedClient>>> FeedClient::Connect(ConnectionPool& pool,
+                                                              std::vector<Address> map_addresses,
+                                                              Duration retry_timeout) {
+  auto map_service = std::make_unique<MapServiceClient>(pool, std::move(map_addresses));
+  CO_ASSIGN_OR_RETURN(Registration registration, co_await map_service->RegisterInstance());
+  const Epoch epoch = registration.epoch;
+  std::unique_ptr<FeedClient> client(
+      new FeedClient(pool, std::move(map_service), std::move(registration), retry_timeout));
+  CO_RETURN_IF_ERROR(co_await client->map_follower_.WaitForEpoch(epoch, retry_timeout));
+  co_return client;
+}
+
+template <typename Request, typename Response>
+Task<Result<Response>> FeedClient::CallShard(const Method<Request, Response>& method,
+                                             Request request, Bytes* response_payload) {
+  const TimePoint start_time = rpc_.runtime().GetTime();
+  Backoff backoff(rpc_.runtime(), 20ms, 500ms);
+  while (true) {
+    const pb::ShardAssignment* shard = map_follower_.map().FindShard(ShardId{request.shard_id()});
+    if (shard == nullptr) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
+                          request.shard_id(), shard_count());
+    }
+    Result<Response> response = MakeError(ErrorCode::kUnavailable, "no active server");
+    if (shard->active().instance_id() != 0) {
+      response =
+          co_await rpc_.Call(method, shard->active().address(), request,
+                             {.timeout = kCallTimeout, .response_payload = response_payload});
+    }
+    if (response || !IsTransientError(response.error().code)) co_return response;
+    if (rpc_.runtime().GetTime() - start_time >= retry_timeout_) {
+      co_return MakeError(ErrorCode::kUnavailable, "shard={} was unavailable for {:.0f} s: {}",
+                          request.shard_id(), ToSeconds(retry_timeout_), response.error().message);
+    }
+    map_follower_.Refresh();
+    co_await map_follower_.WaitForChange(backoff.TakeNextDelay());
+  }
+}
+
+template <typename Request, typename Response>
+Task<Result<std::vector<Response>>> FeedClient::CallEveryShard(
+    const Method<Request, Response>& method, Request request) {
+  std::vector<Task<Result<Response>>> calls;
+  for (uint32_t shard_index = 0; shard_index < shard_count(); ++shard_index) {
+    request.set_shard_id(shard_index);
+    calls.push_back(CallShard(method, request));
+  }
+  std::vector<Response> responses;
+  for (Result<Response>& response : co_await WaitForAll(std::move(calls))) {
+    CO_ASSIGN_OR_RETURN(responses.emplace_back(), std::move(response));
+  }
+  co_return responses;
+}
+
+Task<Status> FeedClient::RegisterConsumer(std::string name) {
+  CO_RETURN_IF_ERROR(
+      co_await CallEveryShard(kRegisterConsumer, MakeConsumerRequest(std::move(name))));
+  co_return Status{};
+}
+
+Task<Status> FeedClient::DeregisterConsumer(std::string name) {
+  CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await GetStatus());
+  const auto has_consumer = [&](const pb::FeedStatus& shard) {
+    return std::ranges::count(shard.cursors(), name, &pb::FeedCursor::consumer_name) > 0;
+  };
+  if (std::ranges::none_of(shards, has_consumer)) {
+    co_return MakeError(ErrorCode::kNotFound, "consumer \"{}\" is not registered", name);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await CallEveryShard(kDeregisterConsumer, MakeConsumerRequest(std::move(name))));
+  co_return Status{};
+}
+
+Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_t through_record) {
+  pb::AcknowledgeFeedRequest request;
+  request.set_shard_id(ToInteger(shard_id));
+  request.set_consumer_name(std::move(name));
+  request.set_through_record(through_record);
+  CO_RETURN_IF_ERROR(co_await CallShard(kAcknowledgeFeed, std::move(request)));
+  co_return Status{};
+}
+
+Task<Result<std::vector<pb::FeedStatus>>> FeedClient::GetStatus() {
+  return CallEveryShard(kGetFeedStatus, pb::GetFeedStatusRequest());
+}
+
+Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,
+                                                        Bytes* payload) {
+  return CallShard(kReadFeed, std::move(request), payload);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "feed/feed_methods.h"
+#include "map/map_follower.h"
+#include "map/map_service_client.h"
+#include "stream/storage_client.h"
+
+namespace epochfs {
+
+// One instance's access to the change feed of every shard. Read records with FeedConsumer.
+// Each call retries through reconnects and failovers; after `retry_timeout` it fails with
+// kUnavailable and may be repeated.
+class FeedClient {
+ public:
+  static constexpr Duration kDefaultRetryTimeout = 60s;
+
+  // `pool` has Role::kConsumer or Role::kAdmin, and must outlive the client.
+  static Task<Result<std::unique_ptr<FeedClient>>> Connect(
+      ConnectionPool& pool, std::vector<Address> map_addresses,
+      Duration retry_timeout = kDefaultRetryTimeout);
+  // Ends the instance. Without this call, the map service ends it later.
+  Task<Status> Close() { return map_service_->EndInstance(); }
+
+  // Shards are numbered from 0.
+  uint32_t shard_count() const { return map_follower_.map().shard_count(); }
+
+  // Registers `name` on every shard that lacks it, starting at that shard's next record.
+  // A name has 1 to 64 letters, digits, '.', '_' and '-'.
+  Task<Status> RegisterConsumer(std::string name);
+  // Fails with kNotFound if no shard has `name`.
+  Task<Status> DeregisterConsumer(std::string name);
+  // Cumulative and durable. Fails with kOutOfRange for a record beyond the end.
+  Task<Status> Acknowledge(std::string name, ShardId shard_id, uint64_t through_record);
+  // Returns each shard's last record and cursors, indexed by shard.
+  Task<Result<std::vector<pb::FeedStatus>>> GetStatus();
+
+ private:
+  friend class FeedConsumer;
+
+  FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> map_service,
+             Registration registration, Duration retry_timeout);
+
+  Task<Result<pb::ReadFeedResponse>> ReadFeed(pb::ReadFeedRequest request, Bytes* payload);
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallShard(const Method<Request, Response>& method, Request request,
+                                   Bytes* response_payload = nullptr);
+  template <typename Request, typename Response>
+  Task<Result<std::vector<Response>>> CallEveryShard(const Method<Request, Response>& method,
+                                                     Request request);
+
+  std::unique_ptr<MapServiceClient> map_service_;
+  Duration retry_timeout_;
+  RpcClient rpc_;
+  MapFollower map_follower_;
+  StorageClient storage_;
+};
+
+}  // namespace epochfs

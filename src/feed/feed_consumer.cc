@@ -1,0 +1,99 @@
+#include "feed/feed_consumer.h"
+
+#include <algorithm>
+
+#include "feed/feed_block.h"
+
+namespace epochfs {
+namespace {
+
+// A consumer at the end of the feed polls no more often, so that the shard sends one reply for many
+// journal entries.
+constexpr Duration kMinPollInterval = 10ms;
+
+}  // namespace
+
+Task<Result<FeedBatch>> FeedConsumer::ReadBatch(Duration max_wait) {
+  if (fetched_blocks_.empty()) {
+    CO_ASSIGN_OR_RETURN(const Bytes live_records, co_await FetchRecords(max_wait));
+    if (fetched_blocks_.empty()) co_return ParseBatch(live_records);
+  }
+  const auto& [block, compressed] = fetched_blocks_.front();
+  CO_ASSIGN_OR_RETURN(const Bytes archived_records, DecompressFeedBlock(block, compressed));
+  CO_ASSIGN_OR_RETURN(FeedBatch batch, ParseBatch(archived_records));
+  fetched_blocks_.pop_front();
+  co_return batch;
+}
+
+Task<Status> FeedConsumer::AcknowledgeDelivered() {
+  return client_.Acknowledge(name_, shard_id_, std::max<uint64_t>(next_record_, 1) - 1);
+}
+
+// Returns the records that the shard sent, or fills fetched_blocks_.
+Task<Result<Bytes>> FeedConsumer::FetchRecords(Duration max_wait) {
+  Runtime& runtime = client_.rpc_.runtime();
+  if (max_wait > 0s && next_record_ > last_record_) {
+    co_await runtime.Sleep(std::max<Duration>(next_poll_time_ - runtime.GetTime(), 0s));
+  }
+  pb::ReadFeedRequest request;
+  request.set_shard_id(ToInteger(shard_id_));
+  request.set_consumer_name(name_);
+  request.set_start_record(next_record_);
+  request.set_max_wait_ms(std::clamp<Duration>(max_wait, 0s, kMaxFeedWait) / 1ms);
+  Bytes payload;
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client_.ReadFeed(request, &payload));
+  next_poll_time_ = runtime.GetTime() + kMinPollInterval;
+  next_record_ = response.start_record();
+  last_record_ = response.last_record();
+  CO_RETURN_IF_ERROR(co_await FetchBlocks(response));
+  co_return payload;
+}
+
+Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
+  std::vector<Task<Result<Bytes>>> reads;
+  for (const pb::FeedBlock& block : response.blocks()) {
+    reads.push_back(ReadFeedBlock(client_.storage_, block));
+  }
+  auto results = co_await client_.rpc_.runtime().RunWithTimeout(WaitForAll(std::move(reads)),
+                                                                client_.retry_timeout_);
+  if (!results) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the storage nodes that archive record={} of shard={} are unavailable",
+                        next_record_, shard_id_);
+  }
+  for (const Result<Bytes>& result : *results) {
+    if (HasErrorCode(result, ErrorCode::kNotFound)) {
+      co_return MakeError(ErrorCode::kOutOfRange, "record={} of shard={} is not retained: {}",
+                          next_record_, shard_id_, result.error().message);
+    }
+    CO_RETURN_IF_ERROR(result);
+  }
+  for (int index = 0; index < response.blocks_size(); ++index) {
+    fetched_blocks_.emplace_back(response.blocks(index), *std::move((*results)[index]));
+  }
+  co_return Status{};
+}
+
+Result<FeedBatch> FeedConsumer::ParseBatch(const Bytes& serialized_batch) {
+  FeedBatch batch{.last_record = last_record_,
+                  .arena = std::make_unique<google::protobuf::Arena>()};
+  auto& parsed = *google::protobuf::Arena::CreateMessage<pb::FeedRecordBatch>(batch.arena.get());
+  if (!parsed.ParseFromArray(serialized_batch.data(), static_cast<int>(serialized_batch.size()))) {
+    return MakeError(ErrorCode::kCorrupt, "malformed batch at record={} of shard={}", next_record_,
+                     shard_id_);
+  }
+  batch.records.reserve(parsed.records_size());
+  for (const pb::FeedRecord& record : parsed.records()) {
+    if (batch.records.empty() && record.record() < next_record_) continue;
+    const uint64_t expected_record = next_record_ + batch.records.size();
+    if (record.record() != expected_record) {
+      return MakeError(ErrorCode::kCorrupt, "shard={} sent record={}; expected_record={}",
+                       shard_id_, record.record(), expected_record);
+    }
+    batch.records.push_back(&record);
+  }
+  next_record_ += batch.records.size();
+  return batch;
+}
+
+}  // namespace epochfs

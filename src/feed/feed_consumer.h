@@ -1,0 +1,61 @@
+#pragma once
+
+#include <google/protobuf/arena.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "feed/feed_client.h"
+#include "proto/feed_record.pb.h"
+
+namespace epochfs {
+
+// Consecutive records of one shard.
+struct FeedBatch {
+  std::vector<const pb::FeedRecord*> records;  // Owned by `arena`.
+  uint64_t last_record = 0;                    // The end of the shard's feed at the latest request.
+  std::unique_ptr<google::protobuf::Arena> arena;
+};
+
+// Reads one shard's feed for a registered consumer: each record exactly once, in commit order and
+// without gaps, across reconnects and failovers. To follow every shard, run one in a task for each.
+//
+//   FeedConsumer consumer(client, "indexer", shard_id);
+//   CO_ASSIGN_OR_RETURN(const FeedBatch batch, co_await consumer.ReadBatch());
+//   for (const pb::FeedRecord* record : batch.records) Apply(*record);
+//   CO_RETURN_IF_ERROR(co_await consumer.AcknowledgeDelivered());
+class FeedConsumer {
+ public:
+  // Starts at `start_record` or, if it is 0, at the consumer's first unacknowledged record.
+  FeedConsumer(FeedClient& client, std::string name, ShardId shard_id, uint64_t start_record = 0)
+      : client_(client), name_(std::move(name)), shard_id_(shard_id), next_record_(start_record) {}
+
+  // Returns the next records, or none if none is committed within `max_wait` (at most
+  // kMaxFeedWait). One call at a time. A failed or cancelled call consumes nothing.
+  // Fails with kNotFound for an unknown consumer, kOutOfRange if the next record is not retained,
+  // or kUnavailable after the client's retry timeout.
+  Task<Result<FeedBatch>> ReadBatch(Duration max_wait = kMaxFeedWait);
+
+  // Acknowledges every record that ReadBatch has returned. It may overlap a ReadBatch. Each call
+  // is a journal entry, so call it a few times a second rather than for every batch.
+  Task<Status> AcknowledgeDelivered();
+
+ private:
+  Task<Result<Bytes>> FetchRecords(Duration max_wait);
+  Task<Status> FetchBlocks(const pb::ReadFeedResponse& response);
+  Result<FeedBatch> ParseBatch(const Bytes& serialized_batch);
+
+  FeedClient& client_;
+  std::string name_;
+  ShardId shard_id_;
+  uint64_t next_record_;
+  uint64_t last_record_ = 0;
+  TimePoint next_poll_time_;
+  // The archive blocks from next_record_ on, with their compressed bytes.
+  std::deque<std::pair<pb::FeedBlock, Bytes>> fetched_blocks_;
+};
+
+}  // namespace epochfs

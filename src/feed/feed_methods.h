@@ -1,0 +1,36 @@
+// The remote procedures of the change feed. Each is idempotent, is served by the active server of
+// the request's shard, and fails with kWrongServer anywhere else.
+#pragma once
+
+#include "proto/feed.pb.h"
+#include "rpc/method.h"
+
+namespace epochfs {
+
+inline constexpr size_t kMaxConsumerNameLength = 64;
+inline constexpr size_t kMaxConsumerCount = 256;
+inline constexpr Duration kMaxFeedWait = 1s;
+inline constexpr Role kFeedRoles = Role::kConsumer | Role::kAdmin | Role::kServer;
+
+// Starts a consumer at the shard's next record. An existing consumer keeps its cursor.
+inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kRegisterConsumer{
+    {500, "RegisterConsumer", kFeedRoles}};
+
+// Removes a consumer if it exists, which releases the records that only it retained.
+inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kDeregisterConsumer{
+    {501, "DeregisterConsumer", kFeedRoles}};
+
+// Durably advances a cursor; it never moves back. Fails with kNotFound for an unknown consumer, or
+// kOutOfRange for a record beyond the end.
+inline constexpr Method<pb::AcknowledgeFeedRequest, pb::FeedConsumerResponse> kAcknowledgeFeed{
+    {502, "AcknowledgeFeed", kFeedRoles}};
+
+inline constexpr Method<pb::GetFeedStatusRequest, pb::FeedStatus> kGetFeedStatus{
+    {503, "GetFeedStatus", kFeedRoles}};
+
+// A long poll of at most kMaxFeedWait. Fails with kNotFound for an unknown consumer, or kOutOfRange
+// if every consumer has acknowledged start_record or if it is beyond the next record.
+inline constexpr Method<pb::ReadFeedRequest, pb::ReadFeedResponse> kReadFeed{
+    {504, "ReadFeed", kFeedRoles}};
+
+}  // namespace epochfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "feed/feed_archiver.h"
+#include "feed/feed_methods.h"
+#include "proto/map_service.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace epochfs {
+
+// The change feed of one active shard. It archives records from construction on.
+// feed/feed_methods.h states the contract of each handler.
+class FeedService {
+ public:
+  explicit FeedService(const FeedDependencies& dependencies);
+
+  Task<Result<pb::FeedConsumerResponse>> RegisterConsumer(CallContext& context,
+                                                          pb::FeedConsumerRequest& request);
+  Task<Result<pb::FeedConsumerResponse>> DeregisterConsumer(CallContext& context,
+                                                            pb::FeedConsumerRequest& request);
+  Task<Result<pb::FeedConsumerResponse>> AcknowledgeFeed(CallContext& context,
+                                                         pb::AcknowledgeFeedRequest& request);
+  Task<Result<pb::FeedStatus>> GetFeedStatus(CallContext& context,
+                                             pb::GetFeedStatusRequest& request);
+  Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);
+
+  // Adds a warning to `report` if a lagging consumer holds much space.
+  void AddProblems(pb::ShardReport& report) const;
+
+ private:
+  Status SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,
+                       pb::ReadFeedResponse& response, BytesList& payload) const;
+
+  FeedDependencies shard_;
+  FeedArchiver archiver_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/units.h"
+#include "runtime/sync.h"
+
+namespace epochfs {
+
+// The feed records of one journal entry.
+struct FeedChunk {
+  uint64_t first_record = 0;
+  uint64_t last_record = 0;
+  Bytes batch;  // A serialized pb::FeedRecordBatch that does not pin a much larger buffer.
+};
+
+// The acknowledged feed records that only the journal preserves: (released_record, last_record].
+// The shard store fills it on the active server, on a standby and during replay. The feed service
+// reads it, and releases records through Transaction::ReleaseFeedRecords once they are archived or
+// every consumer has acknowledged them.
+class FeedBuffer {
+ public:
+  // Empties the buffer, for a checkpoint whose last record is `last_record`.
+  void Reset(uint64_t last_record);
+  // Call when the entry is acknowledged, before any of its replies. Requires
+  // chunk.first_record == last_record() + 1.
+  void Append(FeedChunk chunk);
+  // Call when an entry with a release is acknowledged.
+  void Release(uint64_t through_record);
+  // Asks the feed service to release the records through `record`, and waits until it has. A
+  // checkpoint that includes `record` may be committed only afterwards.
+  Task<> WaitUntilReleased(uint64_t record);
+  // True if archiving has fallen so far behind that mutations which grow the namespace must fail.
+  bool is_full() const { return size_bytes_ >= kMaxSize; }
+
+  // Returns the chunks from the one that holds `start_record` on, until they exceed `max_bytes`.
+  std::vector<FeedChunk> GetChunks(uint64_t start_record, uint64_t max_bytes) const;
+  bool is_release_needed() const {
+    return size_bytes_ >= kReleaseThreshold || requested_record_ > released_record_;
+  }
+
+  uint64_t released_record() const { return released_record_; }
+  uint64_t last_record() const { return last_record_; }
+  uint64_t size_bytes() const { return size_bytes_; }
+  Condition& appended() { return appended_; }
+  Condition& release_needed() { return release_needed_; }
+
+  static constexpr uint64_t kReleaseThreshold = 8 * kMiB;
+
+ private:
+  static constexpr uint64_t kMaxSize = 256 * kMiB;
+
+  std::deque<FeedChunk> chunks_;
+  uint64_t released_record_ = 0;
+  uint64_t last_record_ = 0;
+  uint64_t requested_record_ = 0;
+  uint64_t size_bytes_ = 0;
+  Condition appended_;
+  Condition release_needed_;
+  Condition released_;
+};
+
+}  // namespace epochfs
