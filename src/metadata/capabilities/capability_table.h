@@ -1,0 +1,99 @@
+// Which session holds which capability on one shard. It is in memory only: a takeover restores the
+// write grants from the stream table, and waits for the other grants to end.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+#include <map>
+
+#include "map/cluster_map.h"
+#include "metadata/capabilities/contention_tracker.h"
+#include "metadata/capabilities/grant_holder.h"
+#include "shard/shard_store.h"
+
+namespace epochfs {
+
+class CapabilityTable {
+ public:
+  using Holders = std::map<InstanceId, HeldGrant>;
+
+  CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch);
+  ~CapabilityTable();
+
+  // Granting. A grant takes effect if `transaction` commits. Any but CAPABILITY_OPEN is omitted
+  // while it is being revoked, a RevocationSet blocks it, or the holder has too many.
+
+  // Adds a grant on the inode of state.attributes() to `state`. Returns false if it is omitted.
+  bool GrantOnInode(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
+                    Epoch file_barrier_epoch, pb::InodeState& state);
+  // Grants CAPABILITY_LOOKUP in `entry`, whose file_type must be set if the name exists.
+  void GrantLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,
+                   std::string_view name, pb::DirectoryEntry& entry);
+  // Grants CAPABILITY_COMPLETE in `state` unless the directory is contended. If it returns true,
+  // the entries of non-directories in the same response need no GrantLookup.
+  bool GrantComplete(Transaction& transaction, GrantHolder& holder, pb::InodeState& state);
+  // Ends the holder's CAPABILITY_LOOKUP on an entry that its own request removes.
+  void EndLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,
+                 std::string_view name);
+  // Returns the barrier of a new grant on a file, or with Epoch{0} on any other inode.
+  Epoch GetBarrierEpoch(Epoch file_barrier_epoch) const {
+    return std::max(takeover_epoch_, file_barrier_epoch);
+  }
+
+  // Immediate changes. A transaction body makes them through OnCommit.
+
+  void AddGrant(GrantHolder& holder, GrantKey key, pb::Capability capability, uint64_t sequence,
+                Epoch barrier_epoch);
+  void RemoveGrant(InstanceId instance_id, const GrantKey& key);
+  void ApplyRelease(GrantHolder& holder, const pb::Release& release);
+  void RevokeGrant(HeldGrant& grant);
+  // Revokes the holder's oldest grants if it has more than its share.
+  void RecallExcessGrants(GrantHolder& holder);
+  // Removes all but the write grants, and restarts the holder's sequences and revocation queue.
+  void ResetHolder(GrantHolder& holder);
+  // The sessions share a fixed number of grants.
+  void SetHolderCount(size_t holder_count);
+
+  // Returns nullptr if nobody holds `key`. The pointer is valid until a grant is removed.
+  Holders* FindHolders(const GrantKey& key);
+  HeldGrant* FindGrant(InstanceId instance_id, const GrantKey& key);
+  // Returns whether a client may have the file open.
+  bool IsInUse(InodeId inode_id);
+  // `observer` runs when a file may have ceased to be in use.
+  void SetUseObserver(std::function<void(InodeId)> observer) {
+    use_observer_ = std::move(observer);
+  }
+  ContentionTracker& contention() { return contention_; }
+
+  // The reconnect window lasts while a session may hold grants of the shard's previous instance.
+  void AddUnknownHolder() { ++unknown_holder_count_; }
+  void RemoveUnknownHolder();
+  Task<> WaitForReconnectWindow();
+
+ private:
+  friend class RevocationSet;
+
+  // It exists while it has a holder or a block.
+  struct Resource {
+    Holders holders;
+    uint32_t block_count = 0;
+    Condition changed;
+  };
+
+  bool TryGrant(Transaction& transaction, GrantHolder& holder, GrantKey key,
+                Epoch file_barrier_epoch, absl::FunctionRef<pb::Grant*()> add_to_response);
+  void EraseIfUnused(const GrantKey& key);
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  Epoch takeover_epoch_;
+  absl::node_hash_map<GrantKey, Resource> resources_;
+  ContentionTracker contention_;
+  size_t holder_grant_limit_ = 0;
+  size_t unknown_holder_count_ = 0;
+  Condition reconnect_window_closed_;
+  std::function<void(InodeId)> use_observer_;
+};
+
+}  // namespace epochfs

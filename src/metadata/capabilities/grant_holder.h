@@ -1,0 +1,67 @@
+// The grants of one session. Only CapabilityTable adds, revokes and removes them.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <deque>
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "proto/metadata.pb.h"
+#include "runtime/sync.h"
+
+namespace epochfs {
+
+// What a grant covers. Both write capabilities use CAPABILITY_EXCLUSIVE_WRITE here.
+struct GrantKey {
+  pb::Capability capability{};
+  InodeId inode_id{};
+  std::string name;  // CAPABILITY_LOOKUP only.
+
+  bool operator==(const GrantKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const GrantKey& key) {
+    return State::combine(std::move(state), key.capability, key.inode_id, key.name);
+  }
+};
+
+inline GrantKey MakeStreamKey(InodeId inode_id) {
+  return {pb::CAPABILITY_EXCLUSIVE_WRITE, inode_id};
+}
+
+constexpr bool IsWriteCapability(pb::Capability capability) {
+  return capability == pb::CAPABILITY_EXCLUSIVE_WRITE || capability == pb::CAPABILITY_SHARED_WRITE;
+}
+
+struct GrantHolder;
+
+struct HeldGrant
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  GrantHolder* holder = nullptr;
+  const GrantKey* key = nullptr;
+  uint64_t sequence = 0;  // For a write grant, the stream id.
+  // How long the holder has been responsible for an unanswered revocation.
+  Duration revocation_age{};
+  pb::Capability capability{};
+  bool is_revoked = false;
+};
+
+using GrantList = boost::intrusive::list<HeldGrant, boost::intrusive::constant_time_size<false>>;
+
+// Invariant: each of the holder's grants is in exactly one of the three lists.
+struct GrantHolder {
+  InstanceId instance_id{};
+  uint64_t last_sequence = 1;
+
+  GrantList cache_grants;  // Least recently granted first.
+  GrantList open_and_write_grants;
+  GrantList revoked_grants;
+  size_t cache_grant_count = 0;  // Includes the revoked ones.
+
+  // The revocations whose receipt the client has not confirmed, and how many preceded them.
+  std::deque<pb::Revocation> revocations;
+  uint64_t confirmed_revocation_count = 0;
+  Condition poll_wakeup;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,51 @@
+// The parts of namespace operations that concern the content of regular files.
+#pragma once
+
+#include "metadata/sessions/request_executor.h"
+#include "proto/stored_inode.pb.h"
+
+namespace epochfs {
+
+class DeletionQueue;
+class OrphanTable;
+class StreamTable;
+
+class FileOperations {
+ public:
+  FileOperations(const Keyring& keyring, CapabilityTable& capabilities, StreamTable& streams,
+                 OrphanTable& orphans, DeletionQueue& deletions)
+      : keyring_(keyring),
+        capabilities_(capabilities),
+        streams_(streams),
+        orphans_(orphans),
+        deletions_(deletions) {}
+
+  // Stores the new regular file `inode` with InodeTable::Store, and fills entry.state, stream and
+  // write_token of `response`. The caller does not call DescribeInode.
+  Status CreateFile(Transaction& transaction, RequestContext& request, pb::StoredInode& inode,
+                    bool should_open_stream, pb::EntryResponse& response);
+
+  // Sets size, allocated_bytes and content_version of the regular file `inode`. The caller revokes
+  // its readers and writers first, and afterwards sets its times and stores it.
+  Status TruncateFile(Transaction& transaction, pb::StoredInode& inode, uint64_t size);
+
+  // Replaces InodeTable::Store for a non-directory whose link_count has become 0. Increments the
+  // version, and deletes the inode and its content once no client has it open. Fails only with
+  // kRetry.
+  Status HandleLastUnlink(Transaction& transaction, pb::StoredInode& inode);
+
+  std::string IssueWriteToken(InstanceId instance_id, InodeId inode_id) const;
+  // Succeeds if `write_token` was issued to the requester for the file or, if it is empty, the
+  // requester's credentials allow writing.
+  Status CheckWriteAccess(const RequestContext& request, const pb::Attributes& attributes,
+                          std::string_view write_token) const;
+
+ private:
+  const Keyring& keyring_;
+  CapabilityTable& capabilities_;
+  StreamTable& streams_;
+  OrphanTable& orphans_;
+  DeletionQueue& deletions_;
+};
+
+}  // namespace epochfs

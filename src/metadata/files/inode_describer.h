@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/sessions/request_executor.h"
+#include "proto/stored_inode.pb.h"
+
+namespace epochfs {
+
+// Fills `state` with the attributes, symbolic link target and first extents of `inode`. Grants
+// CAPABILITY_READ, or on a directory CAPABILITY_PERMISSIONS and, if it is empty,
+// CAPABILITY_COMPLETE. Fails with kRetry until another client's exclusive stream is closed.
+// With `extents_offset`, the extents are a large page from that offset on.
+Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
+                     RequestContext& request, const pb::StoredInode& inode, pb::InodeState& state,
+                     std::optional<uint64_t> extents_offset = std::nullopt);
+
+// Returns whether DescribeInode would wait for a revocation.
+bool HasOtherExclusiveWriter(CapabilityTable& capabilities, InstanceId requester_id,
+                             InodeId inode_id);
+
+// Grants CAPABILITY_OPEN in `state`, the result of DescribeInode, unless it has CAPABILITY_READ.
+void GrantOpen(Transaction& transaction, CapabilityTable& capabilities, RequestContext& request,
+               const pb::StoredInode& inode, pb::InodeState& state);
+
+}  // namespace epochfs

@@ -1,0 +1,106 @@
+// Runs a client's request as a transaction, and implements RequestHeader and ResponseHeader.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include "metadata/capabilities/revocation_set.h"
+#include "metadata/sessions/session.h"
+#include "protocol/hybrid_clock.h"
+#include "rpc/rpc_server.h"
+
+namespace epochfs {
+
+class MapFollower;
+class SessionTable;
+
+// One request in progress. It lasts across all runs of the body.
+struct RequestContext {
+  const pb::RequestHeader& header;
+  Session& session;
+  RevocationSet revocations;
+
+  const pb::Credentials& credentials() const { return header.credentials(); }
+  InstanceId instance_id() const { return session.instance_id(); }
+};
+
+// A body has the signature Status(Transaction&, RequestContext&, Response&). Before each run, the
+// executor checks the session and the blocklist, and clears the response. The body fills
+// header.changed_inodes, and the executor the rest of the header. `call` and `header` must outlive
+// the returned task, which owns the body, so a handler need not be a coroutine:
+//   return executor.ExecuteQuery<pb::EntryResponse>(call, request.header(), [&](...) { ... });
+class RequestExecutor {
+ public:
+  RequestExecutor(ShardStore& store, MapFollower& map_follower, SessionTable& sessions,
+                  CapabilityTable& capabilities, HybridClock& clock)
+      : store_(store),
+        map_follower_(map_follower),
+        sessions_(sessions),
+        capabilities_(capabilities),
+        clock_(clock) {}
+
+  template <typename Response, typename Body>
+  Task<Result<Response>> ExecuteQuery(const CallContext& call, const pb::RequestHeader& header,
+                                      Body body) {
+    return ExecuteRequest<Response>(&RequestExecutor::RunQuery, call, header, std::move(body));
+  }
+
+  // Succeeds at most once per request id: the response is journaled with the body's writes, and a
+  // duplicate gets it without its cache grants, or gets the same application error. A duplicate of
+  // a request in progress waits for it. After a transient error, a duplicate runs the body again.
+  template <typename Response, typename Body>
+  Task<Result<Response>> ExecuteMutation(const CallContext& call, const pb::RequestHeader& header,
+                                         Body body) {
+    return ExecuteRequest<Response>(&RequestExecutor::RunMutation, call, header, std::move(body));
+  }
+
+  // Returns the sender's session, and applies the clock, confirmations and releases of `header`.
+  Result<SessionPointer> AdmitRequest(const CallContext& call, const pb::RequestHeader& header);
+  void FillResponseHeader(Epoch client_epoch, pb::ResponseHeader& header);
+
+ private:
+  struct Operation {
+    google::protobuf::MessageLite& response;
+    absl::FunctionRef<Status(Transaction&, RequestContext&)> run_body;
+    absl::FunctionRef<void(Transaction&, RequestContext&)> prepare_replay;
+  };
+  using Runner = Task<Status> (RequestExecutor::*)(RequestContext&, Operation);
+
+  template <typename Response, typename Body>
+  Task<Result<Response>> ExecuteRequest(Runner runner, const CallContext& call,
+                                        const pb::RequestHeader& header, Body body) {
+    CO_ASSIGN_OR_RETURN(const SessionPointer session, AdmitRequest(call, header));
+    const std::span exempt_inodes(header.exempt_inodes().data(), header.exempt_inodes().size());
+    RequestContext context{header, *session,
+                           RevocationSet(capabilities_, call.instance_id, exempt_inodes)};
+    Response response;
+    const auto run_body = [&](Transaction& transaction, RequestContext& request) -> Status {
+      return body(transaction, request, response);
+    };
+    const auto prepare_replay = [&](Transaction& transaction, RequestContext& request) {
+      PrepareReplay(transaction, request.session, response);
+    };
+    CO_RETURN_IF_ERROR(co_await (this->*runner)(context, {response, run_body, prepare_replay}));
+    FillResponseHeader(Epoch{header.epoch()}, *response.mutable_header());
+    co_return response;
+  }
+
+  Task<Status> RunQuery(RequestContext& request, Operation operation);
+  Task<Status> RunMutation(RequestContext& request, Operation operation);
+
+  // Each removes the cache grants of a journaled response, whose state may be obsolete.
+  void PrepareReplay(Transaction& transaction, Session& session, pb::InodeState& state);
+  void PrepareReplay(Transaction& transaction, Session& session, pb::EntryResponse& response);
+  void PrepareReplay(Transaction& transaction, Session& session, pb::InodeResponse& response);
+  void PrepareReplay(Transaction& transaction, Session& session, pb::OpenStreamResponse& response);
+  static void PrepareReplay(Transaction&, Session&, pb::RenameResponse& response);
+  static void PrepareReplay(Transaction&, Session&, google::protobuf::MessageLite&) {}
+  void RaiseBarrier(pb::StreamGrant& stream) const;
+
+  ShardStore& store_;
+  MapFollower& map_follower_;
+  SessionTable& sessions_;
+  CapabilityTable& capabilities_;
+  HybridClock& clock_;
+};
+
+}  // namespace epochfs

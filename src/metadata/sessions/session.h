@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory>
+
+#include "metadata/capabilities/grant_holder.h"
+#include "metadata/sessions/request_results.h"
+
+namespace epochfs {
+
+enum class SessionState : uint8_t {
+  // Loaded at a takeover. The client may still use the grants of the shard's previous instance.
+  kRestored,
+  kConnected,
+  // Its lease has ended, and it holds only streams and locks. The client may open it again.
+  kExpired,
+  kClosed,
+};
+
+// The state of one client instance on one shard.
+struct Session {
+  explicit Session(InstanceId instance_id) : grants{instance_id}, results(instance_id) {}
+  InstanceId instance_id() const { return grants.instance_id; }
+
+  uint64_t session_id = 0;
+  SessionState state = SessionState::kExpired;
+  // The client uses no cached state after this time.
+  TimePoint lease_expiry;
+  // How long the shard has been responsive without a request from the client.
+  Duration idle_duration{};
+  // False until the first request under the session. A late duplicate may have opened it.
+  bool is_established = false;
+  bool is_evicted = false;
+  uint64_t poll_count = 0;
+
+  GrantHolder grants;
+  RequestResults results;
+  absl::btree_set<InodeId> locked_inodes;
+  absl::btree_multiset<StreamId> committing_streams;
+};
+
+using SessionPointer = std::shared_ptr<Session>;
+
+}  // namespace epochfs
