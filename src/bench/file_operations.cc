@@ -28,13 +28,16 @@ Task<Status> VerifyFile(FileSystem& file_system, const std::string& path, FilePl
   while (offset <= plan.size) {
     // The last read asks for one byte more than is expected, which detects a longer file.
     const size_t length = std::min(kMaxReadSize, plan.size + 1 - offset);
-    CO_ASSIGN_OR_RETURN(const Bytes data, co_await file->Read(offset, length));
-    if (const auto mismatch_offset = FindContentMismatch(plan.content_seed, offset, data.view())) {
-      co_return MakeError(ErrorCode::kCorrupt, "{}: wrong byte at offset={}, expected size={}",
-                          path, *mismatch_offset, plan.size);
+    CO_ASSIGN_OR_RETURN(const BytesList buffers, co_await file->Read(offset, length));
+    for (const Bytes& data : buffers) {
+      if (const auto wrong_offset = FindContentMismatch(plan.content_seed, offset, data.view())) {
+        co_return MakeError(ErrorCode::kCorrupt, "{}: wrong byte at offset={}, expected size={}",
+                            path, *wrong_offset, plan.size);
+      }
+      offset += data.size();
     }
-    offset += data.size();
-    if (data.empty() || (data.size() < length && offset == plan.size)) break;
+    const size_t read_size = GetTotalSize(buffers);
+    if (read_size == 0 || (read_size < length && offset == plan.size)) break;
   }
   if (offset != plan.size) {
     co_return MakeError(ErrorCode::kCorrupt, "{}: read {} bytes, expected {}", path, offset,

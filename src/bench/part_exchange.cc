@@ -45,9 +45,9 @@ Task<Result<std::string>> ReceiveMessage(RunContext& context, std::string_view t
       co_await RetryUntilFound(context, [&](FileSystem& file_system) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.OpenFileForReading(path));
         while (true) {
-          CO_ASSIGN_OR_RETURN(const Bytes data, co_await file->Read(content.size(), kMiB));
-          if (data.empty()) co_return co_await file->Close();
-          content += data.view();
+          CO_ASSIGN_OR_RETURN(const BytesList data, co_await file->Read(content.size(), kMiB));
+          if (GetTotalSize(data) == 0) co_return co_await file->Close();
+          content += Concatenate(data).view();
         }
       }));
   ++context.step_item_count;

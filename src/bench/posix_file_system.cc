@@ -35,11 +35,11 @@ class PosixFile final : public File {
     co_return {};
   }
 
-  Task<Result<Bytes>> Read(uint64_t offset, size_t length) override {
+  Task<Result<BytesList>> Read(uint64_t offset, size_t length) override {
     const MutableBytes buffer(length);
     const ssize_t read_size = pread(descriptor_.get(), buffer.data(), length, offset);
     CO_RETURN_IF_ERROR(CheckCall(read_size, "read", path_));
-    co_return buffer.Share().Slice(0, read_size);
+    co_return BytesList{buffer.Share().Slice(0, read_size)};
   }
 
   Task<Status> Sync() override { co_return CheckCall(fsync(descriptor_.get()), "fsync", path_); }

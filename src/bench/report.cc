@@ -33,6 +33,9 @@ std::string FormatParameters(const BenchOptions& options, const BenchResult& res
   if (options.should_fsync) text += ", fsync";
   if (options.is_shared_directory_disabled) text += ", no shared directory";
   if (options.is_shared_listing_disabled) text += ", shared directory not listed";
+  if (options.consumer_count != BenchOptions().consumer_count) {
+    text += fmt::format(", {} consumers", options.consumer_count);
+  }
   if (result.epochs_per_minute > 0) {
     text += fmt::format(", {:.0f} epochs/min", result.epochs_per_minute);
   }

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/file_descriptor.h"
+#include "base/host_name.h"
 #include "base/text_file.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/commands.h"
@@ -33,12 +34,11 @@ struct ServeArguments {
 
 // Without a name, selects the only node of the role whose `host` is this machine's name.
 Result<NodeConfig> SelectNode(const ClusterConfig& config, const ServeArguments& arguments) {
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  gethostname(host_name.data(), host_name.size());
+  const std::string host_name = GetHostName();
   std::vector<NodeConfig> nodes = config.nodes;
   std::erase_if(nodes, [&](const NodeConfig& node) {
     return GetNodeRoleName(node.role) != arguments.role ||
-           (arguments.node_name.empty() ? node.host != host_name.data()
+           (arguments.node_name.empty() ? node.host != host_name
                                         : node.name != arguments.node_name);
   });
   if (nodes.size() == 1) return nodes.front();
@@ -47,7 +47,7 @@ Result<NodeConfig> SelectNode(const ClusterConfig& config, const ServeArguments&
                      arguments.role, arguments.node_name);
   }
   return MakeError(ErrorCode::kInvalidArgument, "--name is required: {} has {} {} nodes on host {}",
-                   config.path, nodes.size(), arguments.role, host_name.data());
+                   config.path, nodes.size(), arguments.role, host_name);
 }
 
 // Keeps a second process out of `data_directory`. The lock survives the execution of etcd.
