@@ -1,0 +1,46 @@
+# Starting a cluster: addresses, process identity and etcd membership
+
+These choices were made by reasoning about failure cases; only the chosen options were built.
+
+## Addresses
+
+Tests start many clusters at once, and kill nodes that must later return on the same port.
+
+| Option | Problem |
+| --- | --- |
+| Bind port 0 and record the result | The ports are ephemeral, so any outgoing connection can take one while its node is down |
+| Probe 127.0.0.1 from a random base port | Two clusters can probe the same port, and a stopped node's port looks free |
+| A machine-wide file of reservations | Needs a shared directory and garbage collection |
+| **A random address in 127.0.0.0/8 per cluster** | Two clusters collide with a probability of 1 in 16 million |
+
+Probing remains, only to skip the ports of servers that listen on 0.0.0.0.
+
+## Process identity
+
+A pid file outlives its process, and `cluster down` must never signal a stranger. Comparing
+`/proc/PID/cmdline` or the start time works, but needs parsing and leaves a race before `kill`. Instead,
+the launcher's child takes a POSIX lock before `exec`, and `F_GETLK` names the holder. The lock
+survives the second `exec` into etcd and ends with the process, zombie or not. Signals go through a
+pidfd that is opened between two checks of the lock.
+
+## An etcd member without data
+
+An empty data directory means either the first start or a lost disk. Restarting a member with
+`--initial-cluster-state=new` after a loss reuses its id: two such members and one that is behind
+form a quorum that forgets committed map epochs.
+
+| Option | Problem |
+| --- | --- |
+| A marker file in the cluster directory | A replaced machine receives a new copy of that directory, without the marker |
+| An explicit `--bootstrap` flag | The first start differs from every later one, and a unit file keeps the flag for ever |
+| Bootstrap one member and add the others | That member still has the ambiguity, and would start a second cluster on its own |
+| **Ask the other members** | A member cannot start until a quorum is reachable, which is the intended behavior |
+
+A waiting member answers on its peer address that it has no data, so a first start needs no stored
+state. `src/cli/cluster/etcd_member.h` has the rules. In single runs on a loaded 32-core machine,
+replacing two erased members at once took 0.34 s, and 0.80 s together with a restart of the other
+three.
+
+Not solved: a member that starts from an old copy of its data is indistinguishable from one that
+was only down. Replacing every restarted member would cover that, but would turn each restart into
+a lost replica, so that a restart during two real disk losses would lose data.
