@@ -57,6 +57,7 @@ class RpcClient {
 
   ConnectionPool& pool() const { return pool_; }
   Runtime& runtime() const { return pool_.runtime(); }
+  const Identity& identity() const { return identity_; }
   InstanceId instance_id() const { return identity_.instance_id; }
 
   // Sends `request` once; never retries. `address` and `request` are not used after the first

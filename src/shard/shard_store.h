@@ -15,6 +15,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "proto/feed_record.pb.h"
 #include "runtime/task.h"
 
@@ -39,6 +40,7 @@ enum class Table : uint8_t {
   kFeedConsumer,
   kFeedBlock,
   kFeedState,
+  kFeedChunk,  // Private to the store.
 };
 
 // The keys of one table that share an owner, such as a directory's entries. It is the unit of
@@ -72,6 +74,9 @@ class Transaction {
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
   // Journals that the feed no longer needs the journal for the records through `last_record`.
   virtual void ReleaseFeedRecords(uint64_t last_record) = 0;
+  // Delays the outcome until every earlier transaction is acknowledged. A body calls it if it reads
+  // memory that an OnCommit effect derived from a write. A body that writes always waits so long.
+  virtual void DependOnEarlierWrites() = 0;
 
   // Runs `effect` synchronously if the body succeeds, before any other body. A body changes
   // memory outside the store only this way. Effects must not start a transaction inline.
@@ -94,6 +99,10 @@ class ShardStore {
   // wrote nothing, the shard's lease is valid. The outcome may then be exposed.
   // `body` must outlive the task.
   virtual Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) = 0;
+
+  // Returns the total time for which the shard could not answer, because its process was paused or
+  // its journal was slow. Extend a client's deadline by the increase since the deadline was set.
+  virtual Duration GetStallDuration() = 0;
 };
 
 }  // namespace epochfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "map/map_follower.h"
+#include "map/map_relay.h"
+#include "map/map_service_client.h"
+#include "protocol/hybrid_clock.h"
+#include "shard/feed_buffer.h"
+#include "shard/shard_store.h"
+#include "stream/storage_client.h"
+
+namespace epochfs {
+
+// What the services of one active shard use. It and everything it refers to outlive them.
+// `rpc`, `map_service` and `storage` have the identity of the shard's writer instance.
+struct ShardContext {
+  ShardId shard_id;
+  Epoch takeover_epoch;  // The follower has it. Unique for each activation of the shard.
+  Runtime& runtime;
+  const Keyring& keyring;
+  const RpcClient& rpc;
+  MapFollower& map_follower;
+  MapRelay& map_relay;
+  MapServiceClient& map_service;
+  StorageClient& storage;
+  HybridClock& clock;  // Ahead of every timestamp that an earlier activation journaled.
+  ShardStore& store;
+  FeedBuffer& feed_buffer;
+
+  const ClusterMap& map() const { return map_follower.map(); }
+};
+
+// The services of one activation of a shard. Created once the store is recovered and the
+// predecessor's lease is over. Destroyed when the activation ends, after its handlers are
+// cancelled.
+class ShardServices {
+ public:
+  virtual ~ShardServices() = default;
+
+  // Loads state from the store and starts background tasks. Requests are parked until it returns,
+  // so it must not wait for a client or another shard. An error ends the server process.
+  virtual Task<Status> Start() = 0;
+  // Adds problems for `epochfs status`. Called for each heartbeat after Start.
+  virtual void ReportProblems(pb::ShardReport& /*report*/) {}
+};
+
+}  // namespace epochfs
