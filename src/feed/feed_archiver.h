@@ -1,24 +1,12 @@
 #pragma once
 
-#include <string>
-
 #include "base/metrics.h"
-#include "map/cluster_map.h"
 #include "proto/feed.pb.h"
 #include "shard/feed_buffer.h"
-#include "shard/shard_store.h"
-#include "stream/storage_client.h"
+#include "shard/shard_context.h"
 #include "stream/stream_types.h"
 
 namespace epochfs {
-
-// What the feed uses of an active shard. Each object must outlive the FeedService.
-struct FeedDependencies {
-  ShardId shard_id;
-  ShardStore& store;
-  FeedBuffer& buffer;
-  StorageClient& storage;  // With the identity of the shard's writer instance.
-};
 
 // Empties the FeedBuffer into compressed blocks in the feed pool, and deletes those blocks once
 // every consumer has acknowledged them. Records that are acknowledged in time are never archived.
@@ -34,7 +22,7 @@ class FeedArchiver : private SegmentAllocator {
     uint64_t archive_bytes = 0;
   };
 
-  explicit FeedArchiver(const FeedDependencies& dependencies);
+  explicit FeedArchiver(const ShardContext& shard);
 
   // Schedules a pass, because a cursor has advanced or was removed.
   void NotifyCursorChange();
@@ -50,7 +38,7 @@ class FeedArchiver : private SegmentAllocator {
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
 
-  FeedDependencies shard_;
+  ShardContext shard_;
   Retention retention_;
   bool has_cursor_changed_ = false;
   Gauge archive_bytes_gauge_;

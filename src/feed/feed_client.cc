@@ -7,8 +7,6 @@
 namespace epochfs {
 namespace {
 
-constexpr Duration kCallTimeout = kMaxFeedWait + 2s;
-
 pb::FeedConsumerRequest MakeConsumerRequest(std::string name) {
   pb::FeedConsumerRequest request;
   request.set_consumer_name(std::move(name));
@@ -39,30 +37,15 @@ Task<Result<std::unique_ptr<FeedClient>>> FeedClient::Connect(ConnectionPool& po
 }
 
 template <typename Request, typename Response>
-Task<Result<Response>> FeedClient::CallShard(const Method<Request, Response>& method,
-                                             Request request, Bytes* response_payload) {
-  const TimePoint start_time = rpc_.runtime().GetTime();
-  Backoff backoff(rpc_.runtime(), 20ms, 500ms);
-  while (true) {
-    const pb::ShardAssignment* shard = map_follower_.map().FindShard(ShardId{request.shard_id()});
-    if (shard == nullptr) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
-                          request.shard_id(), shard_count());
-    }
-    Result<Response> response = MakeError(ErrorCode::kUnavailable, "no active server");
-    if (shard->active().instance_id() != 0) {
-      response =
-          co_await rpc_.Call(method, shard->active().address(), request,
-                             {.timeout = kCallTimeout, .response_payload = response_payload});
-    }
-    if (response || !IsTransientError(response.error().code)) co_return response;
-    if (rpc_.runtime().GetTime() - start_time >= retry_timeout_) {
-      co_return MakeError(ErrorCode::kUnavailable, "shard={} was unavailable for {:.0f} s: {}",
-                          request.shard_id(), ToSeconds(retry_timeout_), response.error().message);
-    }
-    map_follower_.Refresh();
-    co_await map_follower_.WaitForChange(backoff.TakeNextDelay());
+Task<Result<Response>> FeedClient::Call(const Method<Request, Response>& method, Request request,
+                                        ShardCallOptions options) {
+  if (request.shard_id() >= shard_count()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
+                        request.shard_id(), shard_count());
   }
+  options.timeout = retry_timeout_;
+  co_return co_await CallShard(rpc_, map_follower_, ShardId{request.shard_id()}, method, request,
+                               options);
 }
 
 template <typename Request, typename Response>
@@ -71,7 +54,7 @@ Task<Result<std::vector<Response>>> FeedClient::CallEveryShard(
   std::vector<Task<Result<Response>>> calls;
   for (uint32_t shard_index = 0; shard_index < shard_count(); ++shard_index) {
     request.set_shard_id(shard_index);
-    calls.push_back(CallShard(method, request));
+    calls.push_back(Call(method, request));
   }
   std::vector<Response> responses;
   for (Result<Response>& response : co_await WaitForAll(std::move(calls))) {
@@ -104,7 +87,7 @@ Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_
   request.set_shard_id(ToInteger(shard_id));
   request.set_consumer_name(std::move(name));
   request.set_through_record(through_record);
-  CO_RETURN_IF_ERROR(co_await CallShard(kAcknowledgeFeed, std::move(request)));
+  CO_RETURN_IF_ERROR(co_await Call(kAcknowledgeFeed, std::move(request)));
   co_return Status{};
 }
 
@@ -114,7 +97,9 @@ Task<Result<std::vector<pb::FeedStatus>>> FeedClient::GetStatus() {
 
 Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,
                                                         Bytes* payload) {
-  return CallShard(kReadFeed, std::move(request), payload);
+  const Duration max_wait = request.max_wait_ms() * 1ms;
+  return Call(kReadFeed, std::move(request),
+              {.hold_duration = max_wait, .response_payload = payload});
 }
 
 }  // namespace epochfs

@@ -7,13 +7,14 @@
 #include "feed/feed_methods.h"
 #include "map/map_follower.h"
 #include "map/map_service_client.h"
+#include "map/shard_call.h"
 #include "stream/storage_client.h"
 
 namespace epochfs {
 
 // One instance's access to the change feed of every shard. Read records with FeedConsumer.
 // Each call retries through reconnects and failovers; after `retry_timeout` it fails with
-// kUnavailable and may be repeated.
+// a transient error (IsTransientError) and may be repeated.
 class FeedClient {
  public:
   static constexpr Duration kDefaultRetryTimeout = 60s;
@@ -46,8 +47,8 @@ class FeedClient {
 
   Task<Result<pb::ReadFeedResponse>> ReadFeed(pb::ReadFeedRequest request, Bytes* payload);
   template <typename Request, typename Response>
-  Task<Result<Response>> CallShard(const Method<Request, Response>& method, Request request,
-                                   Bytes* response_payload = nullptr);
+  Task<Result<Response>> Call(const Method<Request, Response>& method, Request request,
+                              ShardCallOptions options = {});
   template <typename Request, typename Response>
   Task<Result<std::vector<Response>>> CallEveryShard(const Method<Request, Response>& method,
                                                      Request request);

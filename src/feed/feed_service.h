@@ -2,8 +2,7 @@
 
 #include "feed/feed_archiver.h"
 #include "feed/feed_methods.h"
-#include "proto/map_service.pb.h"
-#include "rpc/rpc_server.h"
+#include "shard/shard_router.h"
 
 namespace epochfs {
 
@@ -11,8 +10,13 @@ namespace epochfs {
 // feed/feed_methods.h states the contract of each handler.
 class FeedService {
  public:
-  explicit FeedService(const FeedDependencies& dependencies);
+  explicit FeedService(const ShardContext& shard);
 
+  static void RegisterMethods(const ShardRoutes<FeedService>& routes);
+  // Adds a warning to `report` if a lagging consumer holds much space.
+  void AddProblems(pb::ShardReport& report) const;
+
+ private:
   Task<Result<pb::FeedConsumerResponse>> RegisterConsumer(CallContext& context,
                                                           pb::FeedConsumerRequest& request);
   Task<Result<pb::FeedConsumerResponse>> DeregisterConsumer(CallContext& context,
@@ -23,14 +27,10 @@ class FeedService {
                                              pb::GetFeedStatusRequest& request);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);
 
-  // Adds a warning to `report` if a lagging consumer holds much space.
-  void AddProblems(pb::ShardReport& report) const;
-
- private:
   Status SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,
                        pb::ReadFeedResponse& response, BytesList& payload) const;
 
-  FeedDependencies shard_;
+  ShardContext shard_;
   FeedArchiver archiver_;
 };
 

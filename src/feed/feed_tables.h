@@ -21,7 +21,7 @@ class FeedCursorTable {
   Result<std::vector<pb::FeedCursor>> ListCursors();
   // Returns the slowest consumer's cursor or, if none is below it, an unnamed one at `last_record`.
   Result<pb::FeedCursor> FindLowest(uint64_t last_record);
-  void PutCursor(const pb::FeedCursor& cursor);
+  void PutCursor(std::string_view consumer_name, uint64_t acknowledged_record);
   void DeleteCursor(std::string_view consumer_name);
 
  private:

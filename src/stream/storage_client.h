@@ -78,8 +78,6 @@ class StorageClient {
   // Affects only ListReadSources: one slow read is no reason for writers to change segments.
   void MarkSlowForReads(NodeId node_id) { slow_read_nodes_.Add(node_id, runtime().GetTime()); }
 
-  const ClusterMap& map() const;
-  const RpcClient& rpc() const { return rpc_; }
   Runtime& runtime() const { return rpc_.runtime(); }
   SuspectNodes& suspect_nodes() { return suspect_nodes_; }
   LatencyEstimator& append_latency() { return append_latency_; }
@@ -87,6 +85,7 @@ class StorageClient {
   RetryBudget& retry_budget() { return retry_budget_; }
 
  private:
+  const ClusterMap& map() const;
   const Address* FindAddress(NodeId node_id) const;
   void ReportFailure(NodeId node_id, ErrorCode error_code) const;
   Task<Status> DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments);

@@ -1,0 +1,95 @@
+#include "feed/feed_json.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <google/protobuf/stubs/common.h>
+
+#include <nlohmann/json.hpp>
+
+namespace epochfs {
+namespace {
+
+// Appends one object, without building a document. Keys are not escaped.
+class ObjectWriter {
+ public:
+  explicit ObjectWriter(std::string& output) : output_(output) { output_ += '{'; }
+  ObjectWriter(const ObjectWriter&) = delete;
+  ObjectWriter& operator=(const ObjectWriter&) = delete;
+  ~ObjectWriter() { output_ += '}'; }
+
+  // Returns the output, to which the caller appends the value.
+  std::string& AddKey(std::string_view key) {
+    if (output_.back() != '{') output_ += ',';
+    return output_.append(1, '"').append(key).append("\":");
+  }
+  void AddInteger(std::string_view key, std::integral auto value) {
+    const fmt::format_int digits(value);
+    AddKey(key).append(digits.data(), digits.size());
+  }
+  // Bytes that are not UTF-8 get the key "<key>_base64".
+  void AddText(std::string_view key, const std::string& text) {
+    if (google::protobuf::internal::IsStructurallyValidUTF8(text)) {
+      AddKey(key) += nlohmann::json(text).dump();
+    } else {
+      AddKey(fmt::format("{}_base64", key)) += nlohmann::json(absl::Base64Escape(text)).dump();
+    }
+  }
+
+ private:
+  std::string& output_;
+};
+
+void AppendAttributes(const pb::Attributes& attributes, std::string& output) {
+  ObjectWriter object(output);
+  object.AddInteger("inode", attributes.inode());
+  object.AddInteger("version", attributes.version());
+  object.AddInteger("mode", attributes.mode());
+  object.AddInteger("uid", attributes.uid());
+  object.AddInteger("gid", attributes.gid());
+  object.AddInteger("link_count", attributes.link_count());
+  object.AddInteger("size", attributes.size());
+  object.AddInteger("atime", attributes.atime_ns());
+  object.AddInteger("mtime", attributes.mtime_ns());
+  object.AddInteger("ctime", attributes.ctime_ns());
+  if (attributes.device() != 0) object.AddInteger("device", attributes.device());
+}
+
+void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& output) {
+  ObjectWriter object(output);
+  object.AddInteger("shard", ToInteger(shard_id));
+  object.AddInteger("record", record.record());
+  object.AddText("type", absl::AsciiStrToLower(pb::FeedRecord::Type_Name(record.type())));
+  object.AddInteger("time", record.time_ns());
+  object.AddInteger("inode", record.inode());
+  if (record.parent() != 0) {
+    object.AddInteger("parent", record.parent());
+    object.AddText("name", record.name());
+  }
+  if (record.new_parent() != 0) {
+    object.AddInteger("new_parent", record.new_parent());
+    object.AddText("new_name", record.new_name());
+  }
+  if (record.transaction() != 0) object.AddInteger("transaction", record.transaction());
+  if (!record.symlink_target().empty()) object.AddText("symlink_target", record.symlink_target());
+  if (!record.xattr_name().empty()) object.AddText("xattr_name", record.xattr_name());
+  if (record.has_xattr_value()) object.AddText("xattr_value", record.xattr_value());
+  if (record.has_attributes()) AppendAttributes(record.attributes(), object.AddKey("attributes"));
+  if (!record.other_inodes().empty()) {
+    object.AddKey("other_inodes") += '[';
+    for (const pb::Attributes& attributes : record.other_inodes()) {
+      AppendAttributes(attributes, output);
+      output += ',';
+    }
+    output.back() = ']';
+  }
+}
+
+}  // namespace
+
+void AppendRecordJson(ShardId shard_id, const pb::FeedRecord& record, std::string& output) {
+  AppendRecord(shard_id, record, output);
+  output += '\n';
+}
+
+}  // namespace epochfs

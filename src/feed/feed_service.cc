@@ -1,0 +1,185 @@
+#include "feed/feed_service.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "base/size.h"
+#include "feed/feed_tables.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kMaxLiveReplySize = 1 * kMiB;
+// A shard warns once its archive exceeds its share of this fraction of the feed pool's capacity.
+constexpr uint64_t kWarningCapacityDivisor = 10;
+
+Status ValidateConsumerName(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
+  };
+  if (!name.empty() && name.size() <= kMaxConsumerNameLength &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "consumer name \"{}\" must have 1 to {} letters, digits, '.', '_' or '-'",
+                   absl::CHexEscape(std::string(name.substr(0, kMaxConsumerNameLength + 1))),
+                   kMaxConsumerNameLength);
+}
+
+uint64_t GetFeedPoolCapacity(const ClusterMap& map) {
+  uint64_t capacity = 0;
+  for (const auto& [node_id, node] : map.nodes()) capacity += node.quota_bytes() / kReplicaCount;
+  const uint64_t quota_bytes = map.pool(PoolId::kFeed).quota_bytes();
+  return quota_bytes != 0 ? std::min(quota_bytes, capacity) : capacity;
+}
+
+}  // namespace
+
+FeedService::FeedService(const ShardContext& shard) : shard_(shard), archiver_(shard) {}
+
+void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
+  routes.Add(kRegisterConsumer, &FeedService::RegisterConsumer);
+  routes.Add(kDeregisterConsumer, &FeedService::DeregisterConsumer);
+  routes.Add(kAcknowledgeFeed, &FeedService::AcknowledgeFeed);
+  routes.Add(kGetFeedStatus, &FeedService::GetFeedStatus);
+  routes.Add(kReadFeed, &FeedService::ReadFeed);
+}
+
+Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
+    CallContext& /*context*/, pb::FeedConsumerRequest& request) {
+  CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    FeedCursorTable table(transaction);
+    ASSIGN_OR_RETURN(const std::vector<pb::FeedCursor> cursors, table.ListCursors());
+    if (std::ranges::count(cursors, request.consumer_name(), &pb::FeedCursor::consumer_name) > 0)
+      return {};
+    if (cursors.size() >= kMaxConsumerCount) {
+      return MakeError(ErrorCode::kTooLarge, "the limit of {} consumers is reached",
+                       kMaxConsumerCount);
+    }
+    table.PutCursor(request.consumer_name(), shard_.feed_buffer.last_record());
+    return {};
+  }));
+  co_return pb::FeedConsumerResponse();
+}
+
+Task<Result<pb::FeedConsumerResponse>> FeedService::DeregisterConsumer(
+    CallContext& /*context*/, pb::FeedConsumerRequest& request) {
+  CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    FeedCursorTable(transaction).DeleteCursor(request.consumer_name());
+    return {};
+  }));
+  archiver_.NotifyCursorChange();
+  co_return pb::FeedConsumerResponse();
+}
+
+Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
+    CallContext& /*context*/, pb::AcknowledgeFeedRequest& request) {
+  CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    FeedCursorTable table(transaction);
+    ASSIGN_OR_RETURN(const pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
+    if (request.through_record() > shard_.feed_buffer.last_record()) {
+      return MakeError(ErrorCode::kOutOfRange, "record={} is beyond last_record={} of shard={}",
+                       request.through_record(), shard_.feed_buffer.last_record(), shard_.shard_id);
+    }
+    if (request.through_record() > cursor.acknowledged_record()) {
+      table.PutCursor(request.consumer_name(), request.through_record());
+    }
+    return {};
+  }));
+  archiver_.NotifyCursorChange();
+  co_return pb::FeedConsumerResponse();
+}
+
+Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/,
+                                                        pb::GetFeedStatusRequest& /*request*/) {
+  pb::FeedStatus status;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(const auto cursors, FeedCursorTable(transaction).ListCursors());
+    ASSIGN_OR_RETURN(const uint64_t archive_bytes, FeedArchiveIndex(transaction).GetArchiveBytes());
+    status.set_last_record(shard_.feed_buffer.last_record());
+    status.set_archive_bytes(archive_bytes);
+    status.mutable_cursors()->Assign(cursors.begin(), cursors.end());
+    return {};
+  }));
+  co_return status;
+}
+
+Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
+                                                         pb::ReadFeedRequest& request) {
+  CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
+  Runtime& runtime = shard_.runtime;
+  const Duration max_wait = std::min<Duration>(request.max_wait_ms() * 1ms, kMaxFeedWait);
+  pb::ReadFeedResponse response;
+  const auto select_records = [&](Transaction& transaction) {
+    return SelectRecords(transaction, request, response, context.response_payload);
+  };
+  if (request.start_record() == 0) {
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute(select_records));
+    request.set_start_record(response.start_record());
+    if (response.start_record() <= response.last_record() || max_wait == 0s) co_return response;
+  }
+  if (max_wait > 0s && request.start_record() == shard_.feed_buffer.last_record() + 1) {
+    co_await runtime.WaitUntil(shard_.feed_buffer.appended(), runtime.GetTime() + max_wait);
+  }
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute(select_records));
+  co_return response;
+}
+
+Status FeedService::SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,
+                                  pb::ReadFeedResponse& response, BytesList& payload) const {
+  const FeedBuffer& buffer = shard_.feed_buffer;
+  FeedCursorTable table(transaction);
+  ASSIGN_OR_RETURN(const pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
+  ASSIGN_OR_RETURN(const pb::FeedCursor lowest, table.FindLowest(buffer.last_record()));
+  const uint64_t start_record =
+      request.start_record() != 0 ? request.start_record() : cursor.acknowledged_record() + 1;
+  if (start_record <= lowest.acknowledged_record()) {
+    return MakeError(ErrorCode::kOutOfRange,
+                     "record={} of shard={} is not retained; first_retained_record={}",
+                     start_record, shard_.shard_id, lowest.acknowledged_record() + 1);
+  }
+  if (start_record > buffer.last_record() + 1) {
+    return MakeError(ErrorCode::kOutOfRange, "record={} is beyond next_record={} of shard={}",
+                     start_record, buffer.last_record() + 1, shard_.shard_id);
+  }
+  response.Clear();
+  payload.clear();
+  response.set_start_record(start_record);
+  response.set_last_record(buffer.last_record());
+  if (start_record > buffer.released_record()) {
+    for (FeedChunk& chunk : buffer.GetChunks(start_record, kMaxLiveReplySize)) {
+      payload.push_back(std::move(chunk.batch));
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(pb::FeedArchiveRun run, FeedArchiveIndex(transaction).FindRun(start_record));
+  for (pb::FeedBlock& block : *run.mutable_blocks()) {
+    if (block.last_record() >= start_record) *response.add_blocks() = std::move(block);
+  }
+  shard_.runtime.ReachTracePoint("feed.archive_read");
+  return {};
+}
+
+void FeedService::AddProblems(pb::ShardReport& report) const {
+  const auto& [cursor, archive_bytes] = archiver_.retention();
+  if (archive_bytes == 0 || cursor.consumer_name().empty()) return;
+  const ClusterMap& map = shard_.map();
+  if (archive_bytes < GetFeedPoolCapacity(map) / kWarningCapacityDivisor / map.shard_count())
+    return;
+  pb::HealthProblem& problem = *report.add_problems();
+  problem.set_code("consumer_lagging");
+  problem.set_message(fmt::format("feed consumer {} is {} records behind on shard {} and holds {}",
+                                  cursor.consumer_name(),
+                                  shard_.feed_buffer.last_record() - cursor.acknowledged_record(),
+                                  shard_.shard_id, FormatSize(archive_bytes)));
+  problem.set_resolution(fmt::format("resume the consumer, or run `epochfs feed deregister {}`",
+                                     cursor.consumer_name()));
+}
+
+}  // namespace epochfs
