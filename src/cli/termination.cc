@@ -3,19 +3,8 @@
 namespace epochfs {
 
 Task<Status> RunUntilTerminationSignal(SystemRuntime& runtime, Task<Status> task) {
-  Status status;
-  Event finished;
-  TaskScope scope;
-  scope.Spawn([&]() -> Task<> {
-    co_await runtime.WaitForTerminationSignal();
-    finished.Set();
-  });
-  scope.Spawn([&]() -> Task<> {
-    status = co_await Task<Status>(std::move(task));
-    finished.Set();
-  });
-  co_await finished.Wait();
-  co_return status;
+  const auto status = co_await RunUntil(std::move(task), runtime.WaitForTerminationSignal());
+  co_return status.value_or(Status());
 }
 
 }  // namespace epochfs

@@ -78,15 +78,7 @@ class Runtime {
   // Returns the result of `task`, or cancels it and returns nullopt after `timeout`.
   template <typename T>
   Task<std::optional<T>> RunWithTimeout(Task<T> task, Duration timeout) {
-    std::optional<T> result;
-    Condition finished;
-    TaskScope scope;
-    scope.Spawn([&]() -> Task<> {
-      result.emplace(co_await Task<T>(std::move(task)));
-      finished.NotifyAll();
-    });
-    if (!result) co_await WaitUntil(finished, GetDeadline(timeout));
-    co_return result;
+    return RunUntil(std::move(task), Sleep(timeout));
   }
 
  protected:

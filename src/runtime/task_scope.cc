@@ -35,4 +35,21 @@ Task<> TaskScope::Join() {
   while (!roots_.empty()) co_await became_empty_.Wait();
 }
 
+Task<bool> RunUntil(Task<> task, Task<> cancellation) {
+  bool has_ended = false;
+  Event finished;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    co_await Task<>(std::move(cancellation));
+    finished.Set();
+  });
+  scope.Spawn([&]() -> Task<> {
+    co_await Task<>(std::move(task));
+    has_ended = true;
+    finished.Set();
+  });
+  co_await finished.Wait();
+  co_return has_ended;
+}
+
 }  // namespace epochfs

@@ -40,6 +40,19 @@ class TaskScope {
   Condition became_empty_;
 };
 
+// Runs `task` until it ends or `cancellation` does, and cancels the other. Returns whether `task`
+// ended.
+Task<bool> RunUntil(Task<> task, Task<> cancellation);
+
+// The same for a task with a result. Returns nullopt if `task` was cancelled.
+template <typename T>
+Task<std::optional<T>> RunUntil(Task<T> task, Task<> cancellation) {
+  std::optional<T> result;
+  const auto store_result = [&]() -> Task<> { result.emplace(co_await Task<T>(std::move(task))); };
+  co_await RunUntil(store_result(), std::move(cancellation));
+  co_return result;
+}
+
 // Runs `tasks` concurrently and returns their results in the same order.
 template <typename T>
 Task<std::vector<T>> WaitForAll(std::vector<Task<T>> tasks) {

@@ -1,0 +1,137 @@
+#include <linux/xattr.h>
+
+#include "fuse/operations.h"
+#include "protocol/limits.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
+
+void ReplyWithAttributes(Request& request, const pb::Attributes& attributes, Duration timeout) {
+  request.mount().reported_attributes.Record(attributes);
+  const struct stat values = ToStat(attributes);
+  request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
+}
+
+Task<Status> GetAttributes(Request& request, fuse_ino_t inode, fuse_file_info* /*file_info*/) {
+  const auto attributes =
+      co_await request.client().GetAttributes(InodeId{inode}, Freshness::kRecentDirectoryTimes);
+  if (attributes) {
+    ReplyWithAttributes(request, *attributes, request.client().LeaseAttributes(*attributes));
+    co_return {};
+  }
+  auto last_attributes = request.mount().reported_attributes.Find(InodeId{inode});
+  if (attributes.error().code != ErrorCode::kStale || !last_attributes) {
+    co_return std::unexpected(attributes.error());
+  }
+  last_attributes->set_link_count(0);
+  ReplyWithAttributes(request, *last_attributes, 0s);
+  co_return {};
+}
+
+Task<Status> SetAttributes(Request& request, fuse_ino_t inode, struct stat* values, int field_mask,
+                           fuse_file_info* file_info) {
+  pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
+  std::optional<FileHandle> file;
+  if (changes.has_size()) {
+    if (file_info != nullptr) file = FileHandle{file_info->fh};
+    // The kernel adds a mode only to clear the set-ID bits, which needs no ownership.
+    changes.clear_mode();
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
+  }
+  CO_ASSIGN_OR_RETURN(
+      const pb::Attributes attributes,
+      co_await request.client().SetAttributes(request.caller(), InodeId{inode}, changes, file));
+  ReplyWithAttributes(request, attributes, request.client().LeaseAttributes(attributes));
+  co_return {};
+}
+
+// An ACL that was stored but not enforced would make `cp -a` skip its chmod.
+Status CheckXattrNamespace(std::string_view name) {
+  if (!name.starts_with(XATTR_SYSTEM_PREFIX)) return {};
+  return MakeError(ErrorCode::kUnsupported, "unsupported xattr name={}", name);
+}
+
+// A `buffer_size` of 0 asks for the size of `value`.
+Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_size) {
+  if (buffer_size == 0) {
+    request.Reply(fuse_reply_xattr, value.size());
+  } else if (buffer_size >= value.size()) {
+    request.Reply(fuse_reply_buf, value.data(), value.size());
+  } else {
+    return MakeError(ErrorCode::kOutOfRange, "size={} exceeds buffer_size={}", value.size(),
+                     buffer_size);
+  }
+  return {};
+}
+
+Task<Status> GetXattr(Request& request, fuse_ino_t inode, std::string name, size_t buffer_size) {
+  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
+  CO_ASSIGN_OR_RETURN(const std::string value,
+                      co_await request.client().GetXattr(request.caller(), InodeId{inode}, name));
+  co_return ReplyWithXattr(request, value, buffer_size);
+}
+
+Task<Status> ListXattrs(Request& request, fuse_ino_t inode, size_t buffer_size) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await request.client().ListXattrs(request.caller(), InodeId{inode}));
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  co_return ReplyWithXattr(request, list, buffer_size);
+}
+
+Task<Status> SetXattr(Request& request, fuse_ino_t inode, std::string name, const char* data,
+                      size_t size, int flags) {
+  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
+  const std::string value(data, size);
+  co_return co_await request.client().SetXattr(request.caller(), InodeId{inode}, name, value,
+                                               flags);
+}
+
+Task<Status> RemoveXattr(Request& request, fuse_ino_t inode, std::string name) {
+  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
+  co_return co_await request.client().SetXattr(request.caller(), InodeId{inode}, name,
+                                               std::nullopt);
+}
+
+Task<Status> GetSpaceUsage(Request& request, fuse_ino_t /*inode*/) {
+  CO_ASSIGN_OR_RETURN(const SpaceUsage usage, co_await request.client().GetSpaceUsage());
+  struct statvfs values{};
+  values.f_bsize = kStatfsBlockSize;
+  values.f_frsize = kStatfsBlockSize;
+  values.f_blocks = usage.total_bytes / kStatfsBlockSize;
+  values.f_bfree = usage.available_bytes / kStatfsBlockSize;
+  values.f_bavail = values.f_bfree;
+  values.f_namemax = kMaxNameLength;
+  request.Reply(fuse_reply_statfs, &values);
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> ClearSetIdBits(Request& request, InodeId inode) {
+  ReportedAttributes& reported_attributes = request.mount().reported_attributes;
+  if (request.caller().uid() == 0 || !reported_attributes.HasSetIdBits(inode)) co_return {};
+  CO_ASSIGN_OR_RETURN(pb::Attributes attributes, co_await request.client().GetAttributes(inode));
+  if (const uint32_t set_id_bits = GetSetIdBits(attributes.mode()); set_id_bits != 0) {
+    pb::AttributeChanges changes;
+    changes.set_mode(attributes.mode() & ALLPERMS & ~set_id_bits);
+    CO_ASSIGN_OR_RETURN(
+        attributes, co_await request.client().SetAttributes(GetRootCredentials(), inode, changes));
+  }
+  reported_attributes.Record(attributes);
+  co_return {};
+}
+
+void BindAttributeOperations(fuse_lowlevel_ops& operations) {
+  BindHandler<GetAttributes>(operations.getattr, "getattr");
+  BindHandler<SetAttributes>(operations.setattr, "setattr");
+  BindHandler<GetXattr>(operations.getxattr, "getxattr");
+  BindHandler<ListXattrs>(operations.listxattr, "listxattr");
+  BindHandler<SetXattr>(operations.setxattr, "setxattr");
+  BindHandler<RemoveXattr>(operations.removexattr, "removexattr");
+  BindHandler<GetSpaceUsage>(operations.statfs, "statfs");
+}
+
+}  // namespace epochfs::fuse

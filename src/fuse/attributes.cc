@@ -1,0 +1,84 @@
+#include "fuse/attributes.h"
+
+#include <absl/time/time.h>
+
+#include "fuse/kernel_session.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Many tools size their buffers by st_blksize, and each write costs a durable round trip.
+constexpr blksize_t kPreferredIoSize = 1 * kMiB;
+
+timespec ToTimespec(int64_t time_ns) { return absl::ToTimespec(absl::FromUnixNanos(time_ns)); }
+
+// Saturates outside the years 1678 to 2262.
+int64_t ToNanoseconds(timespec time) { return absl::ToUnixNanos(absl::TimeFromTimespec(time)); }
+
+}  // namespace
+
+struct stat ToStat(const pb::Attributes& attributes) {
+  struct stat result{};
+  result.st_ino = attributes.inode();
+  result.st_mode = attributes.mode();
+  result.st_nlink = attributes.link_count();
+  result.st_uid = attributes.uid();
+  result.st_gid = attributes.gid();
+  result.st_rdev = attributes.device();
+  result.st_size = attributes.size();
+  result.st_blksize = kPreferredIoSize;
+  result.st_blocks = (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_atim = ToTimespec(attributes.atime_ns());
+  result.st_mtim = ToTimespec(attributes.mtime_ns());
+  result.st_ctim = ToTimespec(attributes.ctime_ns());
+  return result;
+}
+
+pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mask) {
+  const auto has_field = [field_mask](int field) { return (field_mask & field) != 0; };
+  pb::AttributeChanges changes;
+  if (has_field(FUSE_SET_ATTR_MODE)) changes.set_mode(values.st_mode & ALLPERMS);
+  if (has_field(FUSE_SET_ATTR_UID)) changes.set_uid(values.st_uid);
+  if (has_field(FUSE_SET_ATTR_GID)) changes.set_gid(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_SIZE)) changes.set_size(values.st_size);
+  if (has_field(FUSE_SET_ATTR_ATIME_NOW)) {
+    changes.set_is_atime_now(true);
+  } else if (has_field(FUSE_SET_ATTR_ATIME)) {
+    changes.set_atime_ns(ToNanoseconds(values.st_atim));
+  }
+  if (has_field(FUSE_SET_ATTR_MTIME_NOW)) {
+    changes.set_is_mtime_now(true);
+  } else if (has_field(FUSE_SET_ATTR_MTIME)) {
+    changes.set_mtime_ns(ToNanoseconds(values.st_mtim));
+  }
+  return changes;
+}
+
+uint32_t GetSetIdBits(uint32_t mode) {
+  if (!S_ISREG(mode)) return 0;
+  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
+void ReportedAttributes::Record(const pb::Attributes& attributes) {
+  if (current_generation_.size() == kGenerationSize) {
+    previous_generation_ = std::exchange(current_generation_, {});
+    current_generation_.reserve(kGenerationSize);
+  }
+  const InodeId inode{attributes.inode()};
+  current_generation_[inode] = attributes;
+  if (GetSetIdBits(attributes.mode()) != 0) {
+    set_id_inodes_.insert(inode);
+  } else {
+    set_id_inodes_.erase(inode);
+  }
+}
+
+std::optional<pb::Attributes> ReportedAttributes::Find(InodeId inode) const {
+  for (const auto* generation : {&current_generation_, &previous_generation_}) {
+    if (const auto entry = generation->find(inode); entry != generation->end())
+      return entry->second;
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochfs::fuse

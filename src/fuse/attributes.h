@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
+
+#include <optional>
+
+#include "base/ids.h"
+#include "proto/metadata.pb.h"
+
+namespace epochfs::fuse {
+
+struct stat ToStat(const pb::Attributes& attributes);
+
+// `field_mask` has the FUSE_SET_ATTR_ bits of the valid fields in `values`.
+pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mask);
+
+// Returns the bits of `mode` that an unprivileged write clears.
+uint32_t GetSetIdBits(uint32_t mode);
+
+// What the kernel was told about inodes. It keeps using an inode that was deleted, for example
+// between the lookup and the getattr of one stat call, or as a working directory or an open FIFO.
+class ReportedAttributes {
+ public:
+  void Record(const pb::Attributes& attributes);
+  // Finds at least the kGenerationSize most recently recorded inodes.
+  std::optional<pb::Attributes> Find(InodeId inode) const;
+  bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
+
+ private:
+  static constexpr size_t kGenerationSize = 14'000;
+
+  absl::flat_hash_map<InodeId, pb::Attributes> current_generation_;
+  absl::flat_hash_map<InodeId, pb::Attributes> previous_generation_;
+  absl::flat_hash_set<InodeId> set_id_inodes_;
+};
+
+}  // namespace epochfs::fuse

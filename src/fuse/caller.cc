@@ -1,0 +1,54 @@
+#include "fuse/caller.h"
+
+#include <csignal>
+#include <cstdlib>
+
+#include "base/text_file.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kCacheTimeout = 1s;
+constexpr int kInitialGroupCapacity = 64;
+
+// Returns no groups for a thread outside this process's PID namespace.
+std::vector<gid_t> ReadGroups(fuse_req_t request) {
+  std::vector<gid_t> groups;
+  int group_count = kInitialGroupCapacity;
+  while (group_count > std::ssize(groups)) {
+    groups.resize(group_count);
+    group_count = fuse_req_getgroups(request, group_count, groups.data());
+  }
+  groups.resize(std::max(group_count, 0));
+  return groups;
+}
+
+}  // namespace
+
+Credentials CredentialCache::GetCredentials(fuse_req_t request, TimePoint now) {
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  Credentials credentials;
+  credentials.set_uid(caller.uid);
+  credentials.set_gid(caller.gid);
+  if (caller.uid == 0) return credentials;
+  if (now >= expiry_time_) {
+    groups_by_caller_.clear();
+    expiry_time_ = now + kCacheTimeout;
+  }
+  const auto [entry, is_new] = groups_by_caller_.try_emplace({caller.pid, caller.uid, caller.gid});
+  if (is_new) entry->second = ReadGroups(request);
+  credentials.mutable_supplementary_gids()->Add(entry->second.begin(), entry->second.end());
+  return credentials;
+}
+
+bool HasFatalSignalPending(pid_t thread_id) {
+  constexpr std::string_view kField = "\nSigPnd:";
+  const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");
+  const size_t offset = status.find(kField);
+  if (offset == std::string::npos) return false;
+  // The kernel turns an unhandled terminating signal into a SIGKILL for each thread.
+  const uint64_t pending_signals = std::strtoull(&status[offset + kField.size()], nullptr, 16);
+  return (pending_signals & uint64_t{1} << (SIGKILL - 1)) != 0;
+}
+
+}  // namespace epochfs::fuse

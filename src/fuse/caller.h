@@ -1,0 +1,29 @@
+// What a request does not say about its calling thread, read from /proc.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <tuple>
+
+#include "client/client_types.h"
+#include "fuse/kernel_session.h"
+
+namespace epochfs::fuse {
+
+inline const Credentials& GetRootCredentials() { return Credentials::default_instance(); }
+
+// Reads each thread's supplementary groups at most once a second. An outdated entry grants nothing,
+// because the kernel checks permissions too.
+class CredentialCache {
+ public:
+  Credentials GetCredentials(fuse_req_t request, TimePoint now);
+
+ private:
+  absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, std::vector<gid_t>> groups_by_caller_;
+  TimePoint expiry_time_;
+};
+
+// Returns whether the thread will exit as soon as its request is answered.
+bool HasFatalSignalPending(pid_t thread_id);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,90 @@
+#include <algorithm>
+#include <span>
+
+#include "fuse/operations.h"
+
+namespace epochfs::fuse {
+
+// An open directory. It keeps the last page, because a page can exceed the kernel's buffer.
+struct DirectoryStream {
+  // Returns the entries of `page` after `cookie`.
+  std::span<const DirectoryPage::Entry> GetEntriesAfter(uint64_t cookie) const {
+    return {std::ranges::upper_bound(page.entries, cookie, {}, &DirectoryPage::Entry::cookie),
+            page.entries.end()};
+  }
+  // Cookie 0 is never covered, so that rewinddir shows the current entries.
+  bool CoversCookie(uint64_t cookie) const {
+    return cookie != 0 && cookie >= page_cookie &&
+           (page.is_end || !GetEntriesAfter(cookie).empty());
+  }
+
+  uint64_t page_cookie = 0;  // `page` lists the entries after it.
+  DirectoryPage page;
+};
+
+namespace {
+
+constexpr uint64_t kDotCookie = 1;
+constexpr uint64_t kDotDotCookie = 2;
+
+Task<Status> OpenDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+  MountState& mount = request.mount();
+  file_info->fh = ++mount.last_directory_handle;
+  if (request.Reply(fuse_reply_open, file_info)) {
+    mount.directory_streams.emplace(file_info->fh, std::make_shared<DirectoryStream>());
+  }
+  co_return {};
+}
+
+Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+  request.mount().directory_streams.erase(file_info->fh);
+  co_return {};
+}
+
+Task<Result<DirectoryPage>> FetchPage(MountState& mount, InodeId directory, uint64_t cookie) {
+  // `ls -l` and `rm -r` look up the entries of each page before they read the next.
+  const bool should_prefetch = mount.last_lookup_parent == directory;
+  // The kernel checked the permission at open, and a later chmod does not affect the descriptor.
+  auto page = co_await mount.client.ReadDirectory(
+      GetRootCredentials(), directory, cookie > kDotDotCookie ? cookie : 0, should_prefetch);
+  if (HasErrorCode(page, ErrorCode::kStale)) co_return DirectoryPage{.is_end = true};
+  if (page && cookie < kDotDotCookie) {
+    page->entries.insert(page->entries.begin(), {{".", directory, S_IFDIR, kDotCookie},
+                                                 {"..", page->parent, S_IFDIR, kDotDotCookie}});
+  }
+  co_return page;
+}
+
+Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_size, uint64_t cookie,
+                           fuse_file_info* file_info) {
+  const std::shared_ptr<DirectoryStream> stream =
+      request.mount().directory_streams.at(file_info->fh);
+  if (!stream->CoversCookie(cookie)) {
+    CO_ASSIGN_OR_RETURN(stream->page, co_await FetchPage(request.mount(), InodeId{inode}, cookie));
+    stream->page_cookie = cookie;
+  }
+  const MutableBytes buffer(buffer_size);
+  size_t used_size = 0;
+  for (const DirectoryPage::Entry& entry : stream->GetEntriesAfter(cookie)) {
+    struct stat values{};
+    values.st_ino = ToInteger(entry.inode);
+    values.st_mode = entry.file_type;
+    const size_t entry_size =
+        fuse_add_direntry(nullptr, buffer.data() + used_size, buffer_size - used_size,
+                          entry.name.c_str(), &values, entry.cookie);
+    if (entry_size > buffer_size - used_size) break;
+    used_size += entry_size;
+  }
+  request.Reply(fuse_reply_buf, buffer.data(), used_size);
+  co_return {};
+}
+
+}  // namespace
+
+void BindDirectoryOperations(fuse_lowlevel_ops& operations) {
+  BindHandler<OpenDirectory>(operations.opendir, "opendir");
+  BindHandler<ReadDirectory>(operations.readdir, "readdir");
+  BindHandler<CloseDirectory>(operations.releasedir, "releasedir");
+}
+
+}  // namespace epochfs::fuse

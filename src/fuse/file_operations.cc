@@ -1,0 +1,150 @@
+#include <climits>
+
+#include "fuse/operations.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// __FMODE_EXEC: the kernel sets it in the flags of the open for execve, and a caller cannot.
+constexpr int kExecOpenFlag = 0x20;
+// copy_file_range returns a short count beyond this size.
+constexpr size_t kMaxCopySize = 16 * kMiB;
+
+// `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
+void ReplyWithFile(Request& request, const OpenedFile& file, const fuse_entry_param* entry) {
+  fuse_file_info file_info{};
+  file_info.fh = ToInteger(file.handle);
+  file_info.direct_io = 1;
+  const bool is_delivered = request.Reply([&](fuse_req_t handle) {
+    request.mount().session.AllowParallelWritesInNextReply();
+    return entry != nullptr ? fuse_reply_create(handle, entry, &file_info)
+                            : fuse_reply_open(handle, &file_info);
+  });
+  if (!is_delivered) std::ignore = request.client().Close(file.handle);
+}
+
+Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
+  // Execution needs no read permission, and the kernel has checked the execute permission.
+  const Credentials& caller =
+      (flags & kExecOpenFlag) != 0 ? GetRootCredentials() : request.caller();
+  CO_ASSIGN_OR_RETURN(OpenedFile file, co_await request.client().Open(caller, inode, flags));
+  request.mount().reported_attributes.Record(file.attributes);
+  if ((flags & O_TRUNC) == 0) co_return file;
+  const Status status = co_await ClearSetIdBits(request, inode);
+  if (status) co_return file;
+  std::ignore = request.client().Close(file.handle);
+  co_return std::unexpected(status.error());
+}
+
+Task<Status> OpenFile(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
+  CO_ASSIGN_OR_RETURN(const OpenedFile file,
+                      co_await OpenInode(request, InodeId{inode}, file_info->flags));
+  ReplyWithFile(request, file, nullptr);
+  co_return {};
+}
+
+// Another client may create or remove the name at any time after the kernel's lookup.
+Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std::string_view name,
+                                          mode_t mode, int flags) {
+  while (true) {
+    auto file = co_await request.client().Create(request.caller(), parent, name, mode, flags);
+    if (!HasErrorCode(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL) != 0) co_return file;
+    const auto existing = co_await request.client().Lookup(request.caller(), parent, name);
+    if (HasErrorCode(existing, ErrorCode::kNotFound)) continue;
+    CO_RETURN_IF_ERROR(existing);
+    if (!S_ISREG(existing->mode())) {  // ESTALE makes the kernel resolve the path again.
+      co_return MakeError(ErrorCode::kStale, "name={} is not a regular file", name);
+    }
+    file = co_await OpenInode(request, InodeId{existing->inode()}, flags);
+    if (!HasErrorCode(file, ErrorCode::kStale)) co_return file;
+  }
+}
+
+Task<Status> CreateFile(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+                        fuse_file_info* file_info) {
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile file,
+      co_await CreateOrOpenFile(request, InodeId{parent}, name, mode, file_info->flags));
+  const fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, file.attributes);
+  ReplyWithFile(request, file, &entry);
+  co_return {};
+}
+
+Task<Status> CloseFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+  const FileHandle file{file_info->fh};
+  co_await ReleaseFileLocks(request.mount(), *file_info);
+  request.mount().page_cache_invalidator.UnwatchFile(file);
+  co_return request.client().Close(file);
+}
+
+Task<Status> ReadFile(Request& request, fuse_ino_t inode, size_t size, uint64_t offset,
+                      fuse_file_info* file_info) {
+  const FileHandle file{file_info->fh};
+  if (file_info->lock_owner == 0) {  // Only a read into the page cache has no owner.
+    CO_RETURN_IF_ERROR(
+        co_await request.mount().page_cache_invalidator.WatchFile(file, InodeId{inode}));
+  }
+  CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
+  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
+  absl::InlinedVector<iovec, 8> parts;
+  for (const Bytes& bytes : data) {
+    parts.push_back({.iov_base = const_cast<char*>(bytes.data()), .iov_len = bytes.size()});
+  }
+  request.Reply(fuse_reply_iov, parts.data(), parts.size());
+  co_return {};
+}
+
+Task<Status> WriteFile(Request& request, fuse_ino_t inode, const char* buffer, size_t size,
+                       uint64_t offset, fuse_file_info* file_info) {
+  const FileHandle file{file_info->fh};
+  // The offset of an append is the kernel's cached size, which another client may have outdated.
+  const bool is_append = (file_info->flags & O_APPEND) != 0 && file_info->writepage == 0;
+  Bytes data = Bytes::Copy({buffer, size});
+  if (file_info->writepage == 0)
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
+  CO_RETURN_IF_ERROR(co_await request.client().Write(
+      file, is_append ? std::nullopt : std::optional(offset), std::move(data)));
+  request.Reply(fuse_reply_write, size);
+  co_return {};
+}
+
+// The kernel's fallback would make one durable write per 64 KiB.
+Task<Status> CopyFileRange(Request& request, fuse_ino_t /*source_inode*/, uint64_t source_offset,
+                           fuse_file_info* source_info, fuse_ino_t target_inode,
+                           uint64_t target_offset, fuse_file_info* target_info, size_t size,
+                           int /*flags*/) {
+  const FileHandle source{source_info->fh};
+  const FileHandle target{target_info->fh};
+  CO_ASSIGN_OR_RETURN(
+      const BytesList data,
+      co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
+  const size_t copied_size = GetTotalSize(data);
+  if (copied_size > 0) {
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{target_inode}));
+    CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, Concatenate(data)));
+  }
+  request.Reply(fuse_reply_write, copied_size);
+  co_return {};
+}
+
+Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, int whence,
+                      fuse_file_info* file_info) {
+  CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
+                      co_await request.client().Seek(FileHandle{file_info->fh}, offset, whence));
+  request.Reply(fuse_reply_lseek, found_offset);
+  co_return {};
+}
+
+}  // namespace
+
+void BindFileOperations(fuse_lowlevel_ops& operations) {
+  BindHandler<OpenFile>(operations.open, "open");
+  BindHandler<CreateFile>(operations.create, "create");
+  BindHandler<CloseFile>(operations.release, "release");
+  BindHandler<ReadFile>(operations.read, "read");
+  BindHandler<WriteFile>(operations.write, "write");
+  BindHandler<CopyFileRange>(operations.copy_file_range, "copy_file_range");
+  BindHandler<SeekFile>(operations.lseek, "lseek");
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,111 @@
+#include "fuse/kernel_session.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+namespace epochfs::fuse {
+namespace {
+
+// The event loop handles its other input and sends its output after this many requests.
+constexpr int kMaxRequestCountPerWakeup = 32;
+// With the kernel's default of 12, the held readahead of one file would block all other files.
+constexpr unsigned kMaxBackgroundRequestCount = 4096;
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, as a bit of fuse_init_out::flags2.
+constexpr uint32_t kDirectIoAllowMmap = 1U << 4;
+
+void PatchInitReply(const iovec& body) {
+  auto* reply = static_cast<fuse_init_out*>(body.iov_base);
+  reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+  reply->flags2 |= kDirectIoAllowMmap;
+}
+
+// The replies to open and create both end with a fuse_open_out.
+void PatchOpenReply(const iovec& body) {
+  void* body_end = static_cast<char*>(body.iov_base) + body.iov_len;
+  static_cast<fuse_open_out*>(body_end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+}
+
+ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* /*session*/) {
+  return read(descriptor, buffer, size);
+}
+
+}  // namespace
+
+KernelSession::~KernelSession() {
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Status KernelSession::Mount(const std::string& mount_point, const std::vector<std::string>& options,
+                            fuse_lowlevel_ops operations) {
+  const std::string option_list = absl::StrJoin(options, ",");
+  fuse_args arguments{};
+  for (const char* argument : {"epochfs", "-o", option_list.c_str()}) {
+    fuse_opt_add_arg(&arguments, argument);
+  }
+  operations.init = ConfigureConnection;
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  // libfuse prints the cause of either failure.
+  if (session_ == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", option_list);
+  }
+  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
+    return MakeError(ErrorCode::kIo, "cannot mount on {}", mount_point);
+  }
+  const int descriptor = fuse_session_fd(session_);
+  if (fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return MakeSystemError(errno, "fcntl /dev/fuse");
+  const fuse_custom_io custom_io{.writev = WriteMessage, .read = ReadMessage};
+  if (const int result = fuse_session_custom_io(session_, &custom_io, descriptor); result != 0) {
+    return MakeSystemError(-result, "fuse_session_custom_io");
+  }
+  return {};
+}
+
+void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connection) {
+  // Without FUSE_CAP_ASYNC_DIO, the parts of a split write run in sequence, so a short count is
+  // exact.
+  connection->want = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                     FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  connection->max_background = kMaxBackgroundRequestCount;
+  connection->congestion_threshold = kMaxBackgroundRequestCount;
+  static_cast<KernelSession*>(session)->patch_next_reply_ = PatchInitReply;
+}
+
+ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
+  // Notifications, which other threads send, have no request id.
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0) {
+    const auto patch = std::exchange(static_cast<KernelSession*>(session)->patch_next_reply_, {});
+    if (patch != nullptr && part_count == 2) patch(parts[1]);
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+Task<Status> KernelSession::ServeRequests() {
+  const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_));
+  fuse_buf buffer{};
+  const absl::Cleanup free_buffer = [&] { std::free(buffer.mem); };
+  while (true) {
+    co_await watcher->WaitUntilReadable();
+    for (int count = 0; count < kMaxRequestCountPerWakeup; ++count) {
+      const int result = fuse_session_receive_buf(session_, &buffer);
+      if (fuse_session_exited(session_) != 0) co_return {};
+      if (result == -EAGAIN || result == -EINTR) break;
+      if (result < 0) co_return MakeSystemError(-result, "read /dev/fuse");
+      fuse_session_process_buf(session_, &buffer);
+    }
+  }
+}
+
+void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
+
+void KernelSession::InvalidatePages(InodeId inode) const {
+  fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), /*off=*/0, /*len=*/0);
+}
+
+}  // namespace epochfs::fuse

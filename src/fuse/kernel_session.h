@@ -1,0 +1,50 @@
+#pragma once
+
+#define FUSE_USE_VERSION 314
+#include <fuse_lowlevel.h>
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "runtime/system_runtime.h"
+
+namespace epochfs::fuse {
+
+struct MountState;
+
+// The connection to the kernel: libfuse's session, served on the event loop.
+class KernelSession {
+ public:
+  KernelSession(SystemRuntime& runtime, MountState& mount) : runtime_(runtime), mount_(mount) {}
+  KernelSession(const KernelSession&) = delete;
+  // Unmounts. Every request must have been answered.
+  ~KernelSession();
+
+  // `options` are libfuse's mount options, such as "ro".
+  Status Mount(const std::string& mount_point, const std::vector<std::string>& options,
+               fuse_lowlevel_ops operations);
+  // Passes requests to `operations` until the file system is unmounted.
+  Task<Status> ServeRequests();
+
+  // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
+  void AllowParallelWritesInNextReply();
+  // Drops the inode's page cache. It blocks until other requests are answered, so it must not run
+  // on the event loop. Thread-safe.
+  void InvalidatePages(InodeId inode) const;
+
+  MountState& mount() const { return mount_; }
+
+ private:
+  static void ConfigureConnection(void* session, fuse_conn_info* connection);
+  static ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* session);
+
+  SystemRuntime& runtime_;
+  MountState& mount_;
+  fuse_session* session_ = nullptr;
+  // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
+  void (*patch_next_reply_)(const iovec& body) = nullptr;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,36 @@
+#include "fuse/mount.h"
+
+#include <unistd.h>
+
+#include "fuse/operations.h"
+
+namespace epochfs {
+
+Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions options,
+                        Task<> stop_request) {
+  fuse_lowlevel_ops operations{};
+  fuse::BindNameOperations(operations);
+  fuse::BindAttributeOperations(operations);
+  fuse::BindDirectoryOperations(operations);
+  fuse::BindFileOperations(operations);
+  fuse::BindLockOperations(operations);
+
+  // Without default_permissions, nothing would check the search permission of a cached directory.
+  std::vector<std::string>& fuse_options = options.fuse_options;
+  fuse_options.insert(fuse_options.begin(),
+                      {"fsname=epochfs", "subtype=epochfs", "default_permissions"});
+  if (geteuid() == 0) fuse_options.emplace_back("allow_other");
+
+  fuse::MountState mount(runtime, client);
+  CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
+  options.on_mounted();
+  const auto wait_until_stopped = [&]() -> Task<> {
+    co_await Task<>(std::move(stop_request));
+    co_await mount.page_cache_invalidator.Stop();
+  };
+  const auto status = co_await RunUntil(mount.session.ServeRequests(), wait_until_stopped());
+  co_await mount.page_cache_invalidator.Stop();
+  co_return status.value_or(Status());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,27 @@
+// The kernel adapter: serves a Client as a FUSE file system, on the client's event loop.
+//
+// The kernel caches no file data, file attributes or file entries, so that access is linearizable
+// across clients. It caches a directory's entry and attributes for as long as the client allows.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "runtime/system_runtime.h"
+
+namespace epochfs {
+
+struct MountOptions {
+  std::string mount_point;                // Absolute.
+  std::vector<std::string> fuse_options;  // Such as "ro" or "allow_other".
+  std::function<void()> on_mounted;
+};
+
+// Mounts the started `client`, and serves it until it is unmounted or `stop_request` ends. The file
+// system is unmounted on return. The task must not be cancelled.
+Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions options,
+                        Task<> stop_request);
+
+}  // namespace epochfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "client/client.h"
+#include "fuse/attributes.h"
+#include "fuse/caller.h"
+#include "fuse/kernel_session.h"
+#include "fuse/page_cache_invalidator.h"
+
+namespace epochfs::fuse {
+
+struct DirectoryStream;
+
+// The state that the request handlers of one mount share.
+struct MountState {
+  MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {}
+
+  SystemRuntime& runtime;
+  Client& client;
+  KernelSession session{runtime, *this};
+  CredentialCache credential_cache;
+  ReportedAttributes reported_attributes;
+  PageCacheInvalidator page_cache_invalidator{runtime, client, session};
+
+  absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
+  uint64_t last_directory_handle = 0;
+  InodeId last_lookup_parent{};
+  // The owners that set a lock through each file and have not closed it since.
+  absl::flat_hash_map<FileHandle, absl::btree_set<uint64_t>> range_lock_owners;
+
+  TaskScope requests;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,96 @@
+#include <cstdio>
+
+#include "fuse/operations.h"
+
+namespace epochfs::fuse {
+namespace {
+
+Status ReplyWithEntry(Request& request, fuse_ino_t parent, std::string_view name,
+                      const Result<pb::Attributes>& attributes) {
+  if (!attributes) return std::unexpected(attributes.error());
+  const fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, *attributes);
+  request.Reply(fuse_reply_entry, &entry);
+  return {};
+}
+
+Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
+  request.mount().last_lookup_parent = InodeId{parent};
+  auto attributes = co_await request.client().Lookup(request.caller(), InodeId{parent}, name,
+                                                     Freshness::kRecentDirectoryTimes);
+  // A deleted directory is empty.
+  if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
+  co_return ReplyWithEntry(request, parent, name, attributes);
+}
+
+Task<Status> MakeNode(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+                      dev_t device) {
+  const auto attributes =
+      co_await request.client().MakeNode(request.caller(), InodeId{parent}, name, mode, device);
+  co_return ReplyWithEntry(request, parent, name, attributes);
+}
+
+Task<Status> MakeDirectory(Request& request, fuse_ino_t parent, std::string name, mode_t mode) {
+  return MakeNode(request, parent, std::move(name), mode | S_IFDIR, /*device=*/0);
+}
+
+Task<Status> MakeSymlink(Request& request, std::string target, fuse_ino_t parent,
+                         std::string name) {
+  const auto attributes =
+      co_await request.client().MakeSymlink(request.caller(), InodeId{parent}, name, target);
+  co_return ReplyWithEntry(request, parent, name, attributes);
+}
+
+Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(const std::string target,
+                      co_await request.client().ReadSymlink(InodeId{inode}));
+  request.Reply(fuse_reply_readlink, target.c_str());
+  co_return {};
+}
+
+Task<Status> MakeLink(Request& request, fuse_ino_t inode, fuse_ino_t parent, std::string name) {
+  const auto attributes =
+      co_await request.client().Link(request.caller(), InodeId{inode}, InodeId{parent}, name);
+  co_return ReplyWithEntry(request, parent, name, attributes);
+}
+
+Task<Status> RemoveLink(Request& request, fuse_ino_t parent, std::string name) {
+  co_return co_await request.client().Unlink(request.caller(), InodeId{parent}, name);
+}
+
+Task<Status> RemoveDirectory(Request& request, fuse_ino_t parent, std::string name) {
+  co_return co_await request.client().RemoveDirectory(request.caller(), InodeId{parent}, name);
+}
+
+Task<Status> RenameEntry(Request& request, fuse_ino_t parent, std::string name,
+                         fuse_ino_t new_parent, std::string new_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
+  }
+  co_return co_await request.client().Rename(request.caller(), InodeId{parent}, name,
+                                             InodeId{new_parent}, new_name, flags != 0);
+}
+
+}  // namespace
+
+fuse_entry_param MakeEntry(MountState& mount, InodeId parent, std::string_view name,
+                           const pb::Attributes& attributes) {
+  mount.reported_attributes.Record(attributes);
+  return {.ino = attributes.inode(),
+          .attr = ToStat(attributes),
+          .attr_timeout = ToSeconds(mount.client.LeaseAttributes(attributes)),
+          .entry_timeout = ToSeconds(mount.client.LeaseEntry(parent, name, attributes))};
+}
+
+void BindNameOperations(fuse_lowlevel_ops& operations) {
+  BindHandler<LookUpName>(operations.lookup, "lookup");
+  BindHandler<MakeNode>(operations.mknod, "mknod");
+  BindHandler<MakeDirectory>(operations.mkdir, "mkdir");
+  BindHandler<MakeSymlink>(operations.symlink, "symlink");
+  BindHandler<ReadSymlink>(operations.readlink, "readlink");
+  BindHandler<MakeLink>(operations.link, "link");
+  BindHandler<RemoveLink>(operations.unlink, "unlink");
+  BindHandler<RemoveDirectory>(operations.rmdir, "rmdir");
+  BindHandler<RenameEntry>(operations.rename, "rename");
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,29 @@
+// The request handlers. The kernel stops sending an operation that has none:
+//  - fsync and fsyncdir succeed, which is correct because every reply follows durability.
+//  - fallocate fails with EOPNOTSUPP, because appends cannot use space reserved for an offset.
+//  - readdirplus would save nothing, because the kernel may not cache a file's attributes.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace epochfs::fuse {
+
+void BindNameOperations(fuse_lowlevel_ops& operations);
+void BindAttributeOperations(fuse_lowlevel_ops& operations);
+void BindDirectoryOperations(fuse_lowlevel_ops& operations);
+void BindFileOperations(fuse_lowlevel_ops& operations);
+void BindLockOperations(fuse_lowlevel_ops& operations);
+
+// Describes an entry to the kernel. Call it directly after the operation that returned
+// `attributes`.
+fuse_entry_param MakeEntry(MountState& mount, InodeId parent, std::string_view name,
+                           const pb::Attributes& attributes);
+
+// Clears the set-user-ID and set-group-ID bits of a file whose content a caller other than root
+// changes.
+Task<Status> ClearSetIdBits(Request& request, InodeId inode);
+
+// Removes the locks that end with an open file description.
+Task<> ReleaseFileLocks(MountState& mount, fuse_file_info file_info);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,56 @@
+#include "fuse/request.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kSignalCheckInterval = 100ms;
+
+MountState& GetMountState(fuse_req_t handle) {
+  return static_cast<KernelSession*>(fuse_req_userdata(handle))->mount();
+}
+
+Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
+                    absl::FunctionRef<Task<Status>(Request&)> handler) {
+  Request request(handle);
+  Runtime& runtime = request.mount().runtime;
+  const TimePoint start_time = runtime.GetTime();
+  const Status status = co_await handler(request);
+  const int error_number = status ? 0 : ToErrno(status.error().code);
+  if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
+  request.Reply(fuse_reply_err, error_number);
+  latency.Observe(runtime.GetTime() - start_time);
+}
+
+}  // namespace
+
+Request::Request(fuse_req_t handle)
+    : handle_(handle),
+      mount_(GetMountState(handle)),
+      caller_(mount_.credential_cache.GetCredentials(handle, mount_.runtime.GetTime())) {
+  fuse_req_interrupt_func(handle, HandleInterrupt, this);
+}
+
+void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {
+  static_cast<Request*>(request)->interrupted_.Set();
+  static_cast<Request*>(request)->ScheduleFatalSignalCheck();
+}
+
+// The check repeats, because the kernel reports only the first signal.
+void Request::ScheduleFatalSignalCheck() {
+  Runtime& runtime = mount_.runtime;
+  runtime.StartTimer(signal_check_timer_, runtime.GetDeadline(kSignalCheckInterval), [this] {
+    if (handle_ == nullptr) return;
+    if (HasFatalSignalPending(fuse_req_ctx(handle_)->pid)) {
+      Reply(fuse_reply_err, EINTR);
+    } else {
+      ScheduleFatalSignalCheck();
+    }
+  });
+}
+
+void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
+                  absl::FunctionRef<Task<Status>(Request&)> handler) {
+  GetMountState(handle).requests.Spawn(ServeRequest(handle, latency, handler));
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,62 @@
+// Runs libfuse's callbacks as coroutines.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/metrics.h"
+#include "fuse/mount_state.h"
+
+namespace epochfs::fuse {
+
+// One request of the kernel. It is answered exactly once.
+//
+// As on a local disk, only a fatal signal ends a call early: after any other signal, EINTR would
+// make the caller repeat a mutation that may still take effect. The handler runs to its end in
+// both cases, and a lock wait uses WaitForInterrupt.
+class Request {
+ public:
+  explicit Request(fuse_req_t handle);
+  Request(const Request&) = delete;
+  ~Request() { Reply(fuse_reply_err, EIO); }
+
+  MountState& mount() const { return mount_; }
+  Client& client() const { return mount_.client; }
+  const Credentials& caller() const { return caller_; }
+
+  // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
+  template <typename Function, typename... Arguments>
+  bool Reply(Function function, Arguments... arguments) {
+    return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
+  }
+  // Waits until the caller receives any signal.
+  Task<> WaitForInterrupt() { return interrupted_.Wait(); }
+
+ private:
+  static void HandleInterrupt(fuse_req_t handle, void* request);
+  void ScheduleFatalSignalCheck();
+
+  fuse_req_t handle_;  // Null once the request is answered.
+  MountState& mount_;
+  Credentials caller_;
+  Event interrupted_;
+  Timer signal_check_timer_;
+};
+
+// Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.
+void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
+                  absl::FunctionRef<Task<Status>(Request&)> handler);
+
+// Makes `callback` call `Task<Status> Handler(Request&, arguments...)`. Pointer arguments are valid
+// only until the handler first suspends, so it takes names as std::string and copies the others.
+template <auto Handler, typename... Arguments>
+void BindHandler(void (*&callback)(fuse_req_t, Arguments...), const char* operation_name) {
+  static const LatencyHistogram kLatency("epochfs_mount_request_seconds",
+                                         "Time to answer a request of the kernel.",
+                                         {"operation", operation_name});
+  callback = [](fuse_req_t handle, Arguments... arguments) {
+    StartRequest(handle, kLatency,
+                 [&](Request& request) { return Handler(request, arguments...); });
+  };
+}
+
+}  // namespace epochfs::fuse
