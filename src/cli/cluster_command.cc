@@ -5,6 +5,7 @@
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/readiness.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "config/cluster_layout.h"
 #include "config/inventory.h"
 
@@ -92,15 +93,14 @@ Task<Status> RunInit(SystemRuntime& runtime, const ClusterArguments& arguments) 
 
 Status RunPs(const ClusterArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(arguments.directory));
-  constexpr std::string_view kRowFormat = "{:<13} {:<9} {:>8}  {:<22} {}\n";
-  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "PID", "ADDRESS", "DATA DIRECTORY");
+  Table table = {{"NAME", "ROLE", "PID", "ADDRESS", "DATA DIRECTORY"}};
   using Json = nlohmann::ordered_json;
   Json rows = Json::array();
   for (const NodeConfig& node : config.nodes) {
     ASSIGN_OR_RETURN(const std::optional<pid_t> pid, FindNodePid(config, node));
     const std::string data_directory = config.ResolvePath(node.data_directory);
-    table += fmt::format(kRowFormat, node.name, GetNodeRoleName(node.role),
-                         pid ? std::to_string(*pid) : "-", node.address, data_directory);
+    table.push_back({node.name, std::string(GetNodeRoleName(node.role)),
+                     pid ? std::to_string(*pid) : "-", node.address, data_directory});
     rows.push_back({{"name", node.name},
                     {"role", GetNodeRoleName(node.role)},
                     {"pid", pid ? Json(*pid) : Json()},
@@ -109,9 +109,7 @@ Status RunPs(const ClusterArguments& arguments) {
                     {"address", node.address},
                     {"metrics_address", node.metrics_address}});
   }
-  fmt::print("{}", arguments.is_json
-                       ? rows.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"
-                       : table);
+  arguments.is_json ? PrintJson(rows) : PrintTable(table);
   return {};
 }
 

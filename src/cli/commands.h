@@ -6,6 +6,11 @@
 namespace epochfs {
 
 void AddBenchCommand(Command root);
+void AddClientCommand(Command root);
+void AddMapCommand(Command root);
+void AddNodeCommand(Command root);
+void AddPoolCommand(Command root);
+void AddStatusCommand(Command root);
 void AddClusterCommand(Command root);
 void AddServeCommand(Command root);
 

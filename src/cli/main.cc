@@ -7,6 +7,11 @@ namespace {
 void AddCommands(Command root) {
   AddClusterCommand(root);
   AddServeCommand(root);
+  AddStatusCommand(root);
+  AddClientCommand(root);
+  AddPoolCommand(root);
+  AddNodeCommand(root);
+  AddMapCommand(root);
   AddBenchCommand(root);
 }
 

@@ -140,7 +140,8 @@ Task<> MapFollower::RunLongPoll() {
     const std::vector<Address> sources = uses_relays ? ListAllSources() : options_.source_addresses;
     const size_t failed_index = std::ranges::find(sources, poll_source_) - sources.begin();
     poll_source_ = sources[(failed_index + 1) % sources.size()];
-    co_await backoff.Wait();
+    // A whole round of the map servers takes one delay, because only one of them is the leader.
+    co_await runtime().Sleep(backoff.TakeNextDelay() / (uses_relays ? 1 : std::ssize(sources)));
   }
 }
 

@@ -66,4 +66,13 @@ void MapRelay::RemoveEndedWatchers() {
   next_removal_time_ = now + kWatcherLifetime;
 }
 
+Task<std::vector<Result<pb::ListWatchersResponse>>> ListWatchersOfRelays(
+    RpcClient rpc, std::vector<Address> addresses, pb::ListWatchersRequest request) {
+  std::vector<Task<Result<pb::ListWatchersResponse>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses)
+    calls.push_back(rpc.Call(kListWatchers, address, request));
+  co_return co_await WaitForAll(std::move(calls));
+}
+
 }  // namespace epochfs

@@ -4,6 +4,7 @@
 
 #include "map/map_history.h"
 #include "map/map_methods.h"
+#include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
 namespace epochfs {
@@ -39,5 +40,9 @@ class MapRelay {
   absl::btree_map<InstanceId, Watcher> watchers_;
   TimePoint next_removal_time_ = TimePoint::min();
 };
+
+// Calls kListWatchers at each of `addresses`, concurrently.
+Task<std::vector<Result<pb::ListWatchersResponse>>> ListWatchersOfRelays(
+    RpcClient rpc, std::vector<Address> addresses, pb::ListWatchersRequest request);
 
 }  // namespace epochfs

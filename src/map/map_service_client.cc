@@ -8,8 +8,6 @@
 namespace epochfs {
 namespace {
 
-// An attempt's timeout doubles, so that a slow leader is not flooded with retries.
-constexpr Duration kInitialAttemptTimeout = 2s;
 constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr Duration kEndInstanceTimeout = 2s;
 constexpr Duration kFailureReportInterval = 1s;
@@ -78,11 +76,10 @@ void MapServiceClient::ReportFailure(const Address& address, ErrorCode error_cod
 
 Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
                                           const google::protobuf::MessageLite& request,
-                                          google::protobuf::MessageLite& response,
-                                          Duration timeout) {
+                                          google::protobuf::MessageLite& response, Duration timeout,
+                                          Duration attempt_timeout) {
   const TimePoint deadline = runtime().GetTime() + timeout;
   const Identity identity = identity_;
-  Duration attempt_timeout = kInitialAttemptTimeout;
   Backoff backoff(runtime(), 20ms, 400ms);
   std::string failure;
   for (size_t attempt_count = 1;; ++attempt_count) {

@@ -20,6 +20,7 @@ struct Registration {
 class MapServiceClient {
  public:
   static constexpr Duration kDefaultTimeout = 30s;
+  static constexpr Duration kDefaultAttemptTimeout = 2s;
 
   // Requires at least one address.
   MapServiceClient(ConnectionPool& pool, std::vector<Address> map_addresses,
@@ -30,11 +31,13 @@ class MapServiceClient {
 
   // Calls a method of map_methods.h. Finds the leader and retries transient failures; after
   // `timeout` it fails with kUnavailable, and the request may have been executed.
+  // `attempt_timeout` doubles each time that it expires, so retries do not flood a slow leader.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(const Method<Request, Response>& method, Request request,
-                              Duration timeout = kDefaultTimeout) {
+                              Duration timeout = kDefaultTimeout,
+                              Duration attempt_timeout = kDefaultAttemptTimeout) {
     Response response;
-    CO_RETURN_IF_ERROR(co_await CallLeader(method, request, response, timeout));
+    CO_RETURN_IF_ERROR(co_await CallLeader(method, request, response, timeout, attempt_timeout));
     co_return response;
   }
 
@@ -55,7 +58,8 @@ class MapServiceClient {
 
  private:
   Task<Status> CallLeader(const MethodInfo& method, const google::protobuf::MessageLite& request,
-                          google::protobuf::MessageLite& response, Duration timeout);
+                          google::protobuf::MessageLite& response, Duration timeout,
+                          Duration attempt_timeout);
   template <typename Request>
   Task<Result<Registration>> StartServer(const Method<Request, pb::StartServerResponse>& method,
                                          Request request);

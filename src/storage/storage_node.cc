@@ -48,7 +48,12 @@ class NodeInstance {
     if (follower_.epoch() < disk_identity_.epoch()) {
       LOG(kError, "the map service is at epoch={}, behind this node's epoch={}; waiting for it",
           follower_.epoch(), disk_identity_.epoch());
-      co_await follower_.WaitForEpoch(disk_identity_.epoch());
+      // The heartbeat halts a service that has lost state, before its epochs overtake this node's.
+      pb::HeartbeatRequest request;
+      request.set_epoch(ToInteger(disk_identity_.epoch()));
+      do {
+        std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
+      } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
     CO_ASSIGN_OR_RETURN(
         const bool is_disk_intact,

@@ -34,6 +34,9 @@ Task<Result<pb::ClusterStatus>> AdminService::GetStatus(
     (*status.mutable_node_used_bytes())[ToInteger(node_id)] = usage.GetReport(node_id).used_bytes();
   }
   for (pb::HealthProblem& problem : FindProblems()) *status.add_problems() = std::move(problem);
+  for (const pb::Eviction& eviction : registry_.recent_evictions()) {
+    if (Epoch{eviction.epoch()} <= map.epoch()) *status.add_recent_evictions() = eviction;
+  }
   co_return status;
 }
 

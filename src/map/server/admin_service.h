@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/server/committer.h"
+#include "map/server/instance_registry.h"
 #include "map/server/server_monitor.h"
 
 namespace epochfs {
@@ -8,11 +9,13 @@ namespace epochfs {
 // The leader's status, quota, backup and restore methods. See map_methods.h for the contracts.
 class AdminService {
  public:
-  AdminService(RpcClient rpc, std::string leader_name, Committer& committer, ServerMonitor& monitor)
+  AdminService(RpcClient rpc, std::string leader_name, Committer& committer, ServerMonitor& monitor,
+               const InstanceRegistry& registry)
       : rpc_(std::move(rpc)),
         leader_name_(std::move(leader_name)),
         committer_(committer),
-        monitor_(monitor) {}
+        monitor_(monitor),
+        registry_(registry) {}
 
   // Updates the cluster's gauges until it is cancelled.
   Task<> ExportMetrics();
@@ -35,6 +38,7 @@ class AdminService {
   std::string leader_name_;
   Committer& committer_;
   ServerMonitor& monitor_;
+  const InstanceRegistry& registry_;
 };
 
 }  // namespace epochfs

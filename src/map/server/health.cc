@@ -38,6 +38,11 @@ std::string DescribeStart(std::string_view name) {
 }
 
 void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
+  if (!usage.HasAllReports(map)) {
+    problems.AddWarning("reports_missing",
+                        "not every storage node has reported to this map leader yet",
+                        "wait a few seconds");
+  }
   for (const auto& [node_id, node] : map.nodes()) {
     const std::string& name = node.name();
     const uint64_t used_bytes = usage.GetReport(node_id).used_bytes();

@@ -6,9 +6,11 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kRelayAddressCount = 4;
+constexpr size_t kRecentEvictionCount = 10;
 constexpr Duration kEndedInstanceDelay = 1s;
 constexpr Duration kAuditInterval = 1min;
 
+const Counter kEvictionCount("epochfs_map_evictions_total", "Instances blocklisted on request.");
 const Counter kRegistrationCount("epochfs_map_registrations_total", "Instance ids issued.");
 
 // Returns the instances that only a start, a removal or a failover may blocklist.
@@ -91,7 +93,7 @@ Task<Result<pb::EpochResponse>> InstanceRegistry::BlocklistInstances(
                           id);
     }
   }
-  for (const uint64_t id : request.instance_ids()) committer_.editor().Blocklist(InstanceId{id});
+  for (const uint64_t id : request.instance_ids()) EvictInstance(InstanceId{id});
   co_return co_await committer_.CommitAndGetEpoch();
 }
 
@@ -106,11 +108,8 @@ Task<std::optional<InstanceSet>> InstanceRegistry::ListWatchers() {
   const std::vector<Address> addresses = committer_.committed_map().ListRelayAddresses();
   if (addresses.empty()) co_return std::nullopt;
   const pb::ListWatchersRequest request;
-  std::vector<Task<Result<pb::ListWatchersResponse>>> calls;
-  calls.reserve(addresses.size());
-  for (const Address& address : addresses)
-    calls.push_back(rpc_.Call(kListWatchers, address, request));
-  std::vector<Result<pb::ListWatchersResponse>> responses = co_await WaitForAll(std::move(calls));
+  std::vector<Result<pb::ListWatchersResponse>> responses =
+      co_await ListWatchersOfRelays(rpc_, addresses, request);
   responses.emplace_back(relay_.ListWatchers(request));
   InstanceSet watchers;
   for (const auto& response : responses) {
@@ -119,6 +118,17 @@ Task<std::optional<InstanceSet>> InstanceRegistry::ListWatchers() {
       watchers.Insert(InstanceId{watcher.instance_id()});
   }
   co_return watchers;
+}
+
+void InstanceRegistry::EvictInstance(InstanceId instance_id) {
+  MapEditor& editor = committer_.editor();
+  if (editor.map().IsBlocklisted(instance_id)) return;
+  editor.Blocklist(instance_id);
+  kEvictionCount.Increment();
+  if (recent_evictions_.size() == kRecentEvictionCount) recent_evictions_.pop_front();
+  pb::Eviction& eviction = recent_evictions_.emplace_back();
+  eviction.set_instance_id(ToInteger(instance_id));
+  eviction.set_epoch(editor.next_epoch());
 }
 
 void InstanceRegistry::BlocklistUnlessServer(const InstanceSet& instance_ids) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "map/map_relay.h"
 #include "map/server/committer.h"
 
@@ -18,6 +20,7 @@ class InstanceRegistry {
 
   // Blocklists vanished instances until it is cancelled.
   Task<> Run();
+  const std::deque<pb::Eviction>& recent_evictions() const { return recent_evictions_; }
 
   Task<Result<pb::RegisterInstanceResponse>> RegisterInstance(
       const CallContext& context, const pb::RegisterInstanceRequest& request);
@@ -31,12 +34,14 @@ class InstanceRegistry {
  private:
   // Returns the instances that follow the map, or nullopt unless every relay that is up answers.
   Task<std::optional<InstanceSet>> ListWatchers();
+  void EvictInstance(InstanceId instance_id);
   void BlocklistUnlessServer(const InstanceSet& instance_ids);
 
   RpcClient rpc_;
   Committer& committer_;
   MapRelay relay_;
   InstanceSet ended_instance_ids_;
+  std::deque<pb::Eviction> recent_evictions_;
   Timer blocklist_timer_;
 };
 

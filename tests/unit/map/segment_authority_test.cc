@@ -98,7 +98,8 @@ class RestoreTest : public SegmentAuthorityTest {
   }
   void RestoreAndRestart(const pb::RestoreRequest& request) {
     const Epoch old_epoch = map().epoch();
-    ASSERT_OK_AND_ASSIGN(const auto response, Call(kRestoreState, request));
+    ASSERT_OK_AND_ASSIGN(const auto response,
+                         simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
     EXPECT_GT(Epoch{response.epoch()}, old_epoch);
     for (const char* name : {"m1", "s1", "s2", "s3", "s4", "s5", "s6"}) GetProcess(name).Restart();
     ASSERT_TRUE(WaitUntilHealthy());

@@ -1,0 +1,63 @@
+// `epochfs map backup` and `restore`
+#include "base/text_file.h"
+#include "cli/admin/admin_connection.h"
+#include "cli/commands.h"
+
+namespace epochfs {
+namespace {
+
+// Covers the queries to storage nodes that do not answer.
+constexpr Duration kRestoreTimeout = 1min;
+
+struct MapArguments {
+  std::string config_path;
+  std::string backup_path;
+  bool should_force = false;
+};
+
+Task<Status> RunBackup(AdminConnection& connection, const MapArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const pb::BackupRecords backup, co_await connection.Call(kGetBackupRecords));
+  co_return ReplaceTextFile(arguments.backup_path, backup.SerializeAsString(), 0600);
+}
+
+Task<Status> RunRestore(AdminConnection& connection, const MapArguments& arguments) {
+  pb::RestoreRequest request;
+  request.set_should_force(arguments.should_force);
+  if (!arguments.backup_path.empty()) {
+    CO_ASSIGN_OR_RETURN(const std::string content, ReadTextFile(arguments.backup_path));
+    if (!request.mutable_backup()->ParseFromString(content)) {
+      co_return MakeError(ErrorCode::kCorrupt, "{} is not a file from `epochfs map backup`",
+                          arguments.backup_path);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(arguments.config_path));
+  for (const Address& address : config.GetAddresses(NodeRole::kStorage))
+    request.add_storage_addresses(address);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await connection.map_service().Call(kRestoreState, request,
+                                                             kRestoreTimeout, kRestoreTimeout / 2));
+  fmt::print("Restored at epoch {}. Restart every storage node and metadata server.\n",
+             response.epoch());
+  co_return {};
+}
+
+}  // namespace
+
+void AddMapCommand(Command root) {
+  Command map = root.AddCommand("map", "Back up and restore the state that etcd holds",
+                                "epochfs map backup map.backup");
+  Command backup =
+      map.AddCommand("backup", "Write the cluster map and the shard manifests to a file",
+                     "epochfs map backup map.backup");
+  backup.AddOption("FILE", &SetAdminHandler(backup, RunBackup).backup_path, "The file to write")
+      .SetRequired();
+  Command restore = map.AddCommand(
+      "restore", "Rebuild etcd's lost state from the running storage nodes and a backup of any age",
+      "epochfs map restore map.backup");
+  MapArguments& arguments = SetAdminHandler(restore, RunRestore);
+  restore.AddOption("FILE", &arguments.backup_path, "From `epochfs map backup`; optional");
+  restore.AddFlag("--force", &arguments.should_force,
+                  "Proceed although three or more storage nodes do not answer; may lose data");
+}
+
+}  // namespace epochfs

@@ -1,0 +1,175 @@
+// `epochfs status`
+#include <nlohmann/json.hpp>
+
+#include "base/size.h"
+#include "cli/admin/admin_connection.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace epochfs {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// A larger cluster's healthy nodes appear only in the JSON output.
+constexpr size_t kMaxListedNodeCount = 24;
+
+struct StatusArguments {
+  std::string config_path;
+  bool is_json = false;
+};
+
+const char* GetHealth(const pb::ClusterStatus& status) {
+  if (std::ranges::any_of(status.problems(), &pb::HealthProblem::is_error)) return "error";
+  return status.problems().empty() ? "ok" : "warning";
+}
+
+std::string GetMembership(const ClusterMap& map, const pb::NodeInfo& node) {
+  if (node.is_lost()) return "lost";
+  if (node.membership() == pb::NodeInfo::DRAINING) {
+    return map.CountGroupsNeedingNode(NodeId{node.node_id()}) > 0 ? "draining" : "drained";
+  }
+  return node.membership() == pb::NodeInfo::IN ? "in" : "out";
+}
+
+uint64_t GetUsedBytes(const pb::ClusterStatus& status, NodeId node_id) {
+  const auto entry = status.node_used_bytes().find(ToInteger(node_id));
+  return entry == status.node_used_bytes().end() ? 0 : entry->second;
+}
+
+Json GetNameOrNull(const pb::ShardAssignment::Server& server) {
+  return server.name().empty() ? Json() : Json(server.name());
+}
+
+Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map) {
+  Json json = {{"health", GetHealth(status)},
+               {"epoch", ToInteger(map.epoch())},
+               {"map_leader", status.leader_name()},
+               {"blocklist_range_count", map.blocklist().ranges().size()}};
+  for (const char* key : {"problems", "pools", "shards", "metadata_servers", "nodes"})
+    json[key] = Json::array();
+  for (const pb::HealthProblem& problem : status.problems()) {
+    json["problems"].push_back({{"code", problem.code()},
+                                {"severity", problem.is_error() ? "error" : "warning"},
+                                {"message", problem.message()},
+                                {"resolution", problem.resolution()}});
+  }
+  for (const PoolId pool_id : kAllPools) {
+    const pb::PoolInfo& pool = map.pool(pool_id);
+    json["pools"].push_back(
+        {{"name", GetPoolName(pool_id)},
+         {"full", pool.is_full()},
+         {"used_bytes", status.pool_used_bytes(ToInteger(pool_id))},
+         {"quota_bytes", pool.quota_bytes() == 0 ? Json() : Json(pool.quota_bytes())},
+         {"group_count", map.groups(pool_id).size()}});
+  }
+  for (const pb::ShardAssignment& shard : map.shards()) {
+    json["shards"].push_back({{"shard", shard.shard_id()},
+                              {"server", GetNameOrNull(shard.active())},
+                              {"standby", GetNameOrNull(shard.standby())},
+                              {"takeover_epoch", shard.takeover_epoch()}});
+  }
+  for (const auto& [name, server] : map.metadata_servers()) {
+    json["metadata_servers"].push_back(
+        {{"name", name}, {"address", server.address()}, {"up", server.is_up()}});
+  }
+  for (const auto& [node_id, node] : map.nodes()) {
+    json["nodes"].push_back({{"name", node.name()},
+                             {"address", node.address()},
+                             {"failure_domain", node.failure_domain()},
+                             {"up", node.is_up()},
+                             {"full", node.is_full()},
+                             {"membership", GetMembership(map, node)},
+                             {"used_bytes", GetUsedBytes(status, node_id)},
+                             {"quota_bytes", node.quota_bytes()}});
+  }
+  json["recent_evictions"] = Json::array();
+  for (const pb::Eviction& eviction : status.recent_evictions()) {
+    json["recent_evictions"].push_back(
+        {{"instance_id", eviction.instance_id()}, {"epoch", eviction.epoch()}});
+  }
+  return json;
+}
+
+void PrintPools(const pb::ClusterStatus& status, const ClusterMap& map) {
+  Table table = {{"POOL", "USED", "QUOTA", "FULL"}};
+  for (const PoolId pool_id : kAllPools) {
+    const pb::PoolInfo& pool = map.pool(pool_id);
+    table.push_back({std::string(GetPoolName(pool_id)),
+                     FormatSize(status.pool_used_bytes(ToInteger(pool_id))),
+                     pool.quota_bytes() == 0 ? "none" : FormatSize(pool.quota_bytes()),
+                     pool.is_full() ? "yes" : "no"});
+  }
+  PrintTable(table);
+}
+
+void PrintShards(const ClusterMap& map) {
+  Table table = {{"SHARD", "SERVER", "STANDBY"}};
+  for (const pb::ShardAssignment& shard : map.shards()) {
+    table.push_back(
+        {std::to_string(shard.shard_id()), shard.active().name(), shard.standby().name()});
+  }
+  PrintTable(table);
+}
+
+void PrintNodes(const pb::ClusterStatus& status, const ClusterMap& map) {
+  Table table = {{"STORAGE NODE", "STATE", "USED", "QUOTA"}};
+  for (const auto& [node_id, node] : map.nodes()) {
+    const bool is_healthy =
+        IsNodeWritable(node, PoolId::kData) && node.membership() == pb::NodeInfo::IN;
+    if (is_healthy && map.nodes().size() > kMaxListedNodeCount) continue;
+    table.push_back({node.name(),
+                     fmt::format("{}, {}{}", node.is_up() ? "up" : "down", GetMembership(map, node),
+                                 node.is_full() ? ", full" : ""),
+                     FormatSize(GetUsedBytes(status, node_id)), FormatSize(node.quota_bytes())});
+  }
+  std::ranges::sort(table.begin() + 1, table.end(), {},
+                    [](const auto& row) { return std::pair(row[0].size(), row[0]); });
+  if (const size_t omitted_count = map.nodes().size() + 1 - table.size(); omitted_count > 0) {
+    table.push_back({fmt::format("({} nodes)", omitted_count), "up, in", "", ""});
+  }
+  PrintTable(table);
+}
+
+void PrintSummary(const pb::ClusterStatus& status, const ClusterMap& map) {
+  fmt::print("Health: {}\n", GetHealth(status));
+  for (const pb::HealthProblem& problem : status.problems()) {
+    fmt::print("  {}: {}\n    -> {}\n", problem.is_error() ? "error" : "warning", problem.message(),
+               problem.resolution());
+  }
+  fmt::print("Epoch: {} (leader {})\n", map.epoch(), status.leader_name());
+  if (!status.recent_evictions().empty()) {
+    fmt::print("Recently evicted instances:");
+    for (const auto& eviction : status.recent_evictions())
+      fmt::print(" {}", eviction.instance_id());
+    fmt::print("\n");
+  }
+}
+
+Task<Status> RunStatus(AdminConnection& connection, const StatusArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const pb::ClusterStatus status, co_await connection.Call(kGetClusterStatus));
+  CO_ASSIGN_OR_RETURN(const ClusterMap map, ClusterMap::ParseSnapshot(status.map_snapshot()));
+  if (arguments.is_json) {
+    PrintJson(BuildJson(status, map));
+    co_return {};
+  }
+  PrintSummary(status, map);
+  fmt::print("\n");
+  PrintPools(status, map);
+  fmt::print("\n");
+  PrintShards(map);
+  fmt::print("\n");
+  PrintNodes(status, map);
+  co_return {};
+}
+
+}  // namespace
+
+void AddStatusCommand(Command root) {
+  Command status =
+      root.AddCommand("status", "Show the cluster's health, and how to resolve each problem",
+                      "epochfs status --json");
+  status.AddJsonFlag(&SetAdminHandler(status, RunStatus).is_json);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,17 @@
+// Prints a command's result on standard output.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+namespace epochfs {
+
+// Bytes that are not UTF-8 become U+FFFD.
+void PrintJson(const nlohmann::ordered_json& value);
+
+// The first row is the header. Control characters are printed as '?'.
+using Table = std::vector<std::vector<std::string>>;
+void PrintTable(const Table& rows);
+
+}  // namespace epochfs
