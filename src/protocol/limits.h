@@ -12,6 +12,8 @@ namespace epochfs {
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxPathLength = 4095;  // Also the limit of a symbolic link's target.
 inline constexpr size_t kMaxXattrValueSize = 64 * kKiB;
+inline constexpr uint32_t kMaxXattrCount = 256;   // Per inode, so that the names fit listxattr(2).
+inline constexpr uint32_t kMaxLinkCount = 65000;  // Per non-directory.
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 // A mutation's request_id exceeds the confirmed_request_id by at most this much.
 inline constexpr uint64_t kRequestWindowSize = 65536;

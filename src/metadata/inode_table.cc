@@ -1,0 +1,70 @@
+#include "metadata/inode_table.h"
+
+#include <sys/stat.h>
+
+#include <vector>
+
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+Partition GetInodePartition(uint64_t inode) { return {Table::kInode, inode}; }
+
+}  // namespace
+
+Result<pb::StoredInode> InodeTable::Load(Transaction& transaction, InodeId inode_id,
+                                         LockMode mode) {
+  ASSIGN_OR_RETURN(auto inode, Find(transaction, inode_id, mode));
+  if (!inode) return MakeError(ErrorCode::kStale, "inode={} does not exist", inode_id);
+  return *std::move(inode);
+}
+
+Result<std::optional<pb::StoredInode>> InodeTable::Find(Transaction& transaction, InodeId inode_id,
+                                                        LockMode mode) {
+  RETURN_IF_ERROR(locks_.CheckAvailable(transaction, {.inode_id = inode_id, .mode = mode}));
+  return GetMessage<pb::StoredInode>(transaction, GetInodePartition(ToInteger(inode_id)), "");
+}
+
+InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode) {
+  const InodeId inode_id = MakeInodeId(shard_id, transaction.AllocateId());
+  const uint64_t owner = ToInteger(inode_id);
+  if (S_ISDIR(mode)) transaction.DeclareNew({Table::kDirectoryEntry, owner});
+  if (S_ISREG(mode)) transaction.DeclareNew({Table::kExtent, owner});
+  return inode_id;
+}
+
+void InodeTable::Store(Transaction& transaction, pb::StoredInode& inode) {
+  inode.mutable_attributes()->set_version(inode.attributes().version() + 1);
+  StoreSameVersion(transaction, inode);
+}
+
+void InodeTable::StoreSameVersion(Transaction& transaction, const pb::StoredInode& inode) {
+  PutMessage(transaction, GetInodePartition(inode.attributes().inode()), "", inode);
+}
+
+Status InodeTable::Delete(Transaction& transaction, const pb::StoredInode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  if (attributes.xattr_count() > 0) {
+    const Partition xattrs{Table::kXattr, attributes.inode()};
+    std::vector<std::string> names;
+    RETURN_IF_ERROR(transaction.Scan(xattrs, "", [&](std::string_view name, std::string_view) {
+      names.emplace_back(name);
+      return true;
+    }));
+    for (const std::string& name : names) transaction.Delete(xattrs, name);
+  }
+  transaction.Delete(GetInodePartition(attributes.inode()), "");
+  return {};
+}
+
+pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::Attributes& attributes) {
+  pb::FeedRecord record;
+  record.set_type(type);
+  record.set_time_ns(attributes.ctime_ns());
+  record.set_inode(attributes.inode());
+  *record.mutable_attributes() = attributes;
+  return record;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,200 @@
+#include "metadata/namespace/attribute_rules.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/ids.h"
+#include "protocol/limits.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kDirectorySize = 4096;
+
+bool MayKeepSetgid(const pb::Credentials& caller, uint32_t gid) {
+  return caller.uid() == 0 || IsGroupMember(caller, gid);
+}
+
+// Returns the mode after a change of the owner or content by `caller`.
+uint32_t GetModeWithoutPrivileges(const pb::Credentials& caller, const pb::Attributes& attributes) {
+  uint32_t mode = attributes.mode();
+  if (S_ISDIR(mode)) return mode;
+  if ((mode & S_IXGRP) != 0 || !MayKeepSetgid(caller, attributes.gid())) mode &= ~S_ISGID;
+  return mode & ~S_ISUID;
+}
+
+void InitializeDirectory(pb::Attributes& attributes, uint32_t permissions, uint64_t parent) {
+  attributes.set_mode(S_IFDIR | permissions);
+  attributes.set_link_count(2);
+  attributes.set_size(kDirectorySize);
+  attributes.set_parent(parent);
+}
+
+Status ValidateSymlinkTarget(std::string_view target) {
+  if (target.empty()) return MakeError(ErrorCode::kNotFound, "symlink_target is empty");
+  if (target.size() > kMaxPathLength) {
+    return MakeError(ErrorCode::kNameTooLong, "symlink_target has {} bytes; the limit is {}",
+                     target.size(), kMaxPathLength);
+  }
+  if (target.contains('\0')) {
+    return MakeError(ErrorCode::kInvalidArgument, "symlink_target={:?} contains NUL", target);
+  }
+  return {};
+}
+
+Status CheckSizeChange(const pb::Attributes& attributes, uint64_t size) {
+  if (!S_ISREG(attributes.mode())) {
+    return MakeError(
+        S_ISDIR(attributes.mode()) ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
+        "cannot truncate inode={} with mode={:o}", attributes.inode(), attributes.mode());
+  }
+  if (size > kMaxFileSize) {
+    return MakeError(ErrorCode::kFileTooLarge, "size={} exceeds the limit of {}", size,
+                     kMaxFileSize);
+  }
+  return {};
+}
+
+Status CheckOwnerChange(const pb::Credentials& caller, const pb::Attributes& attributes,
+                        const pb::AttributeChanges& changes) {
+  if (caller.uid() == 0) return {};
+  RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
+  if (changes.has_uid() && changes.uid() != attributes.uid()) {
+    return MakeError(ErrorCode::kNotPermitted, "only root may change the uid of inode={} to {}",
+                     attributes.inode(), changes.uid());
+  }
+  if (changes.has_gid() && changes.gid() != attributes.gid() &&
+      !IsGroupMember(caller, changes.gid())) {
+    return MakeError(ErrorCode::kNotPermitted, "uid={} is not a member of gid={}", caller.uid(),
+                     changes.gid());
+  }
+  return {};
+}
+
+Status CheckTimeChanges(const pb::Credentials& caller, const pb::Attributes& attributes,
+                        const pb::AttributeChanges& changes) {
+  if (changes.has_atime_ns() || changes.has_mtime_ns()) return CheckOwnerRights(caller, attributes);
+  if (changes.has_size()) return {};
+  if (changes.is_atime_now() != changes.is_mtime_now()) return CheckOwnerRights(caller, attributes);
+  if (!changes.is_mtime_now() || HasOwnerRights(caller, attributes)) return {};
+  return CheckAccess(caller, attributes, W_OK);
+}
+
+}  // namespace
+
+bool HasOwnerRights(const pb::Credentials& caller, const pb::Attributes& attributes) {
+  return caller.uid() == 0 || caller.uid() == attributes.uid();
+}
+
+Status CheckOwnerRights(const pb::Credentials& caller, const pb::Attributes& attributes) {
+  if (HasOwnerRights(caller, attributes)) return {};
+  return MakeError(ErrorCode::kNotPermitted, "uid={} does not own inode={} with uid={}",
+                   caller.uid(), attributes.inode(), attributes.uid());
+}
+
+Status CheckDirectoryAccess(const pb::Credentials& caller, const pb::Attributes& directory,
+                            uint32_t access_mask) {
+  if (!S_ISDIR(directory.mode())) {
+    return MakeError(ErrorCode::kNotDirectory, "inode={} is not a directory", directory.inode());
+  }
+  return CheckAccess(caller, directory, access_mask);
+}
+
+pb::StoredInode MakeRootInode() {
+  pb::StoredInode root;
+  root.mutable_attributes()->set_inode(ToInteger(kRootInodeId));
+  InitializeDirectory(*root.mutable_attributes(), S_ISVTX | ACCESSPERMS, ToInteger(kRootInodeId));
+  return root;
+}
+
+Result<pb::StoredInode> MakeNewInode(const pb::CreateRequest& request,
+                                     const pb::StoredInode& parent) {
+  const pb::Credentials& caller = request.header().credentials();
+  const uint32_t parent_setgid = parent.attributes().mode() & S_ISGID;
+  pb::StoredInode inode;
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_uid(caller.uid());
+  attributes.set_gid(parent_setgid != 0 ? parent.attributes().gid() : caller.gid());
+  attributes.set_link_count(1);
+  uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
+  if ((mode & S_IXGRP) != 0 && !MayKeepSetgid(caller, attributes.gid())) mode &= ~S_ISGID;
+  attributes.set_mode(mode);
+
+  switch (mode & S_IFMT) {
+    case S_IFREG:
+    case S_IFIFO:
+    case S_IFSOCK:
+      return inode;
+    case S_IFDIR:
+      InitializeDirectory(attributes, (mode & (S_ISVTX | ACCESSPERMS)) | parent_setgid,
+                          request.parent());
+      inode.set_depth(parent.depth() + 1);
+      return inode;
+    case S_IFLNK:
+      RETURN_IF_ERROR(ValidateSymlinkTarget(request.symlink_target()));
+      attributes.set_mode(S_IFLNK | ACCESSPERMS);
+      attributes.set_size(request.symlink_target().size());
+      inode.set_symlink_target(request.symlink_target());
+      return inode;
+    case S_IFCHR:
+    case S_IFBLK:
+      if (caller.uid() != 0) {
+        return MakeError(ErrorCode::kNotPermitted, "uid={} may not create a device", caller.uid());
+      }
+      attributes.set_device(request.device());
+      return inode;
+    default:
+      return MakeError(ErrorCode::kInvalidArgument, "mode={:o} has no valid file type", mode);
+  }
+}
+
+void SetCreationTime(pb::Attributes& attributes, int64_t time_ns) {
+  attributes.set_atime_ns(time_ns);
+  attributes.set_mtime_ns(time_ns);
+  attributes.set_ctime_ns(time_ns);
+}
+
+Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes& attributes,
+                             const pb::AttributeChanges& changes, bool is_open_for_writing) {
+  if (changes.has_size()) {
+    RETURN_IF_ERROR(CheckSizeChange(attributes, changes.size()));
+    if (!is_open_for_writing) RETURN_IF_ERROR(CheckAccess(caller, attributes, W_OK));
+  }
+  if (changes.has_uid() || changes.has_gid()) {
+    RETURN_IF_ERROR(CheckOwnerChange(caller, attributes, changes));
+  }
+  if (changes.has_mode()) {
+    if (S_ISLNK(attributes.mode())) {
+      return MakeError(ErrorCode::kUnsupported, "cannot change the mode of symbolic link inode={}",
+                       attributes.inode());
+    }
+    // The kernel clears the setuid and setgid bits with the credentials of the writer.
+    const bool is_side_effect_of_write =
+        (is_open_for_writing || changes.has_size()) &&
+        ((changes.mode() ^ GetModeWithoutPrivileges(caller, attributes)) & ALLPERMS) == 0;
+    if (!is_side_effect_of_write) RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
+  }
+  return CheckTimeChanges(caller, attributes, changes);
+}
+
+void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
+                           int64_t time_ns, pb::Attributes& attributes) {
+  if (changes.has_uid() || changes.has_gid() || (changes.has_size() && caller.uid() != 0)) {
+    attributes.set_mode(GetModeWithoutPrivileges(caller, attributes));
+  }
+  if (changes.has_uid()) attributes.set_uid(changes.uid());
+  if (changes.has_gid()) attributes.set_gid(changes.gid());
+  if (changes.has_mode()) {
+    uint32_t permissions = changes.mode() & ALLPERMS;
+    if (!MayKeepSetgid(caller, attributes.gid())) permissions &= ~S_ISGID;
+    attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
+  }
+  if (changes.is_atime_now()) attributes.set_atime_ns(time_ns);
+  if (changes.is_mtime_now() || changes.has_size()) attributes.set_mtime_ns(time_ns);
+  if (changes.has_atime_ns()) attributes.set_atime_ns(changes.atime_ns());
+  if (changes.has_mtime_ns()) attributes.set_mtime_ns(changes.mtime_ns());
+  attributes.set_ctime_ns(time_ns);
+}
+
+}  // namespace epochfs

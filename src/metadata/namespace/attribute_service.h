@@ -1,0 +1,34 @@
+#pragma once
+
+#include "metadata/inode_table.h"
+#include "metadata/sessions/request_executor.h"
+
+namespace epochfs {
+
+class FileOperations;
+
+// Serves the requests for the attributes and extended attributes of one inode.
+class AttributeService {
+ public:
+  AttributeService(InodeTable& inodes, RequestExecutor& executor, CapabilityTable& capabilities,
+                   FileOperations& files, HybridClock& clock)
+      : inodes_(inodes),
+        executor_(executor),
+        capabilities_(capabilities),
+        files_(files),
+        clock_(clock) {}
+
+  Task<Result<pb::InodeResponse>> SetAttributes(CallContext& call,
+                                                pb::SetAttributesRequest& request);
+  Task<Result<pb::GetXattrResponse>> GetXattr(CallContext& call, pb::GetXattrRequest& request);
+  Task<Result<pb::EmptyResponse>> SetXattr(CallContext& call, pb::SetXattrRequest& request);
+
+ private:
+  InodeTable& inodes_;
+  RequestExecutor& executor_;
+  CapabilityTable& capabilities_;
+  FileOperations& files_;
+  HybridClock& clock_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,37 @@
+// The methods that shards call on each other. proto/cross_shard.proto has their contracts.
+#pragma once
+
+#include "map/shard_call.h"
+#include "proto/cross_shard.pb.h"
+#include "shard/keys.h"
+#include "shard/shard_context.h"
+
+namespace epochfs {
+
+inline constexpr Method<pb::InspectRequest, pb::InspectResponse> kInspect{
+    {400, "Inspect", Role::kServer}};
+inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kPrepare{
+    {401, "Prepare", Role::kServer}};
+inline constexpr Method<pb::FinishRequest, pb::FinishResponse> kFinish{
+    {402, "Finish", Role::kServer}};
+inline constexpr Method<pb::GetDecisionRequest, pb::GetDecisionResponse> kGetDecision{
+    {403, "GetDecision", Role::kServer}};
+inline constexpr Method<pb::GetShardLoadRequest, pb::GetShardLoadResponse> kGetShardLoad{
+    {404, "GetShardLoad", Role::kServer}};
+
+// Addresses `request` to `shard_id`, and sends it with CallShard.
+template <typename Request, typename Response>
+Task<Result<Response>> CallPeerShard(const ShardContext& context, ShardId shard_id,
+                                     const Method<Request, Response>& method, Request request,
+                                     Duration timeout = Duration::max()) {
+  request.set_shard(ToInteger(shard_id));
+  co_return co_await CallShard(context.rpc, context.map_follower, shard_id, method, request,
+                               {.timeout = timeout});
+}
+
+// Returns the key of a transaction's prepared steps, and of its decision.
+inline std::string EncodeTransactionKey(const pb::CrossShardId& id) {
+  return EncodeKey(id.coordinator_shard(), id.takeover_epoch(), id.sequence());
+}
+
+}  // namespace epochfs

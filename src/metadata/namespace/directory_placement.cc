@@ -1,0 +1,90 @@
+#include "metadata/namespace/directory_placement.h"
+
+#include <cmath>
+
+#include "base/metrics.h"
+#include "metadata/namespace/cross_shard_methods.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint32_t kMaxSpreadDepth = 2;
+constexpr Duration kLoadTimeConstant = 500ms;
+constexpr double kMinBusyRequestsPerSecond = 500;
+constexpr double kMaxLoadToMeanRatio = 1.15;
+constexpr Duration kSampleInterval = 500ms;
+constexpr uint32_t kMaxSampleSize = 32;
+
+const Counter kOffloadCount("epochfs_directories_offloaded_total",
+                            "New directories placed on another shard because of load.");
+
+}  // namespace
+
+DirectoryPlacement::DirectoryPlacement(const ShardContext& context)
+    : context_(context), spread_count_(ToInteger(context.shard_id)) {}
+
+void DirectoryPlacement::CountRequest() {
+  DecayLoad();
+  requests_per_second_ += 1 / ToSeconds(kLoadTimeConstant);
+}
+
+ShardId DirectoryPlacement::ChooseShard(uint32_t depth) {
+  if (depth <= kMaxSpreadDepth) {
+    return static_cast<ShardId>(spread_count_++ % context_.map().shard_count());
+  }
+  if (requests_per_second_ < kMinBusyRequestsPerSecond) return context_.shard_id;
+  if (sampling_.empty()) sampling_.Spawn(SamplePeerLoads());
+  double total_load = requests_per_second_;
+  for (const PeerLoad& peer : peer_loads_) total_load += peer.requests_per_second;
+  const double mean_load = total_load / static_cast<double>(peer_loads_.size() + 1);
+  if (requests_per_second_ <= kMaxLoadToMeanRatio * mean_load) return context_.shard_id;
+  kOffloadCount.Increment();
+  return ChoosePeer(mean_load);
+}
+
+Task<Result<pb::GetShardLoadResponse>> DirectoryPlacement::GetShardLoad(
+    CallContext& /*call*/, pb::GetShardLoadRequest& /*request*/) {
+  DecayLoad();
+  pb::GetShardLoadResponse response;
+  response.set_requests_per_second(requests_per_second_);
+  co_return response;
+}
+
+void DirectoryPlacement::DecayLoad() {
+  const TimePoint now = context_.runtime.GetTime();
+  const Duration elapsed = now - std::exchange(load_time_, now);
+  requests_per_second_ *= std::exp(-ToSeconds(elapsed) / ToSeconds(kLoadTimeConstant));
+}
+
+ShardId DirectoryPlacement::ChoosePeer(double mean_load) {
+  ShardId chosen = context_.shard_id;
+  uint64_t total_weight = 0;
+  for (const PeerLoad& peer : peer_loads_) {
+    if (peer.requests_per_second >= mean_load) continue;
+    const auto weight = static_cast<uint64_t>(std::ceil(mean_load - peer.requests_per_second));
+    total_weight += weight;
+    if (context_.runtime.GetRandom(total_weight) < weight) chosen = peer.shard_id;
+  }
+  return chosen;
+}
+
+Task<> DirectoryPlacement::SamplePeerLoads() {
+  const uint32_t shard_count = context_.map().shard_count();
+  const uint64_t first_index = context_.runtime.GetRandom(shard_count);
+  std::vector<PeerLoad> loads;
+  const auto sample_peer = [&](ShardId shard_id) -> Task<> {
+    const auto response = co_await CallPeerShard(context_, shard_id, kGetShardLoad,
+                                                 pb::GetShardLoadRequest(), kSampleInterval);
+    if (response) loads.push_back({shard_id, response->requests_per_second()});
+  };
+  TaskScope calls;
+  for (uint32_t offset = 0; offset < std::min(shard_count, kMaxSampleSize); ++offset) {
+    const auto shard_id = static_cast<ShardId>((first_index + offset) % shard_count);
+    if (shard_id != context_.shard_id) calls.Spawn(sample_peer(shard_id));
+  }
+  co_await calls.Join();
+  peer_loads_ = std::move(loads);
+  co_await context_.runtime.Sleep(kSampleInterval);
+}
+
+}  // namespace epochfs

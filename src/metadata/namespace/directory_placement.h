@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "proto/cross_shard.pb.h"
+#include "rpc/rpc_server.h"
+#include "shard/shard_context.h"
+
+namespace epochfs {
+
+// Chooses the shards of the directories whose parents are on this shard.
+//
+// The top levels of the namespace are spread evenly. A deeper directory stays on its parent's
+// shard, which saves a two-phase commit at creation and removal, unless that shard is clearly
+// busier than the average. Only a busy shard asks the others for their load.
+class DirectoryPlacement {
+ public:
+  explicit DirectoryPlacement(const ShardContext& context);
+
+  // Counts a namespace request toward this shard's load.
+  void CountRequest();
+  ShardId ChooseShard(uint32_t depth);
+
+  Task<Result<pb::GetShardLoadResponse>> GetShardLoad(CallContext& call,
+                                                      pb::GetShardLoadRequest& request);
+
+ private:
+  struct PeerLoad {
+    ShardId shard_id;
+    double requests_per_second;
+  };
+
+  void DecayLoad();
+  // Returns a shard below `mean_load`, with a probability in proportion to the difference.
+  ShardId ChoosePeer(double mean_load);
+  Task<> SamplePeerLoads();
+
+  const ShardContext& context_;
+  uint64_t spread_count_;
+  double requests_per_second_ = 0;  // An exponential moving average as of load_time_.
+  TimePoint load_time_;
+  std::vector<PeerLoad> peer_loads_;
+  TaskScope sampling_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,93 @@
+#include "metadata/namespace/directory_reader.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "metadata/files/inode_describer.h"
+#include "metadata/namespace/attribute_rules.h"
+#include "metadata/namespace/directory_table.h"
+#include "metadata/namespace/name_operations.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kPageSize = 8192;
+constexpr size_t kPageSizeWithStates = 512;
+constexpr size_t kMaxSmallDirectorySize = 32;
+
+}  // namespace
+
+Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
+                               std::string_view name, pb::DirectoryEntry& entry) {
+  ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, parent, LockMode::kShared));
+  if (!directory) return MakeRemovedInodeError(parent);
+  RETURN_IF_ERROR(CheckSearch(context.credentials(), directory->attributes(), name));
+  RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, {parent, name}));
+  ASSIGN_OR_RETURN(const pb::EntryTarget target, FindEntry(transaction, parent, name));
+  entry.set_inode(target.inode());
+  entry.set_file_type(target.file_type());
+  const InodeId inode_id{target.inode()};
+  if (inode_id != InodeId{} && GetShard(inode_id) == GetShard(parent)) {
+    ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+    RETURN_IF_ERROR(
+        DescribeInode(transaction, capabilities_, context, inode, *entry.mutable_state()));
+  }
+  capabilities_.GrantLookup(transaction, context.session.grants, parent, name, entry);
+  return {};
+}
+
+Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& context,
+                                 const pb::ReadDirectoryRequest& request,
+                                 pb::ReadDirectoryResponse& response) {
+  const InodeId directory_id{request.inode()};
+  ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, directory_id));
+  if (!directory) return MakeRemovedInodeError(directory_id);
+  RETURN_IF_ERROR(CheckDirectoryAccess(context.credentials(), directory->attributes(), R_OK));
+  const bool has_states =
+      (request.should_include_states() || directory->entry_count() <= kMaxSmallDirectorySize) &&
+      CheckAccess(context.credentials(), directory->attributes(), X_OK);
+  const size_t page_size = has_states ? kPageSizeWithStates : kPageSize;
+
+  const auto add_entry = [&](const EntryView& view) {
+    pb::DirectoryEntry& entry = *response.add_entries();
+    entry.set_name(view.name.data(), view.name.size());
+    entry.set_cookie(view.cookie);
+    entry.set_inode(ToInteger(view.inode_id));
+    entry.set_file_type(view.file_type);
+  };
+  ASSIGN_OR_RETURN(const bool is_end,
+                   ScanEntries(transaction, directory_id, request.cookie(), page_size, add_entry));
+  response.set_is_end(is_end);
+
+  GrantHolder& holder = context.session.grants;
+  pb::InodeState& state = *response.mutable_directory();
+  RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, *directory, state));
+  const bool is_complete = !response.entries().empty() &&
+                           std::cmp_equal(response.entries_size(), directory->entry_count()) &&
+                           capabilities_.GrantComplete(transaction, holder, state);
+  if (!has_states) return {};
+  Status status;
+  for (pb::DirectoryEntry& entry : *response.mutable_entries()) {
+    // Continues after kRetry, so that the store reads all missing inodes in one batch.
+    Status entry_status = AddStateIfAvailable(transaction, context, directory_id, entry);
+    if (status) status = std::move(entry_status);
+    if (!is_complete || S_ISDIR(entry.file_type())) {
+      capabilities_.GrantLookup(transaction, holder, directory_id, entry.name(), entry);
+    }
+  }
+  return status;
+}
+
+Status DirectoryReader::AddStateIfAvailable(Transaction& transaction, RequestContext& context,
+                                            InodeId parent, pb::DirectoryEntry& entry) {
+  const InodeId inode_id{entry.inode()};
+  if (GetShard(inode_id) != GetShard(parent) || inodes_.IsLocked(inode_id) ||
+      HasOtherExclusiveWriter(capabilities_, context.instance_id(), inode_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+  return DescribeInode(transaction, capabilities_, context, inode, *entry.mutable_state());
+}
+
+}  // namespace epochfs

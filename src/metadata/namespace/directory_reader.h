@@ -1,0 +1,28 @@
+#pragma once
+
+#include "metadata/inode_table.h"
+#include "metadata/sessions/request_executor.h"
+
+namespace epochfs {
+
+// Answers lookups and listings, with the grants that let a client cache the answers.
+class DirectoryReader {
+ public:
+  DirectoryReader(InodeTable& inodes, CapabilityTable& capabilities)
+      : inodes_(inodes), capabilities_(capabilities) {}
+
+  Status Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
+                std::string_view name, pb::DirectoryEntry& entry);
+  Status ReadPage(Transaction& transaction, RequestContext& context,
+                  const pb::ReadDirectoryRequest& request, pb::ReadDirectoryResponse& response);
+
+ private:
+  // Leaves the state absent if it is on another shard, or would wait for a lock or a revocation.
+  Status AddStateIfAvailable(Transaction& transaction, RequestContext& context, InodeId parent,
+                             pb::DirectoryEntry& entry);
+
+  InodeTable& inodes_;
+  CapabilityTable& capabilities_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,75 @@
+#include "metadata/namespace/directory_table.h"
+
+#include <dirent.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+// Lower cookies are the start of a listing, "." and "..". A cookie must fit off_t.
+constexpr uint64_t kMinCookie = 3;
+constexpr uint64_t kMaxCookie = INT64_MAX;
+
+Partition GetPartition(InodeId directory) { return {Table::kDirectoryEntry, ToInteger(directory)}; }
+
+// A key is the cookie and the name. A value is the inode and one byte of d_type.
+std::string EncodeEntryKey(std::string_view name) {
+  const uint64_t cookie = std::max(kMinCookie, XXH3_64bits(name.data(), name.size()) & kMaxCookie);
+  return EncodeKey(cookie).append(name);
+}
+
+uint32_t DecodeFileType(std::string_view value) { return DTTOIF(value.back()); }
+
+}  // namespace
+
+Result<pb::EntryTarget> FindEntry(Transaction& transaction, InodeId directory,
+                                  std::string_view name) {
+  ASSIGN_OR_RETURN(const auto value,
+                   transaction.Get(GetPartition(directory), EncodeEntryKey(name)));
+  pb::EntryTarget target;
+  if (value) {
+    target.set_inode(DecodeKey(*value));
+    target.set_file_type(DecodeFileType(*value));
+  }
+  return target;
+}
+
+void StoreEntry(Transaction& transaction, InodeId directory, std::string_view name,
+                const pb::EntryTarget& target) {
+  if (target.inode() == 0) {
+    transaction.Delete(GetPartition(directory), EncodeEntryKey(name));
+  } else {
+    transaction.Put(GetPartition(directory), EncodeEntryKey(name),
+                    EncodeKey(target.inode()) + static_cast<char>(IFTODT(target.file_type())));
+  }
+}
+
+Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
+                         size_t page_size, absl::FunctionRef<void(const EntryView&)> visitor) {
+  if (cookie >= kMaxCookie) return true;
+  bool is_end = true;
+  size_t entry_count = 0;
+  uint64_t last_cookie = cookie;
+  const auto visit_row = [&](std::string_view key, std::string_view value) {
+    const uint64_t entry_cookie = DecodeKey(key);
+    if (entry_count >= page_size && entry_cookie != last_cookie) {
+      is_end = false;
+      return false;
+    }
+    visitor({.name = key.substr(sizeof(entry_cookie)),
+             .cookie = entry_cookie,
+             .inode_id = InodeId{DecodeKey(value)},
+             .file_type = DecodeFileType(value)});
+    ++entry_count;
+    last_cookie = entry_cookie;
+    return true;
+  };
+  RETURN_IF_ERROR(transaction.Scan(GetPartition(directory), EncodeKey(cookie + 1), visit_row));
+  return is_end;
+}
+
+}  // namespace epochfs

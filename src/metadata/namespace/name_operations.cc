@@ -1,0 +1,207 @@
+#include "metadata/namespace/name_operations.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "metadata/namespace/attribute_rules.h"
+#include "protocol/limits.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+namespace {
+
+// A name in a directory that the caller may search.
+struct ResolvedName {
+  pb::StoredInode directory;
+  std::string_view name;
+  pb::EntryTarget target;
+
+  InodeId parent() const { return InodeId{directory.attributes().inode()}; }
+  InodeId inode_id() const { return InodeId{target.inode()}; }
+  bool exists() const { return target.inode() != 0; }
+  bool is_directory() const { return S_ISDIR(target.file_type()); }
+};
+
+std::unexpected<Error> MakeNameError(ErrorCode code, const ResolvedName& entry,
+                                     std::string_view reason) {
+  return MakeError(code, "name={:?} in parent={} {}", entry.name, entry.parent(), reason);
+}
+
+Result<ResolvedName> ResolveName(OperationPlan& plan, const pb::Credentials& caller,
+                                 uint64_t parent, std::string_view name) {
+  ASSIGN_OR_RETURN(pb::StoredInode directory, plan.ReadInode(InodeId{parent}, name));
+  RETURN_IF_ERROR(CheckSearch(caller, directory.attributes(), name));
+  ASSIGN_OR_RETURN(pb::EntryTarget target, plan.ReadEntry(InodeId{parent}, name));
+  return ResolvedName{std::move(directory), name, std::move(target)};
+}
+
+Status CheckExists(const ResolvedName& entry) {
+  if (entry.exists()) return {};
+  return MakeNameError(ErrorCode::kNotFound, entry, "does not exist");
+}
+
+Status CheckAbsent(const ResolvedName& entry) {
+  if (!entry.exists()) return {};
+  return MakeNameError(ErrorCode::kAlreadyExists, entry, "already exists");
+}
+
+Status CheckMayAdd(const pb::Credentials& caller, const ResolvedName& entry) {
+  RETURN_IF_ERROR(CheckAbsent(entry));
+  return CheckAccess(caller, entry.directory.attributes(), W_OK);
+}
+
+// Returns the entry's inode if `caller` may remove the entry.
+Result<pb::StoredInode> ReadForRemoval(OperationPlan& plan, const pb::Credentials& caller,
+                                       const ResolvedName& entry, bool is_directory_expected) {
+  const pb::Attributes& directory = entry.directory.attributes();
+  RETURN_IF_ERROR(CheckExists(entry));
+  RETURN_IF_ERROR(CheckAccess(caller, directory, W_OK));
+  ASSIGN_OR_RETURN(pb::StoredInode inode, plan.ReadInode(entry.inode_id()));
+  if ((directory.mode() & S_ISVTX) != 0 && !HasOwnerRights(caller, directory)) {
+    RETURN_IF_ERROR(CheckOwnerRights(caller, inode.attributes()));
+  }
+  if (is_directory_expected && !entry.is_directory()) {
+    return MakeNameError(ErrorCode::kNotDirectory, entry, "is not a directory");
+  }
+  if (!is_directory_expected && entry.is_directory()) {
+    return MakeNameError(ErrorCode::kIsDirectory, entry, "is a directory");
+  }
+  return inode;
+}
+
+// Fails with `error_code` if `entry` is `directory` or one of its ancestors. The ancestors that it
+// reads become requirements of the plan, so concurrent moves cannot form a cycle.
+Status CheckNotAncestor(OperationPlan& plan, const ResolvedName& entry, InodeId directory,
+                        ErrorCode error_code) {
+  if (!entry.is_directory()) return {};
+  absl::flat_hash_set<InodeId> visited;  // Stale state of other shards may contain a cycle.
+  for (InodeId current = directory; current != entry.parent() && current != kRootInodeId;) {
+    if (current == entry.inode_id() || !visited.insert(current).second) {
+      return MakeNameError(error_code, entry, fmt::format("contains directory={}", directory));
+    }
+    ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(current));
+    current = InodeId{inode.attributes().parent()};
+  }
+  return {};
+}
+
+Status PlanLinkDelta(OperationPlan& plan, const pb::StoredInode& inode, int32_t link_delta) {
+  RETURN_IF_ERROR(CheckLinkDelta(inode, link_delta));
+  plan.ChangeInode(InodeId{inode.attributes().inode()}, link_delta);
+  return {};
+}
+
+void DescribeOperation(OperationPlan& plan, pb::FeedRecord::Type type, const ResolvedName& entry) {
+  pb::FeedRecord& record = plan.record();
+  record.set_type(type);
+  record.set_inode(entry.target.inode());
+  record.set_parent(ToInteger(entry.parent()));
+  record.set_name(entry.name.data(), entry.name.size());
+}
+
+pb::FeedRecord::Type GetCreationType(uint32_t mode) {
+  if (S_ISREG(mode)) return pb::FeedRecord::CREATE;
+  if (S_ISDIR(mode)) return pb::FeedRecord::MKDIR;
+  return S_ISLNK(mode) ? pb::FeedRecord::SYMLINK : pb::FeedRecord::MKNOD;
+}
+
+}  // namespace
+
+Status CheckSearch(const pb::Credentials& caller, const pb::Attributes& directory,
+                   std::string_view name) {
+  RETURN_IF_ERROR(CheckDirectoryAccess(caller, directory, X_OK));
+  return ValidateName(name);
+}
+
+Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta) {
+  const pb::Attributes& attributes = inode.attributes();
+  if (link_delta < 0 && inode.entry_count() > 0) {
+    return MakeError(ErrorCode::kNotEmpty, "directory={} has entry_count={}", attributes.inode(),
+                     inode.entry_count());
+  }
+  if (link_delta <= 0) return {};
+  if (S_ISDIR(attributes.mode())) {
+    return MakeError(ErrorCode::kNotPermitted, "cannot link directory={}", attributes.inode());
+  }
+  if (attributes.link_count() == 0) {
+    return MakeError(ErrorCode::kNotFound, "inode={} is unlinked", attributes.inode());
+  }
+  if (attributes.link_count() >= kMaxLinkCount) {
+    return MakeError(ErrorCode::kTooManyLinks, "inode={} has the maximum link_count={}",
+                     attributes.inode(), kMaxLinkCount);
+  }
+  return {};
+}
+
+Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request,
+                  absl::FunctionRef<ShardId(uint32_t depth)> choose_shard) {
+  const pb::Credentials& caller = request.header().credentials();
+  ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
+  RETURN_IF_ERROR(CheckMayAdd(caller, entry));
+  ASSIGN_OR_RETURN(pb::StoredInode inode, MakeNewInode(request, entry.directory));
+  DescribeOperation(plan, GetCreationType(request.mode()), entry);
+  const ShardId shard_id =
+      S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.parent());
+  plan.CreateInode(shard_id, std::move(inode));
+  return {};
+}
+
+Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request) {
+  const pb::Credentials& caller = request.header().credentials();
+  ASSIGN_OR_RETURN(auto entry, ResolveName(plan, caller, request.parent(), request.name()));
+  RETURN_IF_ERROR(CheckMayAdd(caller, entry));
+  ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(InodeId{request.inode()}));
+  RETURN_IF_ERROR(PlanLinkDelta(plan, inode, 1));
+  entry.target.set_inode(request.inode());
+  entry.target.set_file_type(inode.attributes().mode() & S_IFMT);
+  plan.ChangeEntry(entry.parent(), entry.name, entry.target);
+  DescribeOperation(plan, pb::FeedRecord::LINK, entry);
+  return {};
+}
+
+Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
+  const pb::Credentials& caller = request.header().credentials();
+  ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
+  ASSIGN_OR_RETURN(const auto inode, ReadForRemoval(plan, caller, entry, request.is_directory()));
+  RETURN_IF_ERROR(PlanLinkDelta(plan, inode, -1));
+  plan.ChangeEntry(entry.parent(), entry.name, {});
+  DescribeOperation(plan, entry.is_directory() ? pb::FeedRecord::RMDIR : pb::FeedRecord::UNLINK,
+                    entry);
+  return {};
+}
+
+Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
+                                                  const pb::RenameRequest& request) {
+  const pb::Credentials& caller = request.header().credentials();
+  ASSIGN_OR_RETURN(const auto source, ResolveName(plan, caller, request.parent(), request.name()));
+  ASSIGN_OR_RETURN(const auto destination,
+                   ResolveName(plan, caller, request.new_parent(), request.new_name()));
+  RETURN_IF_ERROR(CheckExists(source));
+  if (request.is_no_replace()) RETURN_IF_ERROR(CheckAbsent(destination));
+  RETURN_IF_ERROR(
+      CheckNotAncestor(plan, source, destination.parent(), ErrorCode::kInvalidArgument));
+  RETURN_IF_ERROR(CheckNotAncestor(plan, destination, source.parent(), ErrorCode::kNotEmpty));
+  if (source.inode_id() == destination.inode_id()) return std::nullopt;
+
+  ASSIGN_OR_RETURN(const auto moved, ReadForRemoval(plan, caller, source, source.is_directory()));
+  std::optional<pb::StoredInode> replaced;
+  if (destination.exists()) {
+    ASSIGN_OR_RETURN(replaced, ReadForRemoval(plan, caller, destination, source.is_directory()));
+  } else {
+    RETURN_IF_ERROR(CheckMayAdd(caller, destination));
+  }
+  const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
+  if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved.attributes(), W_OK));
+  if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, *replaced, -1));
+
+  plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
+  plan.ChangeEntry(source.parent(), source.name, {});
+  plan.ChangeEntry(destination.parent(), destination.name, source.target);
+  DescribeOperation(plan, pb::FeedRecord::RENAME, source);
+  plan.record().set_new_parent(request.new_parent());
+  plan.record().set_new_name(request.new_name());
+  return source.target;
+}
+
+}  // namespace epochfs

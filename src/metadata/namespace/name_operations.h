@@ -1,0 +1,26 @@
+// The POSIX rules of the operations that change names, independent of shards, locks and grants.
+// Where several errors apply, each returns the one that Linux does.
+#pragma once
+
+#include "metadata/namespace/operation_plan.h"
+#include "proto/metadata.pb.h"
+
+namespace epochfs {
+
+// Checks that `caller` may look `name` up in `directory`.
+Status CheckSearch(const pb::Credentials& caller, const pb::Attributes& directory,
+                   std::string_view name);
+
+// Checks that `link_delta` names may be added to `inode`.
+Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta);
+
+// `choose_shard` returns the shard for a new directory at a depth.
+Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request,
+                  absl::FunctionRef<ShardId(uint32_t depth)> choose_shard);
+Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request);
+Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request);
+// Returns the new entry, or nullopt if both names already refer to one inode.
+Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
+                                                  const pb::RenameRequest& request);
+
+}  // namespace epochfs

@@ -1,0 +1,174 @@
+#include "metadata/namespace/namespace_service.h"
+
+#include <sys/stat.h>
+
+#include "metadata/files/file_operations.h"
+#include "metadata/files/inode_describer.h"
+#include "metadata/namespace/attribute_rules.h"
+#include "metadata/namespace/coordinator.h"
+#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/namespace/name_operations.h"
+#include "protocol/metadata_methods.h"
+
+namespace epochfs {
+
+NamespaceService::NamespaceService(const ShardContext& context, InodeTable& inodes,
+                                   RequestExecutor& executor, CapabilityTable& capabilities,
+                                   FileOperations& files)
+    : context_(context),
+      inodes_(inodes),
+      executor_(executor),
+      capabilities_(capabilities),
+      files_(files) {}
+
+void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& routes) {
+  routes.Add(metadata_methods::kLookup, &NamespaceService::Lookup);
+  routes.Add(metadata_methods::kReadDirectory, &NamespaceService::ReadDirectory);
+  routes.Add(metadata_methods::kCreate, &NamespaceService::Create);
+  routes.Add(metadata_methods::kLink, &NamespaceService::Link);
+  routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
+  routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
+
+  const auto attributes = routes.Select(&NamespaceService::attributes_);
+  attributes.Add(metadata_methods::kSetAttributes, &AttributeService::SetAttributes);
+  attributes.Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
+  attributes.Add(metadata_methods::kSetXattr, &AttributeService::SetXattr);
+
+  const auto participant = routes.Select(&NamespaceService::participant_);
+  participant.Add(kInspect, &Participant::Inspect);
+  participant.Add(kPrepare, &Participant::Prepare);
+  participant.Add(kFinish, &Participant::Finish);
+  routes.Select(&NamespaceService::decisions_).Add(kGetDecision, &DecisionLog::GetDecision);
+  routes.Select(&NamespaceService::placement_)
+      .Add(kGetShardLoad, &DirectoryPlacement::GetShardLoad);
+}
+
+Task<Status> NamespaceService::Start() {
+  if (context_.shard_id == GetShard(kRootInodeId)) {
+    CO_RETURN_IF_ERROR(co_await context_.store.Execute(
+        [&](Transaction& transaction) { return CreateRootIfAbsent(transaction); }));
+  }
+  CO_RETURN_IF_ERROR(co_await decisions_.Start());
+  co_return co_await participant_.Start();
+}
+
+Task<Result<pb::EntryResponse>> NamespaceService::Lookup(CallContext& call,
+                                                         pb::LookupRequest& request) {
+  placement_.CountRequest();
+  return executor_.ExecuteQuery<pb::EntryResponse>(
+      call, request.header(),
+      [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
+        return reader_.Lookup(transaction, context, InodeId{request.parent()}, request.name(),
+                              *response.mutable_entry());
+      });
+}
+
+Task<Result<pb::ReadDirectoryResponse>> NamespaceService::ReadDirectory(
+    CallContext& call, pb::ReadDirectoryRequest& request) {
+  placement_.CountRequest();
+  return executor_.ExecuteQuery<pb::ReadDirectoryResponse>(
+      call, request.header(),
+      [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
+        return reader_.ReadPage(transaction, context, request, response);
+      });
+}
+
+Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
+                                                         pb::CreateRequest& request) {
+  Coordinator coordinator = BeginOperation();
+  std::optional<ShardId> directory_shard;  // Every run of the body must plan the same steps.
+  const auto choose_shard = [&](uint32_t depth) {
+    if (!directory_shard) directory_shard = placement_.ChooseShard(depth);
+    return *directory_shard;
+  };
+  const auto planner = [&](OperationPlan& plan) { return PlanCreate(plan, request, choose_shard); };
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::EntryResponse& response) -> Status {
+    pb::DirectoryEntry& entry = *response.mutable_entry();
+    const auto write_inode = [&](Transaction& /*transaction*/, pb::StoredInode& inode) {
+      if (S_ISREG(request.mode())) {
+        return files_.CreateFile(transaction, context, inode, request.should_open_stream(),
+                                 response);
+      }
+      InodeTable::Store(transaction, inode);
+      return DescribeInode(transaction, capabilities_, context, inode, *entry.mutable_state());
+    };
+    ASSIGN_OR_RETURN(const InodeId inode_id,
+                     coordinator.Execute(transaction, context, planner, *response.mutable_header(),
+                                         write_inode));
+    entry.set_inode(ToInteger(inode_id));
+    entry.set_file_type(request.mode() & S_IFMT);
+    capabilities_.GrantLookup(transaction, context.session.grants, InodeId{request.parent()},
+                              request.name(), entry);
+    return {};
+  };
+  co_return co_await executor_.ExecuteMutation<pb::EntryResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::EntryResponse>> NamespaceService::Link(CallContext& call,
+                                                       pb::LinkRequest& request) {
+  Coordinator coordinator = BeginOperation();
+  const auto planner = [&](OperationPlan& plan) { return PlanLink(plan, request); };
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::EntryResponse& response) -> Status {
+    RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
+    return reader_.Lookup(transaction, context, InodeId{request.parent()}, request.name(),
+                          *response.mutable_entry());
+  };
+  co_return co_await executor_.ExecuteMutation<pb::EntryResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::EmptyResponse>> NamespaceService::Remove(CallContext& call,
+                                                         pb::RemoveRequest& request) {
+  Coordinator coordinator = BeginOperation();
+  const auto planner = [&](OperationPlan& plan) { return PlanRemove(plan, request); };
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::EmptyResponse& response) -> Status {
+    RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
+    capabilities_.EndLookup(transaction, context.session.grants, InodeId{request.parent()},
+                            request.name());
+    return {};
+  };
+  co_return co_await executor_.ExecuteMutation<pb::EmptyResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
+                                                          pb::RenameRequest& request) {
+  Coordinator coordinator = BeginOperation();
+  std::optional<pb::EntryTarget> target;
+  const auto planner = [&](OperationPlan& plan) -> Status {
+    ASSIGN_OR_RETURN(target, PlanRename(plan, request));
+    return {};
+  };
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::RenameResponse& response) -> Status {
+    RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
+    response.set_is_unchanged(!target);
+    if (!target) return {};
+    pb::DirectoryEntry& entry = *response.mutable_entry();
+    entry.set_inode(target->inode());
+    entry.set_file_type(target->file_type());
+    GrantHolder& holder = context.session.grants;
+    capabilities_.EndLookup(transaction, holder, InodeId{request.parent()}, request.name());
+    if (const InodeId new_parent{request.new_parent()}; GetShard(new_parent) == context_.shard_id) {
+      capabilities_.GrantLookup(transaction, holder, new_parent, request.new_name(), entry);
+    }
+    return {};
+  };
+  co_return co_await executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body);
+}
+
+Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {
+  ASSIGN_OR_RETURN(const auto existing, inodes_.Find(transaction, kRootInodeId, LockMode::kNone));
+  if (existing) return {};
+  pb::StoredInode root = MakeRootInode();
+  SetCreationTime(*root.mutable_attributes(), context_.clock.GenerateTimestamp());
+  return StepExecutor::WriteNewInode(transaction, root);
+}
+
+Coordinator NamespaceService::BeginOperation() {
+  placement_.CountRequest();
+  return {context_, inodes_, steps_, decisions_};
+}
+
+}  // namespace epochfs

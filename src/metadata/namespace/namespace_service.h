@@ -1,0 +1,49 @@
+#pragma once
+
+#include "metadata/namespace/attribute_service.h"
+#include "metadata/namespace/decision_log.h"
+#include "metadata/namespace/directory_placement.h"
+#include "metadata/namespace/directory_reader.h"
+#include "metadata/namespace/participant.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+class Coordinator;
+
+// Serves the names and attributes of one shard, to clients and to other shards.
+class NamespaceService {
+ public:
+  NamespaceService(const ShardContext& context, InodeTable& inodes, RequestExecutor& executor,
+                   CapabilityTable& capabilities, FileOperations& files);
+
+  static void RegisterMethods(const ShardRoutes<NamespaceService>& routes);
+  // Creates the root directory if necessary, and resumes the cross-shard transactions.
+  Task<Status> Start();
+
+ private:
+  Task<Result<pb::EntryResponse>> Lookup(CallContext& call, pb::LookupRequest& request);
+  Task<Result<pb::ReadDirectoryResponse>> ReadDirectory(CallContext& call,
+                                                        pb::ReadDirectoryRequest& request);
+  Task<Result<pb::EntryResponse>> Create(CallContext& call, pb::CreateRequest& request);
+  Task<Result<pb::EntryResponse>> Link(CallContext& call, pb::LinkRequest& request);
+  Task<Result<pb::EmptyResponse>> Remove(CallContext& call, pb::RemoveRequest& request);
+  Task<Result<pb::RenameResponse>> Rename(CallContext& call, pb::RenameRequest& request);
+
+  Status CreateRootIfAbsent(Transaction& transaction);
+  Coordinator BeginOperation();
+
+  const ShardContext& context_;
+  InodeTable& inodes_;
+  RequestExecutor& executor_;
+  CapabilityTable& capabilities_;
+  FileOperations& files_;
+  DirectoryReader reader_{inodes_, capabilities_};
+  AttributeService attributes_{inodes_, executor_, capabilities_, files_, context_.clock};
+  StepExecutor steps_{inodes_, files_};
+  DirectoryPlacement placement_{context_};
+  DecisionLog decisions_{context_};
+  Participant participant_{context_, inodes_, capabilities_, steps_};
+};
+
+}  // namespace epochfs

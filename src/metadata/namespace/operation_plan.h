@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/inode_table.h"
+#include "metadata/namespace/remote_state.h"
+#include "proto/cross_shard.pb.h"
+
+namespace epochfs {
+
+// Returns kNotFound, the error of a name operation on an inode that no longer exists.
+std::unexpected<Error> MakeRemovedInodeError(InodeId inode_id);
+
+// Turns what an operation reads and changes, on any shards, into steps. Each read becomes a
+// requirement, so an outcome that was based on stale state is never used.
+// Reads fail with kRetry as those of a Transaction do, and do not see the plan's changes.
+class OperationPlan {
+ public:
+  using RemoteSteps = std::map<ShardId, pb::ShardSteps>;
+
+  OperationPlan(Transaction& transaction, ShardId shard_id, InodeTable& inodes,
+                RemoteState& remote_state)
+      : transaction_(transaction),
+        shard_id_(shard_id),
+        inodes_(inodes),
+        remote_state_(remote_state) {}
+
+  // Fails with kNotFound if the inode does not exist. `next_name` saves ReadEntry a round trip.
+  Result<pb::StoredInode> ReadInode(InodeId inode_id, std::string_view next_name = {});
+  Result<pb::EntryTarget> ReadEntry(InodeId parent, std::string_view name);
+
+  // The entry or inode must have been read. An empty `target` removes the entry.
+  void ChangeEntry(InodeId parent, std::string_view name, const pb::EntryTarget& target);
+  void ChangeInode(InodeId inode_id, int32_t link_delta, InodeId new_parent = {});
+  // Creates `inode` on `shard_id`, as the target of the local entry that was read last.
+  void CreateInode(ShardId shard_id, pb::StoredInode inode);
+  // Completes CreateInode on another shard with the id that it assigned.
+  void SetNewInodeId(InodeId inode_id);
+
+  pb::ShardSteps& local_steps() { return local_steps_; }
+  const RemoteSteps& remote_steps() const { return remote_steps_; }
+  // The operation's type, inode and names. Applying the steps adds the rest.
+  pb::FeedRecord& record() { return record_; }
+
+ private:
+  pb::ShardSteps& GetSteps(ShardId shard_id);
+
+  Transaction& transaction_;
+  const ShardId shard_id_;
+  InodeTable& inodes_;
+  RemoteState& remote_state_;
+  pb::ShardSteps local_steps_;
+  RemoteSteps remote_steps_;
+  pb::FeedRecord record_;
+};
+
+}  // namespace epochfs

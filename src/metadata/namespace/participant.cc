@@ -1,0 +1,171 @@
+#include "metadata/namespace/participant.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/namespace/remote_state.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Partition kPreparedPartition{Table::kPreparedTransaction};
+constexpr Duration kDecisionPollInterval = 250ms;
+
+const Counter kDecisionPollCount("epochfs_cross_shard_decision_polls_total",
+                                 "Requests for the outcome of a transaction that stayed prepared.");
+
+// Returns the type, inode and name of a participant's feed record, unless `steps` change nothing.
+std::optional<pb::FeedRecord> DescribeSteps(const pb::ShardSteps& steps) {
+  pb::FeedRecord record;
+  record.set_type(pb::FeedRecord::INODE_UPDATE);
+  const auto entry = std::ranges::find_if(steps.entries(), &pb::EntryStep::has_replacement);
+  const auto inode = std::ranges::find_if(steps.inodes(), &pb::InodeStep::is_change);
+  if (entry != steps.entries().end()) {
+    record.set_type(pb::FeedRecord::ENTRY_ADD);
+    record.set_inode(entry->replacement().inode());
+    record.set_parent(entry->parent());
+    record.set_name(entry->name());
+  } else if (inode != steps.inodes().end()) {
+    record.set_inode(inode->inode());
+  } else if (steps.has_new_inode()) {
+    record.set_inode(steps.new_inode().attributes().inode());
+  } else {
+    return std::nullopt;
+  }
+  return record;
+}
+
+}  // namespace
+
+Task<Status> Participant::Start() {
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await LoadPartition<pb::PreparedTransaction>(
+                                           context_.store, kPreparedPartition));
+  for (const auto& [key, prepared] : rows) {
+    context_.runtime.ReachTracePoint("transaction.locks_restored");
+    AcquireLocks(prepared);
+  }
+  co_return {};
+}
+
+Task<Result<pb::InspectResponse>> Participant::Inspect(CallContext& /*call*/,
+                                                       pb::InspectRequest& request) {
+  pb::InspectResponse response;
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(response, InspectShard(transaction, inodes_, request));
+    return {};
+  }));
+  co_return response;
+}
+
+Task<Result<pb::PrepareResponse>> Participant::Prepare(CallContext& /*call*/,
+                                                       pb::PrepareRequest& request) {
+  const std::span exempt_inodes(request.exempt_inodes().data(), request.exempt_inodes().size());
+  RevocationSet revocations(capabilities_, InstanceId{request.requester_instance_id()},
+                            exempt_inodes);
+  pb::PrepareResponse response;
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(const auto prepared,
+                     PrepareSteps(transaction, request.transaction(), revocations));
+    response.set_vote_id(prepared.vote_id());
+    response.set_new_inode(prepared.steps().new_inode().attributes().inode());
+    return {};
+  }));
+  context_.runtime.ReachTracePoint("transaction.prepared");
+  response.set_clock_ns(context_.clock.latest_ns());
+  co_return response;
+}
+
+Task<Result<pb::FinishResponse>> Participant::Finish(CallContext& /*call*/,
+                                                     pb::FinishRequest& request) {
+  CO_RETURN_IF_ERROR(co_await ApplyDecision(request.id(), request.decision()));
+  context_.runtime.ReachTracePoint("transaction.finished");
+  co_return pb::FinishResponse();
+}
+
+Result<pb::PreparedTransaction> Participant::PrepareSteps(Transaction& transaction,
+                                                          pb::PreparedTransaction prepared,
+                                                          RevocationSet& revocations) {
+  const std::string key = EncodeTransactionKey(prepared.id());
+  ASSIGN_OR_RETURN(auto duplicate,
+                   GetMessage<pb::PreparedTransaction>(transaction, kPreparedPartition, key));
+  if (duplicate) return *std::move(duplicate);
+
+  pb::ShardSteps& steps = *prepared.mutable_steps();
+  RETURN_IF_ERROR(steps_.CheckRequirements(transaction, steps));
+  RETURN_IF_ERROR(steps_.ResolveConflicts(transaction, steps, revocations));
+  if (steps.has_new_inode()) {
+    pb::Attributes& attributes = *steps.mutable_new_inode()->mutable_attributes();
+    attributes.set_inode(
+        ToInteger(InodeTable::AllocateId(transaction, context_.shard_id, attributes.mode())));
+  }
+  prepared.set_vote_id(transaction.AllocateId());
+  PutMessage(transaction, kPreparedPartition, key, prepared);
+  transaction.OnCommit([this, prepared] {
+    context_.runtime.ReachTracePoint("transaction.preparing");
+    AcquireLocks(prepared);
+  });
+  return prepared;
+}
+
+Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
+                                        const pb::CommitDecision& decision) {
+  const std::string key = EncodeTransactionKey(id);
+  co_return co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(auto prepared,
+                     GetMessage<pb::PreparedTransaction>(transaction, kPreparedPartition, key));
+    if (!prepared) return {};
+    const bool is_committed = std::ranges::any_of(decision.votes(), [&](const auto& vote) {
+      return ShardId{vote.shard()} == context_.shard_id && vote.vote_id() == prepared->vote_id();
+    });
+    if (is_committed) RETURN_IF_ERROR(CommitSteps(transaction, prepared->steps(), decision));
+    transaction.Delete(kPreparedPartition, key);
+    transaction.OnCommit([this, is_committed, finished = *std::move(prepared)] {
+      context_.runtime.ReachTracePoint(is_committed ? "transaction.committing"
+                                                    : "transaction.aborting");
+      ReleaseLocks(finished);
+    });
+    return {};
+  });
+}
+
+Status Participant::CommitSteps(Transaction& transaction, pb::ShardSteps steps,
+                                const pb::CommitDecision& decision) {
+  std::optional<pb::FeedRecord> record = DescribeSteps(steps);
+  if (!record) return {};
+  context_.clock.ObserveTimestamp(decision.time_ns());
+  record->set_time_ns(decision.time_ns());
+  record->set_transaction(decision.feed_transaction());
+  RETURN_IF_ERROR(steps_.Apply(transaction, steps, *record));
+  return transaction.AddFeedRecord(*std::move(record));
+}
+
+void Participant::AcquireLocks(const pb::PreparedTransaction& prepared) {
+  for (const NamespaceLock& lock : ListLocks(prepared.steps())) inodes_.locks().Acquire(lock);
+  prepared_keys_.insert(EncodeTransactionKey(prepared.id()));
+  tasks_.Spawn(PollDecision(prepared.id()));
+}
+
+void Participant::ReleaseLocks(const pb::PreparedTransaction& prepared) {
+  for (const NamespaceLock& lock : ListLocks(prepared.steps())) inodes_.locks().Release(lock);
+  prepared_keys_.erase(EncodeTransactionKey(prepared.id()));
+}
+
+Task<> Participant::PollDecision(pb::CrossShardId id) {
+  while (true) {
+    co_await context_.runtime.Sleep(kDecisionPollInterval);
+    if (!prepared_keys_.contains(EncodeTransactionKey(id))) co_return;
+    kDecisionPollCount.Increment();
+    pb::GetDecisionRequest request;
+    *request.mutable_id() = id;
+    const auto response =
+        co_await CallPeerShard(context_, ShardId{id.coordinator_shard()}, kGetDecision, request);
+    if (!response || response->is_pending()) continue;
+    if (const Status status = co_await ApplyDecision(id, response->decision()); !status) {
+      LOG(kError, "shard={} cannot finish transaction {}: {}", context_.shard_id,
+          id.ShortDebugString(), status.error().message);
+    }
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,161 @@
+#include "metadata/namespace/step_executor.h"
+
+#include <sys/stat.h>
+
+#include "metadata/files/file_operations.h"
+#include "metadata/namespace/attribute_rules.h"
+#include "metadata/namespace/directory_table.h"
+#include "metadata/namespace/name_operations.h"
+
+namespace epochfs {
+namespace {
+
+void AddChangedInode(const pb::StoredInode& inode, pb::FeedRecord& record) {
+  const bool is_subject = inode.attributes().inode() == record.inode();
+  *(is_subject ? record.mutable_attributes() : record.add_other_inodes()) = inode.attributes();
+}
+
+// A directory may have changed after the decision that `time_ns` belongs to.
+void AdvanceCtime(pb::Attributes& attributes, int64_t time_ns) {
+  attributes.set_ctime_ns(std::max(attributes.ctime_ns(), time_ns));
+}
+
+// `delta` is 1 for an added entry, and -1 for a removed one.
+void CountEntry(pb::StoredInode& directory, const pb::EntryTarget& target, int delta) {
+  if (target.inode() == 0) return;
+  directory.set_entry_count(directory.entry_count() + delta);
+  if (S_ISDIR(target.file_type())) {
+    directory.mutable_attributes()->set_link_count(directory.attributes().link_count() + delta);
+  }
+}
+
+bool MeetsRequirement(const pb::StoredInode& inode, const pb::InodeStep& step) {
+  const pb::Attributes& attributes = inode.attributes();
+  return attributes.mode() == step.expected_mode() && attributes.uid() == step.expected_uid() &&
+         attributes.gid() == step.expected_gid() && attributes.parent() == step.expected_parent() &&
+         CheckLinkDelta(inode, step.link_delta());
+}
+
+}  // namespace
+
+absl::InlinedVector<NamespaceLock, 8> ListLocks(const pb::ShardSteps& steps) {
+  absl::InlinedVector<NamespaceLock, 8> locks;
+  for (const pb::EntryStep& step : steps.entries()) {
+    locks.push_back({InodeId{step.parent()}, step.name()});
+  }
+  for (const pb::InodeStep& step : steps.inodes()) {
+    locks.push_back({.inode_id = InodeId{step.inode()},
+                     .mode = step.is_change() ? LockMode::kExclusive : LockMode::kShared});
+  }
+  if (steps.has_new_inode()) {
+    locks.push_back({.inode_id = InodeId{steps.new_inode().attributes().inode()}});
+  }
+  return locks;
+}
+
+Status StepExecutor::ResolveConflicts(Transaction& transaction, const pb::ShardSteps& steps,
+                                      RevocationSet& revocations) {
+  for (const NamespaceLock& lock : ListLocks(steps)) {
+    RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, lock));
+  }
+  for (const pb::EntryStep& step : steps.entries()) {
+    if (step.has_replacement()) revocations.RevokeEntry(InodeId{step.parent()}, step.name());
+  }
+  for (const pb::InodeStep& step : steps.inodes()) {
+    if (!step.is_change()) continue;
+    const InodeId inode_id{step.inode()};
+    if (!S_ISDIR(step.expected_mode())) {
+      revocations.RevokeReaders(inode_id);
+    } else if (step.link_delta() != 0 || step.new_parent() != 0) {
+      revocations.RevokeDirectoryPermissions(inode_id);
+    } else {
+      revocations.RevokeDirectoryAttributes(inode_id);
+    }
+  }
+  return revocations.CheckReleased(transaction);
+}
+
+Status StepExecutor::CheckRequirements(Transaction& transaction, const pb::ShardSteps& steps) {
+  for (const pb::EntryStep& step : steps.entries()) {
+    ASSIGN_OR_RETURN(const auto target,
+                     FindEntry(transaction, InodeId{step.parent()}, step.name()));
+    if (target.inode() != step.expected().inode()) {
+      return MakeError(ErrorCode::kVersionMismatch, "name={:?} in parent={} has changed",
+                       step.name(), step.parent());
+    }
+  }
+  for (const pb::InodeStep& step : steps.inodes()) {
+    ASSIGN_OR_RETURN(const auto inode,
+                     inodes_.Find(transaction, InodeId{step.inode()}, LockMode::kNone));
+    if (!MeetsRequirement(inode ? *inode : pb::StoredInode::default_instance(), step)) {
+      return MakeError(ErrorCode::kVersionMismatch, "inode={} has changed", step.inode());
+    }
+  }
+  return {};
+}
+
+Status StepExecutor::Apply(Transaction& transaction, pb::ShardSteps& steps, pb::FeedRecord& record,
+                           NewInodeWriter write_new_inode) {
+  if (steps.has_new_inode()) {
+    pb::StoredInode& inode = *steps.mutable_new_inode();
+    SetCreationTime(*inode.mutable_attributes(), record.time_ns());
+    RETURN_IF_ERROR(write_new_inode(transaction, inode));
+    if (S_ISLNK(inode.attributes().mode())) record.set_symlink_target(inode.symlink_target());
+    AddChangedInode(inode, record);
+  }
+  for (const pb::InodeStep& step : steps.inodes()) {
+    if (step.is_change()) RETURN_IF_ERROR(ChangeInode(transaction, step, record));
+  }
+  return ChangeEntries(transaction, steps, record);
+}
+
+Status StepExecutor::WriteNewInode(Transaction& transaction, pb::StoredInode& inode) {
+  InodeTable::Store(transaction, inode);
+  return {};
+}
+
+Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& step,
+                                 pb::FeedRecord& record) {
+  ASSIGN_OR_RETURN(auto inode, inodes_.Load(transaction, InodeId{step.inode()}, LockMode::kNone));
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  AdvanceCtime(attributes, record.time_ns());
+  attributes.set_link_count(attributes.link_count() + step.link_delta());
+  if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
+  if (S_ISDIR(attributes.mode()) && step.link_delta() < 0) {
+    attributes.set_link_count(0);
+    attributes.set_version(attributes.version() + 1);
+    RETURN_IF_ERROR(InodeTable::Delete(transaction, inode));
+  } else if (attributes.link_count() == 0) {
+    RETURN_IF_ERROR(files_.HandleLastUnlink(transaction, inode));
+  } else {
+    InodeTable::Store(transaction, inode);
+  }
+  AddChangedInode(inode, record);
+  return {};
+}
+
+Status StepExecutor::ChangeEntries(Transaction& transaction, const pb::ShardSteps& steps,
+                                   pb::FeedRecord& record) {
+  absl::InlinedVector<pb::StoredInode, 2> directories;  // An operation has at most two entries.
+  for (const pb::EntryStep& step : steps.entries()) {
+    if (!step.has_replacement()) continue;
+    const InodeId parent{step.parent()};
+    if (directories.empty() || directories.back().attributes().inode() != step.parent()) {
+      ASSIGN_OR_RETURN(directories.emplace_back(),
+                       inodes_.Load(transaction, parent, LockMode::kNone));
+    }
+    CountEntry(directories.back(), step.expected(), -1);
+    CountEntry(directories.back(), step.replacement(), 1);
+    StoreEntry(transaction, parent, step.name(), step.replacement());
+  }
+  for (pb::StoredInode& directory : directories) {
+    pb::Attributes& attributes = *directory.mutable_attributes();
+    AdvanceCtime(attributes, record.time_ns());
+    attributes.set_mtime_ns(attributes.ctime_ns());
+    InodeTable::Store(transaction, directory);
+    AddChangedInode(directory, record);
+  }
+  return {};
+}
+
+}  // namespace epochfs
