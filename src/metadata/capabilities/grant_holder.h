@@ -26,7 +26,7 @@ struct GrantKey {
 };
 
 inline GrantKey MakeStreamKey(InodeId inode_id) {
-  return {pb::CAPABILITY_EXCLUSIVE_WRITE, inode_id};
+  return {pb::CAPABILITY_EXCLUSIVE_WRITE, inode_id, {}};
 }
 
 constexpr bool IsWriteCapability(pb::Capability capability) {

@@ -20,7 +20,8 @@ enum class SessionState : uint8_t {
 
 // The state of one client instance on one shard.
 struct Session {
-  explicit Session(InstanceId instance_id) : grants{instance_id}, results(instance_id) {}
+  explicit Session(InstanceId instance_id)
+      : grants{.instance_id = instance_id}, results(instance_id) {}
   InstanceId instance_id() const { return grants.instance_id; }
 
   uint64_t session_id = 0;
