@@ -1,0 +1,185 @@
+#include "shard/journal/journal_manifest.h"
+
+#include "runtime/backoff.h"
+#include "shard/journal/batch_format.h"
+#include "shard/keys.h"
+#include "stream/stream_recovery.h"
+
+namespace epochfs {
+namespace {
+
+Task<Result<pb::ShardManifest>> ReadManifest(const ShardWriter& writer) {
+  pb::ReadManifestRequest request;
+  request.set_shard_id(ToInteger(writer.shard_id));
+  return writer.map_service.Call(kReadManifest, std::move(request));
+}
+
+Result<pb::JournalManifest> ParseBody(const pb::ShardManifest& manifest) {
+  ASSIGN_OR_RETURN(auto body, ParseValue<pb::JournalManifest>(manifest.body()));
+  if (!manifest.body().empty() && body.format_version() != kJournalFormatVersion) {
+    return MakeError(ErrorCode::kUnsupported, "the journal has format_version={}; expected {}",
+                     body.format_version(), kJournalFormatVersion);
+  }
+  return body;
+}
+
+bool IsJournalSegment(const pb::RegisteredSegment& segment, InstanceId writer_instance_id) {
+  return InstanceId{segment.writer_instance_id()} == writer_instance_id &&
+         StreamId{segment.stream_id()} == kJournalStreamId;
+}
+
+std::vector<pb::SegmentGrant> ListJournalSegments(const pb::ShardManifest& manifest,
+                                                  InstanceId writer_instance_id) {
+  std::vector<pb::SegmentGrant> grants;
+  for (const pb::RegisteredSegment& segment : manifest.segments()) {
+    if (!IsJournalSegment(segment, writer_instance_id)) continue;
+    pb::SegmentGrant& grant = grants.emplace_back();
+    grant.set_segment_id(segment.segment_id());
+    grant.set_group_id(segment.group_id());
+    grant.set_group_version(segment.group_version());
+  }
+  return grants;
+}
+
+}  // namespace
+
+Task<Result<PreviousWriter>> JournalManifest::TakeOver() {
+  for (Backoff backoff(writer_.runtime(), 20ms, 1s);; co_await backoff.Wait()) {
+    const Result<pb::ShardManifest> manifest = co_await ReadManifest(writer_);
+    if (!manifest) {
+      LOG(kWarning, "shard={} cannot read its manifest: {}", writer_.shard_id,
+          manifest.error().message);
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const pb::JournalManifest body, ParseBody(*manifest));
+    if (!recovery_start_time_) recovery_start_time_ = writer_.runtime().GetTime();
+    Result<PreviousWriter> previous_writer = co_await RecoverJournal(*manifest, body);
+    if (!previous_writer) {
+      LOG(kWarning, "shard={} cannot recover its journal: {}", writer_.shard_id,
+          previous_writer.error().message);
+      continue;
+    }
+    recovery_start_time_.reset();
+    writer_.runtime().ReachTracePoint("shard.journal_recovered");
+    co_await Commit(body.image().checkpoint(), body.image().begin_offset());
+    writer_.runtime().ReachTracePoint("shard.takeover_committed");
+    co_return previous_writer;
+  }
+}
+
+Duration JournalManifest::GetRecoveryDuration() const {
+  return recovery_start_time_ ? writer_.runtime().GetTime() - *recovery_start_time_ : 0s;
+}
+
+Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardManifest& manifest,
+                                                             const pb::JournalManifest& body) {
+  const InstanceId previous_instance_id{body.writer_instance_id()};
+  ShardSegmentAllocator tail_allocator = writer_.MakeAllocator(kTailCopyStreamId);
+  RecoveryRequest request{.stream_id = kJournalStreamId,
+                          .segments = ListJournalSegments(manifest, previous_instance_id),
+                          .committed_sequence = body.committed_sequence(),
+                          .blocklist_epoch = writer_.takeover_epoch};
+  CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
+                      co_await RecoverStream(writer_.storage, std::move(request), &tail_allocator));
+  const pb::ShardImage& image = body.image();
+  journal_id_ = body.has_image() ? image.journal_id() : 1 + writer_.runtime().GetRandom(UINT64_MAX);
+  end_offset_ = writes.empty() ? image.end_offset() : writes.back().end_offset();
+  for (const pb::Extent& extent : image.extents()) extents_.Insert(extent);
+  for (const StreamWrite& write : writes) {
+    for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
+  }
+  co_return PreviousWriter{previous_instance_id, body.writer_address(), writer_.runtime().GetTime()};
+}
+
+void JournalManifest::AddWrite(const StreamWrite& write) {
+  CHECK(write.offset() == end_offset_, "offset={} end_offset={}", write.offset(), end_offset_);
+  for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
+  end_offset_ = write.end_offset();
+  last_sequence_ = write.sequence;
+  write_added_.NotifyAll();
+}
+
+void JournalManifest::AddFinishedSegments(const std::vector<SegmentId>& segment_ids) {
+  finished_segment_ids_.insert(segment_ids.begin(), segment_ids.end());
+}
+
+Task<> JournalManifest::Commit(pb::Checkpoint checkpoint, uint64_t begin_offset) {
+  CHECK(begin_offset <= checkpoint.journal_offset() && checkpoint.journal_offset() <= end_offset_);
+  checkpoint_ = std::move(checkpoint);
+  begin_offset_ = begin_offset;
+  if (begin_offset > 0) extents_.Erase(0, begin_offset);
+  for (Backoff backoff(writer_.runtime(), 20ms, 1s);; co_await backoff.Wait()) {
+    const Status status = co_await SwapManifest();
+    if (status) co_return;
+    LOG(kWarning, "shard={} cannot commit its manifest: {}", writer_.shard_id,
+        status.error().message);
+  }
+}
+
+pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) const {
+  pb::ShardImage image;
+  image.set_journal_id(journal_id_);
+  if (position.journal_id() == journal_id_ && position.offset() >= begin_offset_) {
+    image.set_begin_offset(std::min(position.offset(), end_offset_));
+  } else {
+    *image.mutable_checkpoint() = checkpoint_;
+    image.set_begin_offset(begin_offset_);
+  }
+  image.set_end_offset(end_offset_);
+  for (pb::Extent& extent :
+       extents_.FindRange(image.begin_offset(), end_offset_ - image.begin_offset())) {
+    *image.add_extents() = std::move(extent);
+  }
+  return image;
+}
+
+std::vector<SegmentLocation> JournalManifest::FindUnreferencedSegments(
+    const pb::ShardManifest& manifest, const pb::ShardImage& image) const {
+  absl::flat_hash_set<uint64_t> referenced_ids;
+  for (const pb::Extent& extent : image.extents()) referenced_ids.insert(extent.segment_id());
+  for (const pb::Checkpoint::File& file : image.checkpoint().files()) {
+    for (const pb::Extent& extent : file.extents()) referenced_ids.insert(extent.segment_id());
+  }
+  std::vector<SegmentLocation> segments;
+  for (const pb::RegisteredSegment& segment : manifest.segments()) {
+    const SegmentId segment_id{segment.segment_id()};
+    const bool may_get_writes = IsJournalSegment(segment, writer_.instance_id()) &&
+                                !finished_segment_ids_.contains(segment_id);
+    if (!may_get_writes && !referenced_ids.contains(segment.segment_id())) {
+      segments.push_back({segment_id, GroupId{segment.group_id()}});
+    }
+  }
+  return segments;
+}
+
+Task<Status> JournalManifest::SwapManifest() {
+  CO_ASSIGN_OR_RETURN(const pb::ShardManifest manifest, co_await ReadManifest(writer_));
+  pb::JournalManifest body;
+  body.set_format_version(kJournalFormatVersion);
+  *body.mutable_image() = BuildImage();
+  body.set_writer_instance_id(ToInteger(writer_.instance_id()));
+  body.set_committed_sequence(last_sequence_);
+  body.set_writer_address(writer_.address);
+  std::vector<SegmentLocation> unreferenced = FindUnreferencedSegments(manifest, body.image());
+
+  pb::SwapManifestRequest request;
+  request.set_shard_id(ToInteger(writer_.shard_id));
+  request.set_expected_version(manifest.version());
+  request.set_body(body.SerializeAsString());
+  for (const SegmentLocation& segment : unreferenced) {
+    request.add_deregistered_segment_ids(ToInteger(segment.segment_id));
+  }
+  CO_RETURN_IF_ERROR(co_await writer_.map_service.Call(kSwapManifest, std::move(request)));
+  for (const SegmentLocation& segment : unreferenced) {
+    finished_segment_ids_.erase(segment.segment_id);
+  }
+  deletions_.Spawn(DeleteSegments(std::move(unreferenced)));
+  co_return {};
+}
+
+Task<> JournalManifest::DeleteSegments(std::vector<SegmentLocation> segments) {
+  // A node that misses the request collects the deregistered segments by itself.
+  std::ignore = co_await writer_.storage.DeleteSegments(std::move(segments));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,105 @@
+#include "shard/journal/journal_writer.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+// One batch is being synced while the next waits for the storage node's next group commit. Further
+// batches would share that commit, so they are sent only if they are large.
+constexpr size_t kMaxSentBatchCount = 2;
+constexpr size_t kLargeBatchSize = 512 * kKiB;
+
+// The spares keep the journal writable during an outage of the map service.
+constexpr StreamWriterOptions kStreamOptions{.lane = Lane::kControl,
+                                             .segment_size = 256 * kMiB,
+                                             .spare_count = 16,
+                                             .should_wait_for_space = true};
+
+const Counter kJournalBytes("epochfs_shard_journal_bytes_total", "Acknowledged journal bytes.");
+const LatencyHistogram kBatchLatency(
+    "epochfs_shard_journal_batch_seconds",
+    "Time from the first transaction of a journal batch to its acknowledgement.");
+
+}  // namespace
+
+JournalWriter::JournalWriter(const ShardWriter& writer, JournalManifest& manifest)
+    : runtime_(writer.runtime()),
+      manifest_(manifest),
+      allocator_(writer.MakeAllocator(kJournalStreamId)),
+      stream_(writer.storage, allocator_, kJournalStreamId, {}, kStreamOptions),
+      open_batch_offset_(manifest.end_offset()) {}
+
+Task<Status> JournalWriter::Run(Listener& listener) {
+  TaskScope writes;
+  while (stream_.status()) {
+    if (!ShouldSendBatch()) {
+      co_await changed_.Wait();
+      continue;
+    }
+    co_await listener.WaitForCapacity();
+    co_await runtime_.WaitForIdle();
+    writes.Spawn(WriteBatch(listener));
+  }
+  co_return stream_.status();
+}
+
+bool JournalWriter::ShouldSendBatch() const {
+  return is_write_requested() &&
+         (sent_batch_count_ < kMaxSentBatchCount || open_batch_.size() >= kLargeBatchSize);
+}
+
+Task<> JournalWriter::WriteBatch(Listener& listener) {
+  listener.CompleteBatch(open_batch_);
+  Bytes batch = open_batch_.TakeBatch();
+  const uint64_t offset = std::exchange(open_batch_offset_, open_batch_offset_ + batch.size());
+  pending_batches_.back().end_offset = open_batch_offset_;
+  ++sent_batch_count_;
+  const TimePoint send_time = runtime_.GetTime();
+  // A batch mixes all kinds of mutations, so growth is refused at admission and not here.
+  const Result<StreamWrite> write =
+      co_await stream_.Write(offset, /*mtime_ns=*/0, batch, pb::SPACE_CLASS_RECLAMATION);
+  changed_.NotifyAll();
+  if (!write) co_return;
+
+  lease_expiry_time_ = send_time + kShardLeaseDuration;
+  kJournalBytes.Increment(static_cast<double>(batch.size()));
+  kBatchLatency.Observe(GetPendingDuration());
+  manifest_.AddWrite(*write);
+  listener.HandleAcknowledgement(std::move(batch));
+  pending_batches_.front().acknowledged.NotifyAll();
+  pending_batches_.pop_front();
+  --sent_batch_count_;
+  runtime_.ReachTracePoint("shard.batch_acknowledged");
+}
+
+uint64_t JournalWriter::RequestWrite() {
+  if (!is_write_requested()) pending_batches_.push_back({.request_time = runtime_.GetTime()});
+  if (ShouldSendBatch()) changed_.NotifyAll();
+  return open_batch_offset_ + open_batch_.size();
+}
+
+Condition::Awaiter JournalWriter::WaitForAcknowledgement(uint64_t offset) {
+  return std::ranges::lower_bound(pending_batches_, offset, {}, &PendingBatch::end_offset)
+      ->acknowledged.Wait();
+}
+
+bool JournalWriter::CheckLease() {
+  const TimePoint now = runtime_.GetTime();
+  if (pending_batches_.empty() && now + kShardLeaseDuration / 2 > lease_expiry_time_) {
+    RequestWrite();
+  }
+  return now < lease_expiry_time_;
+}
+
+Duration JournalWriter::GetPendingDuration() const {
+  return pending_batches_.empty() ? 0s : runtime_.GetTime() - pending_batches_.front().request_time;
+}
+
+void JournalWriter::ReportFinishedSegments() {
+  manifest_.AddFinishedSegments(stream_.TakeFinishedSegments(manifest_.last_sequence()));
+}
+
+}  // namespace epochfs

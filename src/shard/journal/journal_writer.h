@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "shard/journal/batch_format.h"
+#include "shard/journal/journal_manifest.h"
+#include "stream/stream_writer.h"
+
+namespace epochfs {
+
+// A writer may answer reads for this long after it sent a batch that was acknowledged.
+inline constexpr Duration kShardLeaseDuration = 750ms;
+
+// Collects a shard's updates in the open batch, and appends batches to the journal with pipelining.
+// It writes nothing unless asked to.
+class JournalWriter {
+ public:
+  class Listener {
+   public:
+    // Delays the next batch.
+    virtual Task<> WaitForCapacity() = 0;
+    // Adds the last updates of a batch.
+    virtual void CompleteBatch(BatchBuilder& batch) = 0;
+    // Called for each batch in order, before the tasks that wait for it resume.
+    virtual void HandleAcknowledgement(Bytes batch) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // `manifest` has taken over. It is told of each acknowledged write.
+  JournalWriter(const ShardWriter& writer, JournalManifest& manifest);
+
+  // Writes the requested batches. Returns only the error that ends the stream.
+  Task<Status> Run(Listener& listener);
+
+  BatchBuilder& open_batch() { return open_batch_; }
+  // Schedules the open batch, even if it is empty. Returns the journal offset of its current end.
+  uint64_t RequestWrite();
+  bool IsAcknowledged(uint64_t offset) const { return offset <= manifest_.end_offset(); }
+  // `offset` comes from RequestWrite and is not acknowledged yet.
+  Condition::Awaiter WaitForAcknowledgement(uint64_t offset);
+
+  // Returns whether the lease is valid now, and starts its renewal once half of it has passed.
+  bool CheckLease();
+  // Returns the age of the oldest request that is not acknowledged.
+  Duration GetPendingDuration() const;
+
+  // Makes later batches use another segment, so that trimming frees the earlier ones.
+  void SealSegment() { stream_.SealSegment(); }
+  void ReportFinishedSegments();
+
+ private:
+  struct PendingBatch {
+    TimePoint request_time;
+    uint64_t end_offset = UINT64_MAX;  // Set when the batch is sent.
+    Condition acknowledged;
+  };
+
+  bool is_write_requested() const { return pending_batches_.size() > sent_batch_count_; }
+  bool ShouldSendBatch() const;
+  Task<> WriteBatch(Listener& listener);
+
+  Runtime& runtime_;
+  JournalManifest& manifest_;
+  ShardSegmentAllocator allocator_;
+  StreamWriter stream_;
+  BatchBuilder open_batch_;
+  uint64_t open_batch_offset_;
+  std::deque<PendingBatch> pending_batches_;  // The sent ones, then the open one if requested.
+  size_t sent_batch_count_ = 0;
+  TimePoint lease_expiry_time_ = TimePoint::min();
+  Condition changed_;
+};
+
+}  // namespace epochfs

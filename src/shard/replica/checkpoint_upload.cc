@@ -1,0 +1,68 @@
+#include "shard/replica/checkpoint_upload.h"
+
+#include "base/metrics.h"
+#include "stream/stream_writer.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kChunkSize = 2 * kMiB;
+constexpr StreamWriterOptions kStreamOptions{.segment_size = 128 * kMiB, .spare_count = 4};
+// Below the journal's class, so that unlinks continue if a checkpoint does not fit.
+constexpr pb::SpaceClass kSpaceClass = pb::SPACE_CLASS_SESSION;
+
+const Counter kUploadedBytes("epochfs_shard_checkpoint_bytes_total",
+                             "Checkpoint bytes written to the metadata pool.");
+
+Task<Status> UploadFile(Disk& disk, const std::string& path, StreamWriter& stream,
+                        pb::Checkpoint::File& file) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DiskFile> input, co_await disk.OpenFile(path, {}));
+  ExtentMap extents;
+  for (uint64_t offset = 0; offset < file.size(); offset += kChunkSize) {
+    const uint64_t length = std::min(file.size() - offset, kChunkSize);
+    CO_ASSIGN_OR_RETURN(Bytes chunk, co_await input->Read(offset, length));
+    if (chunk.size() < length) {
+      co_return MakeError(ErrorCode::kCorrupt, "{} is shorter than {} bytes", path, file.size());
+    }
+    CO_ASSIGN_OR_RETURN(
+        const StreamWrite write,
+        co_await stream.Write(offset, /*mtime_ns=*/0, std::move(chunk), kSpaceClass));
+    for (const pb::Extent& extent : write.extents) extents.Insert(extent);
+    kUploadedBytes.Increment(static_cast<double>(length));
+  }
+  for (pb::Extent& extent : extents.GetExtents()) *file.add_extents() = std::move(extent);
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalReplica& replica,
+                                              const pb::Checkpoint& base) {
+  CO_ASSIGN_OR_RETURN(LocalReplica::Snapshot snapshot, co_await replica.CreateSnapshot());
+  std::map<std::string_view, const pb::Checkpoint::File*> base_files;
+  for (const pb::Checkpoint::File& file : base.files()) base_files[file.name()] = &file;
+
+  // Each immutable file has its own segments, which are deleted with it. The others share one.
+  std::ranges::stable_partition(snapshot.files, &CheckpointFile::is_immutable);
+  ShardSegmentAllocator allocator = writer.MakeAllocator(kCheckpointStreamId);
+  StreamWriter stream(writer.storage, allocator, kCheckpointStreamId, {}, kStreamOptions);
+  pb::Checkpoint checkpoint;
+  checkpoint.set_journal_offset(snapshot.journal_offset);
+  for (const auto& [name, size, is_immutable] : snapshot.files) {
+    pb::Checkpoint::File& file = *checkpoint.add_files();
+    if (is_immutable && base_files.contains(name)) {
+      file = *base_files[name];
+      continue;
+    }
+    file.set_name(name);
+    file.set_size(size);
+    const std::string path = fmt::format("{}/{}", snapshot.directory, name);
+    CO_RETURN_IF_ERROR(co_await UploadFile(writer.runtime().disk(), path, stream, file));
+    if (is_immutable) stream.SealSegment();
+    writer.runtime().ReachTracePoint("shard.checkpoint_file_uploaded");
+  }
+  CO_RETURN_IF_ERROR(co_await replica.RemoveSnapshot());
+  co_return checkpoint;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "shard/journal/journal_manifest.h"
+#include "shard/replica/local_replica.h"
+
+namespace epochfs {
+
+// Copies a snapshot of `replica` to the metadata pool. Reuses the immutable files of `base`, which
+// is empty or an upload made since the replica was opened. The caller then commits the manifest,
+// also after an error, which deletes the segments that are not needed.
+Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalReplica& replica,
+                                              const pb::Checkpoint& base);
+
+}  // namespace epochfs

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "shard/replica/checkpoint_download.h"
+
+namespace epochfs {
+
+struct ReplicaMemoryBudget {
+  uint64_t database_bytes = 0;
+  uint64_t write_buffer_bytes = kMiB;
+};
+
+// A server's copy of one shard: a key-value store, and a write buffer of later journal batches.
+// It outlives the server's roles for the shard. Its disk operations run one at a time in tasks of
+// its own, so cancelling a caller never leaves one half done.
+//
+// Invariants: it is given only acknowledged batches, and the key-value store always holds a prefix
+// of the journal together with that prefix's length. Any older copy of it is therefore usable.
+class LocalReplica {
+ public:
+  LocalReplica(StorageClient& storage, std::string directory);
+
+  // Opens the key-value store unless it is open. One that is damaged is replaced by an empty one.
+  Task<Status> Open(ReplicaMemoryBudget budget);
+  // Closes the replica, deletes its files and clears its failure.
+  Task<Status> Discard();
+
+  // Returns the first error of the local disk. Every operation but Discard fails from then on.
+  Task<Status> WaitForFailure();
+  void ReportFailure(const Error& error);
+  const Status& failure() const { return failure_; }
+
+  // The remaining methods require an open replica.
+
+  // Replays `image`, or else only downloads its checkpoint if the replica is before its
+  // begin_offset; the next call installs that. Fails with kUnavailable if `image` is outdated.
+  Task<Status> CatchUp(pb::ShardImage image);
+  // Adds the batch at position().
+  void AppendBatch(Bytes batch);
+  // Waits while the key-value store is far behind position().
+  Task<> WaitForBufferSpace();
+  // Moves the write buffer into the key-value store.
+  Task<Status> Flush();
+
+  struct Snapshot {
+    std::string directory;
+    std::vector<CheckpointFile> files;
+    uint64_t journal_offset = 0;
+  };
+  // Flushes, and replaces the previous snapshot with a copy of the key-value store.
+  Task<Result<Snapshot>> CreateSnapshot();
+  Task<Status> RemoveSnapshot();
+
+  const pb::JournalPosition& position() const { return position_; }  // Includes the write buffer.
+  // database() holds at least the journal up to this offset.
+  uint64_t flushed_offset() const { return flushed_offset_; }
+  KeyValueStore& database() const { return *database_; }
+
+ private:
+  template <typename T>
+  Task<Result<T>> RunExclusively(Task<Result<T>> operation, bool should_clear_failure = false);
+  // Returns the unflushed bytes in units of write_buffer_bytes.
+  uint64_t CountFullBuffers() const;
+  std::string GetPath(std::string_view name) const;
+  Task<Status> OpenDatabase();
+  Task<Status> RemoveDatabase();
+  Task<Status> OpenOrReplaceDatabase();
+  Task<Status> RemoveFiles();
+  Task<Status> ApplyImage(pb::ShardImage image);
+  Task<Status> ReplayJournal(const pb::ShardImage& image);
+  Task<Status> WriteBuffer();
+  Task<Result<Snapshot>> WriteSnapshot();
+  Task<> RunFlushes();
+
+  Runtime& runtime_;
+  StorageClient& storage_;
+  std::string directory_;
+  ReplicaMemoryBudget budget_;
+  CheckpointDownload download_;
+  std::unique_ptr<KeyValueStore> database_;
+  pb::JournalPosition position_;
+  uint64_t flushed_offset_ = 0;
+  std::vector<Bytes> write_buffer_;
+  Status failure_;
+  Condition failed_;
+  Condition buffer_filled_;
+  Condition flushed_;
+  Semaphore operation_mutex_{1};
+  TaskScope tasks_;
+};
+
+}  // namespace epochfs

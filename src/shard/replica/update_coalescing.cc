@@ -1,0 +1,52 @@
+#include "shard/replica/update_coalescing.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "shard/journal/batch_format.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kUpdatesPerSlice = 1024;
+
+struct NetUpdate {
+  JournalUpdate last_update;
+  bool was_absent;  // Before the first batch.
+};
+
+}  // namespace
+
+Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches) {
+  std::deque<NetUpdate> net_updates;
+  absl::flat_hash_map<std::string_view, NetUpdate*> net_updates_by_key;
+  size_t slice_size = 0;
+  for (const Bytes& batch : batches) {
+    CO_RETURN_IF_ERROR(VisitUpdates(batch, [&](const JournalUpdate& update) {
+      NetUpdate*& net_update = net_updates_by_key[update.key];
+      if (net_update == nullptr) {
+        net_update = &net_updates.emplace_back(update, update.type == UpdateType::kInsert);
+      }
+      net_update->last_update = update;
+      ++slice_size;
+    }));
+    if (slice_size >= kUpdatesPerSlice) {
+      slice_size = 0;
+      co_await runtime.Sleep(0s);
+    }
+  }
+
+  std::vector<KeyUpdate> updates;
+  updates.reserve(net_updates.size() + 1);  // The caller adds the journal position.
+  for (const auto& [update, was_absent] : net_updates) {
+    const bool is_deleted = update.type == UpdateType::kDelete;
+    if (is_deleted && was_absent) continue;
+    updates.push_back({.key = std::string(update.key)});
+    if (!is_deleted) updates.back().value.emplace(update.value);
+    if (updates.size() % kUpdatesPerSlice == 0) co_await runtime.Sleep(0s);
+  }
+  co_return updates;
+}
+
+}  // namespace epochfs

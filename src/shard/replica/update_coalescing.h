@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "runtime/key_value_store.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// Returns the net effect of consecutive journal batches: the last update of each key, except for
+// keys that were inserted and deleted again. Yields to the event loop between slices of the work.
+Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches);
+
+}  // namespace epochfs

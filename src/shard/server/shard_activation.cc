@@ -1,0 +1,146 @@
+#include "shard/server/shard_activation.h"
+
+#include "runtime/backoff.h"
+#include "runtime/wait_for_first.h"
+#include "shard/server/shard_methods.h"
+#include "shard/store/journaled_store.h"
+
+namespace epochfs {
+namespace {
+
+// Allows the clocks of two servers to differ in rate by 5%.
+constexpr Duration kLeaseWaitDuration = kShardLeaseDuration * 21 / 20;
+
+const LatencyHistogram kTakeoverLatency("epochfs_shard_takeover_seconds",
+                                        "Time from the assignment of a shard until it serves.");
+
+}  // namespace
+
+ShardActivation::ShardActivation(ServerResources& server, LocalReplica& replica,
+                                 const pb::ShardAssignment& assignment)
+    : server_(server),
+      replica_(replica),
+      start_time_(server.runtime.GetTime()),
+      rpc_(server.connections, server.server_options.keyring.IssueIdentity(
+                                   Role::kServer, InstanceId{assignment.writer_instance_id()})),
+      map_service_(server.connections, server.server_options.map_addresses, rpc_.identity()),
+      storage_(rpc_, server.map_follower, &map_service_),
+      writer_{.shard_id = ShardId{assignment.shard_id()},
+              .takeover_epoch = Epoch{assignment.takeover_epoch()},
+              .address = server.server_options.address,
+              .map_service = map_service_,
+              .storage = storage_} {}
+
+ShardActivation::RecoveredState::RecoveredState(ShardActivation& activation)
+    : journal(activation.writer_, activation.manifest_),
+      store(activation.server_.runtime, activation.server_.map_follower.map(), activation.replica_,
+            journal, activation.server_.GetShardMemoryBudget().cache_bytes),
+      checkpointer({activation.writer_, activation.manifest_, journal, activation.replica_,
+                    activation.standby_, store.feed_buffer()},
+                   activation.server_.options.max_checkpoint_interval_bytes) {}
+
+Task<Status> ShardActivation::Run() {
+  CO_RETURN_IF_ERROR(co_await TakeOver());
+  state_ = std::make_unique<RecoveredState>(*this);
+  if (const Status status = co_await state_->store.Load(); !status) {
+    replica_.ReportFailure(status.error());
+    co_return status;
+  }
+  TaskScope checkpoints;
+  checkpoints.Spawn(state_->checkpointer.Run());
+  co_return co_await WaitForFirst(state_->journal.Run(state_->store), Serve());
+}
+
+Task<Status> ShardActivation::TakeOver() {
+  CO_ASSIGN_OR_RETURN(PreviousWriter previous_writer, co_await manifest_.TakeOver());
+  TaskScope lease_wait;
+  lease_wait.Spawn(WaitForLeaseEnd(std::move(previous_writer)));
+  CO_RETURN_IF_ERROR(co_await CatchUpReplica());
+  server_.runtime.ReachTracePoint("shard.journal_replayed");
+  co_await lease_wait.Join();
+  are_earlier_leases_over_ = true;
+  co_return {};
+}
+
+Task<Status> ShardActivation::CatchUpReplica() {
+  const pb::ShardImage image = manifest_.BuildImage();
+  Backoff backoff(server_.runtime, 100ms, 5s);
+  do {
+    const Status status = co_await replica_.CatchUp(image);
+    CO_RETURN_IF_ERROR(replica_.failure());
+    if (status) continue;
+    LOG(kWarning, "shard={} cannot read its state: {}", writer_.shard_id, status.error().message);
+    co_await backoff.Wait();
+  } while (replica_.position().offset() < image.end_offset());
+  if (replica_.position().offset() > image.end_offset()) {
+    co_return MakeError(ErrorCode::kCorrupt,
+                        "the journal of shard={} ends at offset={}, but offset={} was acknowledged",
+                        writer_.shard_id, image.end_offset(), replica_.position().offset());
+  }
+  co_return co_await replica_.Flush();
+}
+
+Task<> ShardActivation::WaitForLeaseEnd(PreviousWriter previous_writer) {
+  if (previous_writer.instance_id == InstanceId{}) co_return;
+  Runtime& runtime = server_.runtime;
+  const auto get_remaining_duration = [&] {
+    return std::max(previous_writer.fence_time + kLeaseWaitDuration - runtime.GetTime(), 0ns);
+  };
+  pb::ConfirmWriterStoppedRequest request;
+  request.set_shard_id(ToInteger(writer_.shard_id));
+  request.set_writer_instance_id(ToInteger(previous_writer.instance_id));
+  if (co_await rpc_.Call(kConfirmWriterStopped, previous_writer.address, request,
+                         {.timeout = get_remaining_duration()})) {
+    runtime.ReachTracePoint("shard.lease_released");
+    co_return;
+  }
+  co_await runtime.Sleep(get_remaining_duration());
+}
+
+Task<Status> ShardActivation::Serve() {
+  auto& [journal, store, checkpointer] = *state_;
+  Runtime& runtime = server_.runtime;
+  co_await journal.WaitForAcknowledgement(journal.RequestWrite());  // Acquires the lease.
+  ShardContext context{.shard_id = writer_.shard_id,
+                       .takeover_epoch = writer_.takeover_epoch,
+                       .runtime = runtime,
+                       .keyring = server_.server_options.keyring,
+                       .rpc = rpc_,
+                       .map_follower = server_.map_follower,
+                       .map_relay = server_.map_relay,
+                       .map_service = map_service_,
+                       .storage = storage_,
+                       .clock = store.clock(),
+                       .store = store,
+                       .feed_buffer = store.feed_buffer()};
+  const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
+  CO_RETURN_IF_ERROR(co_await services->Start());
+
+  ShardRouter::Target target(server_.router, writer_.shard_id, *services);
+  target_ = &target;
+  const absl::Cleanup clear_target = [this] { target_ = nullptr; };
+  const Duration takeover_duration = runtime.GetTime() - start_time_;
+  LOG(kInfo, "serving shard={} at journal offset={} after a takeover of {:.3f} s", writer_.shard_id,
+      manifest_.end_offset(), ToSeconds(takeover_duration));
+  kTakeoverLatency.Observe(takeover_duration);
+  server_.readiness_changed.NotifyAll();
+  runtime.ReachTracePoint("shard.serving");
+  co_return co_await replica_.WaitForFailure();
+}
+
+void ShardActivation::FillReport(pb::ShardReport& report) const {
+  report.set_writer_instance_id(ToInteger(writer_.instance_id()));
+  report.set_is_ready(is_serving());
+  const Duration stall_duration =
+      state_ ? state_->journal.GetPendingDuration() : manifest_.GetRecoveryDuration();
+  report.set_journal_stall_ms(stall_duration / 1ms);
+  if (!is_serving()) return;
+  state_->checkpointer.ReportProblems(report);
+  target_->services().ReportProblems(report);
+}
+
+Task<Result<pb::ShardImage>> ShardActivation::FollowJournal(const pb::JournalPosition& position) {
+  return target_->RunHandler(standby_.FollowJournal(position));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "shard/server/checkpointer.h"
+#include "shard/server/server_resources.h"
+#include "shard/store/journaled_store.h"
+
+namespace epochfs {
+
+// One assignment of a shard to this server: the takeover, and then the service.
+class ShardActivation {
+ public:
+  ShardActivation(ServerResources& server, LocalReplica& replica,
+                  const pb::ShardAssignment& assignment);
+
+  // Returns only after an error; kBlocklisted if the shard was reassigned.
+  Task<Status> Run();
+
+  void FillReport(pb::ShardReport& report) const;
+  // Serves kFollowJournal. Requires is_serving(). The task may outlive this object.
+  Task<Result<pb::ShardImage>> FollowJournal(const pb::JournalPosition& position);
+
+  bool is_serving() const { return target_ != nullptr; }
+  // Stays true after Run has ended.
+  bool are_earlier_leases_over() const { return are_earlier_leases_over_; }
+
+ private:
+  // What exists once the takeover has found the journal's end.
+  struct RecoveredState {
+    explicit RecoveredState(ShardActivation& activation);
+
+    JournalWriter journal;
+    JournaledStore store;
+    Checkpointer checkpointer;
+  };
+
+  Task<Status> TakeOver();
+  Task<Status> CatchUpReplica();
+  Task<> WaitForLeaseEnd(PreviousWriter previous_writer);
+  Task<Status> Serve();
+
+  ServerResources& server_;
+  LocalReplica& replica_;
+  TimePoint start_time_;
+  RpcClient rpc_;
+  MapServiceClient map_service_;
+  StorageClient storage_;
+  ShardWriter writer_;
+  JournalManifest manifest_{writer_};
+  StandbyTracker standby_{server_.runtime, manifest_};
+  bool are_earlier_leases_over_ = false;
+  std::unique_ptr<RecoveredState> state_;
+  ShardRouter::Target* target_ = nullptr;  // In the frame of Serve.
+};
+
+}  // namespace epochfs

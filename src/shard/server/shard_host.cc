@@ -1,0 +1,136 @@
+#include "shard/server/shard_host.h"
+
+#include "map/shard_call.h"
+#include "runtime/wait_for_first.h"
+#include "shard/server/shard_methods.h"
+
+namespace epochfs {
+namespace {
+
+// A standby reads the journal in few large pieces, at the cost of this much lag.
+constexpr Duration kStandbyPollInterval = 100ms;
+constexpr uint64_t kMaxReadyLagBytes = 32 * kMiB;
+// A server that was briefly down usually gets its roles back.
+constexpr Duration kUnusedReplicaRetention = 2min;
+
+}  // namespace
+
+ShardHost::ShardHost(ServerResources& server, ShardId shard_id)
+    : server_(server),
+      shard_id_(shard_id),
+      replica_(server.storage,
+               fmt::format("{}/shard-{}", server.server_options.data_directory, shard_id)) {}
+
+Task<Status> ShardHost::Run(InstanceId instance_id) {
+  instance_id_ = instance_id;
+  while (true) {
+    const ShardRole role = GetRole();
+    const Status status =
+        co_await WaitForFirst(replica_.WaitForFailure(), WaitForRoleChange(role), RunRole(role));
+    if (status) continue;
+    if (!HasErrorCode(replica_.failure(), ErrorCode::kCorrupt)) co_return status;
+    LOG(kError, "discarding a damaged replica: {}", replica_.failure().error().message);
+    server_.runtime.ReachTracePoint("shard.damaged_replica_discarded");
+    CO_RETURN_IF_ERROR(co_await replica_.Discard());
+    if (role.is_active()) {
+      co_return MakeError(ErrorCode::kRetry, "shard={} needs a new writer", shard_id_);
+    }
+  }
+}
+
+const pb::ShardAssignment& ShardHost::GetAssignment() const {
+  return *server_.map_follower.map().FindShard(shard_id_);
+}
+
+ShardHost::ShardRole ShardHost::GetRole() const {
+  const pb::ShardAssignment& assignment = GetAssignment();
+  if (InstanceId{assignment.active().instance_id()} == instance_id_) {
+    return {.writer_instance_id = InstanceId{assignment.writer_instance_id()}};
+  }
+  return {.is_standby = InstanceId{assignment.standby().instance_id()} == instance_id_};
+}
+
+Task<Status> ShardHost::WaitForRoleChange(ShardRole role) {
+  while (GetRole() == role) co_await server_.map_follower.history().epoch_advanced().Wait();
+  co_return {};
+}
+
+Task<Status> ShardHost::RunRole(ShardRole role) {
+  if (role.is_standby) co_return co_await RunStandby();
+  if (role.is_active()) {
+    const Status status = co_await RunActive();
+    if (!HasErrorCode(status, ErrorCode::kBlocklisted)) co_return status;
+    server_.runtime.ReachTracePoint("shard.fenced");
+    server_.map_follower.Refresh();
+  } else {
+    co_await server_.runtime.Sleep(kUnusedReplicaRetention);
+    CO_RETURN_IF_ERROR(co_await replica_.Discard());
+  }
+  co_return co_await WaitForRoleChange(role);
+}
+
+Task<Status> ShardHost::RunActive() {
+  const InstanceId writer_instance_id = GetRole().writer_instance_id;
+  ShardActivation activation(server_, replica_, GetAssignment());
+  activation_ = &activation;
+  const absl::Cleanup end_activation = [&] {
+    activation_ = nullptr;
+    if (activation.are_earlier_leases_over()) stopped_writer_instance_id_ = writer_instance_id;
+    writer_stopped_.NotifyAll();
+  };
+  CO_RETURN_IF_ERROR(co_await replica_.Open(server_.GetShardMemoryBudget().replica));
+  co_return co_await activation.Run();
+}
+
+Task<Status> ShardHost::RunStandby() {
+  const absl::Cleanup end_standby = [this] { SetStandbyReady(false); };
+  CO_RETURN_IF_ERROR(co_await replica_.Open(server_.GetShardMemoryBudget().replica));
+  CO_RETURN_IF_ERROR(co_await replica_.RemoveSnapshot());
+  pb::FollowJournalRequest request;
+  request.set_shard_id(ToInteger(shard_id_));
+  for (;; co_await server_.runtime.Sleep(kStandbyPollInterval)) {
+    *request.mutable_position() = replica_.position();
+    CO_ASSIGN_OR_RETURN(const pb::ShardImage image,
+                        co_await CallShard(server_.rpc, server_.map_follower, shard_id_,
+                                           kFollowJournal, request,
+                                           {.hold_duration = kMaxFollowDuration}));
+    if (const Status status = co_await replica_.CatchUp(image); !status) {
+      LOG(kInfo, "the standby of shard={} retries: {}", shard_id_, status.error().message);
+    }
+    SetStandbyReady(replica_.position().offset() >= image.end_offset() &&
+                    image.end_offset() - image.begin_offset() <= kMaxReadyLagBytes);
+  }
+}
+
+void ShardHost::SetStandbyReady(bool is_ready) {
+  if (std::exchange(is_standby_ready_, is_ready) != is_ready) server_.readiness_changed.NotifyAll();
+}
+
+void ShardHost::AddReport(pb::HeartbeatRequest& heartbeat) const {
+  if (activation_ == nullptr && !is_standby_ready_) return;
+  pb::ShardReport& report = *heartbeat.add_shards();
+  report.set_shard_id(ToInteger(shard_id_));
+  report.set_is_ready(is_standby_ready_);
+  if (activation_ != nullptr) activation_->FillReport(report);
+}
+
+Task<Result<pb::ShardImage>> ShardHost::FollowJournal(const pb::FollowJournalRequest& request) {
+  if (activation_ == nullptr || !activation_->is_serving()) {
+    co_return ShardRouter::MakeInactiveError(shard_id_);
+  }
+  co_return co_await activation_->FollowJournal(request.position());
+}
+
+Task<Result<pb::ConfirmWriterStoppedResponse>> ShardHost::ConfirmWriterStopped(
+    const pb::ConfirmWriterStoppedRequest& request) {
+  const TimePoint deadline = server_.runtime.GetDeadline(kShardLeaseDuration);
+  while (stopped_writer_instance_id_ != InstanceId{request.writer_instance_id()}) {
+    if (!co_await server_.runtime.WaitUntil(writer_stopped_, deadline)) {
+      co_return MakeError(ErrorCode::kTimeout, "writer_instance_id={} did not stop in this process",
+                          request.writer_instance_id());
+    }
+  }
+  co_return pb::ConfirmWriterStoppedResponse();
+}
+
+}  // namespace epochfs

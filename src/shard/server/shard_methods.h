@@ -1,0 +1,18 @@
+// The methods between the metadata servers that hold the same shard.
+#pragma once
+
+#include "proto/journal.pb.h"
+#include "rpc/method.h"
+
+namespace epochfs {
+
+// A standby's long poll. Returns once the acknowledged journal extends beyond its position.
+inline constexpr Duration kMaxFollowDuration = 5s;
+inline constexpr Method<pb::FollowJournalRequest, pb::ShardImage> kFollowJournal{
+    {490, "FollowJournal", Role::kServer}};
+
+// Succeeds if the receiver served the shard as that writer and has stopped, which ends its lease.
+inline constexpr Method<pb::ConfirmWriterStoppedRequest, pb::ConfirmWriterStoppedResponse>
+    kConfirmWriterStopped{{491, "ConfirmWriterStopped", Role::kServer}};
+
+}  // namespace epochfs

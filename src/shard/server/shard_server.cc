@@ -1,0 +1,158 @@
+#include "shard/server/shard_server.h"
+
+#include <absl/strings/numbers.h>
+
+#include <deque>
+
+#include "map/heartbeat_sender.h"
+#include "runtime/wait_for_first.h"
+#include "shard/server/shard_host.h"
+#include "shard/server/shard_methods.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kEpochPersistInterval = 30s;
+
+class ShardServer {
+ public:
+  explicit ShardServer(ServerResources& server)
+      : server_(server), map_(server.map_follower.map()) {}
+
+  Task<Status> Run() {
+    server_.map_relay.RegisterMethods(server_.rpc_server);
+    server_.application.register_methods(server_.router);
+    RegisterHostMethod(kFollowJournal, &ShardHost::FollowJournal);
+    RegisterHostMethod(kConfirmWriterStopped, &ShardHost::ConfirmWriterStopped);
+    // Fails for a second process with the same configuration, before it can touch the disk.
+    CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
+    CO_RETURN_IF_ERROR(co_await LoadEpoch());
+    while (true) {
+      const Status status = co_await RunInstance();
+      if (!HasErrorCode(status, ErrorCode::kRetry)) co_return status;
+      LOG(kWarning, "rejoining as a new instance: {}", status.error().message);
+      server_.runtime.ReachTracePoint("shard.server_rejoining");
+    }
+  }
+
+ private:
+  template <typename Request, typename Response, typename Handler>
+  void RegisterHostMethod(const Method<Request, Response>& method, Handler handler) {
+    server_.rpc_server.Register(
+        method, [this, handler](CallContext&, Request& request) -> Task<Result<Response>> {
+          if (request.shard_id() >= hosts_.size()) {
+            co_return ShardRouter::MakeInactiveError(ShardId{request.shard_id()});
+          }
+          co_return co_await std::invoke(handler, hosts_[request.shard_id()], request);
+        });
+  }
+
+  // Returns kRetry if the process must join again.
+  Task<Status> RunInstance() {
+    MapServiceClient map_service(server_.connections, server_.server_options.map_addresses);
+    CO_ASSIGN_OR_RETURN(const InstanceId instance_id, co_await JoinCluster(map_service));
+    while (hosts_.size() < map_.shard_count()) {
+      hosts_.emplace_back(server_, static_cast<ShardId>(hosts_.size()));
+    }
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(SendHeartbeats(map_service));
+    tasks.push_back(PersistEpochs());
+    for (ShardHost& host : hosts_) tasks.push_back(host.Run(instance_id));
+    co_return co_await WaitForFirst(std::move(tasks));
+  }
+
+  Task<Result<InstanceId>> JoinCluster(MapServiceClient& map_service) {
+    pb::StartMetadataServerRequest request;
+    request.set_name(server_.server_options.name);
+    request.set_address(server_.server_options.address);
+    request.set_failure_domain(server_.server_options.failure_domain);
+    request.set_persisted_epoch(std::max(persisted_epoch_, ToInteger(map_.epoch())));
+    Result<Registration> registration = co_await map_service.StartMetadataServer(request);
+    while (!registration && IsTransientError(registration.error().code)) {
+      LOG(kWarning, "cannot join the cluster yet: {}", registration.error().message);
+      registration = co_await map_service.StartMetadataServer(request);
+    }
+    CO_RETURN_IF_ERROR(registration);
+    co_await server_.map_follower.WaitForEpoch(registration->epoch);
+    LOG(kInfo, "started as instance_id={} at epoch={}", registration->identity.instance_id,
+        registration->epoch);
+    co_return registration->identity.instance_id;
+  }
+
+  Task<Status> SendHeartbeats(MapServiceClient& map_service) {
+    HeartbeatSender sender(map_service, [this] {
+      pb::HeartbeatRequest heartbeat;
+      heartbeat.set_epoch(ToInteger(map_.epoch()));
+      for (const ShardHost& host : hosts_) host.AddReport(heartbeat);
+      return heartbeat;
+    });
+    TaskScope notifications;
+    notifications.Spawn([&]() -> Task<> {
+      while (true) {
+        co_await server_.readiness_changed.Wait();
+        sender.SendSoon();
+      }
+    });
+    std::ignore = co_await sender.Run();
+    co_return co_await ExplainBlocklisting(map_service.identity().instance_id);
+  }
+
+  Task<Status> ExplainBlocklisting(InstanceId instance_id) {
+    while (!map_.IsBlocklisted(instance_id)) {
+      server_.map_follower.Refresh();
+      co_await server_.map_follower.WaitForChange(1s);
+    }
+    const auto entry = map_.metadata_servers().find(server_.server_options.name);
+    if (entry != map_.metadata_servers().end() &&
+        InstanceId{entry->second.instance_id()} > instance_id) {
+      co_return MakeError(ErrorCode::kBlocklisted, "another process has started as {} at {}",
+                          entry->first, entry->second.address());
+    }
+    co_return MakeError(ErrorCode::kRetry, "instance_id={} is blocklisted", instance_id);
+  }
+
+  std::string GetEpochPath() const { return server_.server_options.data_directory + "/epoch"; }
+
+  // The persisted epoch keeps this server from joining a map service that has lost state.
+  Task<Status> LoadEpoch() {
+    Disk& disk = server_.runtime.disk();
+    CO_RETURN_IF_ERROR(co_await disk.CreateDirectories(server_.server_options.data_directory));
+    const Result<std::string> content = co_await disk.ReadFile(GetEpochPath());
+    if (HasErrorCode(content, ErrorCode::kNotFound)) co_return {};
+    CO_RETURN_IF_ERROR(content);
+    if (uint64_t epoch = 0; absl::SimpleAtoi(*content, &epoch)) {
+      persisted_epoch_ = epoch;
+    } else {
+      LOG(kWarning, "ignoring the damaged file {}", GetEpochPath());
+    }
+    co_return {};
+  }
+
+  Task<Status> PersistEpochs() {
+    for (;; co_await server_.runtime.Sleep(kEpochPersistInterval)) {
+      if (persisted_epoch_ >= ToInteger(map_.epoch())) continue;
+      persisted_epoch_ = ToInteger(map_.epoch());
+      CO_RETURN_IF_ERROR(co_await server_.runtime.disk().ReplaceFile(
+          GetEpochPath(), fmt::format("{}\n", persisted_epoch_)));
+    }
+  }
+
+  ServerResources& server_;
+  const ClusterMap& map_;
+  uint64_t persisted_epoch_ = 0;
+  std::deque<ShardHost> hosts_;  // Indexed by ShardId.
+};
+
+}  // namespace
+
+Task<Status> RunShardServer(Runtime& runtime, ServerOptions server_options,
+                            MetadataServerOptions options, ShardApplication application) {
+  ServerResources resources{.runtime = runtime,
+                            .server_options = std::move(server_options),
+                            .options = options,
+                            .application = std::move(application)};
+  ShardServer server(resources);
+  co_return co_await server.Run();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,149 @@
+#include "shard/store/cached_transaction.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kFirstId = 2;
+
+std::unexpected<Error> MakeRetryError() { return std::unexpected(Error{ErrorCode::kRetry, {}}); }
+
+bool IsNamespaceGrowth(const pb::FeedRecord& record) {
+  switch (record.type()) {
+    case pb::FeedRecord::CREATE:
+    case pb::FeedRecord::MKDIR:
+    case pb::FeedRecord::SYMLINK:
+    case pb::FeedRecord::MKNOD:
+    case pb::FeedRecord::LINK:
+      return true;
+    case pb::FeedRecord::XATTR:
+      return record.has_xattr_value();
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+TransactionOutcome CachedTransaction::Run(StoreState& state,
+                                          absl::FunctionRef<Status(Transaction&)> body) {
+  state.cache.StartTransaction(state.replica.flushed_offset());
+  CachedTransaction transaction(state);
+  transaction.outcome_.status = body(transaction);
+  transaction.Finish();
+  return std::move(transaction.outcome_);
+}
+
+CachedTransaction::CachedTransaction(StoreState& state)
+    : state_(state),
+      batch_(state.journal.open_batch()),
+      initial_batch_size_(batch_.size()),
+      feed_savepoint_(state.feed.GetSavepoint()) {}
+
+void CachedTransaction::Finish() {
+  Status& status = outcome_.status;
+  if (!outcome_.misses.empty()) status = MakeRetryError();
+  if (status && has_writes_) {
+    // The acknowledgement proves that no successor had taken over, so the lease is not needed.
+    state_.last_write_offset = outcome_.required_offset = state_.journal.RequestWrite();
+    state_.cache.Commit(state_.last_write_offset);
+  } else {
+    state_.cache.Rollback();
+    state_.feed.Rollback(feed_savepoint_);
+    batch_.Truncate(initial_batch_size_);
+    if (!state_.journal.CheckLease()) DependOn(state_.journal.RequestWrite());
+  }
+  if (!status) return;
+  for (auto& effect : effects_) effect();
+}
+
+Result<std::optional<std::string_view>> CachedTransaction::Get(Partition partition,
+                                                               std::string_view key) {
+  std::optional<PartitionCache::Lookup> lookup = state_.cache.Find(partition, key);
+  if (!lookup) {
+    auto value = state_.replica.database().GetIfCached(EncodeStoredKey(partition, key));
+    if (!value) return RetryAfterLoading({partition, std::string(key)});
+    state_.cache.AddLoadedKey(partition, key, *std::move(value));
+    lookup = state_.cache.Find(partition, key);
+  }
+  DependOn(lookup->write_offset);
+  return lookup->value;
+}
+
+Status CachedTransaction::Scan(
+    Partition partition, std::string_view begin_key,
+    absl::FunctionRef<bool(std::string_view, std::string_view)> visitor) {
+  std::optional<std::string> missing_key =
+      state_.cache.Scan(partition, begin_key, visitor, outcome_.required_offset);
+  if (!missing_key) return {};
+  return RetryAfterLoading({partition, *std::move(missing_key), /*is_scan=*/true});
+}
+
+void CachedTransaction::Put(Partition partition, std::string_view key, std::string value) {
+  const size_t update_offset = batch_.size();
+  batch_.AddUpdate(UpdateType::kPut, partition, key, value);
+  if (state_.cache.Write(partition, key, std::move(value))) {
+    batch_.SetUpdateType(update_offset, UpdateType::kInsert);
+  }
+  has_writes_ = true;
+}
+
+void CachedTransaction::Delete(Partition partition, std::string_view key) {
+  const size_t update_offset = batch_.size();
+  batch_.AddUpdate(UpdateType::kDelete, partition, key);
+  if (const auto absence_offset = state_.cache.Write(partition, key, std::nullopt)) {
+    batch_.Truncate(update_offset);
+    DependOn(*absence_offset);
+  } else {
+    has_writes_ = true;
+  }
+}
+
+void CachedTransaction::DeclareNew(Partition partition) {
+  state_.cache.AddLoadedRange(partition, /*begin_key=*/{}, /*pairs=*/{}, /*is_end=*/true);
+}
+
+uint64_t CachedTransaction::AllocateId() {
+  has_writes_ = true;
+  const uint64_t count = state_.counters.allocated_id_count();
+  state_.counters.set_allocated_id_count(count + 1);
+  return kFirstId + count;
+}
+
+Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
+  if (IsNamespaceGrowth(record)) {
+    if (state_.map.pool(PoolId::kMetadata).is_full()) {
+      return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
+    }
+    if (state_.feed.buffer().is_full() || state_.map.pool(PoolId::kFeed).is_full()) {
+      return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
+    }
+  }
+  state_.feed.AddRecord(record);
+  has_writes_ = true;
+  return {};
+}
+
+void CachedTransaction::ReleaseFeedRecords(uint64_t last_record) {
+  state_.feed.ReleaseRecords(last_record);
+  has_writes_ = true;
+}
+
+void CachedTransaction::OnCommit(std::move_only_function<void()> effect) {
+  effects_.push_back(std::move(effect));
+}
+
+std::unexpected<Error> CachedTransaction::RetryAfter(Task<> wait) {
+  outcome_.waits.push_back(std::move(wait));
+  return MakeRetryError();
+}
+
+std::unexpected<Error> CachedTransaction::RetryAfterLoading(CacheMiss miss) {
+  outcome_.misses.push_back(std::move(miss));
+  return MakeRetryError();
+}
+
+void CachedTransaction::DependOn(uint64_t write_offset) {
+  outcome_.required_offset = std::max(outcome_.required_offset, write_offset);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "map/cluster_map.h"
+#include "shard/journal/journal_writer.h"
+#include "shard/replica/local_replica.h"
+#include "shard/store/feed_journal.h"
+#include "shard/store/partition_cache.h"
+
+namespace epochfs {
+
+// What the transactions of one active shard read and write.
+struct StoreState {
+  const ClusterMap& map;
+  LocalReplica& replica;
+  JournalWriter& journal;
+  PartitionCache cache;
+  FeedJournal feed;
+  pb::ShardCounters counters;
+  uint64_t last_write_offset = 0;  // The journal offset after the last committed transaction.
+};
+
+struct CacheMiss {
+  Partition partition;
+  std::string key;
+  bool is_scan = false;
+};
+
+struct TransactionOutcome {
+  Status status;
+  // If the body must run again: what to load, or else what to wait for.
+  std::vector<CacheMiss> misses;
+  std::vector<Task<>> waits;
+  // Otherwise, `status` may be exposed once the journal has acknowledged this offset.
+  uint64_t required_offset = 0;
+};
+
+// One run of a transaction body. Its writes go directly to the cache and to the open batch, and are
+// undone unless the body succeeds.
+class CachedTransaction final : private Transaction {
+ public:
+  static TransactionOutcome Run(StoreState& state, absl::FunctionRef<Status(Transaction&)> body);
+
+ private:
+  explicit CachedTransaction(StoreState& state);
+
+  Result<std::optional<std::string_view>> Get(Partition partition, std::string_view key) override;
+  Status Scan(Partition partition, std::string_view begin_key,
+              absl::FunctionRef<bool(std::string_view, std::string_view)> visitor) override;
+  void Put(Partition partition, std::string_view key, std::string value) override;
+  void Delete(Partition partition, std::string_view key) override;
+  void DeclareNew(Partition partition) override;
+  uint64_t AllocateId() override;
+  Status AddFeedRecord(pb::FeedRecord record) override;
+  void ReleaseFeedRecords(uint64_t last_record) override;
+  void DependOnEarlierWrites() override { DependOn(state_.last_write_offset); }
+  void OnCommit(std::move_only_function<void()> effect) override;
+  std::unexpected<Error> RetryAfter(Task<> wait) override;
+
+  void DependOn(uint64_t write_offset);
+  std::unexpected<Error> RetryAfterLoading(CacheMiss miss);
+  void Finish();
+
+  StoreState& state_;
+  BatchBuilder& batch_;
+  size_t initial_batch_size_;
+  FeedJournal::Savepoint feed_savepoint_;
+  bool has_writes_ = false;
+  absl::InlinedVector<std::move_only_function<void()>, 8> effects_;
+  TransactionOutcome outcome_;
+};
+
+}  // namespace epochfs

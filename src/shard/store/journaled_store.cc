@@ -1,0 +1,112 @@
+#include "shard/store/journaled_store.h"
+
+#include "base/metrics.h"
+#include "runtime/for_each.h"
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Partition kStatePartition{Table::kShardState};
+constexpr std::string_view kCountersKey = "counters";
+// The page of a scan grows with each retry, so that a long scan needs few of them.
+constexpr size_t kInitialPageSize = 256;
+constexpr size_t kMaxPageSize = 16384;
+constexpr size_t kConcurrentLoadCount = 16;
+
+const Counter kTransactionCount("epochfs_shard_transactions_total",
+                                "Transactions completed, read-only ones included.");
+const Counter kDiskReadCount("epochfs_shard_disk_reads_total",
+                             "Cache misses for which a transaction waited.");
+
+}  // namespace
+
+JournaledStore::JournaledStore(Runtime& runtime, const ClusterMap& map, LocalReplica& replica,
+                               JournalWriter& journal, uint64_t cache_budget_bytes)
+    : runtime_(runtime),
+      state_{.map = map,
+             .replica = replica,
+             .journal = journal,
+             .cache = PartitionCache(cache_budget_bytes)},
+      clock_(runtime),
+      stall_meter_(runtime, journal) {}
+
+Task<Status> JournaledStore::Load() {
+  KeyValueStore& database = state_.replica.database();
+  CO_ASSIGN_OR_RETURN(const auto value,
+                      co_await database.Get(EncodeStoredKey(kStatePartition, kCountersKey)));
+  CO_RETURN_IF_ERROR(ParseValue(value.value_or(""), state_.counters));
+  clock_.ObserveTimestamp(state_.counters.clock_ns());
+  co_return co_await state_.feed.Load(database, state_.counters);
+}
+
+Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> body) {
+  // A task that a body or an effect spawns starts inline.
+  if (is_body_running_) co_await runtime_.Sleep(0s);
+  std::optional<PartitionCache::Pin> pin;
+  for (size_t page_size = kInitialPageSize;;) {
+    is_body_running_ = true;
+    TransactionOutcome outcome = CachedTransaction::Run(state_, body);
+    is_body_running_ = false;
+    if (!HasErrorCode(outcome.status, ErrorCode::kRetry)) {
+      pin.reset();
+      if (!state_.journal.IsAcknowledged(outcome.required_offset)) {
+        co_await state_.journal.WaitForAcknowledgement(outcome.required_offset);
+      }
+      kTransactionCount.Increment();
+      co_return std::move(outcome.status);
+    }
+    CHECK(!outcome.misses.empty() || !outcome.waits.empty(), "kRetry without RetryAfter");
+    if (!outcome.misses.empty()) {
+      if (!pin) pin.emplace(state_.cache, state_.replica.flushed_offset());
+      co_await LoadMisses(outcome.misses, page_size);
+      if (outcome.misses.back().is_scan) page_size = std::min(2 * page_size, kMaxPageSize);
+    }
+    for (Task<>& wait : outcome.waits) {
+      pin.reset();  // The wait may be long.
+      co_await wait;
+    }
+  }
+}
+
+Task<> JournaledStore::LoadMisses(const std::vector<CacheMiss>& misses, size_t page_size) {
+  runtime_.ReachTracePoint("shard.cache_miss");
+  kDiskReadCount.Increment(static_cast<double>(misses.size()));
+  const Status status = co_await ForEachConcurrently(
+      misses, kConcurrentLoadCount, [&](const CacheMiss& miss) { return LoadMiss(miss, page_size); });
+  if (status) co_return;
+  // The failure ends the activation, which cancels this task.
+  state_.replica.ReportFailure(status.error());
+  co_await std::suspend_always();
+}
+
+Task<Status> JournaledStore::LoadMiss(const CacheMiss& miss, size_t page_size) {
+  KeyValueStore& database = state_.replica.database();
+  std::string stored_key = EncodeStoredKey(miss.partition, miss.key);
+  if (!miss.is_scan) {
+    CO_ASSIGN_OR_RETURN(auto value, co_await database.Get(std::move(stored_key)));
+    state_.cache.AddLoadedKey(miss.partition, miss.key, std::move(value));
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(
+      std::vector<KeyValue> pairs,
+      co_await database.Scan(std::move(stored_key), EncodePartitionEnd(miss.partition), page_size));
+  for (KeyValue& pair : pairs) pair.key = std::string(GetKeyInPartition(pair.key));
+  const bool is_end = pairs.size() < page_size;
+  state_.cache.AddLoadedRange(miss.partition, miss.key, std::move(pairs), is_end);
+  co_return {};
+}
+
+void JournaledStore::CompleteBatch(BatchBuilder& batch) {
+  state_.feed.CompleteBatch(batch, state_.counters);
+  state_.counters.set_clock_ns(clock_.latest_ns());
+  batch.AddUpdate(UpdateType::kPut, kStatePartition, kCountersKey,
+                  state_.counters.SerializeAsString());
+}
+
+void JournaledStore::HandleAcknowledgement(Bytes batch) {
+  state_.replica.AppendBatch(std::move(batch));
+  state_.feed.HandleAcknowledgement();
+}
+
+}  // namespace epochfs

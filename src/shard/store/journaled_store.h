@@ -1,0 +1,40 @@
+#pragma once
+
+#include "protocol/hybrid_clock.h"
+#include "shard/store/cached_transaction.h"
+#include "shard/store/stall_meter.h"
+
+namespace epochfs {
+
+// The ShardStore of an active shard. A write goes to the cache and the journal at once, and to the
+// local replica after its acknowledgement.
+class JournaledStore final : public ShardStore, public JournalWriter::Listener {
+ public:
+  JournaledStore(Runtime& runtime, const ClusterMap& map, LocalReplica& replica,
+                 JournalWriter& journal, uint64_t cache_budget_bytes);
+
+  // Call it first. The replica's database must have the whole journal.
+  Task<Status> Load();
+
+  Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
+  Duration GetStallDuration() override { return stall_meter_.GetStallDuration(); }
+
+  HybridClock& clock() { return clock_; }
+  FeedBuffer& feed_buffer() { return state_.feed.buffer(); }
+
+ private:
+  Task<> WaitForCapacity() override { return state_.replica.WaitForBufferSpace(); }
+  void CompleteBatch(BatchBuilder& batch) override;
+  void HandleAcknowledgement(Bytes batch) override;
+
+  Task<> LoadMisses(const std::vector<CacheMiss>& misses, size_t page_size);
+  Task<Status> LoadMiss(const CacheMiss& miss, size_t page_size);
+
+  Runtime& runtime_;
+  StoreState state_;
+  HybridClock clock_;
+  StallMeter stall_meter_;
+  bool is_body_running_ = false;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,217 @@
+#include "shard/store/partition_cache.h"
+
+namespace epochfs {
+namespace {
+
+// An estimate of the allocator's headers and of the entry's share of its partition.
+constexpr size_t kEntryOverhead = 96;
+constexpr uint64_t kAbsentBudgetDivisor = 8;
+constexpr uint64_t kMaxAbsentBudget = 32 * kMiB;
+constexpr size_t kEvictionStepsPerCharge = 8;
+
+}  // namespace
+
+PartitionCache::Pin::Pin(PartitionCache& cache, uint64_t flushed_offset)
+    : tick_(cache.tick_), flushed_offset_(flushed_offset) {
+  cache.pins_.push_back(*this);
+}
+
+PartitionCache::PartitionCache(uint64_t budget_bytes)
+    : present_{budget_bytes},
+      absent_{std::min(budget_bytes / kAbsentBudgetDivisor, kMaxAbsentBudget)} {
+  present_.budget_bytes -= absent_.budget_bytes;
+}
+
+PartitionCache::~PartitionCache() {
+  for (auto& [key, partition] : partitions_) {
+    partition.entries.clear_and_dispose(std::default_delete<Entry>());
+  }
+}
+
+std::optional<PartitionCache::Lookup> PartitionCache::Find(Partition partition,
+                                                           std::string_view key) {
+  const Entry* entry = FindCoveringEntry(partition, key);
+  if (entry == nullptr) return std::nullopt;
+  Lookup lookup{.write_offset = entry->write_offset};
+  if (entry->key == key) lookup.value = entry->value;
+  return lookup;
+}
+
+std::optional<std::string> PartitionCache::Scan(
+    Partition partition, std::string_view begin_key,
+    absl::FunctionRef<bool(std::string_view, std::string_view)> visitor, uint64_t& write_offset) {
+  Entry* const first_entry = FindCoveringEntry(partition, begin_key);
+  if (first_entry == nullptr) return std::string(begin_key);
+  const Entry* const skipped_entry = first_entry->key == begin_key ? nullptr : first_entry;
+  for (Entry* entry = first_entry; entry != nullptr; entry = GetNext(*entry)) {
+    MarkUsed(*entry);
+    write_offset = std::max(write_offset, entry->write_offset);
+    if (entry != skipped_entry && entry->value && !visitor(entry->key, *entry->value)) break;
+    if (!entry->is_gap_empty) return entry->key;
+  }
+  return std::nullopt;
+}
+
+void PartitionCache::AddLoadedKey(Partition partition, std::string_view key,
+                                  std::optional<std::string> value) {
+  if (FindCoveringEntry(partition, key) != nullptr) return;
+  Entry& entry = InsertEntry(partition, key).first;
+  entry.value = std::move(value);
+  UpdateCharge(entry);
+}
+
+void PartitionCache::AddLoadedRange(Partition partition, std::string_view begin_key,
+                                    std::vector<KeyValue> pairs, bool is_end) {
+  for (auto& [key, value] : pairs) AddLoadedKey(partition, key, std::move(value));
+  AddLoadedKey(partition, begin_key, std::nullopt);
+  for (Entry* entry = FindCoveringEntry(partition, begin_key);
+       entry != nullptr && (is_end || entry->key < pairs.back().key); entry = GetNext(*entry)) {
+    entry->is_gap_empty = true;
+    entry->access_tick = tick_;
+  }
+}
+
+std::optional<uint64_t> PartitionCache::Write(Partition partition, std::string_view key,
+                                              std::optional<std::string> value) {
+  const auto [entry, is_new] = InsertEntry(partition, key);
+  const bool was_absent = is_new ? entry.is_gap_empty : !entry.value;
+  if (!std::exchange(entry.is_uncommitted, true)) {
+    undo_log_.push_back({&entry, !is_new, std::move(entry.value)});
+  }
+  entry.value = std::move(value);
+  return was_absent ? std::optional(entry.write_offset) : std::nullopt;
+}
+
+void PartitionCache::Commit(uint64_t write_offset) {
+  for (const UndoRecord& record : undo_log_) {
+    Entry& entry = *record.entry;
+    Entry* const previous = !entry.value && entry.is_gap_empty ? GetPrevious(entry) : nullptr;
+    if (previous != nullptr && previous->is_gap_empty) {
+      // Merging the gaps keeps scans of a queue from skipping its deleted keys.
+      previous->write_offset = write_offset;
+      previous->access_tick = tick_;
+      RemoveEntry(entry);
+      continue;
+    }
+    entry.is_uncommitted = false;
+    entry.write_offset = write_offset;
+    UpdateCharge(entry);
+  }
+  undo_log_.clear();
+}
+
+void PartitionCache::Rollback() {
+  for (auto& [entry, was_cached, value] : undo_log_) {
+    entry->is_uncommitted = false;
+    entry->value = std::move(value);
+    if (!was_cached) RemoveEntry(*entry);
+  }
+  undo_log_.clear();
+}
+
+void PartitionCache::StartTransaction(uint64_t flushed_offset) {
+  ++tick_;
+  const size_t step_count = (std::exchange(charge_count_, 0) + 1) * kEvictionStepsPerCharge;
+  for (EvictionQueue* queue : {&present_, &absent_}) {
+    for (size_t step = 0; step < step_count && queue->size_bytes > queue->budget_bytes; ++step) {
+      Entry& entry = queue->entries.front();
+      if (!std::exchange(entry.is_referenced, false) && TryEvict(entry, flushed_offset)) continue;
+      queue->entries.pop_front();
+      queue->entries.push_back(entry);
+    }
+  }
+}
+
+bool PartitionCache::TryEvict(Entry& entry, uint64_t flushed_offset) {
+  const auto is_needed = [&](const Entry& candidate) {
+    if (pins_.empty()) return candidate.write_offset > flushed_offset;
+    const Pin& pin = pins_.front();
+    return candidate.write_offset > pin.flushed_offset_ || candidate.access_tick >= pin.tick_;
+  };
+  if (is_needed(entry)) return false;
+  Entry* const previous = GetPrevious(entry);
+  if (previous != nullptr && previous->is_gap_empty && (entry.value || !entry.is_gap_empty)) {
+    if (is_needed(*previous)) return false;
+    previous->is_gap_empty = false;
+  }
+  RemoveEntry(entry);
+  return true;
+}
+
+PartitionCache::Entry* PartitionCache::GetPrevious(Entry& entry) {
+  const auto position = EntrySet::s_iterator_to(entry);
+  return position == entry.partition->entries.begin() ? nullptr : &*std::prev(position);
+}
+
+PartitionCache::Entry* PartitionCache::GetNext(Entry& entry) {
+  const auto next = std::next(EntrySet::s_iterator_to(entry));
+  return next == entry.partition->entries.end() ? nullptr : &*next;
+}
+
+PartitionCache::Entry* PartitionCache::FindCoveringEntry(Partition partition,
+                                                         std::string_view key) {
+  const auto cached = partitions_.find({partition.table, partition.owner});
+  if (cached == partitions_.end()) return nullptr;
+  EntrySet& entries = cached->second.entries;
+  const auto next = entries.upper_bound(key);
+  if (next == entries.begin()) return nullptr;
+  Entry& entry = *std::prev(next);
+  if (!entry.is_gap_empty && entry.key != key) return nullptr;
+  MarkUsed(entry);
+  return &entry;
+}
+
+std::pair<PartitionCache::Entry&, bool> PartitionCache::InsertEntry(Partition partition,
+                                                                    std::string_view key) {
+  const PartitionKey partition_key{partition.table, partition.owner};
+  CachedPartition& cached = partitions_[partition_key];
+  cached.key = partition_key;
+  EntrySet::insert_commit_data insertion;
+  const auto [existing, is_new] = cached.entries.insert_check(key, insertion);
+  if (!is_new) {
+    MarkUsed(*existing);
+    return {*existing, false};
+  }
+  Entry& entry = *new Entry;  // Owned by the intrusive set.
+  entry.key = key;
+  entry.partition = &cached;
+  entry.access_tick = tick_;
+  cached.entries.insert_commit(entry, insertion);
+  if (const Entry* previous = GetPrevious(entry); previous != nullptr && previous->is_gap_empty) {
+    entry.is_gap_empty = true;
+    entry.write_offset = previous->write_offset;
+  }
+  return {entry, true};
+}
+
+void PartitionCache::RemoveEntry(Entry& entry) {
+  GetQueue(entry).size_bytes -= entry.charged_bytes;
+  CachedPartition& partition = *entry.partition;
+  partition.entries.erase_and_dispose(EntrySet::s_iterator_to(entry), std::default_delete<Entry>());
+  if (partition.entries.empty()) partitions_.erase(PartitionKey(partition.key));
+}
+
+void PartitionCache::MarkUsed(Entry& entry) const {
+  entry.is_referenced = true;
+  entry.access_tick = tick_;
+}
+
+PartitionCache::EvictionQueue& PartitionCache::GetQueue(const Entry& entry) {
+  return entry.is_charged_as_absent ? absent_ : present_;
+}
+
+void PartitionCache::UpdateCharge(Entry& entry) {
+  GetQueue(entry).size_bytes -= entry.charged_bytes;
+  const bool is_absent = !entry.value;
+  if (!entry.ListHook::is_linked() || entry.is_charged_as_absent != is_absent) {
+    entry.ListHook::unlink();
+    entry.is_charged_as_absent = is_absent;
+    GetQueue(entry).entries.push_back(entry);
+  }
+  entry.charged_bytes =
+      sizeof(Entry) + kEntryOverhead + entry.key.size() + (is_absent ? 0 : entry.value->capacity());
+  GetQueue(entry).size_bytes += entry.charged_bytes;
+  charge_count_ += entry.charged_bytes / sizeof(Entry);
+}
+
+}  // namespace epochfs
