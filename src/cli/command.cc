@@ -86,6 +86,8 @@ Option Option::SetChoices(const std::vector<std::string>& choices) {
   return Option(option_->check(CLI::IsMember(choices)));
 }
 
+Option Option::SetDependentOn(Option other) { return Option(option_->needs(other.option_)); }
+
 Option Option::SetExclusiveWith(Option other) { return Option(option_->excludes(other.option_)); }
 
 Command Command::AddCommand(const std::string& name, const std::string& description,

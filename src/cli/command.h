@@ -39,6 +39,7 @@ class Option {
   Option SetRange(double minimum, double maximum);  // Inclusive.
   Option SetChoices(const std::vector<std::string>& choices);
   Option SetExclusiveWith(Option other);
+  Option SetDependentOn(Option other);
 
  private:
   CLI::Option* option_;

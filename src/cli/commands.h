@@ -12,6 +12,7 @@ void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);
 void AddStatusCommand(Command root);
 void AddClusterCommand(Command root);
+void AddFeedCommand(Command root);
 void AddServeCommand(Command root);
 
 }  // namespace epochfs

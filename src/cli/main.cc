@@ -12,6 +12,7 @@ void AddCommands(Command root) {
   AddPoolCommand(root);
   AddNodeCommand(root);
   AddMapCommand(root);
+  AddFeedCommand(root);
   AddBenchCommand(root);
 }
 

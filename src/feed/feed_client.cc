@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/backoff.h"
-
 namespace epochfs {
 namespace {
 
@@ -39,10 +37,6 @@ Task<Result<std::unique_ptr<FeedClient>>> FeedClient::Connect(ConnectionPool& po
 template <typename Request, typename Response>
 Task<Result<Response>> FeedClient::Call(const Method<Request, Response>& method, Request request,
                                         ShardCallOptions options) {
-  if (request.shard_id() >= shard_count()) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
-                        request.shard_id(), shard_count());
-  }
   options.timeout = retry_timeout_;
   co_return co_await CallShard(rpc_, map_follower_, ShardId{request.shard_id()}, method, request,
                                options);

@@ -1,0 +1,191 @@
+#include <cerrno>
+#include <cstdio>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/size.h"
+#include "cli/commands.h"
+#include "cli/feed_connection.h"
+#include "cli/output.h"
+#include "cli/termination.h"
+#include "feed/feed_consumer.h"
+#include "feed/feed_json.h"
+
+namespace epochfs {
+namespace {
+
+struct FeedArguments {
+  std::string config_path;
+  std::string consumer_name;
+  std::optional<uint32_t> shard_id;
+  std::optional<uint64_t> record;
+  bool should_follow = false;
+  bool is_json = false;
+};
+
+Task<Status> RunRegister(SystemRuntime& /*runtime*/, FeedClient& client,
+                         const FeedArguments& arguments) {
+  return client.RegisterConsumer(arguments.consumer_name);
+}
+
+Task<Status> RunDeregister(SystemRuntime& /*runtime*/, FeedClient& client,
+                           const FeedArguments& arguments) {
+  return client.DeregisterConsumer(arguments.consumer_name);
+}
+
+Task<Status> RunAcknowledge(SystemRuntime& /*runtime*/, FeedClient& client,
+                            const FeedArguments& arguments) {
+  return client.Acknowledge(arguments.consumer_name, ShardId{arguments.shard_id.value_or(0)},
+                            arguments.record.value_or(0));
+}
+
+Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,
+                     const FeedArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client.GetStatus());
+  std::map<std::string, std::map<size_t, uint64_t>> cursors_by_name;
+  for (size_t shard_index = 0; shard_index < shards.size(); ++shard_index) {
+    for (const pb::FeedCursor& cursor : shards[shard_index].cursors()) {
+      cursors_by_name[cursor.consumer_name()][shard_index] = cursor.acknowledged_record();
+    }
+  }
+  auto consumers = nlohmann::ordered_json::array();
+  std::vector<std::vector<std::string>> rows = {
+      {"CONSUMER", "SHARD", "ACKNOWLEDGED", "LAST", "LAG", "SHARD ARCHIVE"}};
+  for (const auto& [name, cursors] : cursors_by_name) {
+    auto shard_cursors = nlohmann::ordered_json::array();
+    uint64_t total_lag = 0;
+    for (const auto& [shard_index, acknowledged_record] : cursors) {
+      const pb::FeedStatus& shard = shards[shard_index];
+      const uint64_t lag = shard.last_record() - acknowledged_record;
+      total_lag += lag;
+      shard_cursors.push_back({{"shard", shard_index},
+                               {"acknowledged_record", acknowledged_record},
+                               {"last_record", shard.last_record()},
+                               {"lag", lag},
+                               {"archive_bytes", shard.archive_bytes()}});
+      rows.push_back({name, std::to_string(shard_index), std::to_string(acknowledged_record),
+                      std::to_string(shard.last_record()), std::to_string(lag),
+                      FormatSize(shard.archive_bytes())});
+    }
+    consumers.push_back({{"name", name}, {"lag", total_lag}, {"shards", shard_cursors}});
+  }
+  if (arguments.is_json) {
+    PrintJson(consumers);
+  } else {
+    PrintTable(rows);
+  }
+  co_return Status{};
+}
+
+Status PrintBatch(ShardId shard_id, const FeedBatch& batch) {
+  std::string lines;
+  for (const pb::FeedRecord* record : batch.records) AppendRecordJson(shard_id, *record, lines);
+  if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size() ||
+      std::fflush(stdout) != 0) {
+    return MakeSystemError(errno, "cannot write to standard output");
+  }
+  return {};
+}
+
+// Prints one shard's records through the end that its first reply names or, with --follow, for
+// ever.
+Task<Status> PrintShard(FeedClient& client, const FeedArguments& arguments, ShardId shard_id) {
+  FeedConsumer consumer(client, arguments.consumer_name, shard_id, arguments.record.value_or(0));
+  uint64_t end_record = UINT64_MAX;
+  while (true) {
+    const Result<FeedBatch> batch =
+        co_await consumer.ReadBatch(arguments.should_follow ? kMaxFeedWait : 0s);
+    if (arguments.should_follow && !batch && IsTransientError(batch.error().code)) {
+      LOG(kWarning, "{}; retrying", batch.error().message);
+      continue;
+    }
+    if (!batch) co_return std::unexpected(batch.error());
+    CO_RETURN_IF_ERROR(PrintBatch(shard_id, *batch));
+    if (arguments.should_follow) continue;
+    end_record = std::min(end_record, batch->last_record);
+    if (batch->records.empty() || batch->records.back()->record() >= end_record) co_return Status{};
+  }
+}
+
+// Returns the first error of any shard.
+Task<Status> FollowEveryShard(FeedClient& client, const FeedArguments& arguments) {
+  Status status;
+  Event failed;
+  TaskScope readers;
+  for (uint32_t shard_index = 0; shard_index < client.shard_count(); ++shard_index) {
+    readers.Spawn([&, shard_index]() -> Task<> {
+      status = co_await PrintShard(client, arguments, ShardId{shard_index});
+      failed.Set();
+    });
+  }
+  co_await failed.Wait();
+  co_return status;
+}
+
+Task<Status> PrintSelectedShards(FeedClient& client, const FeedArguments& arguments) {
+  if (arguments.shard_id)
+    co_return co_await PrintShard(client, arguments, ShardId{*arguments.shard_id});
+  if (arguments.should_follow) co_return co_await FollowEveryShard(client, arguments);
+  for (uint32_t shard_index = 0; shard_index < client.shard_count(); ++shard_index) {
+    CO_RETURN_IF_ERROR(co_await PrintShard(client, arguments, ShardId{shard_index}));
+  }
+  co_return Status{};
+}
+
+Task<Status> RunRead(SystemRuntime& runtime, FeedClient& client, const FeedArguments& arguments) {
+  if (arguments.record == 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "--from 0: records are numbered from 1");
+  }
+  Task<Status> task = PrintSelectedShards(client, arguments);
+  if (arguments.should_follow) task = RunUntilTerminationSignal(runtime, std::move(task));
+  co_return co_await task;
+}
+
+// Adds NAME and --config to `command`.
+template <auto kHandler>
+FeedArguments& SetConsumerHandler(Command command) {
+  FeedArguments& arguments = command.SetHandler(RunWithFeedClient<FeedArguments, kHandler>);
+  command.AddOption("NAME", &arguments.consumer_name, "The consumer's name").SetRequired();
+  command.AddConfigOption(&arguments.config_path);
+  return arguments;
+}
+
+void AddReadCommand(Command feed) {
+  Command read = feed.AddCommand(
+      "read", "Print unacknowledged records as JSON Lines, without acknowledging them",
+      "epochfs feed read indexer --shard 0 --from 42 --follow");
+  FeedArguments& arguments = SetConsumerHandler<RunRead>(read);
+  const Option shard = read.AddOption("--shard", &arguments.shard_id, "Read only this shard");
+  read.AddOption("--from", &arguments.record, "The first record to print").SetDependentOn(shard);
+  read.AddFlag("--follow", &arguments.should_follow, "Keep printing new records");
+}
+
+void AddAcknowledgeCommand(Command feed) {
+  Command acknowledge = feed.AddCommand("ack", "Durably acknowledge a shard's records",
+                                        "epochfs feed ack indexer --shard 0 --through 42");
+  FeedArguments& arguments = SetConsumerHandler<RunAcknowledge>(acknowledge);
+  acknowledge.AddOption("--shard", &arguments.shard_id, "The shard").SetRequired();
+  acknowledge.AddOption("--through", &arguments.record, "The last record to acknowledge")
+      .SetRequired();
+}
+
+}  // namespace
+
+void AddFeedCommand(Command root) {
+  Command feed = root.AddCommand("feed", "Consume the change feed", "epochfs feed read indexer");
+  SetConsumerHandler<RunRegister>(
+      feed.AddCommand("register", "Add a consumer, starting at each shard's next record",
+                      "epochfs feed register indexer"));
+  SetConsumerHandler<RunDeregister>(
+      feed.AddCommand("deregister", "Remove a consumer and release its unacknowledged records",
+                      "epochfs feed deregister indexer"));
+  Command list =
+      feed.AddCommand("list", "Show each consumer's cursors and lag", "epochfs feed list --json");
+  FeedArguments& arguments = list.SetHandler(RunWithFeedClient<FeedArguments, RunList>);
+  list.AddJsonFlag(&arguments.is_json);
+  list.AddConfigOption(&arguments.config_path);
+  AddReadCommand(feed);
+  AddAcknowledgeCommand(feed);
+}
+
+}  // namespace epochfs
