@@ -22,6 +22,7 @@ constexpr Duration kMinSuspectResendTimeout = 10ms;
 constexpr int kMaxTimeoutDoublingCount = 4;
 // How often a stalled segment is compared with the map and the retry budget again.
 constexpr Duration kStallCheckInterval = 50ms;
+constexpr Duration kSpaceRetryInterval = 1s;
 
 const Counter kAbandonedSegmentCount(
     "epochfs_stream_abandoned_segments_total",
@@ -73,6 +74,10 @@ class StreamWriter::Impl {
     if (write.sequence > acknowledged_sequence_) co_return std::unexpected(status_.error());
     write.CoalesceExtents();
     co_return std::move(write);
+  }
+
+  void SealSegment() {
+    if (!segments_.empty()) segments_.back().is_sealed = true;
   }
 
   void Abort(Error error) {
@@ -139,7 +144,14 @@ class StreamWriter::Impl {
 
   Task<> DriveWrites() {
     while (status_) {
-      if (Status status = RunStep(); !status) {
+      Status status = RunStep();
+      if (HasErrorCode(status, ErrorCode::kNoSpace) && options_.should_wait_for_space) {
+        storage_.runtime().ReachTracePoint("stream.waiting_for_space");
+        co_await storage_.runtime().Sleep(kSpaceRetryInterval);
+        spares_.ClearFullNodes();
+        continue;
+      }
+      if (!status) {
         storage_.runtime().ReachTracePoint("stream.failed");
         Abort(std::move(status).error());
       }
@@ -328,6 +340,8 @@ Task<Result<StreamWrite>> StreamWriter::Write(uint64_t offset, int64_t mtime_ns,
                                               pb::SpaceClass space_class) {
   return impl_->Write(offset, mtime_ns, std::move(data), space_class);
 }
+
+void StreamWriter::SealSegment() { impl_->SealSegment(); }
 
 void StreamWriter::Abort(Error error) { impl_->Abort(std::move(error)); }
 

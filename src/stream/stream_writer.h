@@ -12,8 +12,9 @@ namespace epochfs {
 
 struct StreamWriterOptions {
   Lane lane = Lane::kData;  // Journals use Lane::kControl, which storage nodes commit first.
-  uint64_t segment_size = 16 * kMiB;  // The stripe unit.
-  uint32_t spare_count = 1;           // Unused segments to keep registered while writing.
+  uint64_t segment_size = 16 * kMiB;   // The stripe unit.
+  uint32_t spare_count = 1;            // Unused segments to keep registered while writing.
+  bool should_wait_for_space = false;  // Retries a write that no group has space for.
 };
 
 // The one writer of a stream. Creating it starts no task and sends nothing.
@@ -40,6 +41,8 @@ class StreamWriter {
   Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
                                   pb::SpaceClass space_class);
 
+  // Makes the records that are not sent yet use another segment.
+  void SealSegment();
   // Ends the stream with `error`, unless it has already failed.
   void Abort(Error error);
 

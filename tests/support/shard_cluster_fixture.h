@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/journal.pb.h"
 #include "shard/metadata_server_options.h"
 #include "support/storage_cluster_fixture.h"
 
@@ -29,10 +30,14 @@ class ShardClusterFixture : public StorageClusterFixture {
   SimulatedProcess& GetActiveServer(ShardId shard_id) const;
   SimulatedProcess& GetStandbyServer(ShardId shard_id) const;
 
+  // Waits until the shard serves, and returns where its checkpoint and its journal are.
+  Task<Result<pb::ShardImage>> GetShardImage(ShardId shard_id);
   // Waits until every shard has completed its takeover. Returns false after a timeout.
   Task<bool> WaitUntilShardsServe();
 
  private:
+  SimulatedProcess& GetServer(const pb::ShardAssignment::Server& server) const;
+
   std::vector<SimulatedProcess*> metadata_servers_;
 };
 

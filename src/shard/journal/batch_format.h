@@ -1,4 +1,5 @@
-// The journal is a sequence of batches, each of which is one stream write and is applied atomically.
+// The journal is a sequence of batches, each of which is one stream write and is applied
+// atomically.
 //   batch  = little-endian uint32 size of the updates, updates
 //   update = UpdateType byte, varint key size, key, varint value size, value
 //   key    = Table byte, big-endian uint64 owner, key within the partition
@@ -37,7 +38,9 @@ class BatchBuilder {
   void AddUpdate(UpdateType type, Partition partition, std::string_view key,
                  std::string_view value = {});
   // `update_offset` is what size() returned before the update was added.
-  void SetUpdateType(size_t update_offset, UpdateType type) { buffer_[update_offset] = static_cast<char>(type); }
+  void SetUpdateType(size_t update_offset, UpdateType type) {
+    buffer_[update_offset] = static_cast<char>(type);
+  }
   // Removes the updates added since size() returned `size`.
   void Truncate(size_t size) { buffer_.resize(size); }
   // Returns the batch and starts an empty one.

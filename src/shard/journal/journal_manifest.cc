@@ -88,7 +88,8 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   for (const StreamWrite& write : writes) {
     for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
   }
-  co_return PreviousWriter{previous_instance_id, body.writer_address(), writer_.runtime().GetTime()};
+  co_return PreviousWriter{previous_instance_id, body.writer_address(),
+                           writer_.runtime().GetTime()};
 }
 
 void JournalManifest::AddWrite(const StreamWrite& write) {

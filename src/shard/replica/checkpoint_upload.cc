@@ -43,7 +43,7 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
   for (const pb::Checkpoint::File& file : base.files()) base_files[file.name()] = &file;
 
   // Each immutable file has its own segments, which are deleted with it. The others share one.
-  std::ranges::stable_partition(snapshot.files, &CheckpointFile::is_immutable);
+  std::ranges::partition(snapshot.files, &CheckpointFile::is_immutable);
   ShardSegmentAllocator allocator = writer.MakeAllocator(kCheckpointStreamId);
   StreamWriter stream(writer.storage, allocator, kCheckpointStreamId, {}, kStreamOptions);
   pb::Checkpoint checkpoint;

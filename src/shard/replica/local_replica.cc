@@ -54,7 +54,10 @@ Task<Result<T>> LocalReplica::RunExclusively(Task<Result<T>> operation, bool sho
   co_return std::move(outcome->result);
 }
 
-Task<Status> LocalReplica::Open(ReplicaMemoryBudget budget) { budget_ = budget; return RunExclusively(OpenOrReplaceDatabase()); }
+Task<Status> LocalReplica::Open(ReplicaMemoryBudget budget) {
+  budget_ = budget;
+  return RunExclusively(OpenOrReplaceDatabase());
+}
 
 Task<Status> LocalReplica::Discard() {
   return RunExclusively(RemoveFiles(), /*should_clear_failure=*/true);
@@ -105,8 +108,8 @@ std::string LocalReplica::GetPath(std::string_view name) const {
 Task<Status> LocalReplica::OpenDatabase() {
   Disk& disk = runtime_.disk();
   CO_RETURN_IF_ERROR(co_await disk.CreateDirectories(directory_));
-  CO_ASSIGN_OR_RETURN(database_, co_await disk.OpenKeyValueStore(GetPath(kDatabaseName),
-                                                                 {budget_.database_bytes}));
+  CO_ASSIGN_OR_RETURN(
+      database_, co_await disk.OpenKeyValueStore(GetPath(kDatabaseName), {budget_.database_bytes}));
   CO_ASSIGN_OR_RETURN(const auto value, co_await database_->Get(GetPositionKey()));
   CO_RETURN_IF_ERROR(ParseValue(value.value_or(""), position_));
   flushed_offset_ = position_.offset();

@@ -65,7 +65,7 @@ void Checkpointer::ReportProblems(pb::ShardReport& report) const {
 }
 
 uint64_t Checkpointer::GetIntervalBytes() {
-  const ClusterMap& map = shard_.writer.storage.map();
+  const ClusterMap& map = shard_.map;
   if (std::exchange(interval_epoch_, map.epoch()) != map.epoch()) {
     interval_bytes_ = std::min(ComputeJournalQuota(map), max_interval_bytes_);
   }

@@ -13,6 +13,7 @@ namespace epochfs {
 class Checkpointer {
  public:
   struct Dependencies {
+    const ClusterMap& map;
     const ShardWriter& writer;
     JournalManifest& manifest;
     JournalWriter& journal;

@@ -10,8 +10,8 @@ struct ShardMemoryBudget {
   uint64_t cache_bytes = 0;  // Used only while the shard is active.
 };
 
-// Returns one shard's share of a server's memory. A server normally holds two shards, one active and
-// one standby, and more if the cluster has fewer servers than shards.
+// Returns one shard's share of a server's memory. A server normally holds two shards, one active
+// and one standby, and more if the cluster has fewer servers than shards.
 inline ShardMemoryBudget DivideMemoryBudget(uint64_t server_budget_bytes, const ClusterMap& map) {
   constexpr uint64_t kMaxWriteBufferBytes = 32 * kMiB;  // A takeover must flush it.
   // Bounds the error while a new cluster's servers are still joining.

@@ -10,7 +10,8 @@ namespace epochfs {
 
 // The code that runs on each active shard.
 struct ShardApplication {
-  // `Services` is a ShardServices with a constructor from ShardContext& and a static RegisterMethods.
+  // `Services` is a ShardServices with a constructor from ShardContext& and a static
+  // RegisterMethods.
   template <typename Services>
   static ShardApplication Create() {
     return {[](ShardRouter& router) { Services::RegisterMethods(ShardRoutes<Services>(router)); },

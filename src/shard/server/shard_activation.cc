@@ -35,8 +35,8 @@ ShardActivation::RecoveredState::RecoveredState(ShardActivation& activation)
     : journal(activation.writer_, activation.manifest_),
       store(activation.server_.runtime, activation.server_.map_follower.map(), activation.replica_,
             journal, activation.server_.GetShardMemoryBudget().cache_bytes),
-      checkpointer({activation.writer_, activation.manifest_, journal, activation.replica_,
-                    activation.standby_, store.feed_buffer()},
+      checkpointer({activation.server_.map_follower.map(), activation.writer_, activation.manifest_,
+                    journal, activation.replica_, activation.standby_, store.feed_buffer()},
                    activation.server_.options.max_checkpoint_interval_bytes) {}
 
 Task<Status> ShardActivation::Run() {

@@ -90,10 +90,10 @@ Task<Status> ShardHost::RunStandby() {
   request.set_shard_id(ToInteger(shard_id_));
   for (;; co_await server_.runtime.Sleep(kStandbyPollInterval)) {
     *request.mutable_position() = replica_.position();
-    CO_ASSIGN_OR_RETURN(const pb::ShardImage image,
-                        co_await CallShard(server_.rpc, server_.map_follower, shard_id_,
-                                           kFollowJournal, request,
-                                           {.hold_duration = kMaxFollowDuration}));
+    CO_ASSIGN_OR_RETURN(
+        const pb::ShardImage image,
+        co_await CallShard(server_.rpc, server_.map_follower, shard_id_, kFollowJournal, request,
+                           {.hold_duration = kMaxFollowDuration}));
     if (const Status status = co_await replica_.CatchUp(image); !status) {
       LOG(kInfo, "the standby of shard={} retries: {}", shard_id_, status.error().message);
     }

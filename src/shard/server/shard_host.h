@@ -9,8 +9,8 @@ class ShardHost {
  public:
   ShardHost(ServerResources& server, ShardId shard_id);
 
-  // Follows the roles of the process instance `instance_id`. Returns kRetry if the process must join
-  // as a new instance, so that the shard gets a new writer. Any other error is fatal.
+  // Follows the roles of the process instance `instance_id`. Returns kRetry if the process must
+  // join as a new instance, so that the shard gets a new writer. Any other error is fatal.
   Task<Status> Run(InstanceId instance_id);
 
   void AddReport(pb::HeartbeatRequest& heartbeat) const;

@@ -9,8 +9,9 @@
 
 namespace epochfs {
 
-// Numbers feed records and makes the FeedBuffer durable. The records of a batch are the value of one
-// key until they are released, so checkpoints cover them and trimming never depends on the feed.
+// Numbers feed records and makes the FeedBuffer durable. The records of a batch are the value of
+// one key until they are released, so checkpoints cover them and trimming never depends on the
+// feed.
 class FeedJournal {
  public:
   struct Savepoint {

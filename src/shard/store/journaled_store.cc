@@ -73,7 +73,8 @@ Task<> JournaledStore::LoadMisses(const std::vector<CacheMiss>& misses, size_t p
   runtime_.ReachTracePoint("shard.cache_miss");
   kDiskReadCount.Increment(static_cast<double>(misses.size()));
   const Status status = co_await ForEachConcurrently(
-      misses, kConcurrentLoadCount, [&](const CacheMiss& miss) { return LoadMiss(miss, page_size); });
+      misses, kConcurrentLoadCount,
+      [&](const CacheMiss& miss) { return LoadMiss(miss, page_size); });
   if (status) co_return;
   // The failure ends the activation, which cancels this task.
   state_.replica.ReportFailure(status.error());

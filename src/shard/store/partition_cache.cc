@@ -17,8 +17,8 @@ PartitionCache::Pin::Pin(PartitionCache& cache, uint64_t flushed_offset)
 }
 
 PartitionCache::PartitionCache(uint64_t budget_bytes)
-    : present_{budget_bytes},
-      absent_{std::min(budget_bytes / kAbsentBudgetDivisor, kMaxAbsentBudget)} {
+    : present_{.budget_bytes = budget_bytes},
+      absent_{.budget_bytes = std::min(budget_bytes / kAbsentBudgetDivisor, kMaxAbsentBudget)} {
   present_.budget_bytes -= absent_.budget_bytes;
 }
 

@@ -84,7 +84,8 @@ class PartitionCache {
   void Commit(uint64_t write_offset);
   void Rollback();
 
-  // Call it before each transaction. Evicts, in time proportional to the growth since the last call.
+  // Call it before each transaction. Evicts, in time proportional to the growth since the last
+  // call.
   void StartTransaction(uint64_t flushed_offset);
 
   uint64_t size_bytes() const { return present_.size_bytes + absent_.size_bytes; }
