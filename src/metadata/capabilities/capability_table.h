@@ -43,21 +43,31 @@ class CapabilityTable {
 
   // Immediate changes. A transaction body makes them through OnCommit.
 
-  void AddGrant(GrantHolder& holder, GrantKey key, pb::Capability capability, uint64_t sequence,
-                Epoch barrier_epoch);
-  void RemoveGrant(InstanceId instance_id, const GrantKey& key);
+  void AddGrant(GrantHolder& holder, GrantKey key, pb::Capability capability, uint64_t sequence);
+  void RemoveGrant(InstanceId instance_id, const GrantKey& key, uint64_t max_sequence = UINT64_MAX);
   void ApplyRelease(GrantHolder& holder, const pb::Release& release);
-  void RevokeGrant(HeldGrant& grant);
-  // Revokes the holder's oldest grants if it has more than its share.
-  void RecallExcessGrants(GrantHolder& holder);
+  static void RevokeGrant(HeldGrant& grant);
+  // Revokes the holder's oldest grants if it has more than its share, and its shared streams on
+  // files that are no longer contended.
+  void RecallGrants(GrantHolder& holder);
   // Removes all but the write grants, and restarts the holder's sequences and revocation queue.
   void ResetHolder(GrantHolder& holder);
   // The sessions share a fixed number of grants.
   void SetHolderCount(size_t holder_count);
 
+  // Record audit events. The methods above that build a Grant or apply a Release call them.
+  void ReportGrant(const GrantHolder& holder, InodeId inode_id, Epoch barrier_epoch);
+  void ReportRelease(const GrantHolder& holder, InodeId inode_id, Epoch last_seen_epoch);
+
   // Returns nullptr if nobody holds `key`. The pointer is valid until a grant is removed.
   Holders* FindHolders(const GrantKey& key);
   HeldGrant* FindGrant(InstanceId instance_id, const GrantKey& key);
+  // Returns the capability that all streams of the file have, or CAPABILITY_NONE.
+  pb::Capability GetWriteCapability(InodeId inode_id) {
+    const Holders* writers = FindHolders(MakeStreamKey(inode_id));
+    return writers == nullptr ? pb::CAPABILITY_NONE : writers->begin()->second.capability;
+  }
+  bool HasOtherWriter(InstanceId instance_id, InodeId inode_id);
   // Returns whether a client may have the file open.
   bool IsInUse(InodeId inode_id);
   // `observer` runs when a file may have ceased to be in use.
@@ -83,7 +93,8 @@ class CapabilityTable {
 
   bool TryGrant(Transaction& transaction, GrantHolder& holder, GrantKey key,
                 Epoch file_barrier_epoch, absl::FunctionRef<pb::Grant*()> add_to_response);
-  void EraseIfUnused(const GrantKey& key);
+  bool IsGrantable(const GrantHolder& holder, const GrantKey& key) const;
+  void RemoveBlock(const GrantKey& key);
 
   Runtime& runtime_;
   const ClusterMap& map_;

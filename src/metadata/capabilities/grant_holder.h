@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -33,6 +34,10 @@ constexpr bool IsWriteCapability(pb::Capability capability) {
   return capability == pb::CAPABILITY_EXCLUSIVE_WRITE || capability == pb::CAPABILITY_SHARED_WRITE;
 }
 
+constexpr bool IsCacheCapability(pb::Capability capability) {
+  return capability != pb::CAPABILITY_OPEN && !IsWriteCapability(capability);
+}
+
 struct GrantHolder;
 
 struct HeldGrant
@@ -50,6 +55,8 @@ using GrantList = boost::intrusive::list<HeldGrant, boost::intrusive::constant_t
 
 // Invariant: each of the holder's grants is in exactly one of the three lists.
 struct GrantHolder {
+  std::vector<HeldGrant*> ListWriteGrants();
+
   InstanceId instance_id{};
   uint64_t last_sequence = 1;
 

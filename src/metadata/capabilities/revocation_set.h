@@ -44,8 +44,9 @@ class RevocationSet {
   Status CheckStreamsUnblocked(Transaction& transaction, InodeId inode_id);
 
  private:
-  bool IsRequesterExempt(const GrantKey& key) const;
-  bool HasConflict(const GrantKey& key) const;
+  bool IsConflicting(const HeldGrant& grant) const;
+  bool HasBlocked(const GrantKey& key) const;
+  CapabilityTable::Resource* FindBlockedResource(const GrantKey& key) const;
   // Returns whether there is a conflict.
   bool RevokeConflicts(GrantKey key);
   Task<> WaitForReleases(std::vector<GrantKey> keys);
@@ -56,7 +57,8 @@ class RevocationSet {
   std::span<const uint64_t> exempt_inodes_;
   std::vector<GrantKey> blocked_keys_;
   std::vector<GrantKey> conflicting_keys_;
-  bool has_unknown_conflict_ = false;
+  // Whether a grant of the shard's previous instance may conflict.
+  bool needs_all_holders_ = false;
 };
 
 }  // namespace epochfs

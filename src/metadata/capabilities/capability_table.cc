@@ -1,0 +1,256 @@
+#include "metadata/capabilities/capability_table.h"
+
+#include <sys/stat.h>
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+// A grant takes about 250 bytes.
+constexpr size_t kShardGrantBudget = 1'000'000;
+constexpr size_t kMinHolderGrantLimit = 256;
+constexpr size_t kMaxHolderGrantLimit = 65'536;
+
+const Counter kIssuedCount("epochfs_metadata_grants_issued_total", "Capability grants issued.");
+const Counter kRevocationCount("epochfs_metadata_revocations_total", "Grants revoked or recalled.");
+const Gauge kHeldCount("epochfs_metadata_grants", "Grants that clients hold.");
+
+}  // namespace
+
+CapabilityTable::CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch)
+    : runtime_(runtime), map_(map), takeover_epoch_(takeover_epoch), contention_(runtime) {
+  SetHolderCount(0);
+}
+
+CapabilityTable::~CapabilityTable() {
+  for (const auto& [key, resource] : resources_) kHeldCount.Add(-std::ssize(resource.holders));
+}
+
+bool CapabilityTable::GrantOnInode(Transaction& transaction, GrantHolder& holder,
+                                   pb::Capability capability, Epoch file_barrier_epoch,
+                                   pb::InodeState& state) {
+  return TryGrant(transaction, holder, {capability, InodeId{state.attributes().inode()}},
+                  file_barrier_epoch, [&] { return state.add_grants(); });
+}
+
+void CapabilityTable::GrantLookup(Transaction& transaction, GrantHolder& holder,
+                                  InodeId directory_id, std::string_view name,
+                                  pb::DirectoryEntry& entry) {
+  if (!S_ISDIR(entry.file_type()) &&
+      FindGrant(holder.instance_id, {pb::CAPABILITY_COMPLETE, directory_id}) != nullptr) {
+    return;
+  }
+  TryGrant(transaction, holder, {pb::CAPABILITY_LOOKUP, directory_id, std::string(name)}, Epoch{},
+           [&] { return entry.mutable_grant(); });
+}
+
+bool CapabilityTable::GrantComplete(Transaction& transaction, GrantHolder& holder,
+                                    pb::InodeState& state) {
+  return !contention_.IsContended(InodeId{state.attributes().inode()}) &&
+         GrantOnInode(transaction, holder, pb::CAPABILITY_COMPLETE, Epoch{}, state);
+}
+
+void CapabilityTable::EndLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,
+                                std::string_view name) {
+  GrantKey key{pb::CAPABILITY_LOOKUP, directory_id, std::string(name)};
+  if (FindGrant(holder.instance_id, key) == nullptr) return;
+  transaction.OnCommit([this, instance_id = holder.instance_id, key = std::move(key)] {
+    RemoveGrant(instance_id, key);
+  });
+}
+
+bool CapabilityTable::TryGrant(Transaction& transaction, GrantHolder& holder, GrantKey key,
+                               Epoch file_barrier_epoch,
+                               absl::FunctionRef<pb::Grant*()> add_to_response) {
+  if (IsCacheCapability(key.capability) && !IsGrantable(holder, key)) return false;
+  const uint64_t sequence = ++holder.last_sequence;
+  const Epoch barrier_epoch = GetBarrierEpoch(file_barrier_epoch);
+  pb::Grant& grant = *add_to_response();
+  grant.set_capability(key.capability);
+  grant.set_sequence(sequence);
+  grant.set_barrier_epoch(ToInteger(barrier_epoch));
+  transaction.OnCommit([this, &holder, key = std::move(key), sequence, barrier_epoch]() mutable {
+    const pb::Capability capability = key.capability;
+    ReportGrant(holder, key.inode_id, barrier_epoch);
+    AddGrant(holder, std::move(key), capability, sequence);
+  });
+  return true;
+}
+
+bool CapabilityTable::IsGrantable(const GrantHolder& holder, const GrantKey& key) const {
+  if (holder.cache_grant_count >= 2 * holder_grant_limit_) return false;
+  const auto position = resources_.find(key);
+  if (position == resources_.end()) return true;
+  const Resource& resource = position->second;
+  const auto held = resource.holders.find(holder.instance_id);
+  return resource.block_count == 0 && (held == resource.holders.end() || !held->second.is_revoked);
+}
+
+void CapabilityTable::ReportGrant(const GrantHolder& holder, InodeId inode_id,
+                                  Epoch barrier_epoch) {
+  kIssuedCount.Increment();
+  runtime_.RecordAuditEvent({.type = AuditEventType::kGrantIssued,
+                             .epoch = map_.epoch(),
+                             .instance_id = holder.instance_id,
+                             .object_id = ToInteger(inode_id),
+                             .barrier_epoch = barrier_epoch});
+}
+
+void CapabilityTable::ReportRelease(const GrantHolder& holder, InodeId inode_id,
+                                    Epoch last_seen_epoch) {
+  runtime_.RecordAuditEvent({.type = AuditEventType::kGrantReleased,
+                             .epoch = last_seen_epoch,
+                             .instance_id = holder.instance_id,
+                             .object_id = ToInteger(inode_id)});
+}
+
+void CapabilityTable::AddGrant(GrantHolder& holder, GrantKey key, pb::Capability capability,
+                               uint64_t sequence) {
+  auto& [stored_key, resource] = *resources_.try_emplace(std::move(key)).first;
+  const auto [position, is_new] = resource.holders.try_emplace(holder.instance_id);
+  HeldGrant& grant = position->second;
+  grant.holder = &holder;
+  grant.key = &stored_key;
+  grant.capability = capability;
+  grant.sequence = std::max(grant.sequence, sequence);
+  grant.unlink();
+  if (IsCacheCapability(capability)) {
+    holder.cache_grants.push_back(grant);
+    if (is_new) ++holder.cache_grant_count;
+  } else {
+    holder.open_and_write_grants.push_back(grant);
+  }
+  if (is_new) kHeldCount.Add(1);
+}
+
+void CapabilityTable::RemoveGrant(InstanceId instance_id, const GrantKey& key,
+                                  uint64_t max_sequence) {
+  const auto position = resources_.find(key);
+  if (position == resources_.end()) return;
+  Resource& resource = position->second;
+  const auto held = resource.holders.find(instance_id);
+  if (held == resource.holders.end() || held->second.sequence > max_sequence) return;
+
+  // `key` may be the resource's own.
+  const pb::Capability capability = key.capability;
+  const InodeId inode_id = key.inode_id;
+  if (IsCacheCapability(capability)) --held->second.holder->cache_grant_count;
+  resource.holders.erase(held);
+  kHeldCount.Add(-1);
+  resource.changed.NotifyAll();
+  if (!resource.holders.empty()) return;
+  if (resource.block_count == 0) resources_.erase(position);
+  if (use_observer_) use_observer_(inode_id);
+}
+
+void CapabilityTable::ApplyRelease(GrantHolder& holder, const pb::Release& release) {
+  if (IsWriteCapability(release.capability())) return;
+  const InodeId inode_id{release.inode()};
+  const GrantKey key{release.capability(), inode_id, release.name()};
+  ReportRelease(holder, inode_id, Epoch{release.last_seen_epoch()});
+  if (key.capability == pb::CAPABILITY_READ && release.is_open() &&
+      FindGrant(holder.instance_id, key) != nullptr) {
+    AddGrant(holder, {pb::CAPABILITY_OPEN, inode_id}, pb::CAPABILITY_OPEN, release.sequence());
+  }
+  RemoveGrant(holder.instance_id, key, release.sequence());
+}
+
+void CapabilityTable::RevokeGrant(HeldGrant& grant) {
+  if (std::exchange(grant.is_revoked, true)) return;
+  GrantHolder& holder = *grant.holder;
+  grant.revocation_age = {};
+  grant.unlink();
+  holder.revoked_grants.push_back(grant);
+  pb::Revocation& revocation = holder.revocations.emplace_back();
+  revocation.set_capability(grant.capability);
+  revocation.set_inode(ToInteger(grant.key->inode_id));
+  if (!grant.key->name.empty()) revocation.set_name(grant.key->name);
+  revocation.set_sequence(grant.sequence);
+  holder.poll_wakeup.NotifyAll();
+  kRevocationCount.Increment();
+}
+
+void CapabilityTable::RecallGrants(GrantHolder& holder) {
+  for (HeldGrant* stream : holder.ListWriteGrants()) {
+    if (stream->capability == pb::CAPABILITY_SHARED_WRITE &&
+        !contention_.IsContended(stream->key->inode_id)) {
+      RevokeGrant(*stream);
+    }
+  }
+  if (holder.cache_grant_count <= holder_grant_limit_) return;
+  runtime_.ReachTracePoint("capability.recalled");
+  for (size_t count = holder.cache_grants.size(); count > holder_grant_limit_; --count) {
+    RevokeGrant(holder.cache_grants.front());
+  }
+}
+
+void CapabilityTable::ResetHolder(GrantHolder& holder) {
+  holder.last_sequence = 1;
+  holder.revocations.clear();
+  holder.confirmed_revocation_count = 0;
+  holder.poll_wakeup.NotifyAll();
+  GrantList grants;
+  for (GrantList* list :
+       {&holder.cache_grants, &holder.open_and_write_grants, &holder.revoked_grants}) {
+    grants.splice(grants.end(), *list);
+  }
+  while (!grants.empty()) {
+    HeldGrant& grant = grants.front();
+    grants.pop_front();
+    if (!IsWriteCapability(grant.capability)) {
+      RemoveGrant(holder.instance_id, *grant.key);
+    } else if (std::exchange(grant.is_revoked, false)) {
+      RevokeGrant(grant);
+    } else {
+      holder.open_and_write_grants.push_back(grant);
+    }
+  }
+}
+
+void CapabilityTable::SetHolderCount(size_t holder_count) {
+  holder_grant_limit_ = std::clamp(kShardGrantBudget / (holder_count + 1), kMinHolderGrantLimit,
+                                   kMaxHolderGrantLimit);
+}
+
+CapabilityTable::Holders* CapabilityTable::FindHolders(const GrantKey& key) {
+  const auto position = resources_.find(key);
+  if (position == resources_.end() || position->second.holders.empty()) return nullptr;
+  return &position->second.holders;
+}
+
+HeldGrant* CapabilityTable::FindGrant(InstanceId instance_id, const GrantKey& key) {
+  Holders* holders = FindHolders(key);
+  if (holders == nullptr) return nullptr;
+  const auto position = holders->find(instance_id);
+  return position == holders->end() ? nullptr : &position->second;
+}
+
+bool CapabilityTable::HasOtherWriter(InstanceId instance_id, InodeId inode_id) {
+  const Holders* writers = FindHolders(MakeStreamKey(inode_id));
+  return writers != nullptr && writers->size() > writers->count(instance_id);
+}
+
+bool CapabilityTable::IsInUse(InodeId inode_id) {
+  return unknown_holder_count_ > 0 || FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
+         FindHolders({pb::CAPABILITY_OPEN, inode_id}) != nullptr ||
+         FindHolders(MakeStreamKey(inode_id)) != nullptr;
+}
+
+void CapabilityTable::RemoveUnknownHolder() {
+  if (--unknown_holder_count_ == 0) reconnect_window_closed_.NotifyAll();
+}
+
+Task<> CapabilityTable::WaitForReconnectWindow() {
+  while (unknown_holder_count_ > 0) co_await reconnect_window_closed_.Wait();
+}
+
+void CapabilityTable::RemoveBlock(const GrantKey& key) {
+  const auto position = resources_.find(key);
+  Resource& resource = position->second;
+  if (--resource.block_count > 0) return;
+  resource.changed.NotifyAll();
+  if (resource.holders.empty()) resources_.erase(position);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,115 @@
+#include "metadata/capabilities/revocation_set.h"
+
+#include <algorithm>
+
+namespace epochfs {
+
+RevocationSet::~RevocationSet() {
+  for (const GrantKey& key : blocked_keys_) table_.RemoveBlock(key);
+}
+
+void RevocationSet::RevokeEntry(InodeId directory_id, std::string_view name) {
+  RevokeConflicts({pb::CAPABILITY_LOOKUP, directory_id, std::string(name)});
+  RevokeDirectoryAttributes(directory_id);
+}
+
+void RevocationSet::RevokeDirectoryAttributes(InodeId directory_id) {
+  needs_all_holders_ = true;
+  if (RevokeConflicts({pb::CAPABILITY_COMPLETE, directory_id})) {
+    table_.contention().MarkContended(directory_id);
+  }
+}
+
+void RevocationSet::RevokeDirectoryPermissions(InodeId directory_id) {
+  RevokeConflicts({pb::CAPABILITY_PERMISSIONS, directory_id});
+  RevokeDirectoryAttributes(directory_id);
+}
+
+void RevocationSet::RevokeReaders(InodeId inode_id) {
+  // An exclusive stream survives a takeover, and proves that no other client caches the file.
+  if (table_.unknown_holder_count_ > 0) {
+    const HeldGrant* stream = table_.FindGrant(requester_id_, MakeStreamKey(inode_id));
+    needs_all_holders_ |= stream == nullptr || stream->capability == pb::CAPABILITY_SHARED_WRITE;
+  }
+  RevokeConflicts({pb::CAPABILITY_READ, inode_id});
+}
+
+void RevocationSet::RevokeWriters(InodeId inode_id) {
+  if (RevokeConflicts(MakeStreamKey(inode_id))) table_.contention().MarkContended(inode_id);
+}
+
+void RevocationSet::RevokeExclusiveWriter(InodeId inode_id) {
+  if (table_.GetWriteCapability(inode_id) == pb::CAPABILITY_EXCLUSIVE_WRITE) {
+    RevokeWriters(inode_id);
+  }
+}
+
+Status RevocationSet::CheckReleased(Transaction& transaction) {
+  std::vector<GrantKey> keys = std::exchange(conflicting_keys_, {});
+  if (std::exchange(needs_all_holders_, false) && table_.unknown_holder_count_ > 0) {
+    table_.runtime_.ReachTracePoint("capability.waiting_for_reconnect");
+    return transaction.RetryAfter(table_.WaitForReconnectWindow());
+  }
+  if (keys.empty()) return {};
+  return transaction.RetryAfter(WaitForReleases(std::move(keys)));
+}
+
+Status RevocationSet::CheckStreamsUnblocked(Transaction& transaction, InodeId inode_id) {
+  GrantKey key = MakeStreamKey(inode_id);
+  // Two requests that both block the key would wait for each other.
+  if (HasBlocked(key) || FindBlockedResource(key) == nullptr) return {};
+  return transaction.RetryAfter(WaitUntilUnblocked(std::move(key)));
+}
+
+bool RevocationSet::IsConflicting(const HeldGrant& grant) const {
+  if (grant.holder->instance_id != requester_id_) return true;
+  return !IsWriteCapability(grant.capability) &&
+         std::ranges::count(exempt_inodes_, ToInteger(grant.key->inode_id)) == 0;
+}
+
+bool RevocationSet::HasBlocked(const GrantKey& key) const {
+  return std::ranges::count(blocked_keys_, key) > 0;
+}
+
+CapabilityTable::Resource* RevocationSet::FindBlockedResource(const GrantKey& key) const {
+  const auto position = table_.resources_.find(key);
+  if (position == table_.resources_.end() || position->second.block_count == 0) return nullptr;
+  return &position->second;
+}
+
+bool RevocationSet::RevokeConflicts(GrantKey key) {
+  const auto position = table_.resources_.find(key);
+  if (position == table_.resources_.end()) return false;
+  bool has_conflict = false;
+  for (auto& [instance_id, grant] : position->second.holders) {
+    if (!IsConflicting(grant)) continue;
+    CapabilityTable::RevokeGrant(grant);
+    has_conflict = true;
+  }
+  if (!has_conflict) return false;
+  if (!HasBlocked(key)) {
+    ++position->second.block_count;
+    blocked_keys_.push_back(key);
+  }
+  conflicting_keys_.push_back(std::move(key));
+  return true;
+}
+
+Task<> RevocationSet::WaitForReleases(std::vector<GrantKey> keys) {
+  const auto is_pending = [this](const auto& entry) {
+    return entry.second.is_revoked && IsConflicting(entry.second);
+  };
+  for (const GrantKey& key : keys) {
+    // This object's block keeps the resource in the table.
+    CapabilityTable::Resource& resource = table_.resources_.at(key);
+    while (std::ranges::any_of(resource.holders, is_pending)) co_await resource.changed.Wait();
+  }
+}
+
+Task<> RevocationSet::WaitUntilUnblocked(GrantKey key) {
+  while (CapabilityTable::Resource* resource = FindBlockedResource(key)) {
+    co_await resource->changed.Wait();
+  }
+}
+
+}  // namespace epochfs
