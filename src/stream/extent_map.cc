@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace epochfs {
-namespace {
-
-uint64_t GetEndOffset(const pb::Extent& extent) { return extent.offset() + extent.length(); }
-
-}  // namespace
 
 pb::Extent ClipExtent(pb::Extent extent, uint64_t begin_offset, uint64_t end_offset) {
   begin_offset = std::max(begin_offset, extent.offset());

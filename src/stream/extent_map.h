@@ -10,6 +10,8 @@
 
 namespace epochfs {
 
+inline uint64_t GetEndOffset(const pb::Extent& extent) { return extent.offset() + extent.length(); }
+
 // Returns the part of `extent` in the logical range [begin_offset, end_offset), which must overlap
 // it.
 pb::Extent ClipExtent(pb::Extent extent, uint64_t begin_offset, uint64_t end_offset);

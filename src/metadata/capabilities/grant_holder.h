@@ -49,6 +49,8 @@ struct HeldGrant
   Duration revocation_age{};
   pb::Capability capability{};
   bool is_revoked = false;
+  // The writer has asked for segments since the revocation, so storage delays its last writes.
+  bool is_writer_stalled = false;
 };
 
 using GrantList = boost::intrusive::list<HeldGrant, boost::intrusive::constant_time_size<false>>;

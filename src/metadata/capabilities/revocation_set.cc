@@ -26,11 +26,9 @@ void RevocationSet::RevokeDirectoryPermissions(InodeId directory_id) {
 }
 
 void RevocationSet::RevokeReaders(InodeId inode_id) {
-  // An exclusive stream survives a takeover, and proves that no other client caches the file.
-  if (table_.unknown_holder_count_ > 0) {
-    const HeldGrant* stream = table_.FindGrant(requester_id_, MakeStreamKey(inode_id));
-    needs_all_holders_ |= stream == nullptr || stream->capability == pb::CAPABILITY_SHARED_WRITE;
-  }
+  // A stream survives a takeover, and proves that no other client caches the file.
+  needs_all_holders_ |= table_.unknown_holder_count_ > 0 &&
+                        table_.FindGrant(requester_id_, MakeStreamKey(inode_id)) == nullptr;
   RevokeConflicts({pb::CAPABILITY_READ, inode_id});
 }
 

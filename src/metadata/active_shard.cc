@@ -1,0 +1,33 @@
+#include "metadata/active_shard.h"
+
+namespace epochfs {
+
+void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
+  SessionService::RegisterMethods(routes.Select(&ActiveShard::session_service_));
+  FileService::RegisterMethods(routes.Select(&ActiveShard::file_service_));
+  LockService::RegisterMethods(routes.Select(&ActiveShard::lock_service_));
+  SegmentReferenceService::RegisterMethods(routes.Select(&ActiveShard::segment_reference_service_));
+  NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));
+  FeedService::RegisterMethods(routes.Select(&ActiveShard::feed_service_));
+}
+
+Task<Status> ActiveShard::Start() {
+  CO_RETURN_IF_ERROR(co_await sessions_.LoadSessions());
+  CO_RETURN_IF_ERROR(co_await streams_.LoadWriteGrants(sessions_));
+  CO_RETURN_IF_ERROR(co_await locks_.LoadLocks(sessions_));
+  CO_RETURN_IF_ERROR(co_await orphans_.LoadOrphans());
+  CO_RETURN_IF_ERROR(co_await namespace_service_.Start());
+  evictor_.Start();
+  background_tasks_.Spawn(monitor_.Run());
+  background_tasks_.Spawn(orphans_.Run());
+  background_tasks_.Spawn(deletions_.Run());
+  background_tasks_.Spawn(compactor_.Run());
+  co_return Status{};
+}
+
+void ActiveShard::ReportProblems(pb::ShardReport& report) {
+  evictor_.AddProblems(report);
+  feed_service_.AddProblems(report);
+}
+
+}  // namespace epochfs

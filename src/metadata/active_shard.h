@@ -1,0 +1,51 @@
+#pragma once
+
+#include "feed/feed_service.h"
+#include "metadata/files/file_service.h"
+#include "metadata/files/lock_service.h"
+#include "metadata/files/orphan_table.h"
+#include "metadata/files/segment_reference_service.h"
+#include "metadata/namespace/namespace_service.h"
+#include "metadata/sessions/evictor.h"
+#include "metadata/sessions/session_monitor.h"
+#include "metadata/sessions/session_service.h"
+
+namespace epochfs {
+
+// The file system's services on one activation of a shard. Each member uses only earlier ones.
+class ActiveShard : public ShardServices {
+ public:
+  explicit ActiveShard(const ShardContext& shard) : shard_(shard) {}
+
+  static void RegisterMethods(const ShardRoutes<ActiveShard>& routes);
+  Task<Status> Start() override;
+  void ReportProblems(pb::ShardReport& report) override;
+
+ private:
+  const ShardContext& shard_;
+  InodeTable inodes_;
+  CapabilityTable capabilities_{shard_.runtime, shard_.map(), shard_.takeover_epoch};
+  SessionTable sessions_{shard_, capabilities_};
+  RequestExecutor executor_{shard_, sessions_, capabilities_};
+
+  DeletionQueue deletions_{shard_};
+  StreamTable streams_{shard_, capabilities_, deletions_};
+  OrphanTable orphans_{shard_, inodes_, capabilities_, deletions_};
+  LockTable locks_{shard_};
+  FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_, deletions_};
+  FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
+  StreamReclaimer reclaimer_{shard_, inodes_, streams_};
+  SessionMonitor monitor_{shard_, sessions_, capabilities_};
+  Evictor evictor_{shard_, sessions_, reclaimer_, locks_};
+
+  SessionService session_service_{shard_, sessions_, executor_, locks_};
+  FileService file_service_{shard_,
+                            {inodes_, capabilities_, executor_, streams_, files_, compactor_}};
+  LockService lock_service_{shard_.runtime, inodes_, executor_, locks_};
+  SegmentReferenceService segment_reference_service_{shard_, inodes_};
+  NamespaceService namespace_service_{shard_, inodes_, executor_, capabilities_, files_};
+  FeedService feed_service_{shard_};
+  TaskScope background_tasks_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,82 @@
+#include "metadata/files/content_editor.h"
+
+#include "metadata/files/extent_table.h"
+#include "stream/extent_map.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kMaxInlineExtentCount = 16;
+
+}  // namespace
+
+Status ContentEditor::InsertExtent(const pb::Extent& extent) {
+  if (content_.inline_extents_size() >= kMaxInlineExtentCount) {
+    MoveExtentsToRows(transaction_, content_);
+    // The deletion queue may process the partition after the inode is gone.
+    segments_.MoveEmbeddedSegmentsToRows();
+  }
+  const uint64_t begin_offset = extent.offset();
+  const uint64_t end_offset = GetEndOffset(extent);
+  // Includes the predecessor that ends at begin_offset.
+  ASSIGN_OR_RETURN(
+      const std::vector<pb::Extent> neighbors,
+      ListExtents(transaction_, content_, begin_offset == 0 ? 0 : begin_offset - 1, end_offset));
+  pb::Extent merged = extent;
+  for (const pb::Extent& neighbor : neighbors) {
+    if (GetEndOffset(neighbor) > begin_offset) {
+      RETURN_IF_ERROR(RemoveOverlap(neighbor, begin_offset, end_offset));
+    } else if (pb::Extent extended = neighbor; TryCoalesceExtents(extended, extent)) {
+      DeleteExtent(transaction_, content_, neighbor);
+      merged = std::move(extended);
+    }
+  }
+  PutExtent(transaction_, content_, merged);
+  if (merged.offset() == begin_offset) {
+    content_.set_added_extent_count(content_.added_extent_count() + 1);
+  }
+  attributes_.set_allocated_bytes(attributes_.allocated_bytes() + extent.length());
+  attributes_.set_size(std::max(attributes_.size(), end_offset));
+  return segments_.AddReference(extent);
+}
+
+Status ContentEditor::SetSize(uint64_t size) {
+  attributes_.set_size(size);
+  if (size == 0 && content_.extent_partition() != 0) {
+    pb::StoredDeletion deletion;
+    deletion.set_extent_partition(content_.extent_partition());
+    deletions_.EnqueueDeletion(transaction_, deletion);
+    content_.clear_extent_partition();
+    attributes_.clear_allocated_bytes();
+  }
+  ASSIGN_OR_RETURN(const std::vector<pb::Extent> extents,
+                   ListExtents(transaction_, content_, size, UINT64_MAX));
+  for (const pb::Extent& extent : extents) RETURN_IF_ERROR(RemoveOverlap(extent, size, UINT64_MAX));
+  if (size == 0) {
+    content_.clear_added_extent_count();
+    content_.clear_shadowed_bytes();
+  }
+  return {};
+}
+
+Status ContentEditor::RemoveOverlap(const pb::Extent& extent, uint64_t begin_offset,
+                                    uint64_t end_offset) {
+  DeleteExtent(transaction_, content_, extent);
+  if (extent.offset() < begin_offset) {
+    PutExtent(transaction_, content_, ClipExtent(extent, 0, begin_offset));
+  }
+  if (GetEndOffset(extent) > end_offset) {
+    PutExtent(transaction_, content_, ClipExtent(extent, end_offset, UINT64_MAX));
+  }
+  const pb::Extent removed = ClipExtent(extent, begin_offset, end_offset);
+  attributes_.set_allocated_bytes(attributes_.allocated_bytes() - removed.length());
+  content_.set_shadowed_bytes(content_.shadowed_bytes() + removed.length());
+  return segments_.RemoveReference(removed);
+}
+
+void ContentEditor::FlushChanges() {
+  const pb::StoredDeletion deletion = segments_.FlushChanges();
+  if (!deletion.segments().empty()) deletions_.EnqueueDeletion(transaction_, deletion);
+}
+
+}  // namespace epochfs

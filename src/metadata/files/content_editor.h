@@ -1,0 +1,38 @@
+#pragma once
+
+#include "metadata/files/deletion_queue.h"
+#include "metadata/files/segment_ledger.h"
+#include "proto/stored_inode.pb.h"
+
+namespace epochfs {
+
+// Changes the extents of one regular file in one transaction, and maintains its size, its
+// allocated_bytes and the usage of its segments. Call FlushChanges, and then store the inode.
+class ContentEditor {
+ public:
+  ContentEditor(Transaction& transaction, DeletionQueue& deletions, pb::StoredInode& inode)
+      : transaction_(transaction),
+        deletions_(deletions),
+        attributes_(*inode.mutable_attributes()),
+        content_(*inode.mutable_content()),
+        segments_(transaction, content_) {}
+
+  // Maps the range of `extent`, whose segment must be registered, and extends the file to its end.
+  Status InsertExtent(const pb::Extent& extent);
+  // Takes constant time for a `size` of 0, and otherwise time proportional to the removed extents.
+  Status SetSize(uint64_t size);
+  SegmentLedger& segments() { return segments_; }
+  void FlushChanges();
+
+ private:
+  // Removes [begin_offset, end_offset) from the stored `extent`, which overlaps that range.
+  Status RemoveOverlap(const pb::Extent& extent, uint64_t begin_offset, uint64_t end_offset);
+
+  Transaction& transaction_;
+  DeletionQueue& deletions_;
+  pb::Attributes& attributes_;
+  pb::FileContent& content_;
+  SegmentLedger segments_;
+};
+
+}  // namespace epochfs

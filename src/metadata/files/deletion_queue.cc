@@ -1,0 +1,120 @@
+#include "metadata/files/deletion_queue.h"
+
+#include "base/metrics.h"
+#include "metadata/files/extent_table.h"
+#include "metadata/files/segment_ledger.h"
+#include "runtime/backoff.h"
+#include "shard/keys.h"
+#include "stream/extent_map.h"
+#include "stream/storage_methods.h"
+
+namespace epochfs {
+namespace {
+
+// Keyed by ids from Transaction::AllocateId, which increase.
+constexpr Partition kQueuePartition{Table::kDeletionQueue};
+constexpr Duration kBatchDelay = 100ms;
+constexpr size_t kExtentsPerTransaction = 1024;
+
+const Counter kDeletedCount("epochfs_metadata_deleted_segments_total",
+                            "Unreferenced file segments that were deleted from storage.");
+
+}  // namespace
+
+void DeletionQueue::EnqueueDeletion(Transaction& transaction, const pb::StoredDeletion& deletion) {
+  PutMessage(transaction, kQueuePartition, EncodeKey(transaction.AllocateId()), deletion);
+  transaction.OnCommit([this] {
+    may_have_rows_ = true;
+    row_added_.NotifyAll();
+  });
+}
+
+Task<> DeletionQueue::Run() {
+  Backoff backoff(shard_.runtime, kBatchDelay, 2s);
+  while (true) {
+    while (!may_have_rows_) co_await row_added_.Wait();
+    if (!has_backlog_) co_await shard_.runtime.Sleep(kBatchDelay);
+    may_have_rows_ = false;
+    const Status status = co_await ProcessBatch();
+    may_have_rows_ |= has_backlog_ || !status;
+    if (status) {
+      backoff.Reset();
+    } else {
+      LOG(kInfo, "shard={} will retry deletions: {}", shard_.shard_id, status.error().message);
+      co_await backoff.Wait();
+    }
+  }
+}
+
+Result<DeletionQueue::Batch> DeletionQueue::ReadBatch(Transaction& transaction) const {
+  Batch batch;
+  pb::StoredDeletion deletion;
+  Status status;
+  RETURN_IF_ERROR(transaction.Scan(
+      kQueuePartition, EncodeKey(next_row_id_), [&](std::string_view key, std::string_view value) {
+        status = ParseValue(value, deletion);
+        batch.row_ids.push_back(DecodeKey(key));
+        batch.merged.mutable_segments()->MergeFrom(deletion.segments());
+        if (deletion.extent_partition() != 0) {
+          batch.extent_partitions.push_back(deletion.extent_partition());
+        }
+        batch.is_full =
+            batch.merged.segments().size() + batch.extent_partitions.size() >= kMaxSegmentBatchSize;
+        return status && !batch.is_full;
+      }));
+  RETURN_IF_ERROR(status);
+  return batch;
+}
+
+Task<Status> DeletionQueue::ProcessBatch() {
+  Batch batch;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(batch, ReadBatch(transaction));
+    return {};
+  }));
+  has_backlog_ = batch.is_full;
+  if (batch.row_ids.empty()) co_return Status{};
+  shard_.runtime.ReachTracePoint("deletion.batch_read");
+
+  std::vector<SegmentLocation> segments;
+  for (const pb::SegmentUsage& segment : batch.merged.segments()) {
+    segments.push_back({SegmentId{segment.segment_id()}, GroupId{segment.group_id()}});
+  }
+  const Status status = co_await shard_.storage.DeleteSegments(std::move(segments));
+  if (status) kDeletedCount.Increment(batch.merged.segments_size());
+  for (const uint64_t extent_partition : batch.extent_partitions) {
+    CO_RETURN_IF_ERROR(co_await DeleteExtentPartition(extent_partition));
+  }
+
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
+    for (const uint64_t row_id : batch.row_ids) {
+      transaction.Delete(kQueuePartition, EncodeKey(row_id));
+    }
+    // At the tail, the segments of an unreachable node do not block the other deletions.
+    if (!status) EnqueueDeletion(transaction, batch.merged);
+    return Status{};
+  }));
+  next_row_id_ = batch.row_ids.back() + 1;
+  co_return status;
+}
+
+Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition) {
+  pb::FileContent content;
+  content.set_extent_partition(extent_partition);
+  std::vector<pb::Extent> extents;
+  do {
+    const uint64_t offset = extents.empty() ? 0 : GetEndOffset(extents.back());
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      ASSIGN_OR_RETURN(
+          extents, ListExtents(transaction, content, offset, UINT64_MAX, kExtentsPerTransaction));
+      SegmentLedger ledger(transaction, content);
+      for (const pb::Extent& extent : extents) RETURN_IF_ERROR(ledger.RemoveReference(extent));
+      for (const pb::Extent& extent : extents) DeleteExtent(transaction, content, extent);
+      EnqueueDeletion(transaction, ledger.FlushChanges());
+      return {};
+    }));
+  } while (extents.size() == kExtentsPerTransaction);
+  co_return Status{};
+}
+
+}  // namespace epochfs

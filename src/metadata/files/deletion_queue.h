@@ -1,0 +1,35 @@
+#pragma once
+
+#include "proto/stored_file.pb.h"
+#include "shard/shard_context.h"
+
+namespace epochfs {
+
+// The journaled queue of unreferenced segments and extent partitions, which it deletes in batches.
+class DeletionQueue {
+ public:
+  explicit DeletionQueue(const ShardContext& shard) : shard_(shard) {}
+
+  void EnqueueDeletion(Transaction& transaction, const pb::StoredDeletion& deletion);
+  // Runs until it is cancelled.
+  Task<> Run();
+
+ private:
+  struct Batch {
+    std::vector<uint64_t> row_ids;
+    std::vector<SegmentLocation> segments;
+    std::vector<uint64_t> extent_partitions;
+  };
+
+  Result<Batch> ReadBatch(Transaction& transaction) const;
+  Task<Status> ProcessBatch();
+  Task<Status> DeleteExtentPartition(uint64_t extent_partition);
+
+  const ShardContext& shard_;
+  // Skipping the processed rows keeps a scan from reading their tombstones.
+  uint64_t next_row_id_ = 0;
+  bool may_have_rows_ = true;
+  Condition row_added_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,67 @@
+#include "metadata/files/file_operations.h"
+
+#include <unistd.h>
+
+#include "metadata/files/inode_describer.h"
+#include "metadata/files/orphan_table.h"
+#include "metadata/files/stream_table.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::string_view kWriteTokenPurpose = "write-token";
+
+}  // namespace
+
+Status FileOperations::CreateFile(Transaction& transaction, RequestContext& request,
+                                  pb::StoredInode& inode, bool should_open_stream,
+                                  pb::EntryResponse& response) {
+  if (should_open_stream) {
+    response.set_write_token(
+        IssueWriteToken(request.instance_id(), InodeId{inode.attributes().inode()}));
+    if (streams_.CheckSpace()) {
+      streams_.OpenStream(transaction, request.session.grants, pb::CAPABILITY_EXCLUSIVE_WRITE,
+                          inode, *response.mutable_stream());
+    }
+  }
+  InodeTable::Store(transaction, inode);
+  pb::InodeState& state = *response.mutable_entry()->mutable_state();
+  RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, request, inode, state));
+  GrantOpen(transaction, capabilities_, request, inode, state);
+  return {};
+}
+
+Status FileOperations::TruncateFile(Transaction& transaction, pb::StoredInode& inode,
+                                    uint64_t size) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (size == attributes.size()) return {};
+  attributes.set_content_version(attributes.content_version() + 1);
+  ContentEditor editor(transaction, deletions_, inode);
+  RETURN_IF_ERROR(editor.SetSize(size));
+  editor.FlushChanges();
+  return {};
+}
+
+Status FileOperations::HandleLastUnlink(Transaction& transaction, pb::StoredInode& inode) {
+  return orphans_.HandleLastUnlink(transaction, inode);
+}
+
+std::string FileOperations::IssueWriteToken(InstanceId instance_id, InodeId inode_id) const {
+  return keyring_.SignFields(kWriteTokenPurpose, {ToInteger(instance_id), ToInteger(inode_id)});
+}
+
+Status FileOperations::CheckWriteAccess(const RequestContext& request,
+                                        const pb::Attributes& attributes,
+                                        std::string_view write_token) const {
+  if (write_token.empty()) return CheckAccess(request.credentials(), attributes, W_OK);
+  if (AreSignaturesEqual(write_token,
+                         IssueWriteToken(request.instance_id(), InodeId{attributes.inode()}))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kAccessDenied,
+                   "write_token was not issued to instance_id={} for inode={}",
+                   request.instance_id(), attributes.inode());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,187 @@
+#include "metadata/files/file_service.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "metadata/files/inode_describer.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kEpochTimeout = 2s;
+constexpr uint32_t kMaxAddedSegmentCount = 64;
+constexpr size_t kMaxAvoidedNodeCount = 64;
+
+// Applies the rule that a write by an unprivileged user clears the setuid and setgid bits.
+// Returns whether the mode has changed.
+bool ClearPrivilegeBits(const pb::Credentials& credentials, pb::Attributes& attributes) {
+  const uint32_t mode = attributes.mode();
+  const uint32_t cleared_bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  if (credentials.uid() == 0 || cleared_bits == 0) return false;
+  attributes.set_mode(mode & ~cleared_bits);
+  return true;
+}
+
+}  // namespace
+
+void FileService::RegisterMethods(const ShardRoutes<FileService>& routes) {
+  routes.Add(metadata_methods::kGetInode, &FileService::GetInode);
+  routes.Add(metadata_methods::kOpenStream, &FileService::OpenStream);
+  routes.Add(metadata_methods::kAddSegments, &FileService::AddSegments);
+  routes.Add(metadata_methods::kCommitStream, &FileService::CommitStream);
+}
+
+Task<Result<pb::InodeResponse>> FileService::GetInode(CallContext& call,
+                                                      const pb::GetInodeRequest& request) {
+  const auto body = [this, &request](Transaction& transaction, RequestContext& context,
+                                     pb::InodeResponse& response) -> Status {
+    const InodeId inode_id{request.inode()};
+    ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+    if (request.should_open()) {
+      RETURN_IF_ERROR(
+          CheckAccess(context.credentials(), inode.attributes(), request.access_mask()));
+    }
+    std::optional<uint64_t> extents_offset;
+    if (request.has_extents_offset()) extents_offset = request.extents_offset();
+    pb::InodeState& state = *response.mutable_state();
+    RETURN_IF_ERROR(
+        DescribeInode(transaction, capabilities_, context, inode, state, extents_offset));
+    compactor_.ScheduleIfFragmented(inode);  // A failover may have lost the schedule.
+    if (!request.should_open()) return {};
+    GrantOpen(transaction, capabilities_, context, inode, state);
+    if ((request.access_mask() & W_OK) != 0) {
+      response.set_write_token(files_.IssueWriteToken(context.instance_id(), inode_id));
+    }
+    return {};
+  };
+  return executor_.ExecuteQuery<pb::InodeResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
+                                                             const pb::OpenStreamRequest& request) {
+  const auto body = [this, &request](Transaction& transaction, RequestContext& context,
+                                     pb::OpenStreamResponse& response) -> Status {
+    const InodeId inode_id{request.inode()};
+    ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    if (!S_ISREG(attributes.mode())) {
+      return MakeError(ErrorCode::kInvalidArgument, "inode={} with mode={:o} is not a regular file",
+                       inode_id, attributes.mode());
+    }
+    RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));
+    RETURN_IF_ERROR(streams_.CheckSpace());
+    ASSIGN_OR_RETURN(const pb::Capability capability,
+                     AcquireWriteCapability(transaction, context, inode_id));
+    streams_.OpenStream(transaction, context.session.grants, capability, inode,
+                        *response.mutable_stream());
+    if (ClearPrivilegeBits(context.credentials(), attributes)) {
+      attributes.set_ctime_ns(shard_.clock.GenerateTimestamp());
+      InodeTable::Store(transaction, inode);
+      RETURN_IF_ERROR(
+          transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, attributes)));
+    } else {
+      InodeTable::StoreSameVersion(transaction, inode);
+    }
+    if (capability == pb::CAPABILITY_SHARED_WRITE) {
+      *response.mutable_state()->mutable_attributes() = attributes;
+      return {};
+    }
+    return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
+  };
+  return executor_.ExecuteMutation<pb::OpenStreamResponse>(call, request.header(), body);
+}
+
+Result<pb::Capability> FileService::AcquireWriteCapability(Transaction& transaction,
+                                                           RequestContext& context,
+                                                           InodeId inode_id) {
+  if (const HeldGrant* grant =
+          capabilities_.FindGrant(context.instance_id(), MakeStreamKey(inode_id))) {
+    return MakeError(ErrorCode::kBusy, "instance_id={} already has stream_id={} on inode={}",
+                     context.instance_id(), grant->sequence, inode_id);
+  }
+  RETURN_IF_ERROR(context.revocations.CheckStreamsUnblocked(transaction, inode_id));
+  context.revocations.RevokeExclusiveWriter(inode_id);
+  context.revocations.RevokeReaders(inode_id);
+  RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+  if (!capabilities_.HasOtherWriter(context.instance_id(), inode_id) &&
+      !capabilities_.contention().IsContended(inode_id)) {
+    return pb::CAPABILITY_EXCLUSIVE_WRITE;
+  }
+  shard_.runtime.ReachTracePoint("capability.shared_write_granted");
+  if (capabilities_.HasOtherWriter(context.instance_id(), inode_id)) {
+    capabilities_.contention().MarkContended(inode_id);
+  }
+  return pb::CAPABILITY_SHARED_WRITE;
+}
+
+Result<HeldGrant*> FileService::GetWriteGrant(const RequestContext& context, InodeId inode_id,
+                                              StreamId stream_id) {
+  HeldGrant* grant = capabilities_.FindGrant(context.instance_id(), MakeStreamKey(inode_id));
+  if (grant != nullptr && StreamId{grant->sequence} == stream_id) return grant;
+  return MakeError(ErrorCode::kBadDescriptor, "instance_id={} has no stream_id={} on inode={}",
+                   context.instance_id(), stream_id, inode_id);
+}
+
+Task<Result<pb::AddSegmentsResponse>> FileService::AddSegments(
+    CallContext& call, const pb::AddSegmentsRequest& request) {
+  const auto body = [this, &request](Transaction& transaction, RequestContext& context,
+                                     pb::AddSegmentsResponse& response) -> Status {
+    const StreamId stream_id{request.stream_id()};
+    ASSIGN_OR_RETURN(HeldGrant * grant,
+                     GetWriteGrant(context, InodeId{request.inode()}, stream_id));
+    grant->is_writer_stalled = grant->is_revoked;
+    RETURN_IF_ERROR(streams_.CheckSpace());
+    ASSIGN_OR_RETURN(pb::StoredStream stream, StreamTable::LoadStream(transaction, stream_id));
+    std::vector<NodeId> avoided_nodes;
+    for (const uint32_t node : request.avoided_nodes()) {
+      if (avoided_nodes.size() < kMaxAvoidedNodeCount) avoided_nodes.push_back(NodeId{node});
+    }
+    const auto groups = shard_.map().ChooseWritableGroups(
+        shard_.runtime, PoolId::kData,
+        std::clamp(request.segment_count(), 1U, kMaxAddedSegmentCount), avoided_nodes);
+    return streams_.AddSegments(transaction, stream, groups, context.instance_id(),
+                                *response.mutable_segments());
+  };
+  return executor_.ExecuteMutation<pb::AddSegmentsResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
+    CallContext& call, const pb::CommitStreamRequest& request) {
+  const InodeId inode_id{request.inode()};
+  const StreamId stream_id{request.stream_id()};
+  const Epoch last_seen_epoch{request.header().epoch()};
+  // As the file's barrier, an epoch that does not exist would block every later grant.
+  if (request.should_close() && last_seen_epoch > shard_.map().epoch()) {
+    CO_RETURN_IF_ERROR(co_await shard_.map_follower.WaitForEpoch(last_seen_epoch, kEpochTimeout));
+  }
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::CommitStreamResponse& response) -> Status {
+    RETURN_IF_ERROR(GetWriteGrant(context, inode_id, stream_id));
+    if (!request.extents().empty()) {
+      context.revocations.RevokeReaders(inode_id);
+      RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+      if (capabilities_.HasOtherWriter(context.instance_id(), inode_id)) {
+        capabilities_.contention().MarkContended(inode_id);
+      }
+    }
+    ASSIGN_OR_RETURN(pb::StoredStream stream, StreamTable::LoadStream(transaction, stream_id));
+    ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id, LockMode::kNone));
+    if (request.is_append()) response.set_append_offset(inode.attributes().size());
+    RETURN_IF_ERROR(streams_.CommitStream(transaction, request, stream, inode));
+    if (request.should_close()) {
+      compactor_.ScheduleIfFragmented(inode);
+      transaction.OnCommit([this, &context, &request] {
+        capabilities_.ReportRelease(context.session.grants, InodeId{request.inode()},
+                                    Epoch{request.header().epoch()});
+      });
+    }
+    response.mutable_header()->mutable_changed_inodes()->AddAllocated(inode.release_attributes());
+    return {};
+  };
+  co_return co_await executor_.ExecuteMutation<pb::CommitStreamResponse>(call, request.header(),
+                                                                         body);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,75 @@
+#include "metadata/files/inode_describer.h"
+
+#include <sys/stat.h>
+
+#include "metadata/files/extent_table.h"
+#include "protocol/limits.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kFirstExtentCount = 32;
+constexpr int kExtentPageSize = 2048;
+
+Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
+                       std::optional<uint64_t> extents_offset, pb::InodeState& state) {
+  const int max_count = extents_offset ? kExtentPageSize : kFirstExtentCount;
+  state.set_extents_begin(std::min(extents_offset.value_or(0), kMaxFileSize));
+  state.set_extents_end(kMaxFileSize);
+  return VisitExtents(transaction, content, state.extents_begin(), [&](const pb::Extent& extent) {
+    if (state.extents_size() == max_count) {
+      state.set_extents_end(extent.offset());
+      return false;
+    }
+    *state.add_extents() = extent;
+    return true;
+  });
+}
+
+}  // namespace
+
+Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
+                     RequestContext& request, const pb::StoredInode& inode, pb::InodeState& state,
+                     std::optional<uint64_t> extents_offset) {
+  const pb::Attributes& attributes = inode.attributes();
+  const InodeId inode_id{attributes.inode()};
+  GrantHolder& holder = request.session.grants;
+  *state.mutable_attributes() = attributes;
+  if (S_ISDIR(attributes.mode())) {
+    capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_PERMISSIONS, Epoch{}, state);
+    if (inode.entry_count() == 0) capabilities.GrantComplete(transaction, holder, state);
+    return {};
+  }
+
+  const pb::Capability write_capability = capabilities.GetWriteCapability(inode_id);
+  if (write_capability != pb::CAPABILITY_NONE &&
+      capabilities.HasOtherWriter(holder.instance_id, inode_id)) {
+    capabilities.contention().MarkContended(inode_id);
+    request.revocations.RevokeExclusiveWriter(inode_id);
+    RETURN_IF_ERROR(request.revocations.CheckReleased(transaction));
+  }
+  if (S_ISLNK(attributes.mode())) state.set_symlink_target(inode.symlink_target());
+  if (S_ISREG(attributes.mode())) {
+    RETURN_IF_ERROR(DescribeExtents(transaction, inode.content(), extents_offset, state));
+  }
+  if (write_capability != pb::CAPABILITY_SHARED_WRITE) {
+    capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_READ,
+                              Epoch{inode.content().barrier_epoch()}, state);
+  }
+  return {};
+}
+
+bool HasOtherExclusiveWriter(CapabilityTable& capabilities, InstanceId requester_id,
+                             InodeId inode_id) {
+  return capabilities.GetWriteCapability(inode_id) == pb::CAPABILITY_EXCLUSIVE_WRITE &&
+         capabilities.HasOtherWriter(requester_id, inode_id);
+}
+
+void GrantOpen(Transaction& transaction, CapabilityTable& capabilities, RequestContext& request,
+               const pb::StoredInode& inode, pb::InodeState& state) {
+  if (!S_ISREG(inode.attributes().mode()) || !state.grants().empty()) return;
+  capabilities.GrantOnInode(transaction, request.session.grants, pb::CAPABILITY_OPEN,
+                            Epoch{inode.content().barrier_epoch()}, state);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,116 @@
+#include "metadata/files/segment_ledger.h"
+
+#include <algorithm>
+
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+// Transaction::AllocateId does not reach these two bits: that takes 35 years at a million ids a
+// second.
+constexpr int kEmbeddedTagShift = kShardShift - 2;
+constexpr uint64_t kEmbeddedTagMask = uint64_t{3} << kEmbeddedTagShift;
+
+Partition GetSegmentPartition(SegmentId segment_id) {
+  return {Table::kSegment, ToInteger(segment_id)};
+}
+
+bool IsNeeded(const pb::SegmentUsage& usage) {
+  return usage.is_registered() || usage.referenced_bytes() > 0;
+}
+
+}  // namespace
+
+SegmentId MakeEmbeddedSegmentId(InodeId inode_id, uint32_t index) {
+  return SegmentId{ToInteger(inode_id) | uint64_t{index + 1} << kEmbeddedTagShift};
+}
+
+std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id) {
+  if ((ToInteger(segment_id) & kEmbeddedTagMask) == 0) return std::nullopt;
+  return InodeId{ToInteger(segment_id) & ~kEmbeddedTagMask};
+}
+
+void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {
+  const SegmentId segment_id{grant.segment_id()};
+  pb::SegmentUsage& usage =
+      FindEmbeddingInode(segment_id) ? *content_.add_embedded_segments() : rows_[segment_id];
+  usage.set_segment_id(grant.segment_id());
+  usage.set_group_id(grant.group_id());
+  usage.set_is_registered(true);
+}
+
+Status SegmentLedger::DeregisterSegment(SegmentId segment_id, bool is_unused) {
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(segment_id));
+  usage->set_is_registered(false);
+  if (is_unused) unused_segment_ids_.push_back(segment_id);
+  return {};
+}
+
+Status SegmentLedger::AddReference(const pb::Extent& extent) {
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(SegmentId{extent.segment_id()}));
+  usage->set_referenced_bytes(usage->referenced_bytes() + extent.length());
+  usage->set_committed_length(
+      std::max(usage->committed_length(), extent.segment_offset() + extent.length()));
+  return {};
+}
+
+Status SegmentLedger::RemoveReference(const pb::Extent& extent) {
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(SegmentId{extent.segment_id()}));
+  usage->set_referenced_bytes(usage->referenced_bytes() - extent.length());
+  return {};
+}
+
+void SegmentLedger::MoveEmbeddedSegmentsToRows() {
+  for (const pb::SegmentUsage& usage : content_.embedded_segments()) {
+    rows_[SegmentId{usage.segment_id()}] = usage;
+  }
+  content_.clear_embedded_segments();
+}
+
+Result<pb::SegmentUsage*> SegmentLedger::FindUsage(SegmentId segment_id) {
+  for (pb::SegmentUsage& usage : *content_.mutable_embedded_segments()) {
+    if (SegmentId{usage.segment_id()} == segment_id) return &usage;
+  }
+  if (const auto position = rows_.find(segment_id); position != rows_.end()) {
+    return &position->second;
+  }
+  ASSIGN_OR_RETURN(auto usage,
+                   GetMessage<pb::SegmentUsage>(transaction_, GetSegmentPartition(segment_id), ""));
+  if (!usage) return nullptr;
+  return &(rows_[segment_id] = *std::move(usage));
+}
+
+Result<pb::SegmentUsage*> SegmentLedger::GetUsage(SegmentId segment_id) {
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, FindUsage(segment_id));
+  if (usage == nullptr) {
+    return MakeError(ErrorCode::kCorrupt, "segment_id={} has no usage record", segment_id);
+  }
+  return usage;
+}
+
+pb::StoredDeletion SegmentLedger::FlushChanges() {
+  pb::StoredDeletion deletion;
+  std::ranges::sort(unused_segment_ids_);
+  const auto try_release = [&](const pb::SegmentUsage& usage) {
+    if (IsNeeded(usage)) return false;
+    if (!std::ranges::binary_search(unused_segment_ids_, SegmentId{usage.segment_id()})) {
+      pb::SegmentUsage& segment = *deletion.add_segments();
+      segment.set_segment_id(usage.segment_id());
+      segment.set_group_id(usage.group_id());
+    }
+    return true;
+  };
+  auto& embedded = *content_.mutable_embedded_segments();
+  embedded.erase(std::remove_if(embedded.begin(), embedded.end(), try_release), embedded.end());
+  for (const auto& [segment_id, usage] : std::exchange(rows_, {})) {
+    if (try_release(usage)) {
+      transaction_.Delete(GetSegmentPartition(segment_id), "");
+    } else {
+      PutMessage(transaction_, GetSegmentPartition(segment_id), "", usage);
+    }
+  }
+  return deletion;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,46 @@
+// Reference accounting for the segments of files. A segment belongs to one file.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "proto/stored_file.pb.h"
+#include "shard/shard_store.h"
+
+namespace epochfs {
+
+// The segments granted at a file's creation have ids derived from its inode id, and their usage is
+// embedded in the inode. A small file therefore needs no row besides its inode and its entry.
+inline constexpr uint32_t kEmbeddedSegmentCount = 2;
+SegmentId MakeEmbeddedSegmentId(InodeId inode_id, uint32_t index);
+// Returns nullopt unless MakeEmbeddedSegmentId returned `segment_id`.
+std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id);
+
+// The segment usage of one file, as one transaction changes it.
+class SegmentLedger {
+ public:
+  SegmentLedger(Transaction& transaction, pb::FileContent& content)
+      : transaction_(transaction), content_(content) {}
+
+  void RegisterSegment(const pb::SegmentGrant& grant);
+  // A segment that `is_unused` and has no reference needs no deletion from storage.
+  Status DeregisterSegment(SegmentId segment_id, bool is_unused);
+  Status AddReference(const pb::Extent& extent);
+  Status RemoveReference(const pb::Extent& extent);
+  void MoveEmbeddedSegmentsToRows();
+  // Returns nullptr if the segment is neither registered nor referenced. The pointer is valid until
+  // the next call.
+  Result<pb::SegmentUsage*> FindUsage(SegmentId segment_id);
+
+  // Writes the rows, and returns the segments that must be deleted from storage.
+  [[nodiscard]] pb::StoredDeletion FlushChanges();
+
+ private:
+  Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
+
+  Transaction& transaction_;
+  pb::FileContent& content_;
+  absl::btree_map<SegmentId, pb::SegmentUsage> rows_;
+  absl::InlinedVector<SegmentId, kEmbeddedSegmentCount> unused_segment_ids_;
+};
+
+}  // namespace epochfs

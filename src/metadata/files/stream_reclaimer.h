@@ -1,0 +1,34 @@
+#pragma once
+
+#include "metadata/files/stream_table.h"
+#include "metadata/inode_table.h"
+
+namespace epochfs {
+
+// Closes the streams of blocklisted clients.
+class StreamReclaimer {
+ public:
+  StreamReclaimer(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
+                  StreamTable& streams)
+      : shard_(shard), inodes_(inodes), capabilities_(capabilities), streams_(streams) {}
+
+  // Commits every acknowledged write of the stream, raises the file's barrier to `blocklist_epoch`
+  // and ends the write grant. Requires that the shard rejects the writer's requests, and that the
+  // writer's cache grants have ended. After an error, the caller retries.
+  Task<Status> ReclaimStream(StreamId stream_id, Epoch blocklist_epoch);
+
+ private:
+  static constexpr uint64_t kMaxRecoveryCount = 256;
+
+  // Adds the writes after the stream's last commit to `commit`.
+  Task<Status> RecoverWrites(const pb::StoredStream& stream, Epoch blocklist_epoch,
+                             pb::CommitStreamRequest& commit);
+
+  const ShardContext& shard_;
+  InodeTable& inodes_;
+  CapabilityTable& capabilities_;
+  StreamTable& streams_;
+  Semaphore recovery_permits_{kMaxRecoveryCount};
+};
+
+}  // namespace epochfs

@@ -1,0 +1,230 @@
+#include "metadata/files/stream_table.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "map/segment_grant.h"
+#include "metadata/inode_table.h"
+#include "metadata/sessions/session_table.h"
+#include "protocol/limits.h"
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+// The keys are stream ids.
+constexpr Partition kStreamPartition{Table::kStream};
+constexpr size_t kMaxRegisteredSegmentCount = 16384;
+
+void StoreStream(Transaction& transaction, const pb::StoredStream& stream) {
+  PutMessage(transaction, kStreamPartition, EncodeKey(stream.stream_id()), stream);
+}
+
+void RaiseBarrier(pb::StoredInode& inode, uint64_t epoch) {
+  inode.mutable_content()->set_barrier_epoch(std::max(inode.content().barrier_epoch(), epoch));
+}
+
+auto FindSegmentPosition(const SegmentGrants& segments, uint64_t segment_id) {
+  return std::partition_point(segments.begin(), segments.end(), [&](const pb::SegmentGrant& grant) {
+    return grant.segment_id() < segment_id;
+  });
+}
+
+// Returns the registered segment of `extent`, whose offset is relative to `base_offset`.
+Result<const pb::SegmentGrant*> ValidateExtent(const pb::StoredStream& stream,
+                                               const pb::Extent& extent, uint64_t base_offset) {
+  const auto segment = FindSegmentPosition(stream.segments(), extent.segment_id());
+  if (segment == stream.segments().end() || segment->segment_id() != extent.segment_id() ||
+      segment->group_id() != extent.group_id()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "segment_id={} in group_id={} is not registered for stream_id={}",
+                     extent.segment_id(), extent.group_id(), stream.stream_id());
+  }
+  if (extent.length() == 0 || extent.segment_offset() > kMaxFileSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "extent has length={} and segment_offset={}",
+                     extent.length(), extent.segment_offset());
+  }
+  if (std::max(extent.offset(), extent.length()) > kMaxFileSize ||
+      base_offset + extent.offset() + extent.length() > kMaxFileSize) {
+    return MakeError(ErrorCode::kFileTooLarge,
+                     "extent with offset={} and length={} exceeds the file size limit of {} bytes",
+                     base_offset + extent.offset(), extent.length(), kMaxFileSize);
+  }
+  return &*segment;
+}
+
+Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream& stream,
+                   pb::StoredInode& inode, ContentEditor& editor) {
+  if (commit.is_append() && stream.capability() != pb::CAPABILITY_SHARED_WRITE) {
+    return MakeError(ErrorCode::kInvalidArgument, "is_append is set, but stream_id={} is exclusive",
+                     stream.stream_id());
+  }
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  const uint64_t base_offset = commit.is_append() ? attributes.size() : 0;
+  for (pb::Extent extent : commit.extents()) {
+    ASSIGN_OR_RETURN(const pb::SegmentGrant* segment, ValidateExtent(stream, extent, base_offset));
+    RaiseBarrier(inode, segment->epoch());
+    extent.set_offset(base_offset + extent.offset());
+    RETURN_IF_ERROR(editor.InsertExtent(extent));
+  }
+  attributes.set_content_version(attributes.content_version() + 1);
+  attributes.set_mtime_ns(commit.mtime_ns());
+  attributes.set_ctime_ns(std::max(attributes.ctime_ns(), commit.mtime_ns()));
+  return {};
+}
+
+Status DeregisterFinishedSegments(const pb::CommitStreamRequest& commit, pb::StoredStream& stream,
+                                  SegmentLedger& ledger) {
+  SegmentGrants& segments = *stream.mutable_segments();
+  for (const uint64_t segment_id : commit.finished_segments()) {
+    const auto segment = FindSegmentPosition(segments, segment_id);
+    if (segment == segments.cend() || segment->segment_id() != segment_id) continue;
+    segments.erase(segment);
+    RETURN_IF_ERROR(ledger.DeregisterSegment(SegmentId{segment_id}, /*is_unused=*/false));
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> StreamTable::LoadWriteGrants(SessionTable& sessions) {
+  return ScanPartition(
+      shard_.store, kStreamPartition,
+      [this, &sessions](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(const auto stream, ParseValue<pb::StoredStream>(value));
+        if (const SessionPointer session = sessions.FindSession(InstanceId{stream.instance_id()})) {
+          capabilities_.AddGrant(session->grants, MakeStreamKey(InodeId{stream.inode()}),
+                                 stream.capability(), stream.stream_id());
+        }
+        return {};
+      });
+}
+
+Result<std::optional<pb::StoredStream>> StreamTable::FindStream(Transaction& transaction,
+                                                                StreamId stream_id) {
+  return GetMessage<pb::StoredStream>(transaction, kStreamPartition, EncodeKey(stream_id));
+}
+
+Result<pb::StoredStream> StreamTable::LoadStream(Transaction& transaction, StreamId stream_id) {
+  ASSIGN_OR_RETURN(auto stream, FindStream(transaction, stream_id));
+  if (!stream) return MakeError(ErrorCode::kBadDescriptor, "stream_id={} is not open", stream_id);
+  return *std::move(stream);
+}
+
+Status StreamTable::CheckSpace() const {
+  if (!shard_.map().pool(PoolId::kData).is_full()) return {};
+  return MakeError(ErrorCode::kNoSpace, "the data pool is full at epoch={}", shard_.map().epoch());
+}
+
+void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
+                             pb::Capability capability, pb::StoredInode& inode,
+                             pb::StreamGrant& grant) {
+  const InodeId inode_id{inode.attributes().inode()};
+  const uint64_t stream_id = transaction.AllocateId();
+  pb::StoredStream stream;
+  stream.set_stream_id(stream_id);
+  stream.set_inode(ToInteger(inode_id));
+  stream.set_instance_id(ToInteger(holder.instance_id));
+  stream.set_capability(capability);
+
+  // Without a writable group the stream starts empty, and its writer asks for segments.
+  ContentEditor editor(transaction, deletions_, inode);
+  for (const ReplicaGroup* group :
+       shard_.map().ChooseWritableGroups(shard_.runtime, PoolId::kData, kEmbeddedSegmentCount)) {
+    const SegmentId segment_id = inode.attributes().version() == 0
+                                     ? MakeEmbeddedSegmentId(inode_id, grant.segments_size())
+                                     : MakeSegmentId(shard_.shard_id, transaction.AllocateId());
+    pb::SegmentGrant& segment = *grant.add_segments();
+    segment = RegisterSegment(stream, editor.segments(), segment_id, *group, holder.instance_id);
+    RaiseBarrier(inode, segment.epoch());
+  }
+  editor.FlushChanges();
+  StoreStream(transaction, stream);
+
+  const Epoch barrier_epoch = capabilities_.GetBarrierEpoch(Epoch{inode.content().barrier_epoch()});
+  grant.set_capability(capability);
+  grant.set_stream_id(stream_id);
+  grant.set_barrier_epoch(ToInteger(barrier_epoch));
+  transaction.OnCommit([this, &holder, inode_id, capability, stream_id, barrier_epoch] {
+    capabilities_.ReportGrant(holder, inode_id, barrier_epoch);
+    capabilities_.AddGrant(holder, MakeStreamKey(inode_id), capability, stream_id);
+  });
+}
+
+Status StreamTable::AddSegments(Transaction& transaction, pb::StoredStream& stream,
+                                std::span<const ReplicaGroup* const> groups, InstanceId writer_id,
+                                SegmentGrants& grants) {
+  if (groups.empty()) {
+    return MakeError(ErrorCode::kUnavailable, "the data pool has no writable group at epoch={}",
+                     shard_.map().epoch());
+  }
+  // The recovery of a stream that is at the limit must still get segments.
+  if (writer_id == InstanceId{stream.instance_id()} &&
+      stream.segments().size() + groups.size() > kMaxRegisteredSegmentCount) {
+    return MakeError(ErrorCode::kTooLarge, "stream_id={} would exceed {} uncommitted segments",
+                     stream.stream_id(), kMaxRegisteredSegmentCount);
+  }
+  pb::FileContent unchanged_content;  // Only embedded segments change the inode.
+  SegmentLedger ledger(transaction, unchanged_content);
+  for (const ReplicaGroup* group : groups) {
+    const SegmentId segment_id = MakeSegmentId(shard_.shard_id, transaction.AllocateId());
+    *grants.Add() = RegisterSegment(stream, ledger, segment_id, *group, writer_id);
+  }
+  deletions_.EnqueueDeletion(transaction, ledger.FlushChanges());
+  StoreStream(transaction, stream);
+  return {};
+}
+
+pb::SegmentGrant StreamTable::RegisterSegment(pb::StoredStream& stream, SegmentLedger& ledger,
+                                              SegmentId segment_id, const ReplicaGroup& group,
+                                              InstanceId writer_id) const {
+  pb::SegmentGrant grant = IssueSegmentGrant(shard_.keyring, segment_id, group, writer_id);
+  ledger.RegisterSegment(grant);
+  SegmentGrants& segments = *stream.mutable_segments();
+  const auto index = FindSegmentPosition(segments, grant.segment_id()) - segments.cbegin();
+  (*segments.Add() = grant).clear_token();
+  std::rotate(segments.pointer_begin() + index, segments.pointer_end() - 1, segments.pointer_end());
+  return grant;
+}
+
+Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
+                                 pb::StoredStream& stream, pb::StoredInode& inode) {
+  const bool has_writes = !commit.extents().empty();
+  ContentEditor editor(transaction, deletions_, inode);
+  if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, inode, editor));
+  if (commit.should_close()) {
+    RaiseBarrier(inode, commit.header().epoch());
+    const auto& unused_ids = commit.unused_segments();
+    RETURN_IF_ERROR(CloseStream(transaction, stream, editor.segments(),
+                                std::span(unused_ids.data(), unused_ids.size())));
+  } else {
+    stream.set_committed_sequence(std::max(stream.committed_sequence(), commit.through_sequence()));
+    RETURN_IF_ERROR(DeregisterFinishedSegments(commit, stream, editor.segments()));
+    StoreStream(transaction, stream);
+  }
+  editor.FlushChanges();
+  if (!has_writes) {
+    InodeTable::StoreSameVersion(transaction, inode);
+    return {};
+  }
+  InodeTable::Store(transaction, inode);
+  return transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::WRITE, inode.attributes()));
+}
+
+Status StreamTable::CloseStream(Transaction& transaction, const pb::StoredStream& stream,
+                                SegmentLedger& ledger,
+                                std::span<const uint64_t> unused_segment_ids) {
+  const absl::flat_hash_set<uint64_t> unused_ids(unused_segment_ids.begin(),
+                                                 unused_segment_ids.end());
+  for (const pb::SegmentGrant& segment : stream.segments()) {
+    RETURN_IF_ERROR(ledger.DeregisterSegment(SegmentId{segment.segment_id()},
+                                             unused_ids.contains(segment.segment_id())));
+  }
+  transaction.Delete(kStreamPartition, EncodeKey(stream.stream_id()));
+  transaction.OnCommit(
+      [this, instance_id = InstanceId{stream.instance_id()}, inode_id = InodeId{stream.inode()}] {
+        capabilities_.RemoveGrant(instance_id, MakeStreamKey(inode_id));
+      });
+  return {};
+}
+
+}  // namespace epochfs

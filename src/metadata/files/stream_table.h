@@ -1,0 +1,53 @@
+#pragma once
+
+#include "metadata/capabilities/capability_table.h"
+#include "metadata/files/content_editor.h"
+
+namespace epochfs {
+
+class SessionTable;
+
+using SegmentGrants = google::protobuf::RepeatedPtrField<pb::SegmentGrant>;
+
+// The open streams of one shard's files, and their registered segments.
+// Invariant: a client's stream has a row exactly while the capability table has its write grant.
+class StreamTable {
+ public:
+  StreamTable(const ShardContext& shard, CapabilityTable& capabilities, DeletionQueue& deletions)
+      : shard_(shard), capabilities_(capabilities), deletions_(deletions) {}
+
+  // Restores the write grants of the loaded `sessions`.
+  Task<Status> LoadWriteGrants(SessionTable& sessions);
+  static Result<std::optional<pb::StoredStream>> FindStream(Transaction& transaction,
+                                                            StreamId stream_id);
+  // Fails with kBadDescriptor if the stream is not open.
+  static Result<pb::StoredStream> LoadStream(Transaction& transaction, StreamId stream_id);
+
+  // Fails with kNoSpace if the data pool is full.
+  Status CheckSpace() const;
+  // Opens a stream without checking for conflicts. The caller stores `inode`, which is new if its
+  // version is 0.
+  void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
+                  pb::StoredInode& inode, pb::StreamGrant& grant);
+  // Registers a segment in each of `groups`, and adds its grant for `writer_id` to `grants`.
+  Status AddSegments(Transaction& transaction, pb::StoredStream& stream,
+                     std::span<const ReplicaGroup* const> groups, InstanceId writer_id,
+                     SegmentGrants& grants);
+  // Validates and applies `commit`, stores `inode`, and adds a feed record if it has extents.
+  Status CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
+                      pb::StoredStream& stream, pb::StoredInode& inode);
+  // Deregisters the stream's segments, and deletes its row and its write grant.
+  Status CloseStream(Transaction& transaction, const pb::StoredStream& stream,
+                     SegmentLedger& ledger, std::span<const uint64_t> unused_segment_ids = {});
+
+ private:
+  pb::SegmentGrant RegisterSegment(pb::StoredStream& stream, SegmentLedger& ledger,
+                                   SegmentId segment_id, const ReplicaGroup& group,
+                                   InstanceId writer_id) const;
+
+  const ShardContext& shard_;
+  CapabilityTable& capabilities_;
+  DeletionQueue& deletions_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,99 @@
+#include "metadata/sessions/session_monitor.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kTickInterval = 500ms;
+constexpr Duration kEvictionTimeout = kSessionLease + 2s;
+// For a writer that keeps asking for segments, because its last writes do not finish.
+constexpr Duration kActiveWriterTimeout = 60s;
+
+}  // namespace
+
+Task<> SessionMonitor::Run() {
+  TaskScope blocklist_request;
+  while (true) {
+    co_await shard_.runtime.Sleep(kTickInterval);
+    if (sessions_.sessions().empty()) continue;
+    std::ignore = co_await shard_.store.Execute([](Transaction&) { return Status{}; });
+
+    const ClusterMap& map = shard_.map();
+    const bool is_storage_available =
+        map.pool(PoolId::kData).is_full() ||
+        map.ChooseWritableGroup(shard_.runtime, PoolId::kData) != nullptr;
+    std::vector<InstanceId> overdue_ids;
+    for (const auto& [instance_id, session] : sessions_.sessions()) {
+      if (session->is_evicted) continue;
+      capabilities_.RecallGrants(session->grants);
+      const bool has_missed_lease = AdvanceLeaseTimer(*session);
+      if (AdvanceRevocationTimers(*session, is_storage_available) || has_missed_lease) {
+        overdue_ids.push_back(instance_id);
+      }
+    }
+    if (!overdue_ids.empty() && blocklist_request.empty()) {
+      blocklist_request.Spawn(BlocklistInstances(std::move(overdue_ids)));
+    }
+  }
+}
+
+bool SessionMonitor::AdvanceLeaseTimer(Session& session) {
+  session.idle_duration += kTickInterval;
+  if (session.idle_duration <= kEvictionTimeout) return false;
+  // The cache grants end without the map service, which may be unavailable.
+  if (session.state != SessionState::kExpired) {
+    shard_.runtime.ReachTracePoint("session.lease_expired");
+    LOG(kWarning, "instance_id={} missed its lease on shard={}", session.instance_id(),
+        shard_.shard_id);
+    sessions_.ExpireSession(session);
+  }
+  return true;
+}
+
+bool SessionMonitor::AdvanceRevocationTimers(Session& session, bool is_storage_available) {
+  bool is_overdue = false;
+  for (HeldGrant& grant : session.grants.revoked_grants) {
+    if (IsWriteCapability(grant.capability) &&
+        (!is_storage_available || session.committing_streams.contains(StreamId{grant.sequence}))) {
+      continue;
+    }
+    const Duration timeout = grant.is_writer_stalled ? kActiveWriterTimeout : kEvictionTimeout;
+    if (grant.revocation_age == timeout && !is_overdue) {
+      LOG(kWarning, "instance_id={} ignores the revocation of {} on inode={}",
+          session.instance_id(), pb::Capability_Name(grant.capability), grant.key->inode_id);
+    }
+    grant.revocation_age += kTickInterval;
+    is_overdue |= grant.revocation_age > timeout;
+  }
+  return is_overdue;
+}
+
+Task<> SessionMonitor::BlocklistInstances(std::vector<InstanceId> instance_ids) {
+  std::vector<InstanceId> established_ids;
+  for (const InstanceId instance_id : instance_ids) {
+    const SessionPointer session = sessions_.FindSession(instance_id);
+    if (session == nullptr) continue;
+    if (session->is_established) {
+      established_ids.push_back(instance_id);
+      continue;
+    }
+    // The client may be healthy and unaware of this session.
+    std::ignore = co_await shard_.store.Execute([&](Transaction& transaction) {
+      if (session->state != SessionState::kExpired) return Status{};
+      return sessions_.RemoveSession(transaction, *session);
+    });
+  }
+  if (established_ids.empty()) co_return;
+
+  // A short timeout lets a later tick omit the clients that have returned during an outage.
+  pb::BlocklistRequest request;
+  for (const InstanceId id : established_ids) request.add_instance_ids(ToInteger(id));
+  const auto response = co_await shard_.map_service.Call(kBlocklist, std::move(request), 2s);
+  if (!response) {
+    LOG(kWarning, "shard={} cannot blocklist client_count={}: {}", shard_.shard_id,
+        established_ids.size(), response.error().message);
+    co_return;
+  }
+  co_await shard_.map_follower.WaitForEpoch(Epoch{response->epoch()});
+}
+
+}  // namespace epochfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "metadata/sessions/session_table.h"
+
+namespace epochfs {
+
+// Blocklists the clients that miss their lease or ignore a revocation, and recalls excess grants.
+//
+// It measures time in ticks of nominal length, each of which requires a working journal. A paused
+// or overloaded server and a storage outage therefore stop its clock, and evict nobody.
+class SessionMonitor {
+ public:
+  SessionMonitor(const ShardContext& shard, SessionTable& sessions, CapabilityTable& capabilities)
+      : shard_(shard), sessions_(sessions), capabilities_(capabilities) {}
+
+  // Runs until it is cancelled.
+  Task<> Run();
+
+ private:
+  // Each advances the timers of `session` by one tick, and returns whether it must be evicted.
+  bool AdvanceLeaseTimer(Session& session);
+  static bool AdvanceRevocationTimers(Session& session, bool is_storage_available);
+  Task<> BlocklistInstances(std::vector<InstanceId> instance_ids);
+
+  const ShardContext& shard_;
+  SessionTable& sessions_;
+  CapabilityTable& capabilities_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,131 @@
+#include "metadata/sessions/session_service.h"
+
+#include "protocol/metadata_methods.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kPollDuration = kSessionLease / 4;
+// A renewal waits for the journal, which the polls of a burst of revocations should not.
+constexpr Duration kMinRenewalInterval = 1s;
+constexpr int kMaxRevocationsPerPoll = 4096;
+
+Status ConfirmRevocations(GrantHolder& holder, uint64_t received_count) {
+  const uint64_t total_count = holder.confirmed_revocation_count + holder.revocations.size();
+  if (received_count > total_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "received_revocation_count={} exceeds the {} revocations of the session",
+                     received_count, total_count);
+  }
+  for (; holder.confirmed_revocation_count < received_count; ++holder.confirmed_revocation_count) {
+    holder.revocations.pop_front();
+  }
+  return {};
+}
+
+}  // namespace
+
+void SessionService::RegisterMethods(const ShardRoutes<SessionService>& routes) {
+  routes.Add(metadata_methods::kOpenSession, &SessionService::OpenSession);
+  routes.Add(metadata_methods::kPollSession, &SessionService::PollSession);
+  routes.Add(metadata_methods::kReleaseGrants, &SessionService::ReleaseGrants);
+  routes.Add(metadata_methods::kCloseSession, &SessionService::CloseSession);
+  routes.Add(metadata_methods::kConfirmEviction, &SessionService::ConfirmEviction);
+}
+
+Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
+    CallContext& call, const pb::OpenSessionRequest& request) {
+  if (call.instance_id == InstanceId{}) {
+    co_return MakeError(ErrorCode::kNotPermitted, "OpenSession requires a registered instance");
+  }
+  // A delayed request from before the takeover does not prove that the client dropped its grants.
+  if (Epoch{request.epoch()} < shard_.takeover_epoch) {
+    co_return MakeError(ErrorCode::kWrongServer, "epoch={} precedes takeover_epoch={} of shard={}",
+                        request.epoch(), shard_.takeover_epoch, shard_.shard_id);
+  }
+  pb::OpenSessionResponse response;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(const uint64_t session_id,
+                     sessions_.OpenSession(transaction, call.instance_id, request));
+    response.set_session_id(session_id);
+    return {};
+  }));
+  response.set_lease_ns(kSessionLease.count());
+  executor_.FillResponseHeader(Epoch{request.epoch()}, *response.mutable_header());
+  co_return response;
+}
+
+Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
+    CallContext& call, const pb::PollSessionRequest& request) {
+  const TimePoint arrival_time = shard_.runtime.GetTime();
+  const uint64_t session_id = request.header().session_id();
+  CO_ASSIGN_OR_RETURN(const SessionPointer session, executor_.AdmitRequest(call, request.header()));
+  GrantHolder& grants = session->grants;
+  CO_RETURN_IF_ERROR(ConfirmRevocations(grants, request.received_revocation_count()));
+  const uint64_t poll_number = ++session->poll_count;
+  grants.poll_wakeup.NotifyAll();
+  CO_RETURN_IF_ERROR(co_await RenewLeaseIfDue(*session, session_id));
+
+  if (!request.is_immediate() && grants.revocations.empty() && poll_number == session->poll_count) {
+    co_await shard_.runtime.WaitUntil(grants.poll_wakeup, arrival_time + kPollDuration);
+    co_await shard_.runtime.WaitForIdle();  // Collects the revocations of concurrent requests.
+  }
+  CO_RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), session_id));
+
+  pb::PollSessionResponse response;
+  response.set_lease_ns(lease.count());
+  // Otherwise a later poll has overtaken this one.
+  if (request.received_revocation_count() == grants.confirmed_revocation_count) {
+    for (const pb::Revocation& revocation : grants.revocations) {
+      *response.add_revocations() = revocation;
+      if (response.revocations_size() == kMaxRevocationsPerPoll) break;
+    }
+  }
+  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  co_return response;
+}
+
+Task<Status> SessionService::RenewLeaseIfDue(Session& session, uint64_t session_id) {
+  const TimePoint expiry = shard_.runtime.GetTime() + kSessionLease;
+  if (expiry < session.confirmed_lease_expiry + kMinRenewalInterval) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
+    transaction.OnCommit([&] { sessions_.RenewLease(session); });
+    return sessions_.CheckConnected(session.instance_id(), &session, session_id);
+  }));
+  session.confirmed_lease_expiry = std::max(session.confirmed_lease_expiry, expiry);
+  co_return Status{};
+}
+
+Task<Result<pb::EmptyResponse>> SessionService::ReleaseGrants(CallContext& call,
+                                                              const pb::EmptyRequest& request) {
+  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
+  pb::EmptyResponse response;
+  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  co_return response;
+}
+
+Task<Result<pb::EmptyResponse>> SessionService::CloseSession(CallContext& call,
+                                                             const pb::EmptyRequest& request) {
+  // The session need not be connected, so a retry after a failover also closes it.
+  const uint64_t session_id = request.header().session_id();
+  const SessionPointer session = sessions_.FindSession(call.instance_id);
+  if (session == nullptr || session->session_id != session_id || session->is_evicted) {
+    CO_RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, nullptr, session_id));
+  }
+  CO_RETURN_IF_ERROR(co_await locks_.RemoveSessionLocks(*session));
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute(
+      [&](Transaction& transaction) { return sessions_.RemoveSession(transaction, *session); }));
+  co_return pb::EmptyResponse();
+}
+
+Task<Result<pb::EmptyResponse>> SessionService::ConfirmEviction(
+    CallContext& call, const pb::ConfirmEvictionRequest& /*request*/) {
+  // The sender may have seen its blocklist entry before this shard.
+  if (const SessionPointer session = sessions_.FindSession(call.instance_id)) {
+    shard_.runtime.ReachTracePoint("eviction.confirmed");
+    sessions_.ExpireSession(*session);
+  }
+  co_return pb::EmptyResponse();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "metadata/files/lock_table.h"
+#include "metadata/sessions/request_executor.h"
+#include "metadata/sessions/session_table.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+// Serves the session methods of proto/metadata.proto.
+class SessionService {
+ public:
+  SessionService(const ShardContext& shard, SessionTable& sessions, RequestExecutor& executor,
+                 LockTable& locks)
+      : shard_(shard), sessions_(sessions), executor_(executor), locks_(locks) {}
+
+  static void RegisterMethods(const ShardRoutes<SessionService>& routes);
+
+ private:
+  Task<Result<pb::OpenSessionResponse>> OpenSession(CallContext& call,
+                                                    const pb::OpenSessionRequest& request);
+  Task<Result<pb::PollSessionResponse>> PollSession(CallContext& call,
+                                                    const pb::PollSessionRequest& request);
+  Task<Result<pb::EmptyResponse>> ReleaseGrants(CallContext& call, const pb::EmptyRequest& request);
+  Task<Result<pb::EmptyResponse>> CloseSession(CallContext& call, const pb::EmptyRequest& request);
+  Task<Result<pb::EmptyResponse>> ConfirmEviction(CallContext& call,
+                                                  const pb::ConfirmEvictionRequest& request);
+
+  Task<Status> RenewLeaseIfDue(Session& session, uint64_t session_id);
+
+  const ShardContext& shard_;
+  SessionTable& sessions_;
+  RequestExecutor& executor_;
+  LockTable& locks_;
+};
+
+}  // namespace epochfs

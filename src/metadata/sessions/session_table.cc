@@ -1,0 +1,135 @@
+#include "metadata/sessions/session_table.h"
+
+#include "base/metrics.h"
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+// Maps an instance id to its latest session id.
+constexpr Partition kSessionPartition{Table::kSession};
+
+const Gauge kSessionCount("epochfs_metadata_sessions", "Client sessions of the active shards.");
+
+}  // namespace
+
+SessionTable::~SessionTable() { kSessionCount.Add(-std::ssize(sessions_)); }
+
+Task<Status> SessionTable::LoadSessions() {
+  CO_RETURN_IF_ERROR(co_await ScanPartition(
+      shard_.store, kSessionPartition, [this](std::string_view key, std::string_view value) {
+        Session& session = FindOrAddSession(InstanceId{DecodeKey(key)});
+        session.session_id = DecodeKey(value);
+        session.state = SessionState::kRestored;
+        session.is_established = true;
+        RenewLease(session);  // The previous instance may have renewed it until now.
+        capabilities_.AddUnknownHolder();
+        return Status{};
+      }));
+  co_return co_await ScanPartition(
+      shard_.store, RequestResults::kPartition,
+      [this](std::string_view key, std::string_view value) {
+        sessions_.at(RequestResults::GetRowOwner(key))->results.RestoreRow(key, value);
+        return Status{};
+      });
+}
+
+SessionPointer SessionTable::FindSession(InstanceId instance_id) const {
+  const auto position = sessions_.find(instance_id);
+  return position == sessions_.end() ? nullptr : position->second;
+}
+
+Status SessionTable::CheckNotBlocklisted(InstanceId instance_id) const {
+  if (!shard_.map().IsBlocklisted(instance_id)) return {};
+  return MakeError(ErrorCode::kBlocklisted, "instance_id={} is blocklisted at epoch={}",
+                   instance_id, shard_.map().epoch());
+}
+
+Status SessionTable::CheckConnected(InstanceId instance_id, const Session* session,
+                                    uint64_t session_id) const {
+  if (session != nullptr && session->state == SessionState::kConnected &&
+      session->session_id == session_id && !session->is_evicted) {
+    return {};
+  }
+  RETURN_IF_ERROR(CheckNotBlocklisted(instance_id));
+  return MakeError(ErrorCode::kNoSession, "session_id={} of instance_id={} is not open on shard={}",
+                   session_id, instance_id, shard_.shard_id);
+}
+
+Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId instance_id,
+                                           const pb::OpenSessionRequest& request) {
+  RETURN_IF_ERROR(CheckNotBlocklisted(instance_id));
+  const SessionPointer session = FindSession(instance_id);
+  const bool is_connected = session != nullptr && session->state == SessionState::kConnected;
+  const uint64_t session_id = is_connected ? session->session_id : transaction.AllocateId();
+  if (!is_connected) {
+    transaction.Put(kSessionPartition, EncodeKey(instance_id), EncodeKey(session_id));
+  }
+  transaction.OnCommit([this, instance_id, session_id, &request] {
+    ConnectSession(FindOrAddSession(instance_id), session_id, request);
+  });
+  return session_id;
+}
+
+void SessionTable::ConnectSession(Session& session, uint64_t session_id,
+                                  const pb::OpenSessionRequest& request) {
+  if (session.state != SessionState::kConnected) {
+    ExpireSession(session);
+    session.session_id = session_id;
+    session.state = SessionState::kConnected;
+    session.poll_count = 0;
+  }
+  // After the first poll, this is a late duplicate that may name files which are closed by now.
+  if (session.poll_count == 0) {
+    for (const uint64_t inode : request.open_inodes()) {
+      capabilities_.AddGrant(session.grants, {pb::CAPABILITY_OPEN, InodeId{inode}},
+                             pb::CAPABILITY_OPEN, /*sequence=*/1);
+    }
+  }
+  session.results.ConfirmThrough(request.confirmed_request_id());
+  RenewLease(session);
+}
+
+void SessionTable::RenewLease(Session& session) const {
+  session.lease_expiry = shard_.runtime.GetTime() + kSessionLease;
+  session.idle_duration = {};
+}
+
+void SessionTable::ExpireSession(Session& session) {
+  if (session.state == SessionState::kClosed) return;
+  capabilities_.ResetHolder(session.grants);
+  if (std::exchange(session.state, SessionState::kExpired) == SessionState::kRestored) {
+    capabilities_.RemoveUnknownHolder();
+  }
+}
+
+Status SessionTable::RemoveSession(Transaction& transaction, Session& session) {
+  if (session.state == SessionState::kClosed) return {};
+  const size_t stream_count = session.grants.ListWriteGrants().size();
+  if (stream_count > 0 || !session.locked_inodes.empty()) {
+    return MakeError(ErrorCode::kBusy, "instance_id={} has stream_count={} locked_file_count={}",
+                     session.instance_id(), stream_count, session.locked_inodes.size());
+  }
+  transaction.Delete(kSessionPartition, EncodeKey(session.instance_id()));
+  session.results.DeleteRows(transaction);
+  transaction.OnCommit([this, &session] {
+    ExpireSession(session);
+    session.state = SessionState::kClosed;
+    sessions_.erase(session.instance_id());
+    capabilities_.SetHolderCount(sessions_.size());
+    kSessionCount.Add(-1);
+  });
+  return {};
+}
+
+Session& SessionTable::FindOrAddSession(InstanceId instance_id) {
+  SessionPointer& session = sessions_[instance_id];
+  if (session == nullptr) {
+    session = std::make_shared<Session>(instance_id);
+    capabilities_.SetHolderCount(sessions_.size());
+    kSessionCount.Add(1);
+  }
+  return *session;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "metadata/capabilities/capability_table.h"
+#include "metadata/sessions/session.h"
+#include "shard/shard_context.h"
+
+namespace epochfs {
+
+inline constexpr Duration kSessionLease = 10s;
+
+// The sessions of one shard. Their ids and request results are journaled.
+class SessionTable {
+ public:
+  using Sessions = absl::btree_map<InstanceId, SessionPointer>;
+
+  SessionTable(const ShardContext& shard, CapabilityTable& capabilities)
+      : shard_(shard), capabilities_(capabilities) {}
+  ~SessionTable();
+
+  // Restores the journaled sessions, which opens the reconnect window.
+  Task<Status> LoadSessions();
+
+  const Sessions& sessions() const { return sessions_; }
+  // Returns nullptr if the instance has no session.
+  SessionPointer FindSession(InstanceId instance_id) const;
+  Status CheckNotBlocklisted(InstanceId instance_id) const;
+  // Fails with kBlocklisted, or with kNoSession unless `session` is connected as `session_id`.
+  Status CheckConnected(InstanceId instance_id, const Session* session, uint64_t session_id) const;
+
+  // Connects the instance under a new session id, unless it is connected, and renews its lease.
+  // Returns the session id.
+  Result<uint64_t> OpenSession(Transaction& transaction, InstanceId instance_id,
+                               const pb::OpenSessionRequest& request);
+  void RenewLease(Session& session) const;
+  // Ends all but the write grants. Requires that the client has stopped using them.
+  void ExpireSession(Session& session);
+  // Fails with kBusy while the session has a stream or a lock.
+  Status RemoveSession(Transaction& transaction, Session& session);
+
+ private:
+  Session& FindOrAddSession(InstanceId instance_id);
+  void ConnectSession(Session& session, uint64_t session_id, const pb::OpenSessionRequest& request);
+
+  const ShardContext& shard_;
+  CapabilityTable& capabilities_;
+  Sessions sessions_;
+};
+
+}  // namespace epochfs
