@@ -30,7 +30,6 @@ InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint3
   const InodeId inode_id = MakeInodeId(shard_id, transaction.AllocateId());
   const uint64_t owner = ToInteger(inode_id);
   if (S_ISDIR(mode)) transaction.DeclareNew({Table::kDirectoryEntry, owner});
-  if (S_ISREG(mode)) transaction.DeclareNew({Table::kExtent, owner});
   return inode_id;
 }
 

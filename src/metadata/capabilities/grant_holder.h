@@ -17,7 +17,7 @@ namespace epochfs {
 struct GrantKey {
   pb::Capability capability{};
   InodeId inode_id{};
-  std::string name;  // CAPABILITY_LOOKUP only.
+  std::string name{};  // CAPABILITY_LOOKUP only.
 
   bool operator==(const GrantKey&) const = default;
   template <typename State>

@@ -75,8 +75,7 @@ Status ContentEditor::RemoveOverlap(const pb::Extent& extent, uint64_t begin_off
 }
 
 void ContentEditor::FlushChanges() {
-  const pb::StoredDeletion deletion = segments_.FlushChanges();
-  if (!deletion.segments().empty()) deletions_.EnqueueDeletion(transaction_, deletion);
+  deletions_.EnqueueDeletion(transaction_, segments_.FlushChanges());
 }
 
 }  // namespace epochfs

@@ -22,6 +22,7 @@ const Counter kDeletedCount("epochfs_metadata_deleted_segments_total",
 }  // namespace
 
 void DeletionQueue::EnqueueDeletion(Transaction& transaction, const pb::StoredDeletion& deletion) {
+  if (deletion.segments().empty() && deletion.extent_partition() == 0) return;
   PutMessage(transaction, kQueuePartition, EncodeKey(transaction.AllocateId()), deletion);
   transaction.OnCommit([this] {
     may_have_rows_ = true;

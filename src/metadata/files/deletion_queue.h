@@ -10,6 +10,7 @@ class DeletionQueue {
  public:
   explicit DeletionQueue(const ShardContext& shard) : shard_(shard) {}
 
+  // Ignores an empty `deletion`.
   void EnqueueDeletion(Transaction& transaction, const pb::StoredDeletion& deletion);
   // Runs until it is cancelled.
   Task<> Run();
@@ -17,8 +18,9 @@ class DeletionQueue {
  private:
   struct Batch {
     std::vector<uint64_t> row_ids;
-    std::vector<SegmentLocation> segments;
+    pb::StoredDeletion merged;  // The segments of all rows.
     std::vector<uint64_t> extent_partitions;
+    bool is_full = false;
   };
 
   Result<Batch> ReadBatch(Transaction& transaction) const;
@@ -29,6 +31,7 @@ class DeletionQueue {
   // Skipping the processed rows keeps a scan from reading their tombstones.
   uint64_t next_row_id_ = 0;
   bool may_have_rows_ = true;
+  bool has_backlog_ = false;
   Condition row_added_;
 };
 

@@ -42,7 +42,7 @@ class FileCompactor {
   Task<Result<std::vector<pb::Extent>>> CopyRuns(const Window& window);
   Task<Status> CommitWindow(InodeId inode_id, const Window& window,
                             const std::vector<pb::Extent>& copies);
-  Task<Status> DiscardCopies();
+  Task<> DiscardCopies();
 
   const ShardContext& shard_;
   InodeTable& inodes_;

@@ -33,8 +33,9 @@ std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id) {
 
 void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {
   const SegmentId segment_id{grant.segment_id()};
-  pb::SegmentUsage& usage =
-      FindEmbeddingInode(segment_id) ? *content_.add_embedded_segments() : rows_[segment_id];
+  const bool is_embedded = FindEmbeddingInode(segment_id).has_value();
+  if (!is_embedded) transaction_.DeclareNew(GetSegmentPartition(segment_id));
+  pb::SegmentUsage& usage = is_embedded ? *content_.add_embedded_segments() : rows_[segment_id];
   usage.set_segment_id(grant.segment_id());
   usage.set_group_id(grant.group_id());
   usage.set_is_registered(true);

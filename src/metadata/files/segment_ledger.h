@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "proto/stored_file.pb.h"
 #include "shard/shard_store.h"

@@ -1,6 +1,8 @@
 #include "metadata/files/stream_reclaimer.h"
 
 #include "metadata/files/rewrite_allocator.h"
+#include "metadata/sessions/client_clock.h"
+#include "protocol/limits.h"
 #include "stream/extent_map.h"
 #include "stream/stream_recovery.h"
 
@@ -52,7 +54,7 @@ Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoc
   }
   extents.Truncate(kMaxFileSize);  // Storage nodes do not validate offsets.
   for (pb::Extent& extent : extents.GetExtents()) *commit.add_extents() = std::move(extent);
-  shard_.clock.ObserveTimestamp(commit.mtime_ns());
+  ObserveClientTimestamp(shard_, commit.mtime_ns());
   co_return Status{};
 }
 

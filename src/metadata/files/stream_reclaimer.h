@@ -8,9 +8,8 @@ namespace epochfs {
 // Closes the streams of blocklisted clients.
 class StreamReclaimer {
  public:
-  StreamReclaimer(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
-                  StreamTable& streams)
-      : shard_(shard), inodes_(inodes), capabilities_(capabilities), streams_(streams) {}
+  StreamReclaimer(const ShardContext& shard, InodeTable& inodes, StreamTable& streams)
+      : shard_(shard), inodes_(inodes), streams_(streams) {}
 
   // Commits every acknowledged write of the stream, raises the file's barrier to `blocklist_epoch`
   // and ends the write grant. Requires that the shard rejects the writer's requests, and that the
@@ -26,7 +25,6 @@ class StreamReclaimer {
 
   const ShardContext& shard_;
   InodeTable& inodes_;
-  CapabilityTable& capabilities_;
   StreamTable& streams_;
   Semaphore recovery_permits_{kMaxRecoveryCount};
 };

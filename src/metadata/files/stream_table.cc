@@ -150,6 +150,12 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
   });
 }
 
+void StreamTable::OpenShardStream(Transaction& transaction, StreamId stream_id) {
+  pb::StoredStream stream;
+  stream.set_stream_id(ToInteger(stream_id));
+  StoreStream(transaction, stream);
+}
+
 Status StreamTable::AddSegments(Transaction& transaction, pb::StoredStream& stream,
                                 std::span<const ReplicaGroup* const> groups, InstanceId writer_id,
                                 SegmentGrants& grants) {

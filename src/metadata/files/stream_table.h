@@ -29,6 +29,8 @@ class StreamTable {
   // version is 0.
   void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
                   pb::StoredInode& inode, pb::StreamGrant& grant);
+  // Opens a stream without a file or a write grant, for segments that the shard itself writes.
+  static void OpenShardStream(Transaction& transaction, StreamId stream_id);
   // Registers a segment in each of `groups`, and adds its grant for `writer_id` to `grants`.
   Status AddSegments(Transaction& transaction, pb::StoredStream& stream,
                      std::span<const ReplicaGroup* const> groups, InstanceId writer_id,

@@ -1,15 +1,14 @@
 #include "metadata/sessions/request_executor.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
 
 #include "base/metrics.h"
+#include "metadata/sessions/client_clock.h"
 #include "metadata/sessions/session_table.h"
 
 namespace epochfs {
 namespace {
-
-// A client whose clock is further ahead must not move every later timestamp of the cluster.
-constexpr Duration kMaxClockSkew = 24h;
 
 const Counter kQueryCount("epochfs_metadata_queries_total", "Client queries received.");
 const Counter kMutationCount("epochfs_metadata_mutations_total", "Client mutations received.");
@@ -29,10 +28,7 @@ Result<SessionPointer> RequestExecutor::AdmitRequest(const CallContext& call,
   RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), header.session_id()));
   session->idle_duration = {};
   session->is_established = true;
-  if (header.clock_ns() > shard_.clock.latest_ns() &&
-      header.clock_ns() < shard_.runtime.GetWallTimeNs() + kMaxClockSkew.count()) {
-    shard_.clock.ObserveTimestamp(header.clock_ns());
-  }
+  ObserveClientTimestamp(shard_, header.clock_ns());
   session->results.ConfirmThrough(header.confirmed_request_id());
   for (const pb::Release& release : header.releases()) {
     capabilities_.ApplyRelease(session->grants, release);

@@ -5,12 +5,11 @@
 
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/sessions/session.h"
-#include "protocol/hybrid_clock.h"
 #include "rpc/rpc_server.h"
+#include "shard/shard_context.h"
 
 namespace epochfs {
 
-class MapFollower;
 class SessionTable;
 
 // One request in progress. It lasts across all runs of the body.
@@ -30,13 +29,8 @@ struct RequestContext {
 //   return executor.ExecuteQuery<pb::EntryResponse>(call, request.header(), [&](...) { ... });
 class RequestExecutor {
  public:
-  RequestExecutor(ShardStore& store, MapFollower& map_follower, SessionTable& sessions,
-                  CapabilityTable& capabilities, HybridClock& clock)
-      : store_(store),
-        map_follower_(map_follower),
-        sessions_(sessions),
-        capabilities_(capabilities),
-        clock_(clock) {}
+  RequestExecutor(const ShardContext& shard, SessionTable& sessions, CapabilityTable& capabilities)
+      : shard_(shard), sessions_(sessions), capabilities_(capabilities) {}
 
   template <typename Response, typename Body>
   Task<Result<Response>> ExecuteQuery(const CallContext& call, const pb::RequestHeader& header,
@@ -84,23 +78,22 @@ class RequestExecutor {
     co_return response;
   }
 
+  Status CheckSession(const RequestContext& request) const;
   Task<Status> RunQuery(RequestContext& request, Operation operation);
   Task<Status> RunMutation(RequestContext& request, Operation operation);
 
   // Each removes the cache grants of a journaled response, whose state may be obsolete.
   void PrepareReplay(Transaction& transaction, Session& session, pb::InodeState& state);
   void PrepareReplay(Transaction& transaction, Session& session, pb::EntryResponse& response);
-  void PrepareReplay(Transaction& transaction, Session& session, pb::InodeResponse& response);
+  static void PrepareReplay(Transaction&, Session&, pb::InodeResponse& response);
   void PrepareReplay(Transaction& transaction, Session& session, pb::OpenStreamResponse& response);
   static void PrepareReplay(Transaction&, Session&, pb::RenameResponse& response);
   static void PrepareReplay(Transaction&, Session&, google::protobuf::MessageLite&) {}
   void RaiseBarrier(pb::StreamGrant& stream) const;
 
-  ShardStore& store_;
-  MapFollower& map_follower_;
+  const ShardContext& shard_;
   SessionTable& sessions_;
   CapabilityTable& capabilities_;
-  HybridClock& clock_;
 };
 
 }  // namespace epochfs

@@ -1,5 +1,6 @@
 #include "metadata/sessions/request_results.h"
 
+#include "base/log.h"
 #include "protocol/limits.h"
 #include "shard/keys.h"
 

@@ -18,6 +18,8 @@ namespace epochfs {
 // late duplicate of the request has an obsolete session id.
 class RequestResults {
  public:
+  static constexpr Partition kPartition{Table::kRequestResult};
+
   explicit RequestResults(InstanceId instance_id) : instance_id_(instance_id) {}
 
   void ConfirmThrough(uint64_t request_id);
@@ -51,7 +53,6 @@ class RequestResults {
   };
   using Entries = absl::btree_map<uint64_t, Entry>;
 
-  std::string EncodeSlotKey(Slot slot) const;
   Entries::iterator EraseEntry(Entries::iterator position);
 
   InstanceId instance_id_;

@@ -28,6 +28,8 @@ struct Session {
   SessionState state = SessionState::kExpired;
   // The client uses no cached state after this time.
   TimePoint lease_expiry;
+  // The part of the lease that the journal has confirmed, and that a response may therefore state.
+  TimePoint confirmed_lease_expiry;
   // How long the shard has been responsive without a request from the client.
   Duration idle_duration{};
   // False until the first request under the session. A late duplicate may have opened it.
@@ -38,7 +40,6 @@ struct Session {
   GrantHolder grants;
   RequestResults results;
   absl::btree_set<InodeId> locked_inodes;
-  absl::btree_multiset<StreamId> committing_streams;
 };
 
 using SessionPointer = std::shared_ptr<Session>;

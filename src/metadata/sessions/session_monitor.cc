@@ -52,8 +52,8 @@ bool SessionMonitor::AdvanceLeaseTimer(Session& session) {
 bool SessionMonitor::AdvanceRevocationTimers(Session& session, bool is_storage_available) {
   bool is_overdue = false;
   for (HeldGrant& grant : session.grants.revoked_grants) {
-    if (IsWriteCapability(grant.capability) &&
-        (!is_storage_available || session.committing_streams.contains(StreamId{grant.sequence}))) {
+    if (IsWriteCapability(grant.capability) && !is_storage_available) {
+      grant.revocation_age = {};
       continue;
     }
     const Duration timeout = grant.is_writer_stalled ? kActiveWriterTimeout : kEvictionTimeout;

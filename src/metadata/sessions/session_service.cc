@@ -73,7 +73,8 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   CO_RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), session_id));
 
   pb::PollSessionResponse response;
-  response.set_lease_ns(lease.count());
+  response.set_lease_ns(
+      std::min(session->confirmed_lease_expiry - arrival_time, kSessionLease).count());
   // Otherwise a later poll has overtaken this one.
   if (request.received_revocation_count() == grants.confirmed_revocation_count) {
     for (const pb::Revocation& revocation : grants.revocations) {

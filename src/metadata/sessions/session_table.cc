@@ -62,7 +62,9 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
   const SessionPointer session = FindSession(instance_id);
   const bool is_connected = session != nullptr && session->state == SessionState::kConnected;
   const uint64_t session_id = is_connected ? session->session_id : transaction.AllocateId();
-  if (!is_connected) {
+  if (is_connected) {
+    transaction.DependOnEarlierWrites();
+  } else {
     transaction.Put(kSessionPartition, EncodeKey(instance_id), EncodeKey(session_id));
   }
   transaction.OnCommit([this, instance_id, session_id, &request] {
@@ -104,6 +106,7 @@ void SessionTable::ExpireSession(Session& session) {
 }
 
 Status SessionTable::RemoveSession(Transaction& transaction, Session& session) {
+  transaction.DependOnEarlierWrites();
   if (session.state == SessionState::kClosed) return {};
   const size_t stream_count = session.grants.ListWriteGrants().size();
   if (stream_count > 0 || !session.locked_inodes.empty()) {
