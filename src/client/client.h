@@ -21,7 +21,7 @@
 
 namespace epochfs {
 
-class ClientInstance;
+class InstanceSupervisor;
 class MapFollower;
 
 class Client {
@@ -110,8 +110,7 @@ class Client {
   Task<Result<SpaceUsage>> GetSpaceUsage();
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  std::unique_ptr<InstanceSupervisor> supervisor_;
 };
 
 }  // namespace epochfs

@@ -17,6 +17,7 @@ using Credentials = pb::Credentials;
 struct ClientOptions {
   std::vector<Address> map_addresses;
   std::string host_name;                   // Shown by `client list`.
+  uint32_t process_id = 0;                 // Shown by `client list`.
   std::string mount_point;                 // Shown by `client list`; empty for a library client.
   uint64_t data_cache_bytes = 256 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
@@ -28,6 +29,8 @@ enum class Freshness : uint8_t {
   kExact,
   // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout.
   kRecentDirectoryTimes,
+  // Of a directory, only the type, mode, owner and parent are current. Enough to resolve a path.
+  kDirectoryPermissions,
 };
 
 inline constexpr Duration kDirectoryCacheTimeout = 250ms;

@@ -32,6 +32,9 @@ inline constexpr Method<pb::GetXattrRequest, pb::GetXattrResponse> kGetXattr{
 inline constexpr Method<pb::LockRequest, pb::TestLockResponse> kTestLock{
     {314, "TestLock", kCallers}};
 
+inline constexpr Method<pb::EmptyRequest, pb::SpaceUsageResponse> kGetSpaceUsage{
+    {315, "GetSpaceUsage", kCallers}};
+
 // Mutations: each request id takes effect at most once.
 inline constexpr Method<pb::CreateRequest, pb::EntryResponse> kCreate{{330, "Create", kCallers}};
 inline constexpr Method<pb::LinkRequest, pb::EntryResponse> kLink{{331, "Link", kCallers}};

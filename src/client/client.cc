@@ -1,0 +1,256 @@
+#include "client/client.h"
+
+#include <unistd.h>
+
+#include "client/file_locks.h"
+#include "client/instance_supervisor.h"
+#include "client/requests.h"
+
+namespace epochfs {
+namespace {
+
+using FilePointer = std::shared_ptr<OpenFile>;
+
+template <typename ResultTask>
+ResultTask MakeFailedTask(Error error) {
+  co_return std::unexpected(std::move(error));
+}
+
+// Turns `operation`, which takes an instance and an open file, into one that takes an instance.
+template <typename Operation>
+auto BindFile(InstanceSupervisor& supervisor, FileHandle handle, Operation operation) {
+  return [&supervisor, handle, operation = std::move(operation)](ClientInstance& instance) {
+    using ResultTask = std::invoke_result_t<Operation, ClientInstance&, FilePointer>;
+    const Result<FilePointer> file = supervisor.FindFile(handle);
+    return file ? operation(instance, *file) : MakeFailedTask<ResultTask>(file.error());
+  };
+}
+
+template <typename T, typename Request>
+Task<T> MutateNamespace(InstanceSupervisor& supervisor, Task<T> (NamespaceWriter::*mutate)(Request),
+                        Request request) {
+  return supervisor.RunMutation(
+      [mutate, request = std::move(request)](ClientInstance& instance) mutable {
+        return (instance.namespace_writer().*mutate)(std::move(request));
+      });
+}
+
+}  // namespace
+
+Client::Client(ConnectionPool& pool, ClientOptions options)
+    : supervisor_(std::make_unique<InstanceSupervisor>(pool, std::move(options))) {}
+
+Client::~Client() = default;
+
+Task<Status> Client::Start() { return supervisor_->Start(); }
+
+Task<> Client::Stop() { return supervisor_->Stop(); }
+
+InstanceId Client::instance_id() const {
+  return supervisor_->instance().context().rpc.instance_id();
+}
+
+MapFollower& Client::map_follower() const { return supervisor_->instance().context().map_follower; }
+
+Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId parent,
+                                            std::string_view name, Freshness freshness) {
+  return supervisor_->RunQuery([=, &caller](ClientInstance& instance) {
+    return instance.namespace_reader().Lookup(caller, parent, name, freshness);
+  });
+}
+
+Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness) {
+  return supervisor_->RunQuery([=](ClientInstance& instance) {
+    return instance.namespace_reader().GetAttributes(inode, freshness);
+  });
+}
+
+Duration Client::LeaseEntry(InodeId parent, std::string_view name,
+                            const pb::Attributes& attributes) {
+  if (!supervisor_->IsInstanceUsable()) return 0s;
+  return supervisor_->instance().namespace_reader().LeaseEntry(parent, name, attributes);
+}
+
+Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
+  if (!supervisor_->IsInstanceUsable()) return 0s;
+  return supervisor_->instance().namespace_reader().LeaseAttributes(attributes);
+}
+
+Task<Result<DirectoryPage>> Client::ReadDirectory(const Credentials& caller, InodeId directory,
+                                                  uint64_t cookie, bool should_prefetch) {
+  return supervisor_->RunQuery([=, &caller](ClientInstance& instance) {
+    return instance.namespace_reader().ReadDirectory(caller, directory, cookie, should_prefetch);
+  });
+}
+
+Task<Result<std::string>> Client::ReadSymlink(InodeId inode) {
+  return supervisor_->RunQuery(
+      [=](ClientInstance& instance) { return instance.namespace_reader().ReadSymlink(inode); });
+}
+
+Task<Result<pb::Attributes>> Client::MakeNode(const Credentials& caller, InodeId parent,
+                                              std::string_view name, uint32_t mode,
+                                              uint64_t device) {
+  auto request = MakeEntryRequest<pb::CreateRequest>(caller, parent, name);
+  request.set_mode(mode);
+  request.set_device(device);
+  return MutateNamespace(*supervisor_, &NamespaceWriter::MakeNode, std::move(request));
+}
+
+Task<Result<pb::Attributes>> Client::MakeSymlink(const Credentials& caller, InodeId parent,
+                                                 std::string_view name, std::string_view target) {
+  auto request = MakeEntryRequest<pb::CreateRequest>(caller, parent, name);
+  request.set_mode(S_IFLNK | ACCESSPERMS);
+  request.set_symlink_target(std::string(target));
+  return MutateNamespace(*supervisor_, &NamespaceWriter::MakeNode, std::move(request));
+}
+
+Task<Result<pb::Attributes>> Client::Link(const Credentials& caller, InodeId inode, InodeId parent,
+                                          std::string_view name) {
+  auto request = MakeEntryRequest<pb::LinkRequest>(caller, parent, name);
+  request.set_inode(ToInteger(inode));
+  return MutateNamespace(*supervisor_, &NamespaceWriter::Link, std::move(request));
+}
+
+Task<Status> Client::Unlink(const Credentials& caller, InodeId parent, std::string_view name) {
+  return MutateNamespace(*supervisor_, &NamespaceWriter::Remove,
+                         MakeEntryRequest<pb::RemoveRequest>(caller, parent, name));
+}
+
+Task<Status> Client::RemoveDirectory(const Credentials& caller, InodeId parent,
+                                     std::string_view name) {
+  auto request = MakeEntryRequest<pb::RemoveRequest>(caller, parent, name);
+  request.set_is_directory(true);
+  return MutateNamespace(*supervisor_, &NamespaceWriter::Remove, std::move(request));
+}
+
+Task<Status> Client::Rename(const Credentials& caller, InodeId parent, std::string_view name,
+                            InodeId new_parent, std::string_view new_name, bool is_no_replace) {
+  auto request = MakeEntryRequest<pb::RenameRequest>(caller, parent, name);
+  request.set_new_parent(ToInteger(new_parent));
+  request.set_new_name(std::string(new_name));
+  request.set_is_no_replace(is_no_replace);
+  return MutateNamespace(*supervisor_, &NamespaceWriter::Rename, std::move(request));
+}
+
+Task<Result<pb::Attributes>> Client::SetAttributes(const Credentials& caller, InodeId inode,
+                                                   const pb::AttributeChanges& changes,
+                                                   std::optional<FileHandle> file) {
+  auto request = MakeInodeRequest<pb::SetAttributesRequest>(caller, inode);
+  *request.mutable_changes() = changes;
+  if (!file)
+    return MutateNamespace(*supervisor_, &NamespaceWriter::SetAttributes, std::move(request));
+  return supervisor_->RunMutation(BindFile(
+      *supervisor_, *file, [request](ClientInstance& instance, const FilePointer& open_file) {
+        pb::SetAttributesRequest authorized_request = request;
+        authorized_request.set_write_token(open_file->write_token());
+        return instance.namespace_writer().SetAttributes(std::move(authorized_request));
+      }));
+}
+
+Task<Result<std::string>> Client::GetXattr(const Credentials& caller, InodeId inode,
+                                           std::string_view name) {
+  if (name.empty()) co_return MakeError(ErrorCode::kOutOfRange, "the attribute name is empty");
+  CO_ASSIGN_OR_RETURN(const pb::GetXattrResponse response,
+                      co_await supervisor_->RunQuery([&](ClientInstance& instance) {
+                        return instance.namespace_reader().GetXattr(caller, inode, name);
+                      }));
+  co_return response.value();
+}
+
+Task<Result<std::vector<std::string>>> Client::ListXattrs(const Credentials& caller,
+                                                          InodeId inode) {
+  CO_ASSIGN_OR_RETURN(const pb::GetXattrResponse response,
+                      co_await supervisor_->RunQuery([&](ClientInstance& instance) {
+                        return instance.namespace_reader().GetXattr(caller, inode, /*name=*/{});
+                      }));
+  co_return std::vector(response.names().begin(), response.names().end());
+}
+
+Task<Status> Client::SetXattr(const Credentials& caller, InodeId inode, std::string_view name,
+                              std::optional<std::string_view> value, uint32_t flags) {
+  auto request = MakeInodeRequest<pb::SetXattrRequest>(caller, inode);
+  request.set_name(std::string(name));
+  if (value) request.set_value(std::string(*value));
+  request.set_flags(flags);
+  return MutateNamespace(*supervisor_, &NamespaceWriter::SetXattr, std::move(request));
+}
+
+Task<Result<OpenedFile>> Client::Open(const Credentials& caller, InodeId inode, int flags) {
+  return supervisor_->RunOpen(
+      [=, &caller](ClientInstance& instance) { return instance.Open(caller, inode, flags); });
+}
+
+Task<Result<OpenedFile>> Client::Create(const Credentials& caller, InodeId parent,
+                                        std::string_view name, uint32_t mode, int flags) {
+  return supervisor_->RunOpen([=, &caller](ClientInstance& instance) {
+    auto request = MakeEntryRequest<pb::CreateRequest>(caller, parent, name);
+    request.set_mode(S_IFREG | (mode & ALLPERMS));
+    return instance.Create(std::move(request), flags);
+  });
+}
+
+Status Client::Close(FileHandle file) { return supervisor_->CloseFile(file); }
+
+Result<InodeId> Client::GetInodeId(FileHandle file) const {
+  ASSIGN_OR_RETURN(const FilePointer open_file, supervisor_->FindFile(file));
+  return open_file->inode().id;
+}
+
+Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t length) {
+  return supervisor_->RunQuery(
+      BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_reader().Read(open_file, offset, length);
+      }));
+}
+
+Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset, Bytes data) {
+  return supervisor_->RunMutation(BindFile(
+      *supervisor_, file,
+      [offset, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_writer().Write(open_file, offset, data);
+      }));
+}
+
+Task<Result<uint64_t>> Client::Seek(FileHandle file, uint64_t offset, int whence) {
+  return supervisor_->RunQuery(
+      BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_reader().Seek(open_file, offset, whence);
+      }));
+}
+
+Task<Result<std::vector<pb::Extent>>> Client::ListExtents(FileHandle file) {
+  return supervisor_->RunQuery(
+      BindFile(*supervisor_, file, [](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_reader().ListExtents(open_file);
+      }));
+}
+
+Task<Status> Client::SetLock(FileHandle file, const pb::FileLock& lock) {
+  return supervisor_->RunMutation(
+      BindFile(*supervisor_, file, [&lock](ClientInstance& instance, const FilePointer& open_file) {
+        return SetFileLock(instance.sessions(), open_file, lock);
+      }));
+}
+
+Task<Status> Client::WaitForLock(FileHandle file, const pb::FileLock& lock) {
+  const auto wait = [&lock](ClientInstance& instance, const FilePointer& open_file) {
+    return FindLockConflict(instance.sessions(), open_file, lock, /*should_wait=*/true);
+  };
+  CO_RETURN_IF_ERROR(co_await supervisor_->RunQuery(BindFile(*supervisor_, file, wait)));
+  co_return {};
+}
+
+Task<Result<std::optional<pb::FileLock>>> Client::TestLock(FileHandle file,
+                                                           const pb::FileLock& lock) {
+  return supervisor_->RunQuery(
+      BindFile(*supervisor_, file, [&lock](ClientInstance& instance, const FilePointer& open_file) {
+        return FindLockConflict(instance.sessions(), open_file, lock, /*should_wait=*/false);
+      }));
+}
+
+Task<Result<SpaceUsage>> Client::GetSpaceUsage() {
+  return supervisor_->RunQuery([](ClientInstance& instance) { return instance.GetSpaceUsage(); });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,100 @@
+#include "client/client_instance.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "client/requests.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+
+ClientInstance::ClientInstance(RpcClient rpc, MapFollowerOptions map_options,
+                               const ClientOptions& options)
+    : context_(std::move(rpc), std::move(map_options)),
+      cache_(context_.gate, sessions_, options.max_grant_count),
+      file_reader_(context_.storage, namespace_reader_, options.data_cache_bytes) {}
+
+Task<Result<ClientInstance::OpenResult>> ClientInstance::Open(Credentials caller, InodeId inode_id,
+                                                              int flags) {
+  const auto file =
+      std::make_shared<OpenFile>(file_writer_, cache_.GetInode(inode_id), std::move(caller), flags);
+  CachedInode& inode = file->inode();
+  const bool should_truncate = (flags & O_TRUNC) != 0;
+  const uint32_t access_mask = file->access_mask() | (should_truncate ? W_OK : 0);
+  if (access_mask == R_OK && namespace_reader_.TryUseCache(inode, Freshness::kExact)) {
+    CO_RETURN_IF_ERROR(CheckAccess(file->opener(), inode.attributes, R_OK));
+  } else {
+    CO_RETURN_IF_ERROR(co_await OpenAtShard(*file, access_mask));
+  }
+  if (!S_ISREG(inode.attributes.mode())) {
+    co_return MakeError(
+        inode.is_directory() ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
+        "inode={} with mode={:o} is not a regular file", inode_id, inode.attributes.mode());
+  }
+  OpenResult result{.file = file, .attributes = inode.GetVisibleAttributes()};
+  if (should_truncate) {
+    auto request = MakeInodeRequest<pb::SetAttributesRequest>(file->opener(), inode_id);
+    request.mutable_changes()->set_size(0);
+    request.mutable_changes()->set_is_mtime_now(true);
+    request.set_write_token(file->write_token());
+    CO_ASSIGN_OR_RETURN(result.attributes,
+                        co_await namespace_writer_.SetAttributes(std::move(request)));
+  }
+  co_return result;
+}
+
+Task<Result<ClientInstance::OpenResult>> ClientInstance::Create(pb::CreateRequest request,
+                                                                int flags) {
+  Credentials caller = request.header().credentials();
+  request.set_should_open_stream((flags & O_ACCMODE) != O_RDONLY);
+  CO_ASSIGN_OR_RETURN(const auto created, co_await namespace_writer_.Create(std::move(request)));
+  const pb::EntryResponse& response = created.reply.message;
+  const auto file =
+      std::make_shared<OpenFile>(file_writer_, created.inode, std::move(caller), flags);
+  file->set_write_token(response.write_token());
+  // The stream keeps the file from deletion until another grant does.
+  const FileWriter::UsedStream stream =
+      response.has_stream()
+          ? file_writer_.AddStream(created.inode, response.stream(), created.reply.stamp)
+          : FileWriter::UsedStream();
+  if (!created.inode->attributes_grant)
+    CO_RETURN_IF_ERROR(co_await OpenAtShard(*file, /*access_mask=*/0));
+  pb::Attributes attributes = co_await namespace_reader_.WaitUntilUsable(*created.inode);
+  co_return OpenResult{.file = file, .attributes = std::move(attributes)};
+}
+
+Task<Status> ClientInstance::OpenAtShard(OpenFile& file, uint32_t access_mask) {
+  auto request = MakeInodeRequest<pb::GetInodeRequest>(file.opener(), file.inode().id);
+  request.set_should_open(true);
+  request.set_access_mask(access_mask);
+  CO_ASSIGN_OR_RETURN(const pb::InodeResponse response,
+                      co_await namespace_reader_.FetchInode(file.inode(), std::move(request)));
+  if ((access_mask & W_OK) != 0) file.set_write_token(response.write_token());
+  co_return {};
+}
+
+Task<Result<SpaceUsage>> ClientInstance::GetSpaceUsage() {
+  pb::EmptyRequest request;
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await sessions_.GetSession(kRootInodeId).Query(metadata_methods::kGetSpaceUsage, request));
+  co_return SpaceUsage{.total_bytes = reply.message.used_bytes() + reply.message.available_bytes(),
+                       .available_bytes = reply.message.available_bytes()};
+}
+
+Task<Status> ClientInstance::Shutdown() {
+  co_await file_writer_.CloseAllStreams();
+  co_await sessions_.CloseAll();
+  co_return {};
+}
+
+void ClientInstance::HandleRevocation(const pb::Revocation& revocation) {
+  if (revocation.capability() == pb::CAPABILITY_EXCLUSIVE_WRITE ||
+      revocation.capability() == pb::CAPABILITY_SHARED_WRITE) {
+    file_writer_.HandleRevocation(revocation);
+  } else {
+    cache_.HandleRevocation(revocation);
+  }
+}
+
+}  // namespace epochfs

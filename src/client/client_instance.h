@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "client/file_reader.h"
+#include "client/namespace_writer.h"
+
+namespace epochfs {
+
+// Everything that belongs to one instance id, and that an eviction therefore discards.
+// Its tasks and open files must be destroyed before it.
+class ClientInstance final : private SessionObserver {
+ public:
+  struct OpenResult {
+    std::shared_ptr<OpenFile> file;
+    pb::Attributes attributes;
+  };
+
+  ClientInstance(RpcClient rpc, MapFollowerOptions map_options, const ClientOptions& options);
+
+  InstanceContext& context() { return context_; }
+  ShardSessions& sessions() { return sessions_; }
+  NamespaceReader& namespace_reader() { return namespace_reader_; }
+  NamespaceWriter& namespace_writer() { return namespace_writer_; }
+  FileReader& file_reader() { return file_reader_; }
+  FileWriter& file_writer() { return file_writer_; }
+
+  // With O_TRUNC, only the end of the instance may cancel Open. That always holds for Create.
+  Task<Result<OpenResult>> Open(Credentials caller, InodeId inode_id, int flags);
+  Task<Result<OpenResult>> Create(pb::CreateRequest request, int flags);
+
+  Task<Result<SpaceUsage>> GetSpaceUsage();
+  // Closes the streams and sessions. Requires that no operation is in progress.
+  Task<Status> Shutdown();
+
+ private:
+  // Makes the shard check `access_mask` and keep the file while it is open.
+  Task<Status> OpenAtShard(OpenFile& file, uint32_t access_mask);
+
+  void HandleRevocation(const pb::Revocation& revocation) override;
+  void HandleSessionEnd(ShardId shard_id) override { cache_.HandleSessionEnd(shard_id); }
+  void HandleSessionStart(const std::vector<InodeId>& open_inodes) override {
+    cache_.HandleSessionStart(open_inodes);
+  }
+  std::vector<InodeId> ListOpenInodes(ShardId shard_id) const override {
+    return cache_.ListOpenInodes(shard_id);
+  }
+  bool IsSessionNeeded(ShardId shard_id) const override {
+    return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty();
+  }
+
+  InstanceContext context_;
+  ShardSessions sessions_{context_, *this};
+  InodeCache cache_;
+  NamespaceReader namespace_reader_{context_, sessions_, cache_};
+  FileReader file_reader_;
+  FileWriter file_writer_{context_, sessions_, cache_};
+  NamespaceWriter namespace_writer_{context_.runtime, sessions_, cache_, namespace_reader_,
+                                    file_writer_};
+};
+
+}  // namespace epochfs

@@ -1,0 +1,39 @@
+#include "client/epoch_gate.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/metrics.h"
+#include "map/map_follower.h"
+
+namespace epochfs {
+namespace {
+
+const Gauge kHeldOperationCount("epochfs_client_held_operations",
+                                "Operations that wait for the barrier epoch of a grant.");
+const LatencyHistogram kBarrierWait("epochfs_client_barrier_wait_seconds",
+                                    "Time that held operations waited for a map.");
+
+}  // namespace
+
+bool EpochGate::TryPass(InodeId inode_id, Epoch barrier_epoch) {
+  if (map_follower_.epoch() < barrier_epoch) return false;
+  map_follower_.runtime().RecordAuditEvent({.type = AuditEventType::kGrantUsed,
+                                            .epoch = map_follower_.epoch(),
+                                            .instance_id = instance_id_,
+                                            .object_id = ToInteger(inode_id),
+                                            .barrier_epoch = barrier_epoch});
+  return true;
+}
+
+Task<> EpochGate::Pass(InodeId inode_id, Epoch barrier_epoch) {
+  while (!TryPass(inode_id, barrier_epoch)) {
+    const TimePoint start_time = map_follower_.runtime().GetTime();
+    kHeldOperationCount.Add(1);
+    const absl::Cleanup decrement_gauge = [] { kHeldOperationCount.Add(-1); };
+    map_follower_.runtime().ReachTracePoint("client.held_at_barrier");
+    co_await map_follower_.WaitForEpoch(barrier_epoch);
+    kBarrierWait.Observe(map_follower_.runtime().GetTime() - start_time);
+  }
+}
+
+}  // namespace epochfs

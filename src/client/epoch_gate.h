@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/ids.h"
+#include "runtime/task.h"
+
+namespace epochfs {
+
+class MapFollower;
+
+// The one check between a grant and its use: the client's map must have reached the grant's
+// barrier_epoch. Held work is a suspended task, so it occupies no thread and delays no other file.
+class EpochGate {
+ public:
+  EpochGate(MapFollower& map_follower, InstanceId instance_id)
+      : map_follower_(map_follower), instance_id_(instance_id) {}
+
+  // Returns whether a grant on `inode_id` may be used now, and if so records the use.
+  bool TryPass(InodeId inode_id, Epoch barrier_epoch);
+  // Waits until TryPass succeeds.
+  Task<> Pass(InodeId inode_id, Epoch barrier_epoch);
+
+ private:
+  MapFollower& map_follower_;
+  InstanceId instance_id_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "proto/metadata.pb.h"
+#include "stream/extent_map.h"
+
+namespace epochfs {
+
+// Where a file's bytes are, as far as this client knows: parts of the committed extent map of one
+// content_version, shadowed by the acknowledged writes of the client's exclusive stream.
+class FileLayout {
+ public:
+  // `state` must have the content_version of the committed extents that are already known.
+  void AddCommittedExtents(const pb::InodeState& state);
+  void ClearCommittedExtents() { committed_ = {}; }
+  size_t committed_extent_count() const { return committed_.extent_count(); }
+  // Returns the first offset in [offset, end_offset] whose committed mapping is unknown.
+  uint64_t FindUnknownOffset(uint64_t offset, uint64_t end_offset) const;
+  // Returns the extents in a range whose committed mapping is known.
+  std::vector<pb::Extent> FindExtents(uint64_t offset, uint64_t length) const;
+
+  void AddWrite(const pb::Extent& extent, int64_t mtime_ns);
+  size_t uncommitted_extent_count() const { return uncommitted_.extents.extent_count(); }
+  // Adds the effect of the writes whose commit is not confirmed.
+  void AdjustAttributes(pb::Attributes& attributes) const;
+  // Puts the uncommitted writes into `request`. They stay visible until FinishCommit.
+  void StartCommit(pb::CommitStreamRequest& request);
+  // Merges the writes of StartCommit into the committed extents.
+  void MergeCommit();
+  void FinishCommit() { committing_ = {}; }
+
+ private:
+  struct Writes {
+    ExtentMap extents;
+    uint64_t end_offset = 0;
+    uint64_t byte_count = 0;
+    int64_t mtime_ns = 0;
+  };
+
+  ExtentMap committed_;  // A known hole is an extent with segment_id 0.
+  Writes committing_;
+  Writes uncommitted_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/epoch_gate.h"
+#include "map/map_follower.h"
+#include "protocol/hybrid_clock.h"
+#include "rpc/rpc_client.h"
+#include "stream/storage_client.h"
+
+namespace epochfs {
+
+// The identity, map and clock that all parts of one client instance share.
+struct InstanceContext {
+  InstanceContext(RpcClient rpc_client, MapFollowerOptions map_options)
+      : runtime(rpc_client.runtime()),
+        rpc(std::move(rpc_client)),
+        map_follower(rpc, std::move(map_options)) {}
+
+  Runtime& runtime;
+  RpcClient rpc;
+  MapFollower map_follower;
+  EpochGate gate{map_follower, rpc.instance_id()};
+  StorageClient storage{rpc, map_follower};
+  HybridClock clock{runtime};
+  // Once set, Client cancels every task of the instance and replaces it.
+  Event evicted;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,133 @@
+#include "client/instance_supervisor.h"
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+const Counter kEvictionCount("epochfs_client_evictions_total",
+                             "Instances of this process that were evicted.");
+
+constexpr Duration kFirstMapTimeout = 60s;
+constexpr Duration kRejoinDelay = 1s;
+
+// Best effort: without it, the shard waits until the lease expires.
+Task<> SendConfirmation(RpcClient rpc, ShardId shard_id, Address address) {
+  pb::ConfirmEvictionRequest request;
+  request.set_shard(ToInteger(shard_id));
+  std::ignore = co_await rpc.Call(metadata_methods::kConfirmEviction, address, request);
+}
+
+}  // namespace
+
+InstanceSupervisor::InstanceSupervisor(ConnectionPool& pool, ClientOptions options)
+    : pool_(pool), options_(std::move(options)), map_service_(pool, options_.map_addresses) {}
+
+InstanceSupervisor::~InstanceSupervisor() {
+  if (instance_) CancelOperations();
+}
+
+Task<Status> InstanceSupervisor::Start() {
+  CO_RETURN_IF_ERROR(co_await StartInstance());
+  is_running_ = true;
+  supervision_.Spawn(ReplaceEvictedInstances());
+  co_return {};
+}
+
+Task<> InstanceSupervisor::Stop() {
+  if (!std::exchange(is_running_, false)) co_return;
+  instance_changed_.NotifyAll();
+  queries_.CancelAll();
+  co_await mutations_.Join();
+  if (IsInstanceUsable()) co_await queries_.Run(instance_->Shutdown());
+  supervision_.Cancel();
+  CancelOperations();
+  std::ignore = co_await map_service_.EndInstance();
+}
+
+Task<Result<OpenedFile>> InstanceSupervisor::StoreFile(
+    FileHandle handle, Task<Result<ClientInstance::OpenResult>> open) {
+  CO_ASSIGN_OR_RETURN(ClientInstance::OpenResult result, co_await open);
+  if (const auto slot = files_.find(handle); slot != files_.end()) slot->second = result.file;
+  co_return OpenedFile{.handle = handle, .attributes = std::move(result.attributes)};
+}
+
+Result<std::shared_ptr<OpenFile>> InstanceSupervisor::FindFile(FileHandle handle) const {
+  const auto iterator = files_.find(handle);
+  if (iterator == files_.end())
+    return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+  if (!iterator->second) return MakeEvictionError();
+  return iterator->second;
+}
+
+Status InstanceSupervisor::CloseFile(FileHandle handle) {
+  if (files_.erase(handle) == 0)
+    return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+  return {};
+}
+
+std::unexpected<Error> InstanceSupervisor::MakeEvictionError() {
+  return MakeError(ErrorCode::kIo, "the client was evicted; its files must be opened again");
+}
+
+Task<Status> InstanceSupervisor::WaitForInstance() {
+  while (!IsInstanceUsable()) {
+    if (!is_running_) co_return MakeError(ErrorCode::kIo, "the client is not running");
+    co_await instance_changed_.Wait();
+  }
+  co_return {};
+}
+
+Task<Status> InstanceSupervisor::StartInstance() {
+  CO_ASSIGN_OR_RETURN(Registration registration, co_await map_service_.RegisterInstance());
+  MapFollowerOptions map_options{.source = MapSource::kRelays,
+                                 .source_addresses = std::move(registration.relay_addresses)};
+  map_options.description.set_host(options_.host_name);
+  map_options.description.set_process_id(options_.process_id);
+  map_options.description.set_mount_point(options_.mount_point);
+  auto instance = std::make_unique<ClientInstance>(RpcClient(pool_, registration.identity),
+                                                   std::move(map_options), options_);
+  CO_RETURN_IF_ERROR(
+      co_await instance->context().map_follower.WaitForEpoch(registration.epoch, kFirstMapTimeout));
+  instance_ = std::move(instance);
+  instance_changed_.NotifyAll();
+  co_return {};
+}
+
+Task<> InstanceSupervisor::ReplaceEvictedInstances() {
+  while (true) {
+    co_await instance_->context().evicted.Wait();
+    LOG(kWarning, "instance_id={} was evicted; rejoining as a new instance",
+        instance_->context().rpc.instance_id());
+    kEvictionCount.Increment();
+    pool_.runtime().ReachTracePoint("client.evicted");
+    CancelOperations();
+    confirmations_.Spawn(ConfirmEviction());
+    while (true) {
+      const Status status = co_await StartInstance();
+      if (status) break;
+      LOG(kWarning, "cannot rejoin: {}", status.error().message);
+      co_await pool_.runtime().Sleep(kRejoinDelay);
+    }
+  }
+}
+
+void InstanceSupervisor::CancelOperations() {
+  instance_->context().evicted.Set();
+  queries_.CancelAll();
+  mutations_.Cancel();
+  for (auto& [handle, file] : files_) file.reset();
+}
+
+Task<> InstanceSupervisor::ConfirmEviction() {
+  std::vector<Task<>> confirmations;
+  const InstanceContext& context = instance_->context();
+  for (const ShardId shard_id : instance_->sessions().ListActiveShards()) {
+    const Address& address = context.map_follower.map().FindShard(shard_id)->active().address();
+    if (!address.empty()) confirmations.push_back(SendConfirmation(context.rpc, shard_id, address));
+  }
+  co_await pool_.runtime().Sleep(2 * kDirectoryCacheTimeout);  // The kernel's cache expires.
+  for (Task<>& confirmation : confirmations) confirmations_.Spawn(std::move(confirmation));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <type_traits>
+
+#include "client/client_instance.h"
+#include "map/map_service_client.h"
+
+namespace epochfs {
+
+// Runs a client's operations on its current instance, and replaces that after an eviction.
+// An eviction cancels the operations in progress, so they need no error path of their own.
+class InstanceSupervisor {
+ public:
+  InstanceSupervisor(ConnectionPool& pool, ClientOptions options);
+  InstanceSupervisor(const InstanceSupervisor&) = delete;
+  InstanceSupervisor& operator=(const InstanceSupervisor&) = delete;
+  ~InstanceSupervisor();
+
+  // See Client.
+  Task<Status> Start();
+  Task<> Stop();
+
+  // The current instance or, until it has been replaced, the evicted one. Requires Start.
+  ClientInstance& instance() const { return *instance_; }
+  bool IsInstanceUsable() const { return instance_ && !instance_->context().evicted.is_set(); }
+
+  template <typename Operation>
+  using TaskOf = std::invoke_result_t<Operation, ClientInstance&>;
+
+  // Runs the task that `operation` returns for the current instance. Fails with kIo at an eviction.
+  template <typename Operation>
+  TaskOf<Operation> RunQuery(Operation operation) {
+    if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());
+    auto result = co_await queries_.Run(operation(*instance_));
+    if (!result) co_return MakeEvictionError();
+    co_return *std::move(result);
+  }
+
+  // The same, but the task continues if the caller is cancelled, so it must own its arguments.
+  template <typename Operation>
+  TaskOf<Operation> RunMutation(Operation operation) {
+    if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());
+    co_return co_await RunDetached(operation(*instance_));
+  }
+
+  // RunMutation for an `operation` that opens a file. Cancelling the task closes the file.
+  template <typename Operation>
+  Task<Result<OpenedFile>> RunOpen(Operation operation) {
+    const FileHandle handle{++last_handle_};
+    files_.emplace_hint(files_.end(), handle, nullptr);
+    absl::Cleanup remove_handle = [&] { files_.erase(handle); };
+    auto opened = co_await RunMutation(
+        [&](ClientInstance& instance) { return StoreFile(handle, operation(instance)); });
+    if (opened) std::move(remove_handle).Cancel();
+    co_return opened;
+  }
+
+  // Fails with kIo for a file that an evicted instance opened.
+  Result<std::shared_ptr<OpenFile>> FindFile(FileHandle handle) const;
+  Status CloseFile(FileHandle handle);
+
+ private:
+  template <typename T>
+  Task<Result<T>> RunDetached(Task<Result<T>> task) {
+    struct Outcome {
+      std::optional<Result<T>> result;
+      Event ended;
+    };
+    const auto outcome = std::make_shared<Outcome>();
+    mutations_.Spawn([](Task<Result<T>> mutation, std::shared_ptr<Outcome> shared) -> Task<> {
+      const absl::Cleanup notify_caller = [&] { shared->ended.Set(); };
+      shared->result = co_await mutation;
+    }(std::move(task), outcome));
+    co_await outcome->ended.Wait();
+    if (!outcome->result) co_return MakeEvictionError();
+    co_return *std::move(outcome->result);
+  }
+
+  static std::unexpected<Error> MakeEvictionError();
+  Task<Result<OpenedFile>> StoreFile(FileHandle handle,
+                                     Task<Result<ClientInstance::OpenResult>> open);
+  Task<Status> WaitForInstance();
+  Task<Status> StartInstance();
+  Task<> ReplaceEvictedInstances();
+  void CancelOperations();
+  Task<> ConfirmEviction();
+
+  ConnectionPool& pool_;
+  const ClientOptions options_;
+  MapServiceClient map_service_;
+  bool is_running_ = false;
+  std::unique_ptr<ClientInstance> instance_;
+  absl::btree_map<FileHandle, std::shared_ptr<OpenFile>> files_;  // Null after an eviction.
+  uint64_t last_handle_ = 0;
+  Condition instance_changed_;
+  CancellationGroup queries_;
+  TaskScope mutations_;
+  TaskScope confirmations_;
+  TaskScope supervision_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,159 @@
+#include "client/paths.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "protocol/limits.h"
+#include "protocol/permissions.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kMaxSymlinkCount = 40;
+
+// The state of one path resolution: a directory and the path that remains below it.
+class PathWalker {
+ public:
+  PathWalker(Client& client, const Credentials& caller, std::string_view path)
+      : client_(client), caller_(caller), remainder_(path) {}
+
+  // Resolves all but the last component. The name of the root is ".".
+  Task<Status> WalkToLastComponent() {
+    if (symlink_count_ == 0 && remainder_.size() > kMaxPathLength) {
+      co_return MakeError(ErrorCode::kNameTooLong, "path has {} bytes; the limit is {}",
+                          remainder_.size(), kMaxPathLength);
+    }
+    for (TakeComponent(); remainder_.find_first_not_of('/') != std::string::npos; TakeComponent()) {
+      CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                          co_await LookUpName(Freshness::kDirectoryPermissions));
+      if (S_ISLNK(attributes.mode())) {
+        CO_RETURN_IF_ERROR(co_await ExpandSymlink(attributes));
+      } else {
+        CO_RETURN_IF_ERROR(CheckIsDirectory(attributes));
+        entry_.parent = InodeId{attributes.inode()};
+      }
+    }
+    co_return {};
+  }
+
+  // Looks up the last component, and returns nullopt if only that is missing. Following a
+  // symbolic link changes entry().
+  Task<Result<std::optional<pb::Attributes>>> ResolveLastComponent(bool should_follow) {
+    while (true) {
+      auto attributes = co_await LookUpName(Freshness::kExact);
+      if (HasErrorCode(attributes, ErrorCode::kNotFound)) co_return std::nullopt;
+      CO_RETURN_IF_ERROR(attributes);
+      if (!S_ISLNK(attributes->mode()) || !(should_follow || has_trailing_slash())) {
+        if (has_trailing_slash()) CO_RETURN_IF_ERROR(CheckIsDirectory(*attributes));
+        co_return *std::move(attributes);
+      }
+      CO_RETURN_IF_ERROR(co_await ExpandSymlink(*attributes));
+      CO_RETURN_IF_ERROR(co_await WalkToLastComponent());
+    }
+  }
+
+  const ParentAndName& entry() const { return entry_; }
+  bool has_trailing_slash() const { return !remainder_.empty(); }
+
+ private:
+  void TakeComponent() {
+    const size_t begin = std::min(remainder_.find_first_not_of('/'), remainder_.size());
+    const size_t end = std::min(remainder_.find('/', begin), remainder_.size());
+    entry_.name = begin == end ? "." : remainder_.substr(begin, end - begin);
+    remainder_.erase(0, end);
+  }
+
+  Task<Result<pb::Attributes>> LookUpName(Freshness freshness) {
+    auto attributes =
+        co_await (entry_.name == "." || entry_.name == ".."
+                      ? LookUpDotEntry(freshness)
+                      : client_.Lookup(caller_, entry_.parent, entry_.name, freshness));
+    if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
+    co_return attributes;
+  }
+
+  Task<Result<pb::Attributes>> LookUpDotEntry(Freshness freshness) {
+    CO_ASSIGN_OR_RETURN(
+        const pb::Attributes directory,
+        co_await client_.GetAttributes(entry_.parent, Freshness::kDirectoryPermissions));
+    CO_RETURN_IF_ERROR(CheckAccess(caller_, directory, X_OK));
+    co_return co_await client_.GetAttributes(
+        entry_.name == "." ? entry_.parent : InodeId{directory.parent()}, freshness);
+  }
+
+  Task<Status> ExpandSymlink(const pb::Attributes& symlink) {
+    if (++symlink_count_ > kMaxSymlinkCount) {
+      co_return MakeError(ErrorCode::kSymlinkLoop, "more than {} symbolic links at name={:?}",
+                          kMaxSymlinkCount, entry_.name);
+    }
+    CO_ASSIGN_OR_RETURN(const std::string target,
+                        co_await client_.ReadSymlink(InodeId{symlink.inode()}));
+    if (target.starts_with('/')) entry_.parent = kRootInodeId;
+    remainder_.insert(0, target);
+    co_return {};
+  }
+
+  Status CheckIsDirectory(const pb::Attributes& attributes) const {
+    if (S_ISDIR(attributes.mode())) return {};
+    return MakeError(ErrorCode::kNotDirectory, "name={:?} is not a directory", entry_.name);
+  }
+
+  Client& client_;
+  const Credentials& caller_;
+  ParentAndName entry_{.parent = kRootInodeId};
+  std::string remainder_;
+  int symlink_count_ = 0;
+};
+
+std::unexpected<Error> MakeMissingPathError(std::string_view path) {
+  return MakeError(ErrorCode::kNotFound, "path={:?} does not exist", path);
+}
+
+}  // namespace
+
+Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& caller,
+                                         std::string_view path, bool should_follow) {
+  PathWalker walker(client, caller, path);
+  CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
+  CO_ASSIGN_OR_RETURN(auto attributes, co_await walker.ResolveLastComponent(should_follow));
+  if (!attributes) co_return MakeMissingPathError(path);
+  co_return *std::move(attributes);
+}
+
+Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& caller,
+                                          std::string_view path) {
+  PathWalker walker(client, caller, path);
+  CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
+  ParentAndName entry = walker.entry();
+  if (walker.has_trailing_slash())
+    CO_RETURN_IF_ERROR(co_await walker.ResolveLastComponent(/*should_follow=*/false));
+  co_return entry;
+}
+
+Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
+                                  int flags, uint32_t mode) {
+  PathWalker walker(client, caller, path);
+  CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
+  const bool should_create = (flags & O_CREAT) != 0;
+  if (should_create && walker.has_trailing_slash())
+    co_return MakeError(ErrorCode::kIsDirectory, "path={:?} ends with a slash", path);
+  const auto create_file = [&] {
+    return client.Create(caller, walker.entry().parent, walker.entry().name, mode, flags);
+  };
+  if (should_create && (flags & O_EXCL) != 0) co_return co_await create_file();
+  // Repeats if another client creates or removes the file between the lookup and the next step.
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto attributes,
+                        co_await walker.ResolveLastComponent((flags & O_NOFOLLOW) == 0));
+    if (!attributes && !should_create) co_return MakeMissingPathError(path);
+    if (attributes && S_ISLNK(attributes->mode()))
+      co_return MakeError(ErrorCode::kSymlinkLoop, "path={:?} is a symbolic link", path);
+    auto file = co_await (attributes ? client.Open(caller, InodeId{attributes->inode()}, flags)
+                                     : create_file());
+    if (!HasErrorCode(file, attributes ? ErrorCode::kStale : ErrorCode::kAlreadyExists))
+      co_return file;
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "proto/metadata.pb.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+struct GrantKey {
+  pb::Capability capability;
+  InodeId inode_id;
+  std::string name;  // CAPABILITY_LOOKUP only.
+
+  bool operator==(const GrantKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const GrantKey& key) {
+    return Hash::combine(std::move(hash), key.capability, key.inode_id, key.name);
+  }
+};
+
+struct GrantRelease {
+  GrantKey key;
+  uint64_t sequence = 0;
+  bool is_open = false;  // See pb::Release.
+};
+
+// The releases that one session has yet to send.
+class ReleaseQueue {
+ public:
+  explicit ReleaseQueue(Runtime& runtime) : runtime_(runtime) {}
+
+  void Add(GrantRelease release);
+  // Holds back any release of `key` until `deadline`, because the kernel caches its state.
+  void Postpone(const GrantKey& key, TimePoint deadline);
+  // Return a time in the past if nothing is postponed.
+  TimePoint GetPostponement(const GrantKey& key) const;
+  TimePoint latest_postponement() const { return latest_postponement_; }
+
+  // Waits until there is a release to take.
+  Task<> WaitForRelease();
+  // For the one sender whose batches reach the shard in order.
+  std::vector<GrantRelease> TakeAll();
+  // For any request. Omits the releases that start or end CAPABILITY_OPEN, whose order matters.
+  std::vector<GrantRelease> TakeUnordered() { return std::exchange(unordered_, {}); }
+  // Discards the releases, after the end of the session that they belong to.
+  void Clear();
+
+ private:
+  Task<> AddAtDeadline(GrantRelease release, TimePoint deadline);
+
+  Runtime& runtime_;
+  std::vector<GrantRelease> ordered_;
+  std::vector<GrantRelease> unordered_;
+  absl::flat_hash_map<GrantKey, TimePoint> postponements_;
+  TimePoint latest_postponement_;
+  TimePoint next_sweep_time_;
+  Condition added_;
+  TaskScope postponed_releases_;
+};
+
+}  // namespace epochfs
