@@ -55,7 +55,8 @@ Task<Result<std::unique_ptr<Backend>>> StartBackend(SystemRuntime& runtime,
                                                     const BenchOptions& options,
                                                     const ClusterRoles& roles) {
   if (!roles.client) co_return CreateMountBackend(runtime, options.mount_points);
-  co_return MakeError(ErrorCode::kUnsupported, "library clients are not implemented yet");
+  co_return co_await StartLibraryBackend(runtime, *roles.client, options.client_count,
+                                         options.thread_count);
 }
 
 Task<> RunWorkload(RunContext& context) {
