@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -54,7 +55,8 @@ struct Partition {
 // Views are valid until the next write through this object, or the end of the body.
 class Transaction {
  public:
-  // Reads fail with kRetry if they need the disk.
+  // Reads fail with kRetry if they need the disk. The body then runs again whatever it returns, so
+  // it may continue reading to have several keys loaded at once.
   virtual Result<std::optional<std::string_view>> Get(Partition partition,
                                                       std::string_view key) = 0;
   // Visits the keys from `begin_key` on in ascending order, until `visitor` returns false.
@@ -99,6 +101,11 @@ class ShardStore {
   // wrote nothing, the shard's lease is valid. The outcome may then be exposed.
   // `body` must outlive the task.
   virtual Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) = 0;
+
+  // Returns up to `max_count` owners from `begin_owner` on, in ascending order, that have a key in
+  // `table`; empty only at the end. Reflects at least the earlier transactions. Bypasses the cache.
+  virtual Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
+                                                         size_t max_count) = 0;
 
   // Returns the total time for which the shard could not answer, because its process was paused or
   // its journal was slow. Extend a client's deadline by the increase since the deadline was set.

@@ -36,6 +36,8 @@ std::string EncodePartitionEnd(Partition partition) {
   return EncodeStoredKey(partition);
 }
 
+uint64_t GetOwner(std::string_view stored_key) { return DecodeKey(stored_key.substr(1)); }
+
 std::string_view GetKeyInPartition(std::string_view stored_key) {
   return stored_key.substr(kPartitionPrefixSize);
 }

@@ -29,6 +29,7 @@ struct JournalUpdate {
 std::string EncodeStoredKey(Partition partition, std::string_view key = {});
 // Returns the lowest stored key above those of `partition`.
 std::string EncodePartitionEnd(Partition partition);
+uint64_t GetOwner(std::string_view stored_key);
 std::string_view GetKeyInPartition(std::string_view stored_key);
 
 class BatchBuilder {

@@ -69,6 +69,22 @@ Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> bod
   }
 }
 
+Task<Result<std::vector<uint64_t>>> JournaledStore::ListOwners(Table table, uint64_t begin_owner,
+                                                               size_t max_count) {
+  co_await state_.journal.WaitForAcknowledgement(state_.journal.RequestWrite());
+  CO_RETURN_IF_ERROR(co_await state_.replica.Flush());
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<KeyValue> pairs,
+      co_await state_.replica.database().Scan(EncodeStoredKey({table, begin_owner}),
+                                              EncodePartitionEnd({table, UINT64_MAX}), max_count));
+  std::vector<uint64_t> owners;
+  for (const KeyValue& pair : pairs) {
+    const uint64_t owner = GetOwner(pair.key);
+    if (owners.empty() || owners.back() != owner) owners.push_back(owner);
+  }
+  co_return owners;
+}
+
 Task<> JournaledStore::LoadMisses(const std::vector<CacheMiss>& misses, size_t page_size) {
   runtime_.ReachTracePoint("shard.cache_miss");
   kDiskReadCount.Increment(static_cast<double>(misses.size()));

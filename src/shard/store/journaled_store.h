@@ -17,6 +17,8 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Task<Status> Load();
 
   Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
+  Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
+                                                 size_t max_count) override;
   Duration GetStallDuration() override { return stall_meter_.GetStallDuration(); }
 
   HybridClock& clock() { return clock_; }
