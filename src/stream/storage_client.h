@@ -52,7 +52,7 @@ class StorageClient {
   // collects them after its restart. Idempotent: retry after an error. Requires Role::kServer.
   Task<Status> DeleteSegments(std::vector<SegmentLocation> segments);
 
-  // The remaining methods serve the writer, the tailer and recovery.
+  // The remaining methods serve the writer and recovery.
 
   // Sends `request` to a node of the current map, once.
   template <typename Request, typename Response>

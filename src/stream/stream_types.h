@@ -1,4 +1,4 @@
-// Types shared by the writer, the tailer and the recovery of a stream.
+// Types shared by the writer and the recovery of a stream.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

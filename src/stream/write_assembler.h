@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/bytes.h"
 #include "proto/storage.pb.h"
 
 namespace epochfs {
@@ -15,8 +14,7 @@ struct StoredPart {
 
   pb::RecordHeader header;
   pb::Extent extent;
-  bool has_all_replicas = false;  // Set only by recovery.
-  Bytes payload;                  // Set only by the tailer.
+  bool has_all_replicas = false;
 };
 
 // Turns the records of a stream's segments, in any order and with duplicates, back into its writes.

@@ -1,5 +1,4 @@
-// Pipelined writes, a tailer and an eviction under random faults.
-#include "stream/stream_tailer.h"
+// Pipelined writes and an eviction under random faults.
 #include "unit/stream/stream_fixture.h"
 
 namespace epochfs {
@@ -8,9 +7,7 @@ namespace {
 class StreamSimulation : public StreamFixture {
  public:
   explicit StreamSimulation(uint64_t seed)
-      : StreamFixture(seed, /*node_count=*/6, {}, {.segment_size = 64 * kKiB}) {
-    reader_instance.process().Spawn(TailStream());
-  }
+      : StreamFixture(seed, /*node_count=*/6, {}, {.segment_size = 64 * kKiB}) {}
 
   void WriteUnderFaults() {
     RandomSource& random = simulator.random();
@@ -47,8 +44,6 @@ class StreamSimulation : public StreamFixture {
     }
   }
 
-  uint64_t tailed_count() const { return tailed_count_; }
-
  private:
   void VerifyDurable(const StreamWrite& write) {
     EXPECT_TRUE(IsReadable(write));
@@ -79,51 +74,21 @@ class StreamSimulation : public StreamFixture {
     }
   }
 
-  Task<> TailStream() {
-    StreamTailer tailer(reader_instance.storage(), /*after_sequence=*/0);
-    while (true) {
-      for (const TailedWrite& write : co_await tailer.Poll(writer_instance.registered_segments())) {
-        EXPECT_EQ(write.sequence, ++tailed_count_);
-        EXPECT_LE(write.sequence, writer.acknowledged_sequence());
-        EXPECT_TRUE(write.data.view() == content.substr(write.offset, write.data.size()));
-      }
-      co_await reader_instance.process().Sleep(100ms);
-    }
-  }
-
   std::vector<WriteResult> results_;
-  uint64_t tailed_count_ = 0;
 };
 
 TEST(StreamSimulationTest, RecoversEveryAcknowledgedWriteUnderRandomFaults) {
   uint64_t rewrite_count = 0;
   uint64_t abandoned_segment_count = 0;
-  uint64_t tailed_count = 0;
   for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/30)) {
     StreamSimulation simulation(seed);
     simulation.WriteUnderFaults();
     simulation.RecoverAndVerify();
     rewrite_count += simulation.simulator.GetTracePointCount("stream.tail_rewritten");
     abandoned_segment_count += simulation.simulator.GetTracePointCount("stream.segment_abandoned");
-    tailed_count += simulation.tailed_count();
   }
   EXPECT_GT(rewrite_count, 0U);
   EXPECT_GT(abandoned_segment_count, 0U);
-  EXPECT_GT(tailed_count, 0U);
-}
-
-TEST(StreamTailerTest, ReturnsEveryWriteButTheLastAcrossSegments) {
-  StreamFixture stream(/*seed=*/1, /*node_count=*/6, {}, {.segment_size = 1000});
-  for (int count = 0; count < 50; ++count) ASSERT_OK(stream.Write(300));
-  StreamTailer tailer(stream.reader_instance.storage(), /*after_sequence=*/10);
-  std::string tailed_content;
-  for (int poll_count = 0; poll_count < 50; ++poll_count) {
-    for (const TailedWrite& write :
-         stream.reader_instance.Run(tailer.Poll(stream.writer_instance.registered_segments()))) {
-      tailed_content += write.data.view();
-    }
-  }
-  EXPECT_TRUE(tailed_content == stream.content.substr(3000, 11700));
 }
 
 }  // namespace
