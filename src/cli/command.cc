@@ -90,6 +90,8 @@ Option Option::SetDependentOn(Option other) { return Option(option_->needs(other
 
 Option Option::SetExclusiveWith(Option other) { return Option(option_->excludes(other.option_)); }
 
+Option Option::SetOneArgumentPerUse() { return Option(option_->allow_extra_args(false)); }
+
 Command Command::AddCommand(const std::string& name, const std::string& description,
                             const std::string& example) {
   app_->require_subcommand(/*min=*/0, /*max=*/1);

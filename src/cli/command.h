@@ -40,6 +40,7 @@ class Option {
   Option SetChoices(const std::vector<std::string>& choices);
   Option SetExclusiveWith(Option other);
   Option SetDependentOn(Option other);
+  Option SetOneArgumentPerUse();  // For a list that a positional argument may follow.
 
  private:
   CLI::Option* option_;

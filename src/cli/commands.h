@@ -14,5 +14,10 @@ void AddStatusCommand(Command root);
 void AddClusterCommand(Command root);
 void AddFeedCommand(Command root);
 void AddServeCommand(Command root);
+void AddMountCommand(Command root);
+
+// Converts the command line of mount(8)'s helper, `mount.epochfs CONFIG MOUNT_POINT [-o OPTIONS]`,
+// to that of `epochfs mount`.
+std::vector<std::string> TranslateMountHelperArguments(std::vector<std::string> arguments);
 
 }  // namespace epochfs

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "cli/commands.h"
 
 namespace epochfs {
@@ -13,6 +15,7 @@ void AddCommands(Command root) {
   AddNodeCommand(root);
   AddMapCommand(root);
   AddFeedCommand(root);
+  AddMountCommand(root);
   AddBenchCommand(root);
 }
 
@@ -20,5 +23,11 @@ void AddCommands(Command root) {
 }  // namespace epochfs
 
 int main(int argc, char** argv) {
-  return epochfs::Command::RunProgram(argc, argv, epochfs::AddCommands);
+  std::vector<std::string> arguments(argv, argv + argc);
+  if (arguments.at(0).ends_with("mount.epochfs")) {
+    arguments = epochfs::TranslateMountHelperArguments(std::move(arguments));
+  }
+  std::vector<const char*> pointers(arguments.size());
+  std::ranges::transform(arguments, pointers.begin(), &std::string::c_str);
+  return epochfs::Command::RunProgram(std::ssize(pointers), pointers.data(), epochfs::AddCommands);
 }

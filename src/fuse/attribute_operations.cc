@@ -32,14 +32,9 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t inode, fuse_file_info* /
 
 Task<Status> SetAttributes(Request& request, fuse_ino_t inode, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
-  pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
+  const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
   std::optional<FileHandle> file;
-  if (changes.has_size()) {
-    if (file_info != nullptr) file = FileHandle{file_info->fh};
-    // The kernel adds a mode only to clear the set-ID bits, which needs no ownership.
-    changes.clear_mode();
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
-  }
+  if (file_info != nullptr && changes.has_size()) file = FileHandle{file_info->fh};
   CO_ASSIGN_OR_RETURN(
       const pb::Attributes attributes,
       co_await request.client().SetAttributes(request.caller(), InodeId{inode}, changes, file));

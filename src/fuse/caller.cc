@@ -1,5 +1,7 @@
 #include "fuse/caller.h"
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdlib>
 
@@ -42,13 +44,19 @@ Credentials CredentialCache::GetCredentials(fuse_req_t request, TimePoint now) {
 }
 
 bool HasFatalSignalPending(pid_t thread_id) {
-  constexpr std::string_view kField = "\nSigPnd:";
   const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");
-  const size_t offset = status.find(kField);
-  if (offset == std::string::npos) return false;
-  // The kernel turns an unhandled terminating signal into a SIGKILL for each thread.
-  const uint64_t pending_signals = std::strtoull(&status[offset + kField.size()], nullptr, 16);
-  return (pending_signals & uint64_t{1} << (SIGKILL - 1)) != 0;
+  const auto get_signal_set = [&](std::string_view field) -> uint64_t {
+    const size_t offset = status.find(field);
+    return offset == std::string::npos ? 0
+                                       : std::strtoull(&status[offset + field.size()], nullptr, 16);
+  };
+  const uint64_t unhandled_signals =
+      (get_signal_set("\nSigPnd:") | get_signal_set("\nShdPnd:")) &
+      ~(get_signal_set("\nSigBlk:") | get_signal_set("\nSigIgn:") | get_signal_set("\nSigCgt:"));
+  // The kernel converts most unhandled signals to SIGKILL, but not while another signal is pending.
+  return std::ranges::any_of(
+      std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},
+      [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
 }
 
 }  // namespace epochfs::fuse

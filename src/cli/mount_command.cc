@@ -1,0 +1,158 @@
+#include <absl/strings/str_split.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <filesystem>
+
+#include "base/host_name.h"
+#include "base/size.h"
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "config/cluster_config.h"
+#include "fuse/mount.h"
+#include "runtime/metrics_server.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStopTimeout = 20s;
+// mount(8) and systemd interpret these options, and pass them on too.
+constexpr auto kFstabOptions = std::to_array<std::string_view>(
+    {"_netdev", "auto", "defaults", "noauto", "nofail", "relatime", "user", "users"});
+
+struct MountArguments {
+  std::string mount_point;
+  std::string config_path;
+  bool should_detach = false;
+  uint64_t cache_size = ClientOptions().data_cache_bytes;
+  std::string metrics_address;
+  std::string log_path = "/dev/null";
+  std::vector<std::string> options;
+};
+
+// Moves the options that stand for a flag to their fields, and leaves those for libfuse.
+Status ApplyOptions(MountArguments& arguments) {
+  for (const std::string& option : std::exchange(arguments.options, {})) {
+    const auto [name, value] =
+        std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
+    if (name == "config") {
+      arguments.config_path = value;
+    } else if (name == "cache-size") {
+      ASSIGN_OR_RETURN(arguments.cache_size, ParseSize(value));
+    } else if (name == "metrics-address") {
+      arguments.metrics_address = value;
+    } else if (name == "log-file") {
+      arguments.log_path = value;
+    } else if (std::ranges::count(kFstabOptions, name) == 0) {
+      arguments.options.push_back(option);
+    }
+  }
+  if (!arguments.config_path.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "--config is required unless {} is set",
+                   kConfigEnvironmentVariable);
+}
+
+Result<std::string> ResolveMountPoint(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path resolved_path = std::filesystem::canonical(path, error);
+  if (error || !std::filesystem::is_directory(resolved_path, error)) {
+    return MakeSystemError(error ? error.value() : ENOTDIR, "mount point " + path);
+  }
+  return resolved_path.string();
+}
+
+Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
+                       std::optional<Daemon>& daemon) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess access,
+                      LoadClusterAccess(arguments.config_path, Role::kClient));
+  MetricsServer metrics_server(runtime);
+  if (!arguments.metrics_address.empty()) {
+    CO_RETURN_IF_ERROR(metrics_server.Listen(arguments.metrics_address));
+  }
+  ConnectionPool pool(runtime, access.keyring);
+  Client client(pool, {.map_addresses = access.map_addresses,
+                       .host_name = GetHostName(),
+                       .process_id = static_cast<uint32_t>(getpid()),
+                       .mount_point = arguments.mount_point,
+                       .data_cache_bytes = arguments.cache_size});
+  const std::optional<Status> started =
+      co_await runtime.RunWithTimeout(client.Start(), kStartTimeout);
+  if (!started) {
+    co_return MakeError(ErrorCode::kTimeout, "the cluster of {} did not answer within {} s",
+                        arguments.config_path, ToSeconds(kStartTimeout));
+  }
+  CO_RETURN_IF_ERROR(*started);
+
+  // The handler is installed before the mount exists, so that a signal never leaves it behind.
+  Event terminated;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    co_await runtime.WaitForTerminationSignal();
+    terminated.Set();
+  });
+  const auto on_mounted = [&] {
+    if (daemon) daemon->Detach();
+    SetDefaultLogLevel(LogLevel::kInfo);
+    LOG(kInfo, "mounted {} as instance_id={}", arguments.mount_point, client.instance_id());
+  };
+  const Status status = co_await ServeMount(runtime, client,
+                                            {.mount_point = arguments.mount_point,
+                                             .fuse_options = arguments.options,
+                                             .on_mounted = on_mounted},
+                                            terminated.Wait());
+  scope.Cancel();
+  if (!co_await RunUntil(client.Stop(), runtime.Sleep(kStopTimeout))) {
+    LOG(kWarning, "the sessions did not close within {} s; their leases will expire",
+        ToSeconds(kStopTimeout));
+  }
+  co_return status;
+}
+
+Status RunMount(const MountArguments& parsed_arguments) {
+  MountArguments arguments = parsed_arguments;
+  RETURN_IF_ERROR(ApplyOptions(arguments));
+  ASSIGN_OR_RETURN(arguments.mount_point, ResolveMountPoint(arguments.mount_point));
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end the mount.
+  std::optional<Daemon> daemon;
+  if (arguments.should_detach) {
+    ASSIGN_OR_RETURN(daemon, Daemon::Fork(arguments.log_path));
+  }
+  const std::unique_ptr<SystemRuntime> runtime = SystemRuntime::Create();
+  return runtime->Run(RunClient(*runtime, arguments, daemon));
+}
+
+}  // namespace
+
+void AddMountCommand(Command root) {
+  Command mount = root.AddCommand("mount", "Mount the file system; umount ends the client",
+                                  "epochfs mount /mnt/lab -d --config /etc/epochfs/epochfs.toml");
+  MountArguments& arguments = mount.SetHandler(RunMount);
+  mount.AddOption("MOUNT_POINT", &arguments.mount_point, "An existing directory").SetRequired();
+  mount.AddOptionalConfigOption(&arguments.config_path);
+  mount.AddFlag("-d,--detach", &arguments.should_detach, "Run in the background once mounted");
+  mount.AddOption("--log-file", &arguments.log_path, "The file to which -d appends the log");
+  mount.AddSizeOption("--cache-size", &arguments.cache_size, "Memory for cached file data");
+  mount.AddOption("--metrics-address", &arguments.metrics_address, "HOST:PORT for GET /metrics");
+  mount
+      .AddOption(
+          "-o,--options", &arguments.options,
+          "Mount options, such as ro or allow_other, and config=, log-file=, cache-size= and "
+          "metrics-address=")
+      .SetOneArgumentPerUse();
+}
+
+std::vector<std::string> TranslateMountHelperArguments(std::vector<std::string> arguments) {
+  if (arguments.size() < 3) return {"epochfs", "mount", "--help"};
+  // `mount -a` recognizes a mounted entry by its source.
+  const std::string source_option = "fsname=" + arguments[1];
+  std::erase_if(arguments, [](const std::string& argument) {
+    return argument == "-n" || argument == "-s" || argument == "-v";
+  });
+  arguments.insert(arguments.begin() + 1, {"mount", "--detach", "-o", source_option, "--config"});
+  return arguments;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,204 @@
+"""Files and directories through two mounts."""
+
+import errno
+import mmap
+import os
+import random
+import shutil
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+
+Directories = tuple[Path, Path]
+MIB = 1024 * 1024
+
+
+def test_copied_tree_is_equal_and_removal_frees_its_space(cluster: Cluster) -> None:
+    def get_used_bytes() -> int:
+        pools = {pool["name"]: pool for pool in cluster.get_status()["pools"]}
+        return int(pools["data"]["used_bytes"])
+
+    source = "/usr/include/c++"
+    first, second = cluster.mount(), cluster.mount()
+    subprocess.run(["cp", "-a", source, first / "tree"], check=True)
+    subprocess.run(["diff", "-r", "--no-dereference", source, second / "tree"], check=True)
+    assert (second / "tree").stat().st_mtime_ns == os.stat(source).st_mtime_ns
+    wait_until(lambda: get_used_bytes() > 4 * MIB, "the data pool reports the tree")
+    subprocess.run(["rm", "-r", second / "tree"], check=True)
+    assert os.listdir(first.path) == []
+    wait_until(lambda: get_used_bytes() == 0, "the data pool is empty")
+
+
+def test_open_reader_sees_each_write_at_once(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with open(first / "log", "wb", 0) as writer, open(second / "log", "rb", 0) as reader:
+        for index in range(50):
+            line = b"line %d\n" % index
+            writer.write(line)
+            assert os.fstat(reader.fileno()).st_size == writer.tell()
+            assert reader.read(100) == line
+    assert (first / "log").stat().st_ino == (second / "log").stat().st_ino
+    assert (first / "log").stat().st_mtime_ns == (second / "log").stat().st_mtime_ns
+
+
+def test_concurrent_appends_are_atomic(mounted_directories: Directories) -> None:
+    def append_lines(writer_index: int) -> list[bytes]:
+        lines = [b"%d %d %s\n" % (writer_index, index, b"x" * index) for index in range(100)]
+        with open(mounted_directories[writer_index % 2] / "log", "ab", 0) as log:
+            for line in lines:
+                log.write(line)
+        return lines
+
+    with ThreadPoolExecutor() as executor:
+        lines_by_writer = list(executor.map(append_lines, range(4)))
+    stored_lines = (mounted_directories[0] / "log").read_bytes().splitlines(keepends=True)
+    assert sorted(stored_lines, key=lambda line: line[0]) == sum(lines_by_writer, [])
+
+
+def test_name_always_resolves_while_it_is_replaced(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+
+    def publish_versions() -> None:
+        for version in range(1, 200):
+            (first / "temporary").write_text(str(version))
+            (first / "temporary").rename(first / "current")
+
+    (first / "current").write_text("0")
+    with ThreadPoolExecutor() as executor:
+        publisher = executor.submit(publish_versions)
+        versions = []
+        while not publisher.done():
+            assert (second / "current").stat().st_size > 0
+            versions.append(int((second / "current").read_text()))
+        publisher.result()
+    assert versions == sorted(versions)
+    assert (second / "current").read_text() == "199"
+
+
+def test_open_file_works_after_another_client_unlinks_it(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "w+b", 0) as file:
+        file.write(b"before ")
+        (second / "file").unlink()
+        file.write(b"after")
+        assert os.pread(file.fileno(), 100, 0) == b"before after"
+        assert os.fstat(file.fileno()).st_nlink == 0
+    assert not (first / "file").exists()
+
+
+def test_open_directory_is_empty_after_removal(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "directory").mkdir()
+    descriptor = os.open(first / "directory", os.O_RDONLY)
+    (second / "directory").rmdir()
+    assert os.listdir(descriptor) == []
+    assert os.fstat(descriptor).st_nlink == 0
+    with pytest.raises(FileNotFoundError):
+        os.mkdir("child", dir_fd=descriptor)
+    os.close(descriptor)
+
+
+def test_listing_has_each_stable_entry_once(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    stable_names = [f"stable-{index:0200}" for index in range(1500)]
+    for name in stable_names:
+        os.mknod(first / name)
+    listed_names = []
+    for index, entry in enumerate(os.scandir(second)):
+        listed_names.append(entry.name)
+        if index % 100 == 0:
+            (first / f"added-{index}").touch()
+            (first / f"added-{index - 100}").unlink(missing_ok=True)
+    assert sorted(name for name in listed_names if name.startswith("stable")) == stable_names
+
+
+def test_names_links_and_special_files(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    long_name = os.fsdecode(b"\xff\n" + b"n" * 253)
+    (first / long_name).write_text("content")
+    (first / "symlink").symlink_to(long_name)
+    os.link(first / long_name, first / "link")
+    os.mkfifo(first / "fifo")
+    assert set(os.listdir(second)) == {long_name, "symlink", "link", "fifo"}
+    assert (second / "symlink").read_text() == "content"
+    assert (second / "link").stat().st_nlink == 2
+    assert stat.S_ISFIFO((second / "fifo").stat().st_mode)
+    with pytest.raises(OSError, match=os.strerror(errno.ENAMETOOLONG)):
+        (first / ("n" * 256)).touch()
+
+
+def test_sparse_file(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    data_offset = 1 << 39
+    with open(first / "sparse", "wb", 0) as file:
+        os.pwrite(file.fileno(), b"d" * 4096, data_offset)
+        file.truncate(2 * data_offset)
+    with open(second / "sparse", "rb", 0) as file:
+        assert os.pread(file.fileno(), 4, data_offset - 2) == b"\0\0dd"
+        assert file.seek(0, os.SEEK_DATA) == data_offset
+        assert file.seek(data_offset, os.SEEK_HOLE) == data_offset + 4096
+        assert os.fstat(file.fileno()).st_blocks == 8
+        with pytest.raises(OSError, match=os.strerror(errno.ENXIO)):
+            file.seek(data_offset + 4096, os.SEEK_DATA)
+
+
+def test_copy_file_range_and_posix_fallocate(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    content = random.Random(1).randbytes(3 * MIB)
+    (second / "source").write_bytes(content)
+    with open(first / "source", "rb") as source, open(first / "target", "w+b") as target:
+        assert os.copy_file_range(source.fileno(), target.fileno(), 9 * MIB, MIB, 5) == 2 * MIB
+        os.posix_fallocate(target.fileno(), 2 * MIB, 10_000)
+    assert (second / "target").read_bytes() == bytes(5) + content[MIB:] + bytes(9995)
+
+
+def test_shared_mapping_is_written_back(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"." * 10_000)
+    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[9998:] = b"ab"
+        mapping.flush()
+        assert (second / "file").read_bytes() == b"." * 9998 + b"ab"
+
+
+def test_mapping_follows_a_write_by_another_client(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb") as reader:
+        writer.write(b"old")
+        with mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"old"
+            os.pwrite(writer.fileno(), b"new", 0)
+            wait_until(lambda: mapping[:] == b"new", "the mapping shows the write")
+
+
+def test_program_runs_from_the_mount(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    for source, exit_code in (("/bin/true", 0), ("/bin/false", 1)):
+        shutil.copy(source, first / "program")
+        assert subprocess.run([second / "program"], check=False).returncode == exit_code
+
+
+def test_extended_attributes(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    os.setxattr(first, "user.sample", b"\0value")
+    os.setxattr(first, "user.empty", b"")
+    assert sorted(os.listxattr(second)) == ["user.empty", "user.sample"]
+    assert os.getxattr(second, "user.sample") == b"\0value"
+    with pytest.raises(FileExistsError):
+        os.setxattr(second, "user.sample", b"", os.XATTR_CREATE)
+    os.removexattr(second, "user.sample")
+    with pytest.raises(OSError, match=os.strerror(errno.ENODATA)):
+        os.getxattr(first, "user.sample")
+    with pytest.raises(OSError, match=os.strerror(errno.EOPNOTSUPP)):
+        os.getxattr(first, "system.posix_acl_access")
+
+
+def test_statfs_reports_capacity(mounted_directories: Directories) -> None:
+    usage = os.statvfs(mounted_directories[0])
+    assert 0 < usage.f_bavail <= usage.f_blocks
+    assert usage.f_namemax == 255
