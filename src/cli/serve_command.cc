@@ -16,6 +16,7 @@
 #include "config/key_files.h"
 #include "map/server/etcd_store.h"
 #include "map/server/map_server.h"
+#include "metadata/metadata_server.h"
 #include "runtime/metrics_server.h"
 #include "storage/storage_node.h"
 
@@ -98,7 +99,8 @@ Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const Node
   const uint64_t memory_budget_bytes =
       GetMemoryBudget(config, node, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   if (node.role == NodeRole::kMetadata) {
-    co_return MakeError(ErrorCode::kUnsupported, "the metadata server is not implemented yet");
+    MetadataServer server(runtime, options, {.memory_budget_bytes = memory_budget_bytes});
+    co_return co_await server.Run();
   }
   StorageNode server(runtime, options,
                      {.quota_bytes = node.quota_bytes,

@@ -7,6 +7,7 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   FileService::RegisterMethods(routes.Select(&ActiveShard::file_service_));
   LockService::RegisterMethods(routes.Select(&ActiveShard::lock_service_));
   SegmentReferenceService::RegisterMethods(routes.Select(&ActiveShard::segment_reference_service_));
+  SpaceUsageService::RegisterMethods(routes.Select(&ActiveShard::space_usage_service_));
   NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));
   FeedService::RegisterMethods(routes.Select(&ActiveShard::feed_service_));
 }

@@ -4,6 +4,7 @@
 #include "metadata/files/file_service.h"
 #include "metadata/files/lock_service.h"
 #include "metadata/files/orphan_table.h"
+#include "metadata/files/space_usage_service.h"
 #include "metadata/files/segment_reference_service.h"
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/sessions/evictor.h"
@@ -43,6 +44,7 @@ class ActiveShard : public ShardServices {
                             {inodes_, capabilities_, executor_, streams_, files_, compactor_}};
   LockService lock_service_{shard_.runtime, inodes_, executor_, locks_};
   SegmentReferenceService segment_reference_service_{shard_, inodes_};
+  SpaceUsageService space_usage_service_{shard_, executor_};
   NamespaceService namespace_service_{shard_, inodes_, executor_, capabilities_, files_};
   FeedService feed_service_{shard_};
   TaskScope background_tasks_;

@@ -66,6 +66,7 @@ Task<> FileCompactor::Run() {
     co_await shard_.runtime.Sleep(kStartDelay);
     for (const InodeId inode_id : inode_ids) {
       if (const Status status = co_await CompactFile(inode_id); !status) {
+        shard_.runtime.ReachTracePoint("compaction.abandoned");
         LOG(kDebug, "abandoned the compaction of inode={}: {}", inode_id, status.error().message);
         co_await DiscardCopies();
       }
