@@ -1,0 +1,163 @@
+#include "metadata/sessions/session_table.h"
+#include "unit/metadata/single_shard_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using EvictionTest = SingleShardFixture;
+
+TEST_F(EvictionTest, DeadWritersFileIsRecoveredAndRegrantedWithTheBlocklistBarrier) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  const InstanceId writer_id = writer.instance_id();
+  const auto blocklist_epoch = std::make_shared<Epoch>();
+  simulator.AddAuditObserver([=](const SimulatedProcess&, const AuditEvent& event) {
+    if (event.type == AuditEventType::kBlocklisted && event.instance_id == writer_id) {
+      *blocklist_epoch = event.epoch;
+    }
+  });
+  ASSERT_OK(WriteWithoutClosing(writer, "a", "acknowledged"));
+  cluster.CrashClient(writer);
+  const Duration crash_time = simulator.elapsed();
+
+  EXPECT_EQ(RunTask(ReadFile(reader, "/a")), "acknowledged");
+  EXPECT_GT(simulator.elapsed() - crash_time, kSessionLease);
+  EXPECT_LT(simulator.elapsed() - crash_time, 15s);
+  ASSERT_OK_AND_ASSIGN(const auto found,
+                       AddRawSession().Call(methods::kLookup, MakeLookupRequest("a")));
+  ASSERT_NE(*blocklist_epoch, Epoch{});
+  EXPECT_GE(Epoch{found.entry().state().grants(0).barrier_epoch()}, *blocklist_epoch);
+  EXPECT_LT(Epoch{found.entry().grant().barrier_epoch()}, *blocklist_epoch);
+}
+
+TEST_F(EvictionTest, TakeoverResumesAnEvictionAtEachStep) {
+  Client& reader = cluster.AddClient();
+  for (const std::string step :
+       {"eviction.started", "stream.recovery_fenced", "eviction.stream_recovered"}) {
+    Client& writer = cluster.AddClient();
+    ASSERT_OK(WriteWithoutClosing(writer, step, "acknowledged"));
+    cluster.CrashClient(writer);
+    SimulatedProcess& server = cluster.GetActiveServer(ShardId{0});
+    server.CrashAtTracePoint(step);
+    EXPECT_EQ(RunTask(ReadFile(reader, "/" + step)), "acknowledged") << step;
+    EXPECT_FALSE(server.is_running()) << step;
+    server.Restart();
+  }
+}
+
+TEST_F(EvictionTest, RecoveryCopiesATailWhoseReplicaIsDown) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "acknowledged"));
+  ASSERT_OK_AND_ASSIGN(const auto extents, RunTask(writer.ListExtents(file)));
+  cluster.CrashClient(writer);
+  cluster.GetMembers(GroupId{extents.at(0).group_id()})[0]->Crash();
+
+  EXPECT_EQ(RunTask(ReadFile(reader, "/a")), "acknowledged");
+  const std::set<uint64_t> original_ids{extents[0].segment_id()};
+  EXPECT_EQ(FindUnreferencedSegments(original_ids), original_ids);
+}
+
+TEST_F(EvictionTest, BlocklistedHolderBlocksUntilItsLeaseEndsOrItConfirms) {
+  Client& client = cluster.AddClient();
+  for (const bool should_confirm : {false, true}) {
+    const std::string name = should_confirm ? "confirmed" : "expired";
+    const Duration start_time = simulator.elapsed();
+    RawSession& holder = AddRawSession();
+    ASSERT_OK(holder.Call(methods::kLookup, MakeLookupRequest(name)));
+    ASSERT_OK(RunTask(cluster.client().Blocklist({holder.instance_id()})));
+    const auto creation = StartTask(WriteFile(client, "/" + name, "x"));
+    simulator.RunFor(1s);
+    EXPECT_FALSE(creation->has_value());
+    EXPECT_ERROR(holder.Call(methods::kPollSession, pb::PollSessionRequest()),
+                 ErrorCode::kBlocklisted);
+    EXPECT_ERROR(holder.Open(), ErrorCode::kBlocklisted);
+    if (should_confirm) {
+      ASSERT_OK(holder.Call(methods::kConfirmEviction, pb::ConfirmEvictionRequest()));
+    }
+    EXPECT_OK(WaitForResult(creation));
+    EXPECT_EQ(simulator.elapsed() - start_time < kSessionLease, should_confirm);
+  }
+}
+
+TEST_F(EvictionTest, RenewingClientIsEvictedOnlyIfItIgnoresARevocation) {
+  Client& client = cluster.AddClient();
+  RawSession& holder = AddPollingSession();
+  ASSERT_OK(holder.Call(methods::kLookup, MakeLookupRequest("a")));
+  simulator.RunFor(1min);
+  EXPECT_FALSE(IsBlocklisted(holder.instance_id()));
+  EXPECT_OK(RunTask(WriteFile(client, "/a", "x")));
+  EXPECT_TRUE(IsBlocklisted(holder.instance_id()));
+}
+
+TEST_F(EvictionTest, UnusedSessionEndsWithoutBlocklisting) {
+  RawSession& session = AddRawSession();
+  simulator.RunFor(30s);
+  EXPECT_FALSE(IsBlocklisted(session.instance_id()));
+  EXPECT_ERROR(session.Call(methods::kLookup, MakeLookupRequest("a")), ErrorCode::kNoSession);
+}
+
+TEST_F(EvictionTest, DeadReaderStopsBlockingWithoutTheMapService) {
+  Client& client = cluster.AddClient();
+  ASSERT_OK(RunTask(WriteFile(client, "/other", "x")));
+  RawSession& holder = AddRawSession();
+  ASSERT_OK(holder.Call(methods::kLookup, MakeLookupRequest("a")));
+  for (SimulatedProcess* map_server : cluster.processes()) map_server->Crash();
+  EXPECT_OK(simulator.Run(WriteFile(client, "/a", "x"), 15s));
+}
+
+TEST_F(EvictionTest, ServerOutagesEvictNobody) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  const std::array instance_ids{writer.instance_id(), reader.instance_id()};
+  for (const auto* servers : {&cluster.nodes(), &cluster.metadata_servers()}) {
+    const std::string name = servers->front()->name();
+    ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, name, "first"));
+    for (SimulatedProcess* server : *servers) server->Pause();
+    const auto write = StartTask(writer.Write(file, 0, Bytes::Copy("later")));
+    const auto read = StartTask(ReadFile(reader, "/" + name));
+    simulator.RunFor(2min);
+    for (SimulatedProcess* server : *servers) server->Resume();
+    EXPECT_OK(WaitForResult(write));
+    EXPECT_EQ(WaitForResult(read), "later");
+    simulator.RunFor(30s);
+    for (const InstanceId id : instance_ids) EXPECT_FALSE(IsBlocklisted(id)) << name;
+  }
+}
+
+TEST_F(EvictionTest, WriterThatCannotReachStorageGetsALongerRevocationTimeout) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+  for (const SimulatedProcess* node : cluster.nodes()) {
+    simulator.network().Partition(cluster.GetClientProcess(writer), *node);
+  }
+  const auto write = StartTask(writer.Write(file, 0, Bytes::Copy("later")));
+  const auto read = StartTask(ReadFile(reader, "/a"));
+  simulator.RunFor(30s);
+  simulator.network().Heal();
+  EXPECT_OK(WaitForResult(write));
+  EXPECT_EQ(WaitForResult(read), "later");
+}
+
+TEST_F(EvictionTest, ManyDeadWritersShareFewEpochs) {
+  constexpr uint64_t kWriterCount = 500;
+  std::vector<Client*> writers;
+  for (uint64_t index = 0; index < kWriterCount; ++index) writers.push_back(&cluster.AddClient());
+  for (uint64_t index = 0; index < kWriterCount; ++index) {
+    ASSERT_OK(WriteWithoutClosing(*writers[index], std::to_string(index), std::to_string(index)));
+  }
+  Client& reader = cluster.AddClient();
+  const Epoch first_epoch = cluster.map().epoch();
+  for (const Client* writer : writers) cluster.CrashClient(*writer);
+  simulator.RunFor(15s);
+
+  EXPECT_EQ(simulator.GetTracePointCount("eviction.completed"), kWriterCount);
+  EXPECT_LE(ToInteger(cluster.map().epoch()) - ToInteger(first_epoch), 8U);
+  for (uint64_t index = 0; index < kWriterCount; ++index) {
+    ASSERT_EQ(RunTask(ReadFile(reader, "/" + std::to_string(index))), std::to_string(index));
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
