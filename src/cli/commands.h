@@ -7,6 +7,8 @@ namespace epochfs {
 
 void AddBenchCommand(Command root);
 void AddClientCommand(Command root);
+void AddFsckCommand(Command root);
+void AddInfoCommand(Command root);
 void AddMapCommand(Command root);
 void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);

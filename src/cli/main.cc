@@ -10,6 +10,8 @@ void AddCommands(Command root) {
   AddClusterCommand(root);
   AddServeCommand(root);
   AddStatusCommand(root);
+  AddInfoCommand(root);
+  AddFsckCommand(root);
   AddClientCommand(root);
   AddPoolCommand(root);
   AddNodeCommand(root);

@@ -26,6 +26,8 @@ class MapServiceClient {
   MapServiceClient(ConnectionPool& pool, std::vector<Address> map_addresses,
                    Identity identity = {});
 
+  const std::vector<Address>& addresses() const { return map_addresses_; }
+
   Runtime& runtime() const { return pool_.runtime(); }
   const Identity& identity() const { return identity_; }
 

@@ -8,8 +8,8 @@
 
 namespace epochfs {
 
-inline constexpr Method<pb::InspectRequest, pb::InspectResponse> kInspect{
-    {400, "Inspect", Role::kServer}};
+inline constexpr Method<pb::FetchStateRequest, pb::FetchStateResponse> kFetchState{
+    {400, "FetchState", Role::kServer}};
 inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kPrepare{
     {401, "Prepare", Role::kServer}};
 inline constexpr Method<pb::FinishRequest, pb::FinishResponse> kFinish{

@@ -48,16 +48,8 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
       (request.should_include_states() || directory->entry_count() <= kMaxSmallDirectorySize) &&
       CheckAccess(context.credentials(), directory->attributes(), X_OK);
   const size_t page_size = has_states ? kPageSizeWithStates : kPageSize;
-
-  const auto add_entry = [&](const EntryView& view) {
-    pb::DirectoryEntry& entry = *response.add_entries();
-    entry.set_name(view.name.data(), view.name.size());
-    entry.set_cookie(view.cookie);
-    entry.set_inode(ToInteger(view.inode_id));
-    entry.set_file_type(view.file_type);
-  };
-  ASSIGN_OR_RETURN(const bool is_end,
-                   ScanEntries(transaction, directory_id, request.cookie(), page_size, add_entry));
+  ASSIGN_OR_RETURN(const bool is_end, ListEntries(transaction, directory_id, request.cookie(),
+                                                  page_size, *response.mutable_entries()));
   response.set_is_end(is_end);
 
   GrantHolder& holder = context.session.grants;

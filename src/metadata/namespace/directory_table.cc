@@ -48,23 +48,23 @@ void StoreEntry(Transaction& transaction, InodeId directory, std::string_view na
   }
 }
 
-Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
-                         size_t page_size, absl::FunctionRef<void(const EntryView&)> visitor) {
+Result<bool> ListEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
+                         size_t page_size,
+                         google::protobuf::RepeatedPtrField<pb::DirectoryEntry>& entries) {
   if (cookie >= kMaxCookie) return true;
   bool is_end = true;
-  size_t entry_count = 0;
   uint64_t last_cookie = cookie;
   const auto visit_row = [&](std::string_view key, std::string_view value) {
     const uint64_t entry_cookie = DecodeKey(key);
-    if (entry_count >= page_size && entry_cookie != last_cookie) {
+    if (std::cmp_greater_equal(entries.size(), page_size) && entry_cookie != last_cookie) {
       is_end = false;
       return false;
     }
-    visitor({.name = key.substr(sizeof(entry_cookie)),
-             .cookie = entry_cookie,
-             .inode_id = InodeId{DecodeKey(value)},
-             .file_type = DecodeFileType(value)});
-    ++entry_count;
+    pb::DirectoryEntry& entry = *entries.Add();
+    entry.set_name(key.data() + kKeyFieldSize, key.size() - kKeyFieldSize);
+    entry.set_cookie(entry_cookie);
+    entry.set_inode(DecodeKey(value));
+    entry.set_file_type(DecodeFileType(value));
     last_cookie = entry_cookie;
     return true;
   };

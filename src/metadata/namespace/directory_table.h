@@ -3,16 +3,10 @@
 #pragma once
 
 #include "proto/cross_shard.pb.h"
+#include "proto/metadata.pb.h"
 #include "shard/shard_store.h"
 
 namespace epochfs {
-
-struct EntryView {
-  std::string_view name;
-  uint64_t cookie = 0;
-  InodeId inode_id{};
-  uint32_t file_type = 0;
-};
 
 // The result's inode is 0 if `name` does not exist.
 Result<pb::EntryTarget> FindEntry(Transaction& transaction, InodeId directory,
@@ -22,9 +16,10 @@ Result<pb::EntryTarget> FindEntry(Transaction& transaction, InodeId directory,
 void StoreEntry(Transaction& transaction, InodeId directory, std::string_view name,
                 const pb::EntryTarget& target);
 
-// Visits the first `page_size` entries with a cookie above `cookie`, and any that share the last
-// one's cookie. Returns whether no entry follows them.
-Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
-                         size_t page_size, absl::FunctionRef<void(const EntryView&)> visitor);
+// Sets `entries` to the first `page_size` entries with a cookie above `cookie`, and any that share
+// the last one's cookie. Returns whether no entry follows them.
+Result<bool> ListEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
+                         size_t page_size,
+                         google::protobuf::RepeatedPtrField<pb::DirectoryEntry>& entries);
 
 }  // namespace epochfs

@@ -8,6 +8,7 @@
 #include "metadata/namespace/coordinator.h"
 #include "metadata/namespace/cross_shard_methods.h"
 #include "metadata/namespace/name_operations.h"
+#include "protocol/inspection_methods.h"
 #include "protocol/metadata_methods.h"
 
 namespace epochfs {
@@ -34,8 +35,12 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   attributes.Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
   attributes.Add(metadata_methods::kSetXattr, &AttributeService::SetXattr);
 
+  const auto inspection = routes.Select(&NamespaceService::inspection_);
+  inspection.Add(kListInodes, &InspectionService::ListInodes);
+  inspection.Add(kDumpInode, &InspectionService::DumpInode);
+
   const auto participant = routes.Select(&NamespaceService::participant_);
-  participant.Add(kInspect, &Participant::Inspect);
+  participant.Add(kFetchState, &Participant::FetchState);
   participant.Add(kPrepare, &Participant::Prepare);
   participant.Add(kFinish, &Participant::Finish);
   routes.Select(&NamespaceService::decisions_).Add(kGetDecision, &DecisionLog::GetDecision);

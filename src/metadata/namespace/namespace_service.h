@@ -4,6 +4,7 @@
 #include "metadata/namespace/decision_log.h"
 #include "metadata/namespace/directory_placement.h"
 #include "metadata/namespace/directory_reader.h"
+#include "metadata/namespace/inspection_service.h"
 #include "metadata/namespace/participant.h"
 #include "shard/shard_router.h"
 
@@ -40,6 +41,7 @@ class NamespaceService {
   FileOperations& files_;
   DirectoryReader reader_{inodes_, capabilities_};
   AttributeService attributes_{inodes_, executor_, capabilities_, files_, context_.clock};
+  InspectionService inspection_{context_, inodes_};
   StepExecutor steps_{inodes_, files_};
   DirectoryPlacement placement_{context_};
   DecisionLog decisions_{context_};

@@ -48,11 +48,11 @@ Task<Status> Participant::Start() {
   co_return {};
 }
 
-Task<Result<pb::InspectResponse>> Participant::Inspect(CallContext& /*call*/,
-                                                       pb::InspectRequest& request) {
-  pb::InspectResponse response;
+Task<Result<pb::FetchStateResponse>> Participant::FetchState(CallContext& /*call*/,
+                                                             pb::FetchStateRequest& request) {
+  pb::FetchStateResponse response;
   CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
-    ASSIGN_OR_RETURN(response, InspectShard(transaction, inodes_, request));
+    ASSIGN_OR_RETURN(response, ReadStateForPeer(transaction, inodes_, request));
     return {};
   }));
   co_return response;
@@ -134,7 +134,7 @@ Status Participant::CommitSteps(Transaction& transaction, pb::ShardSteps steps,
   std::optional<pb::FeedRecord> record = DescribeSteps(steps);
   if (!record) return {};
   context_.clock.ObserveTimestamp(decision.time_ns());
-  record->set_time_ns(decision.time_ns());
+  record->set_time_ns(context_.clock.GenerateTimestamp());
   record->set_transaction(decision.feed_transaction());
   RETURN_IF_ERROR(steps_.Apply(transaction, steps, *record));
   return transaction.AddFeedRecord(*std::move(record));

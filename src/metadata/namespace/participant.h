@@ -20,7 +20,8 @@ class Participant {
   // Restores the locks of the prepared transactions.
   Task<Status> Start();
 
-  Task<Result<pb::InspectResponse>> Inspect(CallContext& call, pb::InspectRequest& request);
+  Task<Result<pb::FetchStateResponse>> FetchState(CallContext& call,
+                                                  pb::FetchStateRequest& request);
   Task<Result<pb::PrepareResponse>> Prepare(CallContext& call, pb::PrepareRequest& request);
   Task<Result<pb::FinishResponse>> Finish(CallContext& call, pb::FinishRequest& request);
 

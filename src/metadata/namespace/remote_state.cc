@@ -39,10 +39,10 @@ std::unexpected<Error> RemoteState::RetryAfterFetch(Transaction& transaction, In
 }
 
 Task<> RemoteState::Fetch(InodeId inode_id, std::string name) {
-  pb::InspectRequest request;
+  pb::FetchStateRequest request;
   request.set_inode(ToInteger(inode_id));
   request.set_name(name);
-  const auto response = co_await CallPeerShard(context_, GetShard(inode_id), kInspect, request);
+  const auto response = co_await CallPeerShard(context_, GetShard(inode_id), kFetchState, request);
   is_fetching_ = false;
   if (!response) {
     fetch_status_ = std::unexpected(response.error());
@@ -55,9 +55,9 @@ Task<> RemoteState::Fetch(InodeId inode_id, std::string name) {
   entries_[{inode_id, std::move(name)}] = response->entry();
 }
 
-Result<pb::InspectResponse> InspectShard(Transaction& transaction, InodeTable& inodes,
-                                         const pb::InspectRequest& request) {
-  pb::InspectResponse response;
+Result<pb::FetchStateResponse> ReadStateForPeer(Transaction& transaction, InodeTable& inodes,
+                                                const pb::FetchStateRequest& request) {
+  pb::FetchStateResponse response;
   // Returns the parent of the added inode, or 0.
   const auto add_inode = [&](InodeId inode_id) -> Result<InodeId> {
     if (inode_id == InodeId{} || GetShard(inode_id) != ShardId{request.shard()}) return InodeId{};

@@ -38,7 +38,7 @@ class RemoteState {
 };
 
 // The serving side of a fetch.
-Result<pb::InspectResponse> InspectShard(Transaction& transaction, InodeTable& inodes,
-                                         const pb::InspectRequest& request);
+Result<pb::FetchStateResponse> ReadStateForPeer(Transaction& transaction, InodeTable& inodes,
+                                                const pb::FetchStateRequest& request);
 
 }  // namespace epochfs

@@ -15,11 +15,6 @@ void AddChangedInode(const pb::StoredInode& inode, pb::FeedRecord& record) {
   *(is_subject ? record.mutable_attributes() : record.add_other_inodes()) = inode.attributes();
 }
 
-// A directory may have changed after the decision that `time_ns` belongs to.
-void AdvanceCtime(pb::Attributes& attributes, int64_t time_ns) {
-  attributes.set_ctime_ns(std::max(attributes.ctime_ns(), time_ns));
-}
-
 // `delta` is 1 for an added entry, and -1 for a removed one.
 void CountEntry(pb::StoredInode& directory, const pb::EntryTarget& target, int delta) {
   if (target.inode() == 0) return;
@@ -118,7 +113,7 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
                                  pb::FeedRecord& record) {
   ASSIGN_OR_RETURN(auto inode, inodes_.Load(transaction, InodeId{step.inode()}, LockMode::kNone));
   pb::Attributes& attributes = *inode.mutable_attributes();
-  AdvanceCtime(attributes, record.time_ns());
+  attributes.set_ctime_ns(record.time_ns());
   attributes.set_link_count(attributes.link_count() + step.link_delta());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   if (S_ISDIR(attributes.mode()) && step.link_delta() < 0) {
@@ -150,7 +145,7 @@ Status StepExecutor::ChangeEntries(Transaction& transaction, const pb::ShardStep
   }
   for (pb::StoredInode& directory : directories) {
     pb::Attributes& attributes = *directory.mutable_attributes();
-    AdvanceCtime(attributes, record.time_ns());
+    attributes.set_ctime_ns(record.time_ns());
     attributes.set_mtime_ns(attributes.ctime_ns());
     InodeTable::Store(transaction, directory);
     AddChangedInode(directory, record);

@@ -1,0 +1,162 @@
+#include "inspection/fsck.h"
+
+#include <sys/stat.h>
+
+#include <map>
+
+#include "inspection/link_checker.h"
+#include "inspection/replica_verifier.h"
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kShardConcurrency = 32;
+constexpr size_t kInodeConcurrency = 16;
+constexpr size_t kSegmentConcurrency = 4;
+
+// The totals over the pages of one inode.
+struct InodeSummary {
+  void AddPage(const pb::InodeDump& page);
+  // Adds the differences between the totals and the inode to `problems`.
+  void CompareWith(const pb::InodeDump& dump);
+
+  uint64_t entry_count = 0;
+  uint64_t subdirectory_count = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t end_offset = 0;
+  std::map<uint64_t, pb::Extent> last_extents;  // By segment.
+  std::vector<std::string> problems;
+};
+
+void InodeSummary::AddPage(const pb::InodeDump& page) {
+  for (const pb::DirectoryEntry& entry : page.entries()) {
+    ++entry_count;
+    if (S_ISDIR(entry.file_type())) ++subdirectory_count;
+  }
+  for (const pb::Extent& extent : page.extents()) {
+    if (extent.offset() < end_offset || extent.length() == 0) {
+      problems.push_back(
+          fmt::format("the extent at offset={} is empty or overlaps another", extent.offset()));
+    }
+    end_offset = extent.offset() + extent.length();
+    allocated_bytes += extent.length();
+    pb::Extent& last_extent = last_extents[extent.segment_id()];
+    if (extent.segment_offset() >= last_extent.segment_offset()) last_extent = extent;
+  }
+}
+
+void InodeSummary::CompareWith(const pb::InodeDump& dump) {
+  const pb::Attributes& attributes = dump.attributes();
+  const auto compare_field = [&](std::string_view name, uint64_t stored, uint64_t expected) {
+    if (stored != expected)
+      problems.push_back(fmt::format("{}={}; expected {}", name, stored, expected));
+  };
+  compare_field("entry_count", dump.entry_count(), entry_count);
+  compare_field("allocated_bytes", attributes.allocated_bytes(), allocated_bytes);
+  if (S_ISDIR(attributes.mode())) {
+    compare_field("link_count", attributes.link_count(), 2 + subdirectory_count);
+  }
+  if (end_offset > attributes.size()) {
+    problems.push_back(
+        fmt::format("the extents end at offset={}, beyond size={}", end_offset, attributes.size()));
+  }
+}
+
+class Checker {
+ public:
+  Checker(InodeSource& source, const RpcClient& rpc, const ClusterMap& map, FsckReport& report)
+      : source_(source), report_(report), replicas_(rpc, map, report) {}
+
+  Task<Status> CheckAllShards();
+
+ private:
+  Task<Status> CheckShard(ShardId shard_id);
+  // Fails with kStale if the inode is deleted meanwhile.
+  Task<Status> CheckInode(InodeId inode_id);
+  Task<Status> VerifyReplicas(InodeSummary& summary);
+
+  InodeSource& source_;
+  FsckReport& report_;
+  ReplicaVerifier replicas_;
+  LinkChecker links_;
+};
+
+Task<Status> Checker::CheckAllShards() {
+  std::vector<ShardId> shard_ids;
+  int64_t scan_start_ns = INT64_MAX;
+  for (uint32_t index = 0; index < source_.GetShardCount(); ++index) {
+    CO_ASSIGN_OR_RETURN(const auto listing, co_await source_.ListInodes(ShardId{index}, 0));
+    scan_start_ns = std::min(scan_start_ns, listing.clock_ns());
+    shard_ids.push_back(ShardId{index});
+  }
+  if (HasErrorCode(co_await source_.DumpInode(kRootInodeId, 0), ErrorCode::kStale)) {
+    report_.AddProblem("the root directory is missing");
+  }
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      shard_ids, kShardConcurrency, [&](ShardId shard_id) { return CheckShard(shard_id); }));
+  co_return co_await links_.ReportMismatches(source_, scan_start_ns, report_);
+}
+
+Task<Status> Checker::CheckShard(ShardId shard_id) {
+  const auto check_inode = [&](uint64_t inode) -> Task<Status> {
+    const Status status = co_await CheckInode(InodeId{inode});
+    co_return HasErrorCode(status, ErrorCode::kStale) ? Status() : status;
+  };
+  for (uint64_t begin_inode = 0;;) {
+    CO_ASSIGN_OR_RETURN(const auto listing, co_await source_.ListInodes(shard_id, begin_inode));
+    if (listing.inodes().empty()) co_return {};
+    CO_RETURN_IF_ERROR(
+        co_await ForEachConcurrently(listing.inodes(), kInodeConcurrency, check_inode));
+    begin_inode = *listing.inodes().rbegin() + 1;
+  }
+}
+
+Task<Status> Checker::CheckInode(InodeId inode_id) {
+  CO_ASSIGN_OR_RETURN(pb::InodeDump page, co_await source_.DumpInode(inode_id, 0));
+  const pb::Attributes attributes = page.attributes();
+  ++report_.inode_count;
+  links_.AddInode(attributes);
+  InodeSummary summary;
+  while (true) {
+    for (const pb::DirectoryEntry& entry : page.entries()) links_.AddEntry(inode_id, entry);
+    summary.AddPage(page);
+    report_.entry_count += page.entries_size();
+    report_.extent_count += page.extents_size();
+    if (page.next_cursor() == 0) break;
+    CO_ASSIGN_OR_RETURN(page, co_await source_.DumpInode(inode_id, page.next_cursor()));
+  }
+  summary.CompareWith(page);
+  CO_RETURN_IF_ERROR(co_await VerifyReplicas(summary));
+  if (summary.problems.empty()) co_return {};
+
+  CO_ASSIGN_OR_RETURN(page, co_await source_.DumpInode(inode_id, 0));
+  if (page.attributes().version() != attributes.version() ||
+      page.attributes().content_version() != attributes.content_version()) {
+    ++report_.changed_inode_count;
+    co_return {};
+  }
+  for (const std::string& problem : summary.problems) {
+    report_.AddProblem("inode={}: {}", inode_id, problem);
+  }
+  co_return {};
+}
+
+Task<Status> Checker::VerifyReplicas(InodeSummary& summary) {
+  const auto verify_segment = [&](const auto& element) -> Task<Status> {
+    const std::vector<std::string> damage = co_await replicas_.FindDamage(element.second);
+    summary.problems.insert(summary.problems.end(), damage.begin(), damage.end());
+    co_return {};
+  };
+  co_return co_await ForEachConcurrently(summary.last_extents, kSegmentConcurrency, verify_segment);
+}
+
+}  // namespace
+
+Task<Status> CheckFileSystem(InodeSource& source, const RpcClient& rpc, const ClusterMap& map,
+                             FsckReport& report) {
+  Checker checker(source, rpc, map, report);
+  co_return co_await checker.CheckAllShards();
+}
+
+}  // namespace epochfs

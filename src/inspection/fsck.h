@@ -1,0 +1,17 @@
+#pragma once
+
+#include "inspection/fsck_report.h"
+#include "inspection/inode_source.h"
+
+namespace epochfs {
+
+class ClusterMap;
+
+// Checks every inode: that entries, link counts and parents agree, that all are reachable, that
+// extents are consistent, and that three replicas with valid checksums hold each extent.
+// Clients may keep running; `map` must then stay current. Updates `report` as it proceeds, and
+// fails only if it cannot read a shard.
+Task<Status> CheckFileSystem(InodeSource& source, const RpcClient& rpc, const ClusterMap& map,
+                             FsckReport& report);
+
+}  // namespace epochfs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace epochfs {
+
+// The progress and the result of a file system check.
+struct FsckReport {
+  static constexpr size_t kMaxListedProblemCount = 1000;
+
+  template <typename... Args>
+  void AddProblem(fmt::format_string<Args...> format, Args&&... args) {
+    if (++problem_count <= kMaxListedProblemCount) {
+      problems.push_back(fmt::format(format, std::forward<Args>(args)...));
+    }
+  }
+
+  uint64_t inode_count = 0;
+  uint64_t entry_count = 0;
+  uint64_t extent_count = 0;
+  uint64_t verified_replica_bytes = 0;
+  // Inodes that a client changed while they were being checked, so that a check was inconclusive.
+  uint64_t changed_inode_count = 0;
+  uint64_t problem_count = 0;
+  std::vector<std::string> problems;
+};
+
+}  // namespace epochfs

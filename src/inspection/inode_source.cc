@@ -1,0 +1,35 @@
+#include "inspection/inode_source.h"
+
+#include "map/shard_call.h"
+#include "protocol/inspection_methods.h"
+
+namespace epochfs {
+namespace {
+
+constexpr ShardCallOptions kCallOptions{.timeout = 60s};
+
+}  // namespace
+
+uint32_t ClusterInodeSource::GetShardCount() const { return map_follower_.map().shard_count(); }
+
+Task<Result<pb::ListInodesResponse>> ClusterInodeSource::ListInodes(ShardId shard_id,
+                                                                    uint64_t begin_inode) {
+  pb::ListInodesRequest request;
+  request.set_shard(ToInteger(shard_id));
+  request.set_begin_inode(begin_inode);
+  co_return co_await CallShard(rpc_, map_follower_, shard_id, kListInodes, request, kCallOptions);
+}
+
+Task<Result<pb::InodeDump>> ClusterInodeSource::DumpInode(InodeId inode_id, uint64_t cursor) {
+  const ShardId shard_id = GetShard(inode_id);
+  if (ToInteger(shard_id) >= GetShardCount()) {
+    co_return MakeError(ErrorCode::kStale, "inode={} belongs to no shard", inode_id);
+  }
+  pb::DumpInodeRequest request;
+  request.set_shard(ToInteger(shard_id));
+  request.set_inode(ToInteger(inode_id));
+  request.set_cursor(cursor);
+  co_return co_await CallShard(rpc_, map_follower_, shard_id, kDumpInode, request, kCallOptions);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "proto/inspection.pb.h"
+#include "runtime/task.h"
+
+namespace epochfs {
+
+class MapFollower;
+class RpcClient;
+
+// The stored inodes of a file system. proto/inspection.proto has the contracts.
+class InodeSource {
+ public:
+  virtual ~InodeSource() = default;
+
+  virtual uint32_t GetShardCount() const = 0;
+  virtual Task<Result<pb::ListInodesResponse>> ListInodes(ShardId shard_id,
+                                                          uint64_t begin_inode) = 0;
+  virtual Task<Result<pb::InodeDump>> DumpInode(InodeId inode_id, uint64_t cursor) = 0;
+};
+
+// Reads from a running cluster. `map_follower` must have a map.
+class ClusterInodeSource : public InodeSource {
+ public:
+  ClusterInodeSource(const RpcClient& rpc, MapFollower& map_follower)
+      : rpc_(rpc), map_follower_(map_follower) {}
+
+  uint32_t GetShardCount() const override;
+  Task<Result<pb::ListInodesResponse>> ListInodes(ShardId shard_id, uint64_t begin_inode) override;
+  Task<Result<pb::InodeDump>> DumpInode(InodeId inode_id, uint64_t cursor) override;
+
+ private:
+  const RpcClient& rpc_;
+  MapFollower& map_follower_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,58 @@
+#include "metadata/namespace/inspection_service.h"
+
+#include <sys/stat.h>
+
+#include "metadata/files/extent_table.h"
+#include "metadata/namespace/directory_table.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kPageSize = 2048;
+
+Result<pb::InodeDump> ReadDump(Transaction& transaction, const pb::StoredInode& inode,
+                               uint64_t cursor) {
+  pb::InodeDump dump;
+  *dump.mutable_attributes() = inode.attributes();
+  dump.set_entry_count(inode.entry_count());
+  if (S_ISDIR(inode.attributes().mode())) {
+    ASSIGN_OR_RETURN(const bool is_end,
+                     ListEntries(transaction, InodeId{inode.attributes().inode()}, cursor,
+                                 kPageSize, *dump.mutable_entries()));
+    if (!is_end) dump.set_next_cursor(dump.entries().rbegin()->cookie());
+    return dump;
+  }
+  RETURN_IF_ERROR(VisitExtents(transaction, inode.content(), cursor, [&](const pb::Extent& extent) {
+    *dump.add_extents() = extent;
+    if (dump.extents_size() < kPageSize) return true;
+    dump.set_next_cursor(extent.offset() + extent.length());
+    return false;
+  }));
+  return dump;
+}
+
+}  // namespace
+
+Task<Result<pb::ListInodesResponse>> InspectionService::ListInodes(CallContext& /*call*/,
+                                                                   pb::ListInodesRequest& request) {
+  pb::ListInodesResponse response;
+  response.set_clock_ns(context_.clock.GenerateTimestamp());
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> inodes,
+      co_await context_.store.ListOwners(Table::kInode, request.begin_inode(), kPageSize));
+  response.mutable_inodes()->Assign(inodes.begin(), inodes.end());
+  co_return response;
+}
+
+Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& /*call*/,
+                                                         pb::DumpInodeRequest& request) {
+  pb::InodeDump dump;
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, InodeId{request.inode()}));
+    ASSIGN_OR_RETURN(dump, ReadDump(transaction, inode, request.cursor()));
+    return {};
+  }));
+  co_return dump;
+}
+
+}  // namespace epochfs
