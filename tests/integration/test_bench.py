@@ -1,0 +1,93 @@
+"""`epochfs bench` on a local directory, on mounts and on library clients."""
+
+import json
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import EPOCHFS, Cluster, Mount, run_epochfs, wait_until
+
+PHASED_CASES = ["private-directories", "shared-directory", "small-reads", "appends", "streams"]
+FILES_PER_TASK = 8
+
+
+def assert_success(report: Any) -> None:
+    assert (report["error_count"], report["verify_failure_count"]) == (0, 0)
+    assert report["files_per_s"] > 0
+    assert 0 < report["p50_ms"] <= report["p99_ms"] <= report["max_ms"]
+    assert report["write"]["file_count"] == report["read"]["file_count"]
+
+
+def assert_consumers_matched(report: Any) -> None:
+    task_counts = [consumer["verified_task_count"] for consumer in report["consumers"]]
+    assert task_counts == [report["file_count"] // FILES_PER_TASK] * 3
+
+
+def test_main_job_on_another_file_system_keeps_existing_directories(tmp_path: Path) -> None:
+    (tmp_path / "pinned" / "0").mkdir(parents=True)
+    options = ["--directory", "pinned", "--rate", "160", "--seconds", "0.5", "--fsync", "--json"]
+    report = json.loads(run_epochfs("bench", "--mounts", f"{tmp_path},{tmp_path}", *options).stdout)
+    assert_success(report)
+    assert (report["file_count"], report["consumers"]) == (80, [])
+    assert sorted(tmp_path.rglob("*")) == [tmp_path / "pinned", tmp_path / "pinned" / "0"]
+
+
+def test_mounts_of_different_directories_fail_verification(tmp_path: Path) -> None:
+    for name in ("a", "b"):
+        (tmp_path / name).mkdir()
+    options = ["--rate", "8", "--seconds", "0.1", "--json"]
+    result = run_epochfs("bench", "--mounts", f"{tmp_path}/a,{tmp_path}/b", *options, check=False)
+    assert result.returncode == 1
+    assert json.loads(result.stdout)["verify_failure_count"] == 1
+
+
+def test_interrupted_run_removes_its_files(tmp_path: Path) -> None:
+    options = [f"--mounts={tmp_path},{tmp_path}", "--rate=80", "--seconds=600"]
+    with subprocess.Popen([EPOCHFS, "bench", *options]) as process:
+        try:
+            wait_until(lambda: list(tmp_path.glob("*/shared/*.out")), "a task has produced a file")
+        finally:
+            process.send_signal(signal.SIGINT)
+    assert process.returncode == 1
+    assert not list(tmp_path.iterdir())
+
+
+def test_main_job_on_eight_mounts(cluster: Cluster) -> None:
+    mount_points = [cluster.mount().path for _ in range(8)]
+    mounts_option = ",".join(map(str, mount_points))
+    # The run is long enough for deletions to overlap new tasks.
+    report = cluster.run_json("bench", "--mounts", mounts_option, "--rate", 80, "--seconds", 12)
+    assert_success(report)
+    assert report["file_count"] == 80 * 12
+    assert_consumers_matched(report)
+    assert not list(mount_points[1].iterdir())
+    assert "bench" not in cluster.run("feed", "list").stdout
+
+
+def test_main_job_on_200_library_clients_with_map_churn(shared_cluster: Cluster) -> None:
+    options = ["--clients", "200", "--seconds", "3", "--concurrency", "16"]
+    report = shared_cluster.run_json("bench", *options, "--epochs-per-minute", 200)
+    assert_success(report)
+    assert_consumers_matched(report)
+    assert report["epochs_per_minute"] > 0
+
+
+def test_first_part_reports_the_sum_of_all_parts(shared_cluster: Cluster) -> None:
+    command = ["bench", "--parts=3", "--directory=run", "--rate=240", "--seconds=1", "--json"]
+    parts = [shared_cluster.spawn(*command, "--part", index) for index in range(3)]
+    reports = [json.loads(part.communicate()[0]) for part in parts]
+    assert [report["file_count"] for report in reports] == [240, 80, 80]
+    assert_success(reports[0])
+    assert_consumers_matched(reports[0])
+
+
+@pytest.mark.parametrize("case", PHASED_CASES)
+def test_phased_case(
+    shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount], case: str
+) -> None:
+    options = ["--case", case, "--concurrency=4", "--max-bytes=4MiB", "--seconds=600"]
+    for clients in ("--clients=2", f"--mounts={shared_mounts[0].path},{shared_mounts[1].path}"):
+        assert_success(shared_cluster.run_json("bench", clients, *options))

@@ -1,0 +1,116 @@
+"""The life cycle of a cluster's processes."""
+
+import json
+import random
+import urllib.request
+from pathlib import Path
+
+from harness import Cluster, wait_until
+
+
+def fetch_url(address: str, target: str, body: bytes | None = None) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}{target}", body) as response:
+        return str(response.read().decode())
+
+
+def read_etcd_member_ids(cluster: Cluster, queried_name: str) -> dict[str, str]:
+    response = fetch_url(cluster.get_node(queried_name).address, "/v3/cluster/member/list", b"{}")
+    return {member.get("name"): member["ID"] for member in json.loads(response)["members"]}
+
+
+def test_default_cluster_runs_one_process_per_node(shared_cluster: Cluster) -> None:
+    nodes = shared_cluster.list_nodes()
+    expected_roles = ["etcd"] * 5 + ["map"] * 3 + ["metadata"] * 4 + ["storage"] * 6
+    assert [node.role for node in nodes] == expected_roles
+    for node in nodes:
+        assert f"--name={node.name}\0" in Path(f"/proc/{node.pid}/cmdline").read_text()
+        assert node.data_directory.is_dir()
+        assert node.address.startswith("127.") and int(node.address.split(":")[1]) < 32768
+        if node.role != "etcd":
+            assert "epochfs_" in fetch_url(node.metrics_address, "/metrics")
+
+
+def test_repeated_start_leaves_running_nodes_unchanged(shared_cluster: Cluster) -> None:
+    nodes = shared_cluster.list_nodes()
+    shared_cluster.start_all("--storage-nodes", 6, "--storage-quota", "4g")
+    shared_cluster.start_nodes("storage-0")
+    resized = shared_cluster.run(
+        "cluster", "up", shared_cluster.directory, "--storage-nodes", 7, check=False
+    )
+    assert "the existing cluster" in resized.stderr
+    duplicate = shared_cluster.run("serve", "storage", "--name", "storage-0", check=False)
+    assert "another process is using" in duplicate.stderr
+    assert shared_cluster.list_nodes() == nodes
+
+
+def test_down_stops_paused_nodes_and_up_keeps_the_data(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_text("content")
+    mount.unmount()
+    cluster.kill_nodes("storage-1")
+    assert cluster.get_node("storage-1").pid is None
+    cluster.pause_nodes("etcd-0", "map-0", "metadata-0", "storage-0")
+    cluster.stop_all()
+    assert {node.pid for node in cluster.list_nodes()} == {None}
+    cluster.start_all()
+    assert (cluster.mount() / "file").read_text() == "content"
+
+
+def test_erased_etcd_members_rejoin_under_new_ids(cluster: Cluster) -> None:
+    old_ids = read_etcd_member_ids(cluster, "etcd-4")
+
+    def wait_until_replaced(*names: str) -> None:
+        def have_new_ids() -> bool:
+            new_ids = read_etcd_member_ids(cluster, "etcd-4")
+            return all(new_ids.get(name) not in (None, old_ids[name]) for name in names)
+
+        wait_until(have_new_ids, f"{names} have joined etcd")
+
+    cluster.run("pool", "set-quota", "data", "1GiB")
+    cluster.kill_nodes("etcd-0", "etcd-1")
+    cluster.erase_nodes("etcd-0", "etcd-1")
+    cluster.start_nodes("etcd-0", "etcd-1")
+    wait_until_replaced("etcd-0", "etcd-1")
+
+    # The next two start while no other member is running.
+    cluster.stop_all()
+    cluster.erase_nodes("etcd-2", "etcd-3")
+    cluster.start_nodes("etcd-2", "etcd-3")
+    assert not (cluster.get_node("etcd-2").data_directory / "member").exists()
+    cluster.start_all()
+    wait_until_replaced("etcd-2", "etcd-3")
+
+    cluster.kill_nodes("etcd-4")
+    cluster.restart_nodes(*cluster.list_node_names("map"))
+    quotas = {pool["name"]: pool["quota_bytes"] for pool in cluster.get_status()["pools"]}
+    assert quotas["data"] == 2**30
+
+
+def test_added_storage_node_joins(cluster: Cluster) -> None:
+    assert cluster.run("cluster", "add-storage", cluster.directory).stdout == "storage-6\n"
+    cluster.run("cluster", "wait", cluster.directory)
+    assert "storage-6" in [node["name"] for node in cluster.get_status()["nodes"]]
+
+
+def test_hosts_of_an_inventory_start_one_after_another(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    # A subnet of its own keeps concurrent test runs apart.
+    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    inventory_path = cluster.directory / "hosts.toml"
+    inventory_path.write_text(
+        "base_port = 17400\n"
+        + "".join(
+            f'[[host]]\nname = "host{index}"\naddress = "{subnet}.{index}"\n'
+            "metadata_servers = 1\nstorage_nodes = 2\n"
+            for index in (1, 2, 3)
+        )
+    )
+    cluster.run("cluster", "init", cluster.directory, "--inventory", inventory_path)
+    cluster.start_all("--host", "host1")
+    assert {node.host for node in cluster.list_nodes() if node.pid is not None} == {"host1"}
+    cluster.start_all("--host", "host2")
+    cluster.start_all("--host", "host3")
+    cluster.run("cluster", "wait", cluster.directory)
+    (cluster.mount() / "file").write_text("content")
+    assert (cluster.mount() / "file").read_text() == "content"
