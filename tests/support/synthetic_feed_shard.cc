@@ -10,7 +10,7 @@ namespace epochfs {
 namespace {
 
 constexpr Partition kCounter{Table::kInode};
-constexpr uint64_t kMaxRecordsPerTransaction = 500;
+constexpr uint64_t kMaxRecordsPerTransaction = 5000;
 
 void FillAttributes(uint64_t inode, uint32_t mode, int64_t time_ns, pb::Attributes& attributes) {
   attributes.set_inode(inode);
