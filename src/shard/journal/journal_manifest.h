@@ -55,6 +55,7 @@ class JournalManifest {
   // Returns the part of the image that a replica at `position` needs.
   pb::ShardImage BuildImage(const pb::JournalPosition& position = {}) const;
 
+  uint64_t journal_id() const { return journal_id_; }
   const pb::Checkpoint& checkpoint() const { return checkpoint_; }
   uint64_t begin_offset() const { return begin_offset_; }
   uint64_t end_offset() const { return end_offset_; }

@@ -10,6 +10,7 @@ constexpr Duration kMaxTrimDelay = 300ms;
 }  // namespace
 
 Task<Result<pb::ShardImage>> StandbyTracker::FollowJournal(const pb::JournalPosition& position) {
+  if (position.journal_id() != manifest_.journal_id()) co_return manifest_.BuildImage();
   standby_offset_ = position.offset();
   standby_expiry_time_ = runtime_.GetDeadline(2 * kMaxFollowDuration);
   standby_advanced_.NotifyAll();

@@ -1,0 +1,254 @@
+#include "shard/server/shard_server.h"
+#include "store_model.h"
+#include "support/shard_cluster_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr ShardId kShard{0};
+
+// One shard under the model's workload, with budgets that force evictions and checkpoints.
+class ModelCluster {
+ public:
+  explicit ModelCluster(uint64_t seed, size_t server_count = 3)
+      : simulator(seed),
+        cluster(simulator,
+                {.shard_count = 1,
+                 .metadata_server_count = server_count,
+                 .metadata = {.memory_budget_bytes = (256 * kKiB) << (seed % 3 * 2),
+                              .max_checkpoint_interval_bytes = 128 * kKiB}},
+                [this](Runtime& runtime, ServerOptions server, MetadataServerOptions options) {
+                  return RunShardServer(runtime, std::move(server), options, MakeApplication());
+                }) {
+    for (SimulatedProcess* server : cluster.metadata_servers()) {
+      server->SetWallClockSkew(simulator.random().DrawDuration({0s, 1h}));
+    }
+  }
+
+  // Runs until new commits are exposed and every key was compared with the model.
+  [[nodiscard]] bool RunUntilVerified() {
+    const size_t commit_count = model.exposed_history.size() + 50;
+    if (!simulator.RunUntil([&] { return model.exposed_history.size() > commit_count; }, 2min)) {
+      return false;
+    }
+    const uint64_t check_count = model.full_check_count;
+    return simulator.RunUntil([&] { return model.full_check_count > check_count; }, 2min) &&
+           !testing::Test::HasFailure();
+  }
+
+  [[nodiscard]] bool RunUntilTracePoint(std::string_view name, Duration timeout = 1min) {
+    const uint64_t count = simulator.GetTracePointCount(name);
+    return simulator.RunUntil([&] { return simulator.GetTracePointCount(name) > count; }, timeout);
+  }
+
+  StoreModel model;
+  Simulator simulator;
+  ShardClusterFixture cluster;
+
+ private:
+  ShardApplication MakeApplication() {
+    return {
+        [](ShardRouter&) {},
+        [this](ShardContext& context) { return std::make_unique<ModelServices>(context, model); }};
+  }
+};
+
+TEST(ShardFaultTest, StandbyTakesOverWithinThreeSecondsOfACrash) {
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    ModelCluster test(seed);
+    ASSERT_TRUE(test.RunUntilVerified());
+    test.simulator.RunFor(10s);
+    test.cluster.GetActiveServer(kShard).Crash();
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.serving", 3s));
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
+TEST(ShardFaultTest, PausedServerIsReplacedWithinFiveSecondsAndAnswersNothingStale) {
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    ModelCluster test(seed);
+    test.simulator.RunFor(10s);
+    SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+    server.Pause();
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.serving", 5s));
+    ASSERT_TRUE(test.RunUntilVerified());
+    test.simulator.network().Isolate(server);
+    server.Resume();
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
+TEST(ShardFaultTest, SuccessorWaitsForTheLeaseOfAServerThatStillReachesStorage) {
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    ModelCluster test(seed);
+    test.simulator.RunFor(10s);
+    SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+    test.simulator.network().Partition(server, test.cluster.GetStandbyServer(kShard));
+    for (SimulatedProcess* map_server : test.cluster.processes()) {
+      test.simulator.network().Partition(server, *map_server);
+    }
+    // The old writer must not learn of its fencing from a rejected append.
+    ASSERT_TRUE(test.RunUntilTracePoint("map.shard_failover"));
+    test.simulator.network().Isolate(server);
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
+TEST(ShardFaultTest, ServerThatCannotReachStorageIsReplaced) {
+  ModelCluster test(1);
+  ASSERT_TRUE(test.RunUntilVerified());
+  for (SimulatedProcess* node : test.cluster.nodes()) {
+    test.simulator.network().Partition(test.cluster.GetActiveServer(kShard), *node);
+  }
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.lease_released"));
+  ASSERT_TRUE(test.RunUntilVerified());
+}
+
+TEST(ShardFaultTest, SurvivesPowerLossOfAllNodesAndTheLossOfAllMetadataDisks) {
+  for (const uint64_t seed : GetTestSeeds(4)) {
+    ModelCluster test(seed);
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+    test.simulator.RunFor(test.simulator.random().DrawDuration({0s, 5s}));
+    std::vector<SimulatedProcess*> processes = test.cluster.metadata_servers();
+    std::ranges::copy(test.cluster.nodes(), std::back_inserter(processes));
+    std::ranges::copy(test.cluster.processes(), std::back_inserter(processes));
+    for (SimulatedProcess* process : processes) process->CutPower();
+    for (SimulatedProcess* server : test.cluster.metadata_servers()) server->disk().Erase();
+    for (SimulatedProcess* process : processes) process->Restart();
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_restored"));
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
+TEST(ShardFaultTest, SurvivesACrashAtEachStepOfTakeoverAndCheckpoint) {
+  uint64_t seed = 0;
+  for (const char* step :
+       {"shard.journal_recovered", "shard.takeover_committed", "shard.checkpoint_file_downloaded",
+        "shard.checkpoint_restored", "shard.journal_replayed", "shard.batch_acknowledged",
+        "shard.buffer_flushed", "shard.checkpoint_file_uploaded", "shard.checkpoint_uploaded",
+        "shard.checkpoint_committed"}) {
+    SCOPED_TRACE(step);
+    ModelCluster test(++seed, /*server_count=*/1);
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+    SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+    server.Crash();
+    server.disk().Erase();
+    server.Restart();
+    server.CrashAtTracePoint(step);
+    ASSERT_TRUE(test.simulator.RunUntil([&] { return !server.is_running(); }));
+    server.Restart();
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
+TEST(ShardFaultTest, KeepsWritingWhileTheMapServiceIsDown) {
+  ModelCluster test(1);
+  ASSERT_TRUE(test.RunUntilVerified());
+  for (SimulatedProcess* map_server : test.cluster.processes()) map_server->Crash();
+  test.cluster.nodes().front()->Crash();
+  test.simulator.RunFor(1min);
+  ASSERT_TRUE(test.RunUntilVerified());
+  for (SimulatedProcess* map_server : test.cluster.processes()) map_server->Restart();
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+}
+
+TEST(ShardFaultTest, TrimsTheJournalWithoutOvertakingTheStandby) {
+  ModelCluster test(1, /*server_count=*/2);
+  test.simulator.RunFor(90s);
+  ASSERT_OK_AND_ASSIGN(const auto image, test.simulator.Run(test.cluster.GetShardImage(kShard)));
+  EXPECT_GT(image.end_offset(), 4 * kMiB);
+  EXPECT_LT(image.end_offset() - image.begin_offset(), 512 * kKiB);
+  ASSERT_OK_AND_ASSIGN(const auto manifest,
+                       test.simulator.Run(test.cluster.client().Call(kReadManifest, {})));
+  EXPECT_LT(manifest.segments_size(), 64);
+  EXPECT_EQ(test.simulator.GetTracePointCount("shard.checkpoint_restored"), 0);
+}
+
+// Injects one fault at a time. Storage nodes lose no synced data.
+class FaultInjector {
+ public:
+  explicit FaultInjector(ModelCluster& test) : test_(test), random_(test.simulator.random()) {}
+
+  void InjectFault() {
+    const bool is_metadata_server = random_.DrawBoolean(0.7);
+    SimulatedProcess& process = is_metadata_server ? DrawMetadataServer() : DrawOtherProcess();
+    switch (random_.DrawInteger(is_metadata_server ? 8 : 4)) {
+      case 0:
+        return process.Crash();
+      case 1:
+        return process.CutPower();
+      case 2:
+        return process.Pause();
+      case 3:
+        return test_.simulator.network().Isolate(process);
+      case 4:
+        return test_.simulator.network().Block(DrawOtherProcess(), process);
+      case 5:
+        process.Crash();
+        return process.disk().Erase();
+      case 6:
+        process.Crash();
+        return process.disk().RestoreSnapshot(
+            std::exchange(old_disks_[process.name()], process.disk().TakeSnapshot()));
+      default:
+        process.disk().CorruptRandomByte();
+    }
+  }
+
+  void HealFaults() {
+    test_.simulator.network().Heal();
+    const ShardClusterFixture& cluster = test_.cluster;
+    for (const auto& processes :
+         {cluster.metadata_servers(), cluster.nodes(), cluster.processes()}) {
+      for (SimulatedProcess* process : processes) {
+        if (process->is_paused()) process->Resume();
+        if (!process->is_running()) process->Restart();
+      }
+    }
+  }
+
+ private:
+  SimulatedProcess& DrawProcess(const std::vector<SimulatedProcess*>& processes) {
+    return *processes[random_.DrawInteger(processes.size())];
+  }
+  SimulatedProcess& DrawMetadataServer() {
+    return random_.DrawBoolean(0.5) ? test_.cluster.GetActiveServer(kShard)
+                                    : DrawProcess(test_.cluster.metadata_servers());
+  }
+  SimulatedProcess& DrawOtherProcess() {
+    return DrawProcess(random_.DrawBoolean(0.7) ? test_.cluster.nodes()
+                                                : test_.cluster.processes());
+  }
+
+  ModelCluster& test_;
+  RandomSource& random_;
+  std::map<std::string, SimulatedDisk::Snapshot> old_disks_;
+};
+
+TEST(ShardFaultTest, MatchesTheModelUnderRandomFaults) {
+  constexpr uint64_t kSeedCount = 8;
+  Simulator::TracePointCounts counts;
+  const std::vector<uint64_t> seeds = GetTestSeeds(kSeedCount);
+  for (const uint64_t seed : seeds) {
+    ModelCluster test(seed);
+    FaultInjector injector(test);
+    RandomSource& random = test.simulator.random();
+    for (int step = 0; step < 30; ++step) {
+      test.simulator.RunFor(random.DrawDuration({0s, random.DrawBoolean(0.5) ? 1s : 6s}));
+      injector.InjectFault();
+      test.simulator.RunFor(random.DrawDuration({0s, random.DrawBoolean(0.5) ? 10ms : 4s}));
+      if (random.DrawBoolean(0.6)) injector.HealFaults();
+    }
+    injector.HealFaults();
+    ASSERT_TRUE(test.RunUntilVerified());
+    for (const auto& [name, count] : test.simulator.trace_point_counts()) counts[name] += count;
+  }
+  if (seeds.size() < kSeedCount) return;
+  for (const char* name : {"shard.cache_miss", "shard.checkpoint_restored", "shard.lease_released",
+                           "shard.damaged_replica_replaced", "stream.tail_rewritten"}) {
+    EXPECT_GT(counts[name], 0) << name;
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
