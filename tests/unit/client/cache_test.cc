@@ -1,0 +1,100 @@
+#include "client_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using CacheTest = ClientTest;
+
+TEST_F(CacheTest, AnswersLookupsInItsOwnNewDirectoryLocally) {
+  simulator_.Run([&]() -> Task<> {
+    for (const std::string directory : {"a", "b", "c", "d"}) {
+      CO_ASSERT_OK(co_await MakeDirectory(first_, directory));
+      CO_ASSERT_OK(co_await WriteFile(first_, directory + "/temporary", "content"));
+      EXPECT_TRUE(co_await IsAnsweredLocally(StatPath(first_, directory + "/temporary")));
+      EXPECT_TRUE(co_await IsAnsweredLocally(StatPath(first_, directory + "/final")));
+      CO_ASSERT_OK(co_await RenamePath(first_, directory + "/temporary", directory + "/final"));
+      EXPECT_ERROR(co_await StatPath(first_, directory + "/temporary"), ErrorCode::kNotFound);
+      EXPECT_EQ(co_await ReadFile(first_, directory + "/final"), "content");
+    }
+  });
+}
+
+TEST_F(CacheTest, ListingCachesASmallDirectoryUntilAnotherClientChangesIt) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await MakeDirectory(first_, "task"));
+    CO_ASSERT_OK(co_await WriteFile(first_, "task/old", "1"));
+    co_await Sleep(100ms);
+    CO_ASSERT_OK(co_await ListNames(second_, "task"));
+    EXPECT_EQ(co_await ReadFile(second_, "task/old"), "1");
+    EXPECT_TRUE(co_await IsAnsweredLocally(ReadFile(second_, "task/old")));
+    EXPECT_TRUE(co_await IsAnsweredLocally(StatPath(second_, "task/new")));
+
+    CO_ASSERT_OK(co_await WriteFile(first_, "task/new", "2"));
+    CO_ASSERT_OK(co_await WriteFile(first_, "task/old", "3"));
+    EXPECT_EQ(co_await ReadFile(second_, "task/new"), "2");
+    EXPECT_EQ(co_await ReadFile(second_, "task/old"), "3");
+  });
+}
+
+TEST_F(CacheTest, PartitionedClientStopsAnsweringBeforeAnotherClientWrites) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(first_, "file", "old"));
+    EXPECT_EQ(co_await ReadFile(second_, "file"), "old");
+    simulator_.network().Isolate(cluster_.GetClientProcess(second_));
+    CO_ASSERT_OK(co_await WriteFile(first_, "file", "new"));
+    EXPECT_FALSE(
+        (co_await simulator_.driver().RunWithTimeout(ReadFile(second_, "file"), 1s)).has_value());
+
+    const InstanceId evicted_instance_id = second_.instance_id();
+    simulator_.network().Heal();
+    CO_ASSERT_TRUE(co_await simulator_.WaitUntil(
+        [&] { return second_.instance_id() != evicted_instance_id; }));
+    EXPECT_EQ(co_await ReadFile(second_, "file"), "new");
+  });
+}
+
+TEST_F(CacheTest, DirectoryRenameWaitsForTheKernelTimeoutOfAnotherClient) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await MakeDirectory(first_, "old"));
+    CO_ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes, co_await StatPath(second_, "old"));
+    const Duration timeout = second_.LeaseEntry(kRootInodeId, "old", attributes);
+    EXPECT_EQ(timeout, kDirectoryCacheTimeout);
+    const Duration expiry_time = simulator_.elapsed() + timeout;
+
+    CO_ASSERT_OK(co_await WriteFile(first_, "sibling", "content"));
+    EXPECT_LT(simulator_.elapsed(), expiry_time);
+    CO_ASSERT_OK(co_await RenamePath(first_, "old", "new"));
+    EXPECT_GT(simulator_.elapsed(), expiry_time);
+  });
+}
+
+TEST_F(CacheTest, GrantLimitReleasesTheOldestGrantsAndKeepsOpenFiles) {
+  Client& client = cluster_.AddClient({.max_grant_count = 8});
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(client, "open", "still readable"));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(client, "open", O_RDONLY));
+    for (int index = 0; index < 20; ++index)
+      CO_ASSERT_OK(co_await WriteFile(client, std::to_string(index), "content"));
+    EXPECT_TRUE(co_await IsAnsweredLocally(StatPath(client, "19")));
+    EXPECT_FALSE(co_await IsAnsweredLocally(StatPath(client, "0")));
+
+    CO_ASSERT_OK(co_await UnlinkPath(first_, "open"));
+    co_await Sleep(30s);
+    EXPECT_EQ(co_await ReadFile(client, file), "still readable");
+  });
+}
+
+TEST_F(CacheTest, IdleSessionClosesAndReopensWithoutAnEviction) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(first_, "file", "content"));
+    EXPECT_TRUE(co_await IsAnsweredLocally(StatPath(first_, "file")));
+    co_await Sleep(2min);
+    EXPECT_FALSE(co_await IsAnsweredLocally(StatPath(first_, "file")));
+    EXPECT_OK(co_await UnlinkPath(first_, "file"));
+  });
+  EXPECT_EQ(simulator_.GetTracePointCount("client.evicted"), 0);
+}
+
+}  // namespace
+}  // namespace epochfs

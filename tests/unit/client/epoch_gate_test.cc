@@ -1,0 +1,53 @@
+#include "client_fixture.h"
+#include "map/map_follower.h"
+
+namespace epochfs {
+namespace {
+
+using EpochGateTest = ClientTest;
+
+TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
+  uint64_t early_use_count = 0;
+  simulator_.AddAuditObserver([&](const SimulatedProcess&, const AuditEvent& event) {
+    if (event.type == AuditEventType::kGrantUsed && event.epoch < event.barrier_epoch)
+      ++early_use_count;
+  });
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(first_, "other", "unrelated"));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(first_, "held", O_CREAT | O_WRONLY));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle held_file,
+                            co_await OpenFileHandle(second_, "held", O_RDWR));
+    CO_ASSERT_OK(co_await first_.Write(file, 0, Bytes::Copy("evicted ")));
+
+    second_.map_follower().SetSuspended(true);
+    CO_ASSERT_OK_AND_ASSIGN(const Epoch barrier,
+                            co_await cluster_.client().Blocklist({first_.instance_id()}));
+    std::optional<Result<std::string>> read_result;
+    std::optional<Result<uint64_t>> write_result;
+    TaskScope held_work;
+    held_work.Spawn([&]() -> Task<> { read_result = co_await ReadFile(second_, held_file, 0, 8); });
+    co_await Sleep(15s);
+    held_work.Spawn([&]() -> Task<> {
+      write_result = co_await second_.Write(held_file, std::nullopt, Bytes::Copy("writer"));
+    });
+    co_await Sleep(2s);
+
+    EXPECT_EQ(co_await ReadFile(second_, "other"), "unrelated");
+    EXPECT_OK(co_await WriteFile(second_, "new", "not delayed"));
+    EXPECT_LT(second_.map_follower().epoch(), barrier);
+    EXPECT_EQ(simulator_.GetTracePointCount("client.held_at_barrier"), 2);
+    EXPECT_FALSE(read_result.has_value());
+    EXPECT_FALSE(write_result.has_value());
+
+    second_.map_follower().SetSuspended(false);
+    co_await held_work.Join();
+    EXPECT_EQ(read_result, Result<std::string>("evicted "));
+    EXPECT_EQ(write_result, Result<uint64_t>(8));
+    EXPECT_EQ(co_await ReadFile(first_, "held"), "evicted writer");
+  });
+  EXPECT_EQ(early_use_count, 0);
+}
+
+}  // namespace
+}  // namespace epochfs

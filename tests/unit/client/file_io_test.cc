@@ -1,0 +1,111 @@
+#include <unistd.h>
+
+#include "client_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using FileIoTest = ClientTest;
+
+TEST_F(FileIoTest, ReadsHolesAndSeeksInASparseFile) {
+  constexpr uint64_t kDataOffset = 1024 * kGiB;
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle output,
+                            co_await OpenFileHandle(first_, "sparse", O_CREAT | O_RDWR));
+    CO_ASSERT_OK(co_await first_.Write(output, 0, Bytes::Copy("head")));
+    CO_ASSERT_OK(co_await first_.Write(output, kDataOffset, Bytes::Copy("tail")));
+    for (Client* client : {&first_, &second_}) {
+      CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                              co_await OpenFileHandle(*client, "sparse", O_RDONLY));
+      EXPECT_EQ(co_await ReadFile(*client, file, kDataOffset - 2, 100),
+                std::string(2, '\0') + "tail");
+      EXPECT_EQ(co_await client->Seek(file, 1, SEEK_HOLE), 4);
+      EXPECT_EQ(co_await client->Seek(file, 4, SEEK_DATA), kDataOffset);
+      EXPECT_EQ(co_await client->Seek(file, kDataOffset, SEEK_HOLE), kDataOffset + 4);
+      EXPECT_ERROR(co_await client->Seek(file, kDataOffset + 4, SEEK_HOLE),
+                   ErrorCode::kNoSuchOffset);
+    }
+  });
+}
+
+TEST_F(FileIoTest, RejectsTheWrongAccessModeAClosedHandleAndAHugeOffset) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle output,
+                            co_await OpenFileHandle(first_, "file", O_CREAT | O_WRONLY));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle input,
+                            co_await OpenFileHandle(first_, "file", O_RDONLY));
+    EXPECT_ERROR(co_await first_.Read(output, 0, 1), ErrorCode::kBadDescriptor);
+    EXPECT_ERROR(co_await first_.Write(input, 0, Bytes::Copy("x")), ErrorCode::kBadDescriptor);
+    EXPECT_ERROR(co_await first_.Write(output, UINT64_MAX, Bytes::Copy("x")),
+                 ErrorCode::kFileTooLarge);
+    EXPECT_OK(co_await first_.Write(output, 0, Bytes::Copy("x")));
+    EXPECT_OK(first_.Close(output));
+    EXPECT_ERROR(first_.Close(output), ErrorCode::kBadDescriptor);
+    EXPECT_EQ(co_await ReadFile(first_, input), "x");
+  });
+}
+
+TEST_F(FileIoTest, CancelledWriteIsAppliedCompletely) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(first_, "file", O_CREAT | O_WRONLY));
+    EXPECT_FALSE((co_await simulator_.driver().RunWithTimeout(
+                      first_.Write(file, 0, Bytes::Copy("content")), 10us))
+                     .has_value());
+    EXPECT_OK(first_.Close(file));
+    EXPECT_EQ(co_await ReadFile(second_, "file"), "content");
+  });
+}
+
+TEST_F(FileIoTest, EvictionFailsOpenFilesAndKeepsTheirWrites) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(first_, "file", O_CREAT | O_RDWR));
+    CO_ASSERT_OK(co_await first_.Write(file, 0, Bytes::Copy("durable")));
+    CO_ASSERT_OK(co_await cluster_.client().Blocklist({first_.instance_id()}));
+    EXPECT_EQ(co_await ReadFile(second_, "file"), "durable");
+
+    EXPECT_ERROR(co_await first_.Write(file, 0, Bytes::Copy("late")), ErrorCode::kIo);
+    EXPECT_ERROR(co_await first_.Read(file, 0, 1), ErrorCode::kIo);
+    EXPECT_OK(first_.Close(file));
+    EXPECT_EQ(co_await ReadFile(first_, "file"), "durable");
+  });
+}
+
+TEST_F(FileIoTest, StopCommitsOpenFilesSoThatNobodyWaitsForALease) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(first_, "file", O_CREAT | O_WRONLY));
+    CO_ASSERT_OK(co_await first_.Write(file, 0, Bytes::Copy("content")));
+    const Duration start_time = simulator_.elapsed();
+    co_await first_.Stop();
+    EXPECT_EQ(co_await ReadFile(second_, "file"), "content");
+    EXPECT_OK(co_await UnlinkPath(second_, "file"));
+    EXPECT_LT(simulator_.elapsed() - start_time, 1s);
+    EXPECT_ERROR(co_await first_.GetAttributes(kRootInodeId), ErrorCode::kIo);
+  });
+}
+
+// Reads sequentially and at random through a cache that is much smaller than the file.
+TEST_F(FileIoTest, SmallDataCacheReturnsTheFileContent) {
+  constexpr uint64_t kFileSize = 600 * kKiB;
+  Client& reader = cluster_.AddClient({.data_cache_bytes = 64 * kKiB});
+  Runtime& runtime = simulator_.driver();
+  const std::string content = runtime.GetSecureRandomBytes(kFileSize);
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(first_, "file", content));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(reader, "file", O_RDONLY));
+    uint64_t offset = 0;
+    for (int read_index = 0; read_index < 500; ++read_index) {
+      if (offset > kFileSize || runtime.GetRandom(10) == 0) offset = runtime.GetRandom(kFileSize);
+      const uint64_t length = 1 + runtime.GetRandom(read_index % 2 == 0 ? 8 * kKiB : 100 * kKiB);
+      CO_ASSERT_TRUE(co_await ReadFile(reader, file, offset, length) ==
+                     content.substr(offset, length));
+      offset += length;
+    }
+  });
+}
+
+}  // namespace
+}  // namespace epochfs
