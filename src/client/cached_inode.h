@@ -52,6 +52,7 @@ struct CachedInode : boost::intrusive::list_base_hook<> {
   pb::Attributes attributes;  // Committed at the shard.
   TimePoint attributes_time;  // They were current at or after this time.
   std::string symlink_target;
+  Epoch barrier_epoch{};       // The highest of any state or grant received.
   HeldGrant attributes_grant;  // CAPABILITY_READ, or CAPABILITY_PERMISSIONS for a directory.
   // This client's mutations in flight that change the inode itself. They suspend its grants.
   uint32_t pending_change_count = 0;

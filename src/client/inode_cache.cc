@@ -58,7 +58,9 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
       state.attributes().content_version() == inode->attributes.content_version()) {
     inode->layout.AddCommittedExtents(state);
   }
+  inode->barrier_epoch = std::max(inode->barrier_epoch, Epoch{state.barrier_epoch()});
   for (const pb::Grant& grant : state.grants()) {
+    inode->barrier_epoch = std::max(inode->barrier_epoch, Epoch{grant.barrier_epoch()});
     const GrantKey key = MakeKey(grant.capability(), *inode);
     if (grant.capability() == pb::CAPABILITY_OPEN) {
       inode->open_sequence = std::max(inode->open_sequence, grant.sequence());

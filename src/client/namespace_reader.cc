@@ -164,8 +164,7 @@ Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,
 }
 
 Task<pb::Attributes> NamespaceReader::WaitUntilUsable(CachedInode& inode) {
-  if (inode.attributes_grant)
-    co_await context_.gate.Pass(inode.id, inode.attributes_grant.barrier_epoch);
+  co_await context_.gate.Pass(inode.id, inode.barrier_epoch);
   while (!inode.IsSettled()) co_await inode.changed.Wait();
   co_return inode.GetVisibleAttributes();
 }

@@ -50,6 +50,7 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
   }
   if (S_ISLNK(attributes.mode())) state.set_symlink_target(inode.symlink_target());
   if (S_ISREG(attributes.mode())) {
+    state.set_barrier_epoch(inode.content().barrier_epoch());
     RETURN_IF_ERROR(DescribeExtents(transaction, inode.content(), extents_offset, state));
   }
   if (write_capability != pb::CAPABILITY_SHARED_WRITE) {
