@@ -110,7 +110,7 @@ TEST(LeadershipTest, ConcurrentRequestsShareTransactionsAndEpochs) {
   cluster.simulator.Run(clients.Join());
   EXPECT_EQ(instance_ids.size(), 4000);
   EXPECT_LT(cluster.service.etcd().contents().revision - start_revision, 20);
-  EXPECT_LT(ToInteger(cluster.map().epoch()) - ToInteger(start_epoch), 10);
+  EXPECT_LT(ToInteger(cluster.SetDataQuota(kGiB)) - ToInteger(start_epoch), 10);
 }
 
 TEST(LeadershipTest, RefusesToBlocklistServersAndUnknownInstances) {
