@@ -39,6 +39,7 @@ pkg_check_modules(libzstd REQUIRED IMPORTED_TARGET libzstd)
 
 add_subdirectory(proto)
 add_subdirectory(src)
+add_subdirectory(bench)
 
 enable_testing()
 add_subdirectory(tests)
