@@ -14,12 +14,18 @@ constexpr size_t kPageSize = 256 * kKiB;
 constexpr size_t kMaxBatchSize = 2 * kMiB;
 // Until the marker follows it, a damaged last commit cannot be told from a torn one.
 constexpr Duration kMarkerDelay = 1s;
+// A log is busy with small commits after this many in a row, within this time.
+constexpr size_t kMaxSmallBatchSize = 16 * kKiB;
+constexpr uint32_t kSmallExtensionCount = 32;
+constexpr Duration kSmallExtensionWindow = 200ms;
 constexpr std::array<char, kDiskBlockSize> kPadding{};
 
 const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
                             "Bytes written to containers, with headers and padding.");
 const LatencyHistogram kCommitLatency("epochfs_storage_commit_seconds",
                                       "Time to write and sync one group commit.");
+
+bool IsForegroundLog(LogKind kind) { return kind == LogKind::kJournal || kind == LogKind::kData; }
 
 }  // namespace
 
@@ -70,10 +76,10 @@ void ContainerLog::OpenBatch() {
                 sizeof(header.nonce));
     // The other logs would occupy a whole file with a few entries. They recycle only after the
     // disk has refused a write, because an overwrite needs no new blocks.
-    const bool should_recycle = kind_ == LogKind::kJournal || kind_ == LogKind::kData ||
-                                last_abandoned_id_ != ContainerId{};
+    const bool should_recycle = IsForegroundLog(kind_) || last_abandoned_id_ != ContainerId{};
     container_ = &containers_.Create(header, should_recycle);
     last_id_ = header.id;
+    recycled_size_ = container_->size;
     offset_ = 0;
     entry_count_ = 0;
     page_size_used_ = page_size_batched_ = page_.size();
@@ -155,7 +161,27 @@ Task<> ContainerLog::RunCommitLoop() {
     kCommitLatency.Observe(runtime_.GetTime() - start_time);
     kWrittenBytes.Increment(batch.size);
     if (batch.has_records && batches_.size() == 1) ScheduleMarker();
+    AvoidSmallExtensions(batch);
     FinishBatch(status);
+  }
+}
+
+// A small commit takes about twice as long if it extends its file. So a log that is busy with such
+// commits moves to a file of zeros. Large commits never do: it would halve their bandwidth.
+void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch) {
+  if (!IsForegroundLog(kind_) || synced_batch.container != container_ ||
+      synced_batch.offset < recycled_size_ || synced_batch.size > kMaxSmallBatchSize) {
+    small_extension_count_ = 0;
+    return;
+  }
+  if (small_extension_count_ == 0) first_small_extension_time_ = runtime_.GetTime();
+  if (++small_extension_count_ < kSmallExtensionCount) return;
+  small_extension_count_ = 0;
+  if (runtime_.GetTime() - first_small_extension_time_ > kSmallExtensionWindow) return;
+  if (containers_.CanRecycle()) {
+    Seal(container_->header.id);
+  } else {
+    containers_.PrepareFreeFile();
   }
 }
 

@@ -65,6 +65,7 @@ class ContainerLog {
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
+  void AvoidSmallExtensions(const Batch& synced_batch);
 
   Runtime& runtime_;
   ContainerSet& containers_;
@@ -76,6 +77,9 @@ class ContainerLog {
   Container* container_ = nullptr;  // The open container.
   uint32_t offset_ = 0;             // Of the next byte in container_.
   uint32_t entry_count_ = 0;
+  uint64_t recycled_size_ = 0;  // Writes beyond it extend the file.
+  uint32_t small_extension_count_ = 0;
+  TimePoint first_small_extension_time_;
   ContainerId last_id_{};
   ContainerId last_abandoned_id_{};
 

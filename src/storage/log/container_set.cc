@@ -10,6 +10,7 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxOpenFileCount = 512;
+constexpr size_t kZeroWriteSize = 256 * kKiB;
 constexpr size_t kLoadConcurrency = 8;
 // A file that exceeds container_size by more than this fraction would waste the excess.
 constexpr uint64_t kMaxExcessDivisor = 32;
@@ -54,10 +55,7 @@ Task<Result<bool>> ContainerSet::LoadFile(uint64_t file_number) {
 Container& ContainerSet::Create(const ContainerHeader& header, bool should_recycle) {
   Container& container = containers_[header.id];
   container.header = header;
-  if (should_recycle && !free_files_.empty() &&
-      free_files_.back().release_time != TimePoint::min() &&
-      occupied_bytes_ + reserved_bytes_ + free_files_.back().size <=
-          options_.recycling_limit_bytes) {
+  if (should_recycle && CanRecycle()) {
     container.file_number = free_files_.back().file_number;
     Extend(container, free_files_.back().size);
     free_bytes_ -= free_files_.back().size;
@@ -67,6 +65,42 @@ Container& ContainerSet::Create(const ContainerHeader& header, bool should_recyc
     container.file_number = next_file_number_++;
   }
   return container;
+}
+
+bool ContainerSet::CanRecycle() const {
+  return !free_files_.empty() && free_files_.back().release_time != TimePoint::min() &&
+         occupied_bytes_ + reserved_bytes_ + free_files_.back().size <=
+             options_.recycling_limit_bytes;
+}
+
+void ContainerSet::PrepareFreeFile() {
+  if (preparation_.empty()) preparation_.Spawn(RunFilePreparation());
+}
+
+Task<> ContainerSet::RunFilePreparation() {
+  // A write that needs the file's space waits for the mutex, and then removes the file.
+  const Semaphore::Permit permit = co_await removal_mutex_.Acquire();
+  if (occupied_bytes_ + reserved_bytes_ + free_bytes_ + container_size() >
+      options_.recycling_limit_bytes) {
+    co_return;
+  }
+  const uint64_t file_number = next_file_number_++;
+  free_bytes_ += container_size();
+  const Status status = co_await FillWithZeros(file_number);
+  free_bytes_ -= container_size();
+  AddFreeFile(file_number, container_size(), /*is_recyclable=*/status.has_value());
+  runtime_.ReachTracePoint("storage.file_prepared");
+}
+
+Task<Status> ContainerSet::FillWithZeros(uint64_t file_number) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/true));
+  const MutableBytes zeros(kZeroWriteSize, kDiskBlockSize);
+  std::fill_n(zeros.data(), zeros.size(), 0);
+  for (uint64_t offset = 0; offset < container_size(); offset += zeros.size()) {
+    CO_RETURN_IF_ERROR(
+        co_await file->Write(offset, {zeros.Share().Slice(0, container_size() - offset)}));
+  }
+  co_return co_await file->Sync();
 }
 
 void ContainerSet::Extend(Container& container, uint64_t end_offset) {

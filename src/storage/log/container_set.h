@@ -51,6 +51,9 @@ class ContainerSet {
 
   // The reference is valid until Release. The file is created by the first Write.
   Container& Create(const ContainerHeader& header, bool should_recycle);
+  bool CanRecycle() const;
+  // Adds a free file of zeros in the background, unless one is in progress or space is short.
+  void PrepareFreeFile();
   // Accounts for entries that are queued up to `end_offset`.
   void Extend(Container& container, uint64_t end_offset);
   // Frees a complete container's file.
@@ -81,6 +84,8 @@ class ContainerSet {
   };
 
   Task<Result<bool>> LoadFile(uint64_t file_number);
+  Task<> RunFilePreparation();
+  Task<Status> FillWithZeros(uint64_t file_number);
   void AddFreeFile(uint64_t file_number, uint64_t size, bool is_recyclable);
   Task<Status> RemoveFreeFilesWhile(std::function<bool()> predicate);
   Task<Result<std::shared_ptr<DiskFile>>> OpenFile(uint64_t file_number, bool should_create);
@@ -93,9 +98,10 @@ class ContainerSet {
   uint64_t next_file_number_ = 0;
   uint64_t occupied_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
-  uint64_t free_bytes_ = 0;  // Includes a file that is being removed.
+  uint64_t free_bytes_ = 0;  // Includes a file that is being prepared or removed.
   Semaphore removal_mutex_{1};
   std::map<uint64_t, std::shared_ptr<DiskFile>> open_files_;
+  TaskScope preparation_;
 };
 
 }  // namespace epochfs
