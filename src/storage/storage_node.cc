@@ -141,6 +141,7 @@ class NodeInstance {
     }
     report.set_used_bytes(store_.GetUsedBytes());
     report.set_is_full(store_.is_full());
+    report.set_is_namespace_full(store_.is_namespace_full());
     report.set_damaged_segment_count(store_.damage().segments.size());
     group_tracker_.FillReport(report);
 

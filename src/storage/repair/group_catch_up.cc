@@ -8,14 +8,17 @@ namespace {
 
 constexpr size_t kSegmentConcurrency = 32;
 
+bool IsRestartedMember(const ReplicaGroup& group, NodeId node_id) {
+  const std::optional<size_t> index = group.FindMemberIndex(node_id);
+  return index && group.member_states[*index] == MemberState::kRestarted;
+}
+
 // The copy of a whole data group may be of any size. It must leave the space that unlink needs, or
 // a repair in a full pool could make it impossible to free space.
 pb::SpaceClass ChooseSpaceClass(const ReplicaGroup& group, NodeId node_id) {
   if (GetPool(group.group_id) != PoolId::kData) return pb::SPACE_CLASS_RECLAMATION;
-  const std::optional<size_t> index = group.FindMemberIndex(node_id);
-  return index && group.member_states[*index] == MemberState::kRestarted
-             ? pb::SPACE_CLASS_REPAIR
-             : pb::SPACE_CLASS_NAMESPACE_GROWTH;
+  return IsRestartedMember(group, node_id) ? pb::SPACE_CLASS_REPAIR
+                                           : pb::SPACE_CLASS_NAMESPACE_GROWTH;
 }
 
 }  // namespace
@@ -74,8 +77,13 @@ Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId sour
       difference.longer_segments, kSegmentConcurrency,
       [&](const SegmentSummary& segment) -> Task<Status> {
         Status status = co_await copier_.CopySegment(group.group_id, segment, source, space_class);
+        const bool has_single_copy = HasErrorCode(status, ErrorCode::kNotFound);
+        // A record that this intact disk and the third member both lack was never acknowledged.
+        if (has_single_copy && IsRestartedMember(group, node_epoch_.node_id())) co_return {};
         // One damaged segment does not keep the others from being copied.
-        if (HasErrorCode(status, ErrorCode::kCorrupt)) corruption = std::exchange(status, {});
+        if (has_single_copy || HasErrorCode(status, ErrorCode::kCorrupt)) {
+          corruption = std::exchange(status, {});
+        }
         co_return status;
       }));
   co_return corruption;

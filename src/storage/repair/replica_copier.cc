@@ -139,17 +139,19 @@ Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, Rec
 
 Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecordFromAnyMember(RecordQuery query) {
   query.max_count = 1;
+  ErrorCode code = ErrorCode::kCorrupt;
   if (const ReplicaGroup* group = node_epoch_.map().FindGroup(query.key.group_id)) {
-    std::vector<NodeId> sources(group->node_ids.begin(), group->node_ids.end());
+    const GroupMembers members = group->node_ids;
+    std::vector<NodeId> sources(members.begin(), members.end());
     std::ranges::copy(group->former_node_ids, std::back_inserter(sources));
     std::erase(sources, node_epoch_.node_id());
     for (const NodeId source : sources) {
       Result<std::vector<Record>> records = co_await FetchRecords(source, query);
       if (records && !records->empty()) co_return records;
+      if (records && std::ranges::count(members, source) > 0) code = ErrorCode::kNotFound;
     }
   }
-  co_return MakeError(ErrorCode::kCorrupt,
-                      "no reachable node has an intact copy of segment_id={} at offset={}",
+  co_return MakeError(code, "no reachable node has an intact copy of segment_id={} at offset={}",
                       query.key.segment_id, query.offset);
 }
 

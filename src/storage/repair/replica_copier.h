@@ -26,7 +26,9 @@ class ReplicaCopier {
   // Compares the segments of the versions before group.version, once `source` has adopted that
   // version, so that no writer can extend them any more. Lists only the buckets that differ.
   Task<Result<ReplicaDifference>> CompareGroup(const ReplicaGroup& group, NodeId source);
-  // Extends the local segment to target.length, unless `source` has deleted it meanwhile.
+  // Extends the local segment to target.length, unless `source` has deleted it meanwhile. If a
+  // record is damaged at `source` and no other node supplies it, fails with kNotFound if the third
+  // member lacks that record, and otherwise with kCorrupt.
   Task<Status> CopySegment(GroupId group_id, SegmentSummary target, NodeId source,
                            pb::SpaceClass space_class);
   // Replaces the local record at `offset` with the copy of any other member.

@@ -53,6 +53,7 @@ Task<Status> LocalStore::Open() {
   UpdateIndexReserve();
   is_full_ = true;  // The flag's state before the restart is unknown.
   UpdateFullFlag();
+  UpdateNamespaceFullFlag();
   tasks_.Spawn(RunBackgroundLoop([this] { return checkpointer_.RunOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunReleaseOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunCompactionOnce(); }));
@@ -166,7 +167,8 @@ bool LocalStore::NeedsReclamation(uint64_t size, pb::SpaceClass space_class) con
 }
 
 Task<> LocalStore::WaitForSpace() {
-  HandleChange({});
+  checkpointer_.CheckMemory();
+  reclaimer_.RequestCompaction();
   co_await runtime_.WaitUntil(reclaimer_.space_released(), runtime_.GetTime() + kSpacePollInterval);
 }
 
@@ -227,6 +229,13 @@ void LocalStore::UpdateFullFlag() {
   }
 }
 
+void LocalStore::UpdateNamespaceFullFlag() {
+  const uint64_t limit = limits_.GetLiveLimit(pb::SPACE_CLASS_NAMESPACE_GROWTH);
+  const uint64_t margin = is_namespace_full_ ? (limit - limits_.file_data_limit()) / 4 : 0;
+  const bool is_full = GetUsedBytes() + margin > limit;
+  if (std::exchange(is_namespace_full_, is_full) != is_full) full_flag_changed_.NotifyAll();
+}
+
 void LocalStore::SetFullFlag(bool is_full) {
   if (std::exchange(is_full_, is_full) != is_full) full_flag_changed_.NotifyAll();
 }
@@ -235,6 +244,7 @@ Task<> LocalStore::RunBackgroundLoop(std::function<Task<Status>()> run_once) {
   while (failure_) {
     if (const Status status = co_await run_once(); !status) HandleError(status.error());
     UpdateFullFlag();
+    UpdateNamespaceFullFlag();
   }
 }
 

@@ -59,6 +59,9 @@ class LocalStore {
   uint64_t GetUsedBytes() const;
   // Set when file data is refused; cleared, with hysteresis, once it fits again.
   bool is_full() const { return is_full_; }
+  // Set, with hysteresis, while the live records exceed the limit of namespace growth. A journal
+  // mixes all classes, so its shard refuses such mutations before it appends them.
+  bool is_namespace_full() const { return is_namespace_full_; }
   Condition& full_flag_changed() { return full_flag_changed_; }
 
  private:
@@ -70,6 +73,7 @@ class LocalStore {
   void HandleError(const Error& error);
   void UpdateIndexReserve();
   void UpdateFullFlag();
+  void UpdateNamespaceFullFlag();
   void SetFullFlag(bool is_full);
   Task<> RunBackgroundLoop(std::function<Task<Status>()> run_once);
 
@@ -77,6 +81,7 @@ class LocalStore {
   LocalStoreOptions options_;
   SpaceLimits limits_;
   bool is_full_ = false;
+  bool is_namespace_full_ = false;
   uint64_t refused_bytes_ = 0;  // Of the largest file data record refused since is_full_ was set.
   TimePoint disk_full_expiry_time_ = TimePoint::min();
   Condition full_flag_changed_;

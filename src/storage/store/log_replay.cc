@@ -74,7 +74,9 @@ class LogReplay {
     const ContainerId id = container.header.id;
     const ContainerHeader& newest = newest_headers_[ToInteger(container.header.log)];
     uint32_t expected_count = entries.empty() ? 0 : entries.back().fields.index + 1;
-    if (id == newest.id || id <= newest.last_abandoned_id) {
+    // A rebuild also scans the containers that were the newest at earlier crashes.
+    const bool is_rebuild = index_.disk_id() == 0;
+    if (id == newest.id || id <= newest.last_abandoned_id || is_rebuild) {
       CO_ASSIGN_OR_RETURN(expected_count, co_await TruncateLastCommit(entries));
     } else if (entries.empty() || entries.back().fields.type != EntryType::kSeal) {
       ++expected_count;

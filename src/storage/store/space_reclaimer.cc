@@ -49,12 +49,13 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
     retry_times_.erase(id);
   }
   space_released_.NotifyAll();
+  RequestCompaction();
   co_return status;
 }
 
 Task<Status> SpaceReclaimer::RunCompactionOnce() {
   const Container* victim = nullptr;
-  while ((victim = ChooseVictim()) == nullptr) co_await space_released_.Wait();
+  while ((victim = ChooseVictim()) == nullptr) co_await compaction_requested_.Wait();
   const ContainerId id = victim->header.id;
   is_compacting_ = true;
   const Status status = co_await CompactContainer(victim->header);

@@ -30,6 +30,8 @@ class SpaceReclaimer {
 
   // Call it after a commit or a deletion.
   void NotifyChange() { store_changed_.NotifyAll(); }
+  // Looks for a victim now instead of after the next release.
+  void RequestCompaction() { compaction_requested_.NotifyAll(); }
   // Returns whether waiting can reduce the occupied space.
   bool CanReclaim() const { return is_compacting_ || ChooseVictim() != nullptr; }
   Condition& space_released() { return space_released_; }
@@ -60,6 +62,7 @@ class SpaceReclaimer {
   absl::btree_map<ContainerId, TimePoint> retry_times_;  // For compactions that failed.
   Semaphore release_mutex_{1};
   Condition store_changed_;
+  Condition compaction_requested_;
   Condition space_released_;
 };
 

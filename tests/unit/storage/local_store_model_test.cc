@@ -17,6 +17,7 @@ class StoreModel : public StoreFixture {
     // Slow rounds reach periodic checkpoints and old garbage; fast ones crash during a write.
     const bool is_slow = random().DrawBoolean(0.3);
     const Duration max_pause = is_slow ? 2s : 100us;
+    max_size_exponent_ = random().DrawBoolean(0.3) ? 8 : 16;
     const double deletion_probability = random().DrawBoolean(0.5) ? 0.03 : 0.25;
     for (int count = 0; count < 6; ++count)
       process().Spawn(RunWorker(max_pause, deletion_probability));
@@ -75,8 +76,9 @@ class StoreModel : public StoreFixture {
     CO_ASSERT_OK_AND_ASSIGN(const SegmentPtr segment, co_await store().LoadSegment(GetKey(number)));
     if (!segments_.contains(number)) co_return;
     const uint64_t offset = segment->admitted_length();
-    const size_t max_size =
-        random().DrawBoolean(0.01) ? kMaxRecordSize : 4U << random().DrawInteger(16);
+    const size_t max_size = random().DrawBoolean(0.01)
+                                ? kMaxRecordSize
+                                : 4U << random().DrawInteger(max_size_exponent_);
     const size_t size = segments_[number]
                             .record_sizes.try_emplace(offset, 1 + random().DrawInteger(max_size))
                             .first->second;
@@ -126,6 +128,7 @@ class StoreModel : public StoreFixture {
 
   uint64_t quota_bytes_;
   uint64_t disk_id_ = store().disk_id();
+  uint64_t max_size_exponent_ = 0;
   uint64_t last_number_ = 0;
   std::map<uint64_t, ModelSegment> segments_;
 };
@@ -140,8 +143,9 @@ TEST(LocalStoreModelTest, KeepsAcknowledgedRecordsThroughCrashesWithinTheQuota) 
     ASSERT_FALSE(HasFailure());
     for (const auto& [name, count] : model.simulator().trace_point_counts()) counts[name] += count;
   }
-  for (const char* name : {"storage.torn_commit_dropped", "storage.container_recycled",
-                           "storage.container_compacted", "storage.append_throttled"}) {
+  for (const char* name :
+       {"storage.torn_commit_dropped", "storage.container_recycled", "storage.container_compacted",
+        "storage.append_throttled", "storage.file_prepared"}) {
     EXPECT_GT(counts[name], 0U) << name;
   }
 }

@@ -119,6 +119,17 @@ TEST_F(LocalStoreTest, ShortLivedSegmentsNeedNoCompactionAndNoIndexRows) {
   EXPECT_LT(disk().GetUsedBytes(), 5 * kMiB);
 }
 
+TEST_F(LocalStoreTest, FillsFilesWithZerosOnlyForSmallCommits) {
+  RunInStore([&]() -> Task<> {
+    for (uint64_t index = 0; index < 200; ++index)
+      CO_ASSERT_OK(co_await Append(1, index * 20'000, 20'000));
+    EXPECT_EQ(simulator().GetTracePointCount("storage.file_prepared"), 0U);
+    for (uint64_t index = 0; index < 200; ++index) CO_ASSERT_OK(co_await Append(2, index, 1));
+    EXPECT_GT(simulator().GetTracePointCount("storage.file_prepared"), 0U);
+    EXPECT_GT(simulator().GetTracePointCount("storage.container_recycled"), 0U);
+  });
+}
+
 TEST_F(LocalStoreTest, ReturnsTheSpaceOfOldGarbage) {
   RunInStore([&]() -> Task<> {
     for (uint64_t number = 1; number <= 500; ++number)
@@ -147,6 +158,8 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
       EXPECT_ERROR(status, ErrorCode::kNoSpace);
       EXPECT_GT(store().GetUsedBytes() - used_bytes, value == 0 ? 40 * kMiB : 2 * kMiB);
       EXPECT_TRUE(store().is_full());
+      co_await process().Sleep(200ms);
+      EXPECT_EQ(store().is_namespace_full(), value > pb::SPACE_CLASS_NAMESPACE_GROWTH);
     }
     // No container dies, so only compaction on the exhausted node can free space.
     for (uint64_t deleted = 1; deleted <= number; deleted += 2) co_await Delete(deleted);
@@ -155,7 +168,7 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
       EXPECT_LE(disk().GetUsedBytes(), 64 * kMiB);
     }
     co_await process().Sleep(1s);
-    EXPECT_FALSE(store().is_full());
+    EXPECT_FALSE(store().is_full() || store().is_namespace_full());
   });
 }
 

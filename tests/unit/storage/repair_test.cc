@@ -109,6 +109,32 @@ TEST_F(RepairTest, CatchUpCombinesTwoDamagedCopies) {
   });
 }
 
+TEST_F(RepairTest, DamagedUnacknowledgedRecordDoesNotBlockCatchUp) {
+  simulator().Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(node_a_, grant_, kLength, kRecordSize));
+    co_await Sleep(2s);
+    CorruptRecord(node_a_, kLength / kRecordSize);
+    for (const NodeId node_id : group_.node_ids) GetProcess(node_id).Restart();
+    CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
+    EXPECT_EQ(co_await FenceSegment(node_b_, grant_), kLength);
+  });
+}
+
+TEST_F(RepairTest, DamagedRecordBlocksCatchUpWhileTheThirdMemberIsDown) {
+  simulator().Run([&]() -> Task<> {
+    const SimulatedDisk::Snapshot snapshot = GetProcess(node_b_).disk().TakeSnapshot();
+    CO_ASSERT_OK(co_await AppendToAllMembers(grant_, kLength, kRecordSize));
+    CorruptRecord(node_a_, kLength / kRecordSize);
+    GetProcess(node_c_).Crash();
+    co_await RestartNode(node_b_, snapshot);
+    co_await Sleep(20s);
+    EXPECT_ERROR(co_await FenceSegment(node_b_, grant_), ErrorCode::kUntrusted);
+    co_await RestartNode(node_c_);
+    CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
+    EXPECT_OK(co_await ReadAndCompare(node_b_, grant_, kLength + kRecordSize));
+  });
+}
+
 TEST_F(RepairTest, DamagedIndexIsRebuiltWithoutOtherNodes) {
   simulator().Run([&]() -> Task<> {
     co_await Sleep(1min);
