@@ -117,8 +117,15 @@ Task<Result<pb::Attributes>> NamespaceWriter::GetNewAttributes(CachedInode& inod
   const auto& changed_inodes = response.header().changed_inodes();
   const auto changed =
       std::ranges::find(changed_inodes, ToInteger(inode.id), &pb::Attributes::inode);
-  if (changed == changed_inodes.end())
-    co_return co_await reader_.GetAttributes(inode.id, Freshness::kExact);
+  if (changed == changed_inodes.end()) {
+    auto attributes = co_await reader_.GetAttributes(inode.id, Freshness::kExact);
+    if (!HasErrorCode(attributes, ErrorCode::kStale)) co_return attributes;
+    // The mutation succeeded, but another client has already removed the inode.
+    pb::Attributes removed;
+    removed.set_inode(ToInteger(inode.id));
+    removed.set_mode(response.entry().file_type());
+    co_return removed;
+  }
   inode.UpdateAttributes(*changed, TimePoint());
   co_return co_await reader_.WaitUntilUsable(inode);
 }
