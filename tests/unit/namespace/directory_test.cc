@@ -1,0 +1,111 @@
+// Listing and placement of directories.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "runtime/for_each.h"
+#include "unit/namespace/namespace_fixture.h"
+
+namespace epochfs {
+namespace {
+
+TEST(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges) {
+  constexpr int kEntryCount = 2000;
+  NamespaceFixture fixture(/*shard_count=*/1);
+  const InodeId directory = fixture.GetInodeId("/a");
+  Client& writer = *fixture.clients()[0];
+  Client& reader = *fixture.clients()[1];
+  std::map<std::string, int> listing_counts;
+  for (int index = 0; index < kEntryCount; ++index)
+    listing_counts[fmt::format("stable-{}", index)] = 0;
+  int page_count = 0;
+
+  fixture.simulator().Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ForEachConcurrently(listing_counts, 64, [&](const auto& element) {
+      return ExecuteOperation(writer, {}, MakeFile("/a/" + element.first));
+    }));
+    uint64_t cookie = 0;
+    for (bool is_end = false; !is_end; ++page_count) {
+      CO_ASSERT_OK_AND_ASSIGN(
+          const auto page,
+          co_await reader.ReadDirectory({}, directory, cookie, /*should_prefetch=*/true));
+      for (const DirectoryPage::Entry& entry : page.entries) {
+        EXPECT_GT(entry.cookie, std::exchange(cookie, entry.cookie));
+        ++listing_counts[entry.name];
+      }
+      is_end = page.is_end;
+      // The next page must resume after an entry that no longer exists.
+      CO_ASSERT_OK(co_await writer.Unlink({}, directory, page.entries.back().name));
+      for (int index = 0; index < 20; ++index) {
+        CO_ASSERT_OK(co_await writer.MakeNode(
+            {}, directory, fmt::format("new-{}-{}", page_count, index), S_IFREG));
+      }
+    }
+  });
+  EXPECT_GT(page_count, 2);
+  EXPECT_THAT(listing_counts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST(DirectoryPlacementTest, SpreadsTopLevelsAndKeepsDeeperOnesWithTheirParents) {
+  NamespaceFixture fixture(/*shard_count=*/4);
+  std::vector<int> directory_counts(4);
+  for (int index = 0; index < 8; ++index) {
+    const std::string parent = fmt::format("/b/{}", index);
+    fixture.ExpectSuccess({MakeDirectory(parent), MakeDirectory(parent + "/child")});
+    const ShardId shard_id = GetShard(fixture.GetInodeId(parent));
+    ++directory_counts[ToInteger(shard_id)];
+    EXPECT_EQ(GetShard(fixture.GetInodeId(parent + "/child")), shard_id);
+  }
+  EXPECT_THAT(directory_counts, testing::Each(2));
+}
+
+TEST(DirectoryPlacementTest, BalancesAZipfLoadOverAllShards) {
+  constexpr uint32_t kShardCount = 32;
+  constexpr int kParentCount = 256;
+  constexpr int kWarmupTaskCount = 3000;
+  constexpr int kMeasuredTaskCount = 6000;
+  constexpr int kLookupsPerTask = 15;
+  constexpr Duration kTaskInterval = 500us;
+  NamespaceFixture fixture(kShardCount);
+  std::vector<InodeId> parents;
+  std::vector<double> weights;
+  for (int rank = 1; rank <= kParentCount; ++rank) {
+    const std::string path = fmt::format("/a/{}", rank);
+    fixture.ExpectSuccess({MakeDirectory(path)});
+    parents.push_back(fixture.GetInodeId(path));
+    weights.push_back(1.0 / rank);
+  }
+
+  std::vector<int> task_counts(kShardCount);
+  int remote_task_count = 0;
+  const auto run_task = [&](int index, InodeId parent) -> Task<> {
+    Client& reader = *fixture.clients()[1];
+    CO_ASSERT_OK_AND_ASSIGN(const auto attributes, co_await fixture.clients()[0]->MakeNode(
+                                                       {}, parent, std::to_string(index), S_IFDIR));
+    const InodeId directory{attributes.inode()};
+    for (int count = 0; count < kLookupsPerTask; ++count) {
+      EXPECT_ERROR(co_await reader.Lookup({}, directory, std::to_string(count)),
+                   ErrorCode::kNotFound);
+    }
+    if (index < kWarmupTaskCount) co_return;
+    ++task_counts[ToInteger(GetShard(directory))];
+    if (GetShard(directory) != GetShard(parent)) ++remote_task_count;
+  };
+  fixture.simulator().Run([&]() -> Task<> {
+    std::mt19937 generator(1);
+    std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
+    TaskScope tasks;
+    for (int index = 0; index < kWarmupTaskCount + kMeasuredTaskCount; ++index) {
+      tasks.Spawn(run_task(index, parents[distribution(generator)]));
+      co_await fixture.simulator().driver().Sleep(kTaskInterval);
+    }
+    co_await tasks.Join();
+  });
+  // If every directory stayed with its parent, the busiest shard would have 5.6 times the mean.
+             1.0 * kMeasuredTaskCount / kShardCount, remote_task_count);
+             EXPECT_LT(std::ranges::max(task_counts), 1.25 * kMeasuredTaskCount / kShardCount);
+             EXPECT_LT(remote_task_count, kMeasuredTaskCount / 3);
+}
+
+}  // namespace
+}  // namespace epochfs

@@ -1,0 +1,168 @@
+#include "unit/namespace/namespace_fixture.h"
+
+#include "client/paths.h"
+#include "feed/feed_consumer.h"
+
+namespace epochfs {
+namespace {
+
+constexpr const char* kConsumerName = "test";
+constexpr int kInterleavingCount = 4;
+
+// The namespace as a feed consumer reproduces it.
+class FeedReplica {
+ public:
+  void ApplyRecord(ShardId shard_id, const pb::FeedRecord& record) {
+    if (record.has_attributes()) ApplyAttributes(shard_id, record.attributes());
+    for (const pb::Attributes& other : record.other_inodes()) ApplyAttributes(shard_id, other);
+    const pb::FeedRecord::Type type = record.type();
+    if (type == pb::FeedRecord::UNLINK || type == pb::FeedRecord::RMDIR ||
+        type == pb::FeedRecord::RENAME) {
+      EXPECT_EQ(entries_[record.parent()].erase(record.name()), 1) << record.ShortDebugString();
+    } else if (record.parent() != 0) {
+      entries_[record.parent()][record.name()] = record.inode();
+    }
+    if (type == pb::FeedRecord::RENAME && GetShard(InodeId{record.new_parent()}) == shard_id) {
+      entries_[record.new_parent()][record.new_name()] = record.inode();
+    }
+  }
+
+  void AddSubtree(const std::string& path, uint64_t inode, NamespaceSnapshot& snapshot) {
+    snapshot[path] = inodes_[inode];
+    reachable_inodes_.insert(inode);
+    for (const auto& [name, child] : entries_[inode]) {
+      AddSubtree(fmt::format("{}/{}", path, name), child, snapshot);
+    }
+  }
+
+  size_t CountUnreachableInodes() const { return inodes_.size() - reachable_inodes_.size(); }
+
+ private:
+  void ApplyAttributes(ShardId shard_id, const pb::Attributes& attributes) {
+    EXPECT_EQ(GetShard(InodeId{attributes.inode()}), shard_id);
+    EXPECT_GT(attributes.version(), inodes_[attributes.inode()].version());
+    inodes_[attributes.inode()] = attributes;
+    if (attributes.link_count() == 0) inodes_.erase(attributes.inode());
+  }
+
+  std::map<uint64_t, pb::Attributes> inodes_;
+  std::map<uint64_t, std::map<std::string, uint64_t>> entries_;
+  std::set<uint64_t> reachable_inodes_;
+};
+
+NamespaceSnapshot ReplayFeeds(ShardFeeds feeds, RandomSource& random) {
+  FeedReplica replica;
+  while (!std::ranges::all_of(feeds, &ShardFeeds::value_type::empty)) {
+    const uint64_t shard = random.DrawInteger(feeds.size());
+    for (uint64_t count = random.DrawInteger(feeds[shard].size() + 1); count > 0; --count) {
+      replica.ApplyRecord(static_cast<ShardId>(shard), feeds[shard].front());
+      feeds[shard].pop_front();
+    }
+  }
+  NamespaceSnapshot snapshot;
+  replica.AddSubtree("", ToInteger(kRootInodeId), snapshot);
+  EXPECT_EQ(replica.CountUnreachableInodes(), 0);
+  return snapshot;
+}
+
+std::string FormatSnapshot(const NamespaceSnapshot& snapshot) {
+  std::string text;
+  for (const auto& [path, attributes] : snapshot) {
+    text += fmt::format("{:?} {}\n", path, attributes.ShortDebugString());
+  }
+  return text;
+}
+
+}  // namespace
+
+NamespaceFixture::NamespaceFixture(uint32_t shard_count, uint64_t seed, size_t client_count)
+    : simulator_(seed),
+      cluster_(simulator_, {.shard_count = shard_count, .metadata_server_count = shard_count + 1}) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(feed_, co_await FeedClient::Connect(feed_pool_, cluster_.addresses()));
+    CO_ASSERT_OK(co_await feed_->RegisterConsumer(kConsumerName));
+  });
+  while (clients_.size() < client_count) clients_.push_back(&cluster_.AddClient());
+  ExpectSuccess(
+      {MakeDirectory("/a"), MakeDirectory("/b"), MakeDirectory("/c"), MakeDirectory("/d")});
+}
+
+int NamespaceFixture::Execute(const PathOperation& operation, const Credentials& caller) {
+  const Status status = simulator_.Run(ExecuteOperation(DrawClient(), caller, operation));
+  return status ? 0 : ToErrno(status.error().code);
+}
+
+void NamespaceFixture::ExpectSuccess(const std::vector<PathOperation>& operations,
+                                     const Credentials& caller) {
+  for (const PathOperation& operation : operations) {
+    EXPECT_OK(simulator_.Run(ExecuteOperation(DrawClient(), caller, operation)))
+        << FormatOperation(operation);
+  }
+}
+
+pb::Attributes NamespaceFixture::GetAttributes(const std::string& path) {
+  const auto attributes =
+      simulator_.Run(ResolvePath(DrawClient(), {}, path, /*should_follow=*/false));
+  EXPECT_OK(attributes) << path;
+  return attributes.value_or(pb::Attributes());
+}
+
+NamespaceSnapshot NamespaceFixture::TakeSnapshot() {
+  NamespaceSnapshot snapshot;
+  EXPECT_OK(simulator_.Run(AddSubtree("", GetAttributes("/"), snapshot)));
+  return snapshot;
+}
+
+Task<Status> NamespaceFixture::AddSubtree(std::string path, pb::Attributes attributes,
+                                          NamespaceSnapshot& snapshot) {
+  snapshot[path] = attributes;
+  const InodeId directory{attributes.inode()};
+  Client& client = DrawClient();
+  uint64_t cookie = 0;
+  for (bool is_end = !S_ISDIR(attributes.mode()); !is_end;) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await client.ReadDirectory({}, directory, cookie));
+    for (const DirectoryPage::Entry& entry : page.entries) {
+      CO_ASSIGN_OR_RETURN(const auto child, co_await client.Lookup({}, directory, entry.name));
+      EXPECT_EQ(InodeId{child.inode()}, entry.inode);
+      EXPECT_EQ(child.mode() & S_IFMT, entry.file_type);
+      CO_RETURN_IF_ERROR(co_await AddSubtree(path + "/" + entry.name, child, snapshot));
+      cookie = entry.cookie;
+    }
+    is_end = page.is_end;
+  }
+  co_return {};
+}
+
+ShardFeeds NamespaceFixture::ReadFeeds() {
+  ShardFeeds feeds(feed_->shard_count());
+  simulator_.RunFor(1s);  // Participants commit after the client has its reply.
+  simulator_.Run([&]() -> Task<> {
+    for (uint32_t shard = 0; shard < feeds.size(); ++shard) {
+      FeedConsumer consumer(*feed_, kConsumerName, ShardId{shard});
+      for (uint64_t last_record = 1; feeds[shard].size() < last_record;) {
+        CO_ASSERT_OK_AND_ASSIGN(const auto batch, co_await consumer.ReadBatch(0s));
+        for (const pb::FeedRecord* record : batch.records) feeds[shard].push_back(*record);
+        last_record = batch.last_record;
+      }
+    }
+  });
+  return feeds;
+}
+
+FsckReport NamespaceFixture::RunFsck(InodeSource* source) {
+  FsckReport report;
+  EXPECT_OK(simulator_.Run(
+      CheckFileSystem(source != nullptr ? *source : inode_source_, rpc_, cluster_.map(), report)));
+  return report;
+}
+
+void NamespaceFixture::ExpectConsistency() {
+  EXPECT_EQ(RunFsck().problems, std::vector<std::string>());
+  const std::string expected = FormatSnapshot(TakeSnapshot());
+  const ShardFeeds feeds = ReadFeeds();
+  for (int count = 0; count < kInterleavingCount; ++count) {
+    ASSERT_EQ(FormatSnapshot(ReplayFeeds(feeds, simulator_.random())), expected);
+  }
+}
+
+}  // namespace epochfs
