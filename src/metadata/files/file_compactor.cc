@@ -75,10 +75,19 @@ Task<> FileCompactor::Run() {
 }
 
 Task<Status> FileCompactor::CompactFile(InodeId inode_id) {
+  // Old segments may be freed only by the last window, and the copies must not fill the pool.
+  CO_ASSIGN_OR_RETURN(const pb::SpaceUsage usage,
+                      co_await shard_.map_service.Call(kGetSpaceUsage, pb::GetSpaceUsageRequest()));
+  const uint64_t copy_budget_bytes = usage.available_bytes() / 2;
   Window window{.next_offset = 0};
   while (const std::optional<uint64_t> offset = window.next_offset) {
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
       ASSIGN_OR_RETURN(window, PlanWindow(transaction, inode_id, *offset));
+      RETURN_IF_ERROR(streams_.CheckSpace());
+      if (window.file_bytes > copy_budget_bytes) {
+        return MakeError(ErrorCode::kNoSpace, "allocated_bytes={} exceeds copy_budget_bytes={}",
+                         window.file_bytes, copy_budget_bytes);
+      }
       StreamTable::OpenShardStream(transaction, kCompactionStreamId);
       return {};
     }));
@@ -105,7 +114,8 @@ Result<pb::StoredInode> FileCompactor::LoadIdleFile(Transaction& transaction, In
 Result<FileCompactor::Window> FileCompactor::PlanWindow(Transaction& transaction, InodeId inode_id,
                                                         uint64_t offset) {
   ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id));
-  Window window{.content_version = inode.attributes().content_version()};
+  Window window{.content_version = inode.attributes().content_version(),
+                .file_bytes = inode.attributes().allocated_bytes()};
   if (!IsFragmented(inode)) return window;
   ASSIGN_OR_RETURN(
       std::vector<pb::Extent> extents,

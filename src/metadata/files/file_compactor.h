@@ -31,6 +31,7 @@ class FileCompactor {
   using ExtentRun = std::vector<pb::Extent>;
   struct Window {
     uint64_t content_version = 0;
+    uint64_t file_bytes = 0;  // The allocated_bytes of the whole file.
     std::vector<ExtentRun> runs;
     std::optional<uint64_t> next_offset;  // Absent in the last window.
   };

@@ -49,10 +49,12 @@ Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoc
                       co_await RecoverStream(shard_.storage, std::move(request), &allocator));
   ExtentMap extents;
   for (const StreamWrite& write : writes) {
-    for (const pb::Extent& extent : write.extents) extents.Insert(extent);
+    for (const pb::Extent& extent : write.extents) {
+      // Storage nodes do not validate offsets, and an invalid one must not block the file.
+      if (extent.offset() <= kMaxFileSize - extent.length()) extents.Insert(extent);
+    }
     commit.set_mtime_ns(write.mtime_ns);
   }
-  extents.Truncate(kMaxFileSize);  // Storage nodes do not validate offsets.
   for (pb::Extent& extent : extents.GetExtents()) *commit.add_extents() = std::move(extent);
   ObserveClientTimestamp(shard_, commit.mtime_ns());
   co_return Status{};

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPollDuration = kSessionLease / 4;
 // A renewal waits for the journal, which the polls of a burst of revocations should not.
 constexpr Duration kMinRenewalInterval = 1s;
+constexpr int kMaxOpenInodeCount = 1 << 20;
 constexpr int kMaxRevocationsPerPoll = 4096;
 
 Status ConfirmRevocations(GrantHolder& holder, uint64_t received_count) {
@@ -37,6 +38,10 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
     CallContext& call, const pb::OpenSessionRequest& request) {
   if (call.instance_id == InstanceId{}) {
     co_return MakeError(ErrorCode::kNotPermitted, "OpenSession requires a registered instance");
+  }
+  if (request.open_inodes_size() > kMaxOpenInodeCount) {
+    co_return MakeError(ErrorCode::kTooLarge, "open_inodes has {} elements; the limit is {}",
+                        request.open_inodes_size(), kMaxOpenInodeCount);
   }
   // A delayed request from before the takeover does not prove that the client dropped its grants.
   if (Epoch{request.epoch()} < shard_.takeover_epoch) {

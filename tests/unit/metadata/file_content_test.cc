@@ -1,5 +1,3 @@
-#include <sys/stat.h>
-
 #include "protocol/limits.h"
 #include "stream/extent_map.h"
 #include "unit/metadata/single_shard_fixture.h"
@@ -166,6 +164,17 @@ TEST_F(FileSpaceTest, UnlinkOfAClosedFileFreesItsSpaceWithoutAnOrphan) {
   EXPECT_EQ(simulator.GetTracePointCount("file.orphaned"), 0U);
 }
 
+TEST_F(FileSpaceTest, SpaceUsageOutlastsTheMapService) {
+  Client& client = cluster.AddClient();
+  SetDataQuota(10 * kMiB);
+  ASSERT_OK(RunTask(WriteFile(client, "/a", std::string(kMiB, 'x'))));
+  simulator.RunFor(5s);
+  EXPECT_EQ(RunTask(client.GetSpaceUsage()).value().available_bytes, 9 * kMiB);
+  for (SimulatedProcess* map_server : cluster.processes()) map_server->Crash();
+  simulator.RunFor(5s);
+  EXPECT_EQ(RunTask(client.GetSpaceUsage()).value().available_bytes, 9 * kMiB);
+}
+
 TEST_F(FileSpaceTest, TakeoverResumesDeletions) {
   Client& client = cluster.AddClient();
   ASSERT_OK(RunTask(WriteFile(client, "/a", std::string(kMiB, 'x'))));
@@ -261,6 +270,13 @@ TEST_F(CompactionTest, MergesExtentsAndFreesOverwrittenBytes) {
   ASSERT_OK_AND_ASSIGN(pb::Attributes after, RunTask(StatPath(reader, "/a")));
   after.set_content_version(before.content_version());
   EXPECT_EQ(after.SerializeAsString(), before.SerializeAsString());
+}
+
+TEST_F(CompactionTest, SkipsAFileWhoseCopyCouldFillThePool) {
+  SetDataQuota(2 * kMiB);
+  simulator.RunFor(1min);
+  EXPECT_GT(simulator.GetTracePointCount("compaction.abandoned"), 0U);
+  EXPECT_EQ(simulator.GetTracePointCount("compaction.window_copied"), 0U);
 }
 
 TEST_F(CompactionTest, KeepsAWriteThatRacesWithTheCopy) {
