@@ -15,7 +15,9 @@ constexpr Duration kRebalancingDelay = 10s;
 }  // namespace
 
 void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& report) {
-  const bool has_flag_changed = editor_.map().FindNode(node_id)->is_full() != report.is_full();
+  const bool has_flag_changed =
+      editor_.map().FindNode(node_id)->is_full() != report.is_full() ||
+      usage_.GetReport(node_id).is_namespace_full() != report.is_namespace_full();
   usage_.RecordReport(node_id, report);
   ApplyStorageReport(editor_, node_id, report);
   for (const auto& group : report.empty_groups()) RemoveGroupIfEmpty(GroupId{group.group_id()});

@@ -12,18 +12,6 @@ constexpr uint64_t kUnreportedSpaceDivisor = 4;
 constexpr uint64_t kMinReportThreshold = 256 * kKiB;
 constexpr uint64_t kMaxReportThreshold = 16 * kMiB;
 
-// True if full nodes, and not failed ones, are why no group can be formed.
-bool AreNodesExhausted(const ClusterMap& map, PoolId pool_id) {
-  const auto is_in_service = [](const pb::NodeInfo& node) {
-    return node.is_up() && node.membership() == pb::NodeInfo::IN;
-  };
-  const size_t writable_domain_count = CountFailureDomains(map, [&](const pb::NodeInfo& node) {
-    return is_in_service(node) && IsNodeWritable(node, pool_id);
-  });
-  return writable_domain_count < kReplicaCount &&
-         CountFailureDomains(map, is_in_service) >= kReplicaCount;
-}
-
 }  // namespace
 
 void UsageTracker::RecordReport(NodeId node_id, pb::StorageReport report) {
@@ -112,6 +100,20 @@ void UsageTracker::SetQuota(MapEditor& editor, PoolId pool_id, uint64_t quota_by
 uint64_t UsageTracker::GetBytesBelowQuota(const pb::PoolInfo& pool) const {
   if (pool.quota_bytes() == 0) return std::numeric_limits<uint64_t>::max();
   return pool.quota_bytes() - std::min(pool.quota_bytes(), GetPoolBytes(kAllPools[pool.pool_id()]));
+}
+
+// True if full nodes, and not failed ones, are why fewer than three failure domains have space.
+bool UsageTracker::AreNodesExhausted(const ClusterMap& map, PoolId pool_id) const {
+  const auto is_in_service = [](const pb::NodeInfo& node) {
+    return node.is_up() && node.membership() == pb::NodeInfo::IN;
+  };
+  const size_t writable_domain_count = CountFailureDomains(map, [&](const pb::NodeInfo& node) {
+    const bool is_namespace_full =
+        pool_id == PoolId::kMetadata && GetReport(NodeId{node.node_id()}).is_namespace_full();
+    return is_in_service(node) && IsNodeWritable(node, pool_id) && !is_namespace_full;
+  });
+  return writable_domain_count < kReplicaCount &&
+         CountFailureDomains(map, is_in_service) >= kReplicaCount;
 }
 
 void UsageTracker::UpdateFullFlag(MapEditor& editor, PoolId pool_id, uint64_t margin_bytes) const {

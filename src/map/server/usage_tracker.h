@@ -27,13 +27,14 @@ class UsageTracker {
   // True if a pool's usage has reached its quota and the pool is not flagged yet. O(1).
   bool IsFullFlagMissing(const ClusterMap& map) const;
   // Sets or clears the full flag of each pool. A pool at its quota stays full until its usage is
-  // 5% below it.
+  // 5% below it. The groups of a full metadata pool stay writable: shards refuse to grow instead.
   void UpdateFullFlags(MapEditor& editor) const;
   // Changes the quota and recomputes the flag without hysteresis.
   void SetQuota(MapEditor& editor, PoolId pool_id, uint64_t quota_bytes) const;
 
  private:
   uint64_t GetBytesBelowQuota(const pb::PoolInfo& pool) const;
+  bool AreNodesExhausted(const ClusterMap& map, PoolId pool_id) const;
   void UpdateFullFlag(MapEditor& editor, PoolId pool_id, uint64_t margin_bytes) const;
 
   absl::flat_hash_map<NodeId, pb::StorageReport> reports_;

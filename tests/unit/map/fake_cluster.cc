@@ -21,6 +21,7 @@ pb::HeartbeatRequest BuildHeartbeat(const FakeServer& server, const ClusterMap& 
   storage.add_pool_bytes(server.data_bytes);
   storage.set_used_bytes(server.data_bytes);
   storage.set_is_full(server.is_full);
+  storage.set_is_namespace_full(server.is_namespace_full);
   for (const GroupId group_id : map.ListGroupsOfNode(server.node_id)) {
     const ReplicaGroup& group = *map.FindGroup(group_id);
     if (!group.HasTrustedMember(server.node_id)) {

@@ -18,6 +18,7 @@ struct FakeServer {
   uint64_t quota_bytes = kGiB;
   uint64_t data_bytes = 0;
   bool is_full = false;
+  bool is_namespace_full = false;
   bool is_disk_intact = true;
   bool can_catch_up = true;
   bool are_retired_groups_empty = false;

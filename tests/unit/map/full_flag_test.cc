@@ -74,6 +74,17 @@ TEST_F(FullFlagTest, PoolIsFullOnceFewerThanThreeFailureDomainsHaveSpace) {
   EXPECT_FALSE(IsDataPoolFull());
 }
 
+TEST_F(FullFlagTest, FullMetadataPoolKeepsItsGroupsWritable) {
+  for (const char* name : {"s1", "s2", "s3", "s4"}) GetServer(name).is_namespace_full = true;
+  simulator.RunFor(2s);
+  EXPECT_TRUE(map().pool(PoolId::kMetadata).is_full());
+  for (const auto& group : map().groups(PoolId::kMetadata))
+    EXPECT_TRUE(map().IsGroupWritable(group));
+  GetServer("s1").is_namespace_full = false;
+  simulator.RunFor(2s);
+  EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
+}
+
 TEST_F(FullFlagTest, GroupIsCreatedForTheLastThreeNodesWithSpace) {
   AddStorageNodes(54);
   for (int index = 1; index <= 60; ++index) {
