@@ -1,0 +1,28 @@
+# Restoring after the loss of etcd
+
+etcd holds each shard's manifest: its checkpoint and its registered journal segments. A backup is
+out of date after the next checkpoint, because the segments that it names are then deleted.
+
+## Options
+
+1. **Segments that describe themselves** (the original design; not built). The restore would scan
+   the metadata pool and rebuild the manifests. It needs a second reader of the journal and
+   checkpoint formats, and a way to tell a committed checkpoint or recovery result from an abandoned
+   one. It also cannot tell which nodes a group has moved to since the backup.
+2. **Mirror the records themselves to storage nodes** (chosen). After a commit that changes a
+   manifest, a node or a group, the leader sends the record to five nodes and waits for three. A
+   restore takes the highest version of each record. Manifests stay opaque, and a backup file is
+   merely one more source of the same records.
+
+The cost is one file replacement on five nodes for each such commit; evictions and pool flags do not
+pay it. The wait is limited to 0.5 s, because the map service must work while storage does not. A
+change is lost only if etcd and every mirror that received it are lost together.
+
+## Two defects in the detection
+
+- A rollback within one epoch is detected because a mirror refuses an older record. The first
+  version missed it in a test: a shard without a manifest had no record to send. Every shard now has
+  one from epoch 1.
+- A restarted storage node used to wait in silence for a map service that was behind it. An empty
+  etcd starts a new history, whose epochs could overtake the node's. The node now reports its epoch,
+  which halts the service until the restore.
