@@ -142,8 +142,8 @@ TEST_F(EvictionTest, WriterThatCannotReachStorageGetsALongerRevocationTimeout) {
 
 TEST_F(EvictionTest, ManyDeadWritersShareFewEpochs) {
   constexpr uint64_t kWriterCount = 500;
-  std::vector<Client*> writers;
-  for (uint64_t index = 0; index < kWriterCount; ++index) writers.push_back(&cluster.AddClient());
+  std::vector<Client*> writers(kWriterCount);
+  for (Client*& writer : writers) writer = &cluster.AddClient();
   for (uint64_t index = 0; index < kWriterCount; ++index) {
     ASSERT_OK(WriteWithoutClosing(*writers[index], std::to_string(index), std::to_string(index)));
   }

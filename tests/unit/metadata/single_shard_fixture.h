@@ -59,7 +59,7 @@ class SingleShardFixture : public testing::Test {
     return cluster.map().IsBlocklisted(instance_id);
   }
 
-  Simulator simulator;
+  Simulator simulator{GetTestSeeds(/*default_seed_count=*/1).front()};
   SimulatedCluster cluster{simulator, {.shard_count = 1}};
 
  private:
