@@ -98,7 +98,7 @@ def test_quota_makes_the_pool_full_until_it_is_removed(cluster: Cluster) -> None
     mount = cluster.mount()
     contents = write_files(mount.path, "before")
     cluster.run("pool", "set-quota", "data", "1MiB")
-    wait_until(lambda: get_data_pool(cluster)["full"], "the data pool is full")
+    wait_until(lambda: bool(get_data_pool(cluster)["full"]), "the data pool is full")
     assert "epochfs pool set-quota data" in get_problems(cluster)["pool_full"]["resolution"]
 
     def get_write_errno() -> int | None:
@@ -122,8 +122,8 @@ def test_files_survive_the_replacement_of_storage_nodes(cluster: Cluster) -> Non
         cluster.run("node", "drain", name)
         cluster.run("node", "remove", name)
     cluster.kill_nodes("storage-2")
-    problem = wait_until(lambda: get_problems(cluster).get("node_down"), "storage-2 is down")
-    assert "epochfs node lost storage-2" in problem["resolution"]
+    wait_until(lambda: "node_down" in get_problems(cluster), "storage-2 is down")
+    assert "epochfs node lost storage-2" in get_problems(cluster)["node_down"]["resolution"]
     cluster.run("node", "lost", "storage-2")
     cluster.wait_until_healthy()
     cluster.run("node", "remove", "storage-2")
