@@ -50,6 +50,10 @@ class KeyValueStore {
   virtual Task<Status> Flush() = 0;
   // Creates `directory` with a copy of the store that includes every completed write.
   virtual Task<Result<std::vector<CheckpointFile>>> CreateCheckpoint(std::string directory) = 0;
+  // Fails unless the checkpoint in `directory` can be opened and its immutable files `file_names`
+  // match their checksums.
+  virtual Task<Status> VerifyCheckpoint(std::string directory,
+                                        std::vector<std::string> file_names) = 0;
 };
 
 }  // namespace epochfs

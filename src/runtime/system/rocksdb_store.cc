@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
@@ -18,6 +19,10 @@ namespace {
 constexpr size_t kDeletionTriggerCount = 8192;
 constexpr size_t kDeletionWindowSize = 16384;
 constexpr double kBloomBitsPerKey = 10;
+constexpr uint64_t kVerificationMemoryBudget = 4 * kMiB;
+constexpr int kVerificationOpenFileCount = 20;
+
+bool IsTableFile(std::string_view name) { return name.ends_with(".sst"); }
 
 Status ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return {};
@@ -55,6 +60,7 @@ rocksdb::Options MakeOptions(uint64_t memory_budget_bytes) {
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_manifest_file_size = 1 * kMiB;  // Each checkpoint has a copy.
   options.keep_log_file_num = 2;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
@@ -112,9 +118,35 @@ Result<std::vector<CheckpointFile>> WriteCheckpoint(rocksdb::DB& database,
   std::vector<CheckpointFile> files;
   files.reserve(entries.size());
   for (const auto& [name, size] : entries) {
-    files.push_back({.name = name, .size = size, .is_immutable = name.ends_with(".sst")});
+    files.push_back({.name = name, .size = size, .is_immutable = IsTableFile(name)});
   }
   return files;
+}
+
+Status VerifyCheckpointFiles(rocksdb::DB& database, const std::string& directory,
+                             const std::vector<std::string>& file_names) {
+  rocksdb::Options options = MakeOptions(kVerificationMemoryBudget);
+  options.max_open_files = kVerificationOpenFileCount;
+  options.skip_stats_update_on_db_open = true;
+  for (const std::string& name : file_names) {
+    rocksdb::SstFileReader reader(options);
+    RETURN_IF_ERROR(ConvertStatus(reader.Open(fmt::format("{}/{}", directory, name))));
+    RETURN_IF_ERROR(ConvertStatus(reader.VerifyChecksum()));
+  }
+  rocksdb::DB* opened_checkpoint = nullptr;
+  RETURN_IF_ERROR(
+      ConvertStatus(rocksdb::DB::OpenForReadOnly(options, directory, &opened_checkpoint)));
+  const std::unique_ptr<rocksdb::DB> checkpoint(opened_checkpoint);
+
+  // RocksDB takes damage near the end of its manifest for a torn write, and ignores the rest.
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  checkpoint->GetLiveFilesMetaData(&tables);
+  std::vector<std::string> names;
+  RETURN_IF_ERROR(ConvertStatus(database.GetEnv()->GetChildren(directory, &names)));
+  const size_t table_count = std::ranges::count_if(names, IsTableFile);
+  if (tables.size() == table_count) return {};
+  return MakeError(ErrorCode::kCorrupt, "the manifest in {} lists {} of {} tables", directory,
+                   tables.size(), table_count);
 }
 
 class RocksDbStore final : public KeyValueStore {
@@ -155,6 +187,10 @@ class RocksDbStore final : public KeyValueStore {
   Task<Status> Flush() override { return RunOnWorker(FlushMemtables); }
   Task<Result<std::vector<CheckpointFile>>> CreateCheckpoint(std::string directory) override {
     return RunOnWorker(WriteCheckpoint, std::move(directory));
+  }
+  Task<Status> VerifyCheckpoint(std::string directory,
+                                std::vector<std::string> file_names) override {
+    return RunOnWorker(VerifyCheckpointFiles, std::move(directory), std::move(file_names));
   }
 
  private:

@@ -17,6 +17,9 @@ constexpr StreamWriterOptions kStreamOptions{.lane = Lane::kControl,
                                              .segment_size = 256 * kMiB,
                                              .spare_count = 16,
                                              .should_wait_for_space = true};
+// A segment holds a limited number of records, so fewer batches make the spares last longer then.
+constexpr Duration kOutageThreshold = 10s;
+constexpr Duration kOutageBatchInterval = 10ms;
 
 const Counter kJournalBytes("epochfs_shard_journal_bytes_total", "Acknowledged journal bytes.");
 const LatencyHistogram kBatchLatency(
@@ -38,6 +41,9 @@ Task<Status> JournalWriter::Run(Listener& listener) {
     if (!ShouldSendBatch()) {
       co_await changed_.Wait();
       continue;
+    }
+    if (allocator_.GetWaitDuration() > kOutageThreshold) {
+      co_await runtime_.Sleep(kOutageBatchInterval);
     }
     co_await listener.WaitForCapacity();
     co_await runtime_.WaitForIdle();

@@ -18,11 +18,14 @@ class ShardSegmentAllocator final : public SegmentAllocator {
 
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
+  // Returns for how long the map service has left requests without a grant.
+  Duration GetWaitDuration() const;
 
  private:
   MapServiceClient& map_service_;
   ShardId shard_id_;
   StreamId stream_id_;
+  std::optional<TimePoint> wait_start_time_;
 };
 
 }  // namespace epochfs

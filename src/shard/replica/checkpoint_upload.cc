@@ -46,6 +46,7 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
   std::ranges::partition(snapshot.files, &CheckpointFile::is_immutable);
   ShardSegmentAllocator allocator = writer.MakeAllocator(kCheckpointStreamId);
   StreamWriter stream(writer.storage, allocator, kCheckpointStreamId, {}, kStreamOptions);
+  std::vector<std::string> new_file_names;
   pb::Checkpoint checkpoint;
   checkpoint.set_journal_offset(snapshot.journal_offset);
   for (const auto& [name, size, is_immutable] : snapshot.files) {
@@ -58,9 +59,15 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
     file.set_size(size);
     const std::string path = fmt::format("{}/{}", snapshot.directory, name);
     CO_RETURN_IF_ERROR(co_await UploadFile(writer.runtime().disk(), path, stream, file));
-    if (is_immutable) stream.SealSegment();
+    if (is_immutable) {
+      stream.SealSegment();
+      new_file_names.push_back(name);
+    }
     writer.runtime().ReachTracePoint("shard.checkpoint_file_uploaded");
   }
+  // A damaged local disk must never replace the journal, which is the only other copy.
+  CO_RETURN_IF_ERROR(
+      co_await replica.database().VerifyCheckpoint(snapshot.directory, new_file_names));
   CO_RETURN_IF_ERROR(co_await replica.RemoveSnapshot());
   co_return checkpoint;
 }

@@ -103,6 +103,9 @@ Task<Status> Checkpointer::WriteCheckpoint() {
   Result<pb::Checkpoint> upload =
       co_await UploadCheckpoint(shard_.writer, shard_.replica, last_upload_);
   shard_.journal.ReportFinishedSegments();
+  if (HasErrorCode(upload, ErrorCode::kCorrupt) || HasErrorCode(upload, ErrorCode::kIo)) {
+    shard_.replica.ReportFailure(upload.error());
+  }
   if (!upload) {
     co_await manifest.Commit(manifest.checkpoint(), manifest.checkpoint().journal_offset());
     co_return std::unexpected(std::move(upload).error());

@@ -10,6 +10,8 @@ namespace {
 
 // Allows the clocks of two servers to differ in rate by 5%.
 constexpr Duration kLeaseWaitDuration = kShardLeaseDuration * 21 / 20;
+// Recovery of a long journal is no stall: another failover would only start it again.
+constexpr Duration kRecoveryGracePeriod = 20s;
 
 const LatencyHistogram kTakeoverLatency("epochfs_shard_takeover_seconds",
                                         "Time from the assignment of a shard until it serves.");
@@ -132,7 +134,8 @@ void ShardActivation::FillReport(pb::ShardReport& report) const {
   report.set_writer_instance_id(ToInteger(writer_.instance_id()));
   report.set_is_ready(is_serving());
   const Duration stall_duration =
-      state_ ? state_->journal.GetPendingDuration() : manifest_.GetRecoveryDuration();
+      state_ ? state_->journal.GetPendingDuration()
+             : std::max(manifest_.GetRecoveryDuration() - kRecoveryGracePeriod, 0ns);
   report.set_journal_stall_ms(stall_duration / 1ms);
   if (!is_serving()) return;
   state_->checkpointer.ReportProblems(report);

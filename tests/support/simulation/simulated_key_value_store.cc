@@ -114,6 +114,17 @@ class SimulatedKeyValueStore final : public KeyValueStore {
     co_return files;
   }
 
+  Task<Status> VerifyCheckpoint(std::string directory,
+                                std::vector<std::string> file_names) override {
+    SimulatedKeyValueStore checkpoint(disk_, random_, std::move(directory));
+    file_names.emplace_back(kManifestName);
+    for (const std::string& name : file_names) {
+      Fields fields;
+      CO_RETURN_IF_ERROR(co_await checkpoint.ReadFields(name, fields));
+    }
+    co_return {};
+  }
+
  private:
   std::string GetPath(std::string_view name) const {
     return fmt::format("{}/{}", directory_, name);

@@ -186,6 +186,30 @@ TEST_P(RuntimeContractTest, KeyValueStoreKeepsFlushedBatches) {
   });
 }
 
+TEST_P(RuntimeContractTest, DamagedCheckpointFailsVerificationOrHasItsContent) {
+  RunTest([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(auto store, co_await disk().OpenKeyValueStore(GetPath("store"), {}));
+    CO_ASSERT_OK(co_await store->Write({{"a", "1"}}));
+    for (size_t index = 0; index < 24; ++index) {
+      const std::string directory = GetPath(std::to_string(index));
+      CO_ASSERT_OK_AND_ASSIGN(auto files, co_await store->CreateCheckpoint(directory));
+      std::ranges::sort(files, {}, &CheckpointFile::name);
+      const std::vector table_names{files.front().name};
+      CO_ASSERT_OK(co_await store->VerifyCheckpoint(directory, table_names));
+
+      const std::string path = directory + "/" + files[index / 2 % files.size()].name;
+      CO_ASSERT_OK_AND_ASSIGN(std::string content, co_await disk().ReadFile(path));
+      if (content.empty()) continue;
+      if (index % 2 == 0) content[index % content.size()] ^= 1;
+      if (index % 2 == 1) content.resize(content.size() - std::min(index * 2, content.size()));
+      CO_ASSERT_OK(co_await disk().ReplaceFile(path, content));
+      if (!co_await store->VerifyCheckpoint(directory, table_names)) continue;
+      CO_ASSERT_OK_AND_ASSIGN(auto copy, co_await disk().OpenKeyValueStore(directory, {}));
+      EXPECT_EQ(co_await FormatRange(*copy), "a=1;") << path;
+    }
+  });
+}
+
 TEST_P(RuntimeContractTest, CheckpointCanBeCopiedFileByFile) {
   RunTest([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(auto store, co_await disk().OpenKeyValueStore(GetPath("store"), {}));

@@ -141,6 +141,35 @@ TEST(ShardFaultTest, SurvivesACrashAtEachStepOfTakeoverAndCheckpoint) {
   }
 }
 
+TEST(ShardFaultTest, NeverCommitsADamagedCheckpoint) {
+  ModelCluster test(1, /*server_count=*/1);
+  SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+  const std::string directory = "/data/shard-0/snapshot";
+  ASSERT_TRUE(
+      test.simulator.RunUntil([&] { return server.disk().FindFile(directory + "/MANIFEST"); }));
+  const std::string newest_table = server.disk().ListFiles(directory).end()[-2];
+  server.disk().FindFile(newest_table)->CorruptByte(100);
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+  EXPECT_EQ(test.simulator.GetTracePointCount("shard.damaged_replica_discarded"), 1);
+  server.Crash();
+  server.disk().Erase();
+  server.Restart();
+  ASSERT_TRUE(test.RunUntilVerified());
+}
+
+TEST(ShardFaultTest, ServerWithAFailingDiskIsReplaced) {
+  for (const DiskFaults& faults : {DiskFaults{.read_error_probability = 0.2},
+                                   {.write_error_probability = 0.2},
+                                   {.is_full = true}}) {
+    ModelCluster test(3);
+    ASSERT_TRUE(test.RunUntilVerified());
+    test.cluster.GetActiveServer(kShard).disk().SetFaults(faults);
+    ASSERT_TRUE(test.RunUntilTracePoint("shard.serving"));
+    ASSERT_TRUE(test.RunUntilVerified());
+  }
+}
+
 TEST(ShardFaultTest, KeepsWritingWhileTheMapServiceIsDown) {
   ModelCluster test(1);
   ASSERT_TRUE(test.RunUntilVerified());
