@@ -1,5 +1,7 @@
 #include "shard/store/partition_cache.h"
 
+#include <boost/endian/conversion.hpp>
+
 namespace epochfs {
 namespace {
 
@@ -138,6 +140,12 @@ bool PartitionCache::TryEvict(Entry& entry, uint64_t flushed_offset) {
   return true;
 }
 
+PartitionCache::SearchKey PartitionCache::MakeSearchKey(std::string_view key) {
+  uint64_t prefix = 0;
+  key.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
+  return {boost::endian::big_to_native(prefix), key};
+}
+
 PartitionCache::Entry* PartitionCache::GetPrevious(Entry& entry) {
   const auto position = EntrySet::s_iterator_to(entry);
   return position == entry.partition->entries.begin() ? nullptr : &*std::prev(position);
@@ -153,7 +161,7 @@ PartitionCache::Entry* PartitionCache::FindCoveringEntry(Partition partition,
   const auto cached = partitions_.find({partition.table, partition.owner});
   if (cached == partitions_.end()) return nullptr;
   EntrySet& entries = cached->second.entries;
-  const auto next = entries.upper_bound(key);
+  const auto next = entries.upper_bound(MakeSearchKey(key));
   if (next == entries.begin()) return nullptr;
   Entry& entry = *std::prev(next);
   if (!entry.is_gap_empty && entry.key != key) return nullptr;
@@ -166,13 +174,15 @@ std::pair<PartitionCache::Entry&, bool> PartitionCache::InsertEntry(Partition pa
   const PartitionKey partition_key{partition.table, partition.owner};
   CachedPartition& cached = partitions_[partition_key];
   cached.key = partition_key;
+  const SearchKey search_key = MakeSearchKey(key);
   EntrySet::insert_commit_data insertion;
-  const auto [existing, is_new] = cached.entries.insert_check(key, insertion);
+  const auto [existing, is_new] = cached.entries.insert_check(search_key, insertion);
   if (!is_new) {
     MarkUsed(*existing);
     return {*existing, false};
   }
   Entry& entry = *new Entry;  // Owned by the intrusive set.
+  entry.key_prefix = search_key.first;
   entry.key = key;
   entry.partition = &cached;
   entry.access_tick = tick_;

@@ -28,7 +28,8 @@ class PartitionCache {
 
  public:
   // Stays at its address until it is evicted, rolled back or committed as deleted.
-  struct Entry : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>>, ListHook {
+  struct Entry : ListHook, boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>> {
+    uint64_t key_prefix = 0;  // See SearchKey.
     std::string key;
     std::optional<std::string> value;
     // The journal offset after the last write of the key or of a key in the gap; 0 if loaded.
@@ -91,9 +92,12 @@ class PartitionCache {
   uint64_t size_bytes() const { return present_.size_bytes + absent_.size_bytes; }
 
  private:
+  // Orders like the key. The prefix decides most comparisons without a cache miss on the key's
+  // bytes.
+  using SearchKey = std::pair<uint64_t, std::string_view>;
   struct EntryKey {
-    using type = std::string_view;
-    type operator()(const Entry& entry) const { return entry.key; }
+    using type = SearchKey;
+    type operator()(const Entry& entry) const { return {entry.key_prefix, entry.key}; }
   };
   using EntrySet = boost::intrusive::set<Entry, boost::intrusive::key_of_value<EntryKey>,
                                          boost::intrusive::constant_time_size<false>>;
@@ -114,6 +118,7 @@ class PartitionCache {
     std::optional<std::string> value;
   };
 
+  static SearchKey MakeSearchKey(std::string_view key);
   static Entry* GetPrevious(Entry& entry);
   static Entry* GetNext(Entry& entry);
   // Returns the entry for `key`, or the one whose empty gap contains `key`, or nullptr.

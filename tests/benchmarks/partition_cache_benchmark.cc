@@ -1,0 +1,33 @@
+// The cache's share of a create: a negative lookup and an insertion in one of many directories.
+#include <benchmark/benchmark.h>
+
+#include <random>
+
+#include "shard/keys.h"
+#include "shard/store/partition_cache.h"
+
+namespace epochfs {
+namespace {
+
+void InsertDirectoryEntries(benchmark::State& state) {
+  const uint64_t directory_count = state.range(0);
+  PartitionCache cache(kGiB);
+  for (uint64_t owner = 0; owner < directory_count; ++owner) {
+    cache.AddLoadedRange({Table::kDirectoryEntry, owner}, "", {}, /*is_end=*/true);
+  }
+  std::mt19937_64 random(1);
+  for ([[maybe_unused]] auto iteration : state) {
+    const Partition partition{Table::kDirectoryEntry, random() % directory_count};
+    const std::string key = EncodeKey(random()) + "sample-000001.bam";
+    cache.StartTransaction(/*flushed_offset=*/0);
+    benchmark::DoNotOptimize(cache.Find(partition, key));
+    cache.Write(partition, key, "inode and type");
+    cache.Commit(/*write_offset=*/1);
+  }
+}
+BENCHMARK(InsertDirectoryEntries)->Arg(1)->Arg(512)->Iterations(200'000);
+
+}  // namespace
+}  // namespace epochfs
+
+BENCHMARK_MAIN();
