@@ -44,3 +44,9 @@ three.
 Not solved: a member that starts from an old copy of its data is indistinguishable from one that
 was only down. Replacing every restarted member would cover that, but would turn each restart into
 a lost replica, so that a restart during two real disk losses would lose data.
+
+## Start time
+
+In single runs on a 32-core machine that was saturated by other work, `cluster up` took 2.3 s with the
+default sizes, and 6.0 s with 32 metadata servers and 600 storage nodes; `cluster down` took 0.6 s for
+the latter. An idle, empty storage node had 5.9 MiB of anonymous memory and 6.4 threads on average.

@@ -20,6 +20,6 @@ run_step() {
   "$@"
 }
 
-run_step epochfs cluster up "$cluster_directory"
+run_step epochfs cluster up "$cluster_directory" --storage-quota 16GiB
 run_step epochfs bench "$@"
 run_step epochfs status
