@@ -4,6 +4,7 @@
 
 #include "client/requests.h"
 #include "protocol/limits.h"
+#include "protocol/packed_entries.h"
 #include "protocol/permissions.h"
 
 namespace epochfs {
@@ -80,6 +81,11 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Credentials& ca
                             .file_type = entry.file_type(),
                             .cookie = entry.cookie()});
   }
+  CO_RETURN_IF_ERROR(
+      VisitPackedEntries(reply.message.packed_entries(), [&](const EntryView& entry) {
+        page.entries.push_back(
+            {std::string(entry.name), entry.inode_id, entry.file_type, entry.cookie});
+      }));
   co_return page;
 }
 

@@ -44,21 +44,30 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
   ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, directory_id));
   if (!directory) return MakeRemovedInodeError(directory_id);
   RETURN_IF_ERROR(CheckDirectoryAccess(context.credentials(), directory->attributes(), R_OK));
+  const uint64_t entry_count = directory->entry_count();
   const bool has_states =
-      (request.should_include_states() || directory->entry_count() <= kMaxSmallDirectorySize) &&
+      (request.should_include_states() || entry_count <= kMaxSmallDirectorySize) &&
       CheckAccess(context.credentials(), directory->attributes(), X_OK);
   const size_t page_size = has_states ? kPageSizeWithStates : kPageSize;
-  ASSIGN_OR_RETURN(const bool is_end, ListEntries(transaction, directory_id, request.cookie(),
-                                                  page_size, *response.mutable_entries()));
-  response.set_is_end(is_end);
 
   GrantHolder& holder = context.session.grants;
   pb::InodeState& state = *response.mutable_directory();
   RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, *directory, state));
-  const bool is_complete = !response.entries().empty() &&
-                           std::cmp_equal(response.entries_size(), directory->entry_count()) &&
+  const bool is_complete = request.cookie() == 0 && entry_count > 0 && entry_count <= page_size &&
                            capabilities_.GrantComplete(transaction, holder, state);
+
+  const auto add_entry = [&](const EntryView& entry) {
+    if (has_states || is_complete) {
+      *response.add_entries() = MakeDirectoryEntry(entry);
+    } else {
+      AppendPackedEntry(entry, *response.mutable_packed_entries());
+    }
+  };
+  ASSIGN_OR_RETURN(const bool is_end,
+                   ScanEntries(transaction, directory_id, request.cookie(), page_size, add_entry));
+  response.set_is_end(is_end);
   if (!has_states) return {};
+
   Status status;
   for (pb::DirectoryEntry& entry : *response.mutable_entries()) {
     // Continues after kRetry, so that the store reads all missing inodes in one batch.

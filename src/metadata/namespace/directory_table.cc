@@ -48,28 +48,37 @@ void StoreEntry(Transaction& transaction, InodeId directory, std::string_view na
   }
 }
 
-Result<bool> ListEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
-                         size_t page_size,
-                         google::protobuf::RepeatedPtrField<pb::DirectoryEntry>& entries) {
+Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
+                         size_t page_size, EntryVisitor visitor) {
   if (cookie >= kMaxCookie) return true;
   bool is_end = true;
+  size_t entry_count = 0;
   uint64_t last_cookie = cookie;
   const auto visit_row = [&](std::string_view key, std::string_view value) {
     const uint64_t entry_cookie = DecodeKey(key);
-    if (std::cmp_greater_equal(entries.size(), page_size) && entry_cookie != last_cookie) {
+    if (entry_count >= page_size && entry_cookie != last_cookie) {
       is_end = false;
       return false;
     }
-    pb::DirectoryEntry& entry = *entries.Add();
-    entry.set_name(key.data() + kKeyFieldSize, key.size() - kKeyFieldSize);
-    entry.set_cookie(entry_cookie);
-    entry.set_inode(DecodeKey(value));
-    entry.set_file_type(DecodeFileType(value));
+    visitor({.name = key.substr(kKeyFieldSize),
+             .inode_id = InodeId{DecodeKey(value)},
+             .file_type = DecodeFileType(value),
+             .cookie = entry_cookie});
+    ++entry_count;
     last_cookie = entry_cookie;
     return true;
   };
   RETURN_IF_ERROR(transaction.Scan(GetPartition(directory), EncodeKey(cookie + 1), visit_row));
   return is_end;
+}
+
+pb::DirectoryEntry MakeDirectoryEntry(const EntryView& view) {
+  pb::DirectoryEntry entry;
+  entry.set_name(view.name.data(), view.name.size());
+  entry.set_inode(ToInteger(view.inode_id));
+  entry.set_file_type(view.file_type);
+  entry.set_cookie(view.cookie);
+  return entry;
 }
 
 }  // namespace epochfs

@@ -4,6 +4,7 @@
 
 #include "proto/cross_shard.pb.h"
 #include "proto/metadata.pb.h"
+#include "protocol/packed_entries.h"
 #include "shard/shard_store.h"
 
 namespace epochfs {
@@ -16,10 +17,11 @@ Result<pb::EntryTarget> FindEntry(Transaction& transaction, InodeId directory,
 void StoreEntry(Transaction& transaction, InodeId directory, std::string_view name,
                 const pb::EntryTarget& target);
 
-// Sets `entries` to the first `page_size` entries with a cookie above `cookie`, and any that share
+// Visits the first `page_size` entries with a cookie above `cookie`, and any that share
 // the last one's cookie. Returns whether no entry follows them.
-Result<bool> ListEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
-                         size_t page_size,
-                         google::protobuf::RepeatedPtrField<pb::DirectoryEntry>& entries);
+Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
+                         size_t page_size, EntryVisitor visitor);
+
+pb::DirectoryEntry MakeDirectoryEntry(const EntryView& view);
 
 }  // namespace epochfs

@@ -16,9 +16,12 @@ Result<pb::InodeDump> ReadDump(Transaction& transaction, const pb::StoredInode& 
   *dump.mutable_attributes() = inode.attributes();
   dump.set_entry_count(inode.entry_count());
   if (S_ISDIR(inode.attributes().mode())) {
+    const auto add_entry = [&](const EntryView& entry) {
+      *dump.add_entries() = MakeDirectoryEntry(entry);
+    };
     ASSIGN_OR_RETURN(const bool is_end,
-                     ListEntries(transaction, InodeId{inode.attributes().inode()}, cursor,
-                                 kPageSize, *dump.mutable_entries()));
+                     ScanEntries(transaction, InodeId{inode.attributes().inode()}, cursor,
+                                 kPageSize, add_entry));
     if (!is_end) dump.set_next_cursor(dump.entries().rbegin()->cookie());
     return dump;
   }

@@ -3,20 +3,25 @@
 
 #include <random>
 
+#include "protocol/packed_entries.h"
 #include "runtime/for_each.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace epochfs {
 namespace {
 
-TEST(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges) {
-  constexpr int kEntryCount = 2000;
+using DirectoryListingTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(ShouldPrefetch, DirectoryListingTest, testing::Bool());
+
+TEST_P(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges) {
+  const bool should_prefetch = GetParam();
+  const int entry_count = should_prefetch ? 2000 : 17000;
   NamespaceFixture fixture(/*shard_count=*/1);
   const InodeId directory = fixture.GetInodeId("/a");
   Client& writer = *fixture.clients()[0];
   Client& reader = *fixture.clients()[1];
   std::map<std::string, int> listing_counts;
-  for (int index = 0; index < kEntryCount; ++index)
+  for (int index = 0; index < entry_count; ++index)
     listing_counts[fmt::format("stable-{}", index)] = 0;
   int page_count = 0;
 
@@ -27,8 +32,7 @@ TEST(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges
     uint64_t cookie = 0;
     for (bool is_end = false; !is_end; ++page_count) {
       CO_ASSERT_OK_AND_ASSIGN(
-          const auto page,
-          co_await reader.ReadDirectory({}, directory, cookie, /*should_prefetch=*/true));
+          const auto page, co_await reader.ReadDirectory({}, directory, cookie, should_prefetch));
       for (const DirectoryPage::Entry& entry : page.entries) {
         EXPECT_GT(entry.cookie, std::exchange(cookie, entry.cookie));
         ++listing_counts[entry.name];
@@ -44,6 +48,20 @@ TEST(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges
   });
   EXPECT_GT(page_count, 2);
   EXPECT_THAT(listing_counts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST(PackedEntriesTest, DecodesWholeEntriesOnly) {
+  const std::string name(255, 'n');
+  std::string packed;
+  AppendPackedEntry({name, InodeId{1ULL << 60}, S_IFSOCK, INT64_MAX}, packed);
+  std::vector<EntryView> entries;
+  const auto add_entry = [&](const EntryView& entry) { entries.push_back(entry); };
+  for (size_t length = 1; length < packed.size(); ++length) {
+    EXPECT_ERROR(VisitPackedEntries(packed.substr(0, length), add_entry), ErrorCode::kCorrupt);
+  }
+  EXPECT_OK(VisitPackedEntries(packed, add_entry));
+  EXPECT_THAT(entries, testing::ElementsAre(
+                           testing::FieldsAre(name, InodeId{1ULL << 60}, S_IFSOCK, INT64_MAX)));
 }
 
 TEST(DirectoryPlacementTest, SpreadsTopLevelsAndKeepsDeeperOnesWithTheirParents) {
@@ -102,8 +120,8 @@ TEST(DirectoryPlacementTest, BalancesAZipfLoadOverAllShards) {
     co_await tasks.Join();
   });
   // If every directory stayed with its parent, the busiest shard would have 5.6 times the mean.
-             EXPECT_LT(std::ranges::max(task_counts), 1.25 * kMeasuredTaskCount / kShardCount);
-             EXPECT_LT(remote_task_count, kMeasuredTaskCount / 3);
+  EXPECT_LT(std::ranges::max(task_counts), 1.25 * kMeasuredTaskCount / kShardCount);
+  EXPECT_LT(remote_task_count, kMeasuredTaskCount / 3);
 }
 
 }  // namespace
