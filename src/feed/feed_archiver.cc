@@ -30,6 +30,12 @@ FeedArchiver::FeedArchiver(const ShardContext& shard)
   tasks_.Spawn(RunPasses());
 }
 
+// The shard's next active server reports the gauges from now on.
+FeedArchiver::~FeedArchiver() {
+  archive_bytes_gauge_.Set(0);
+  lag_gauge_.Set(0);
+}
+
 void FeedArchiver::NotifyCursorChange() {
   has_cursor_changed_ = true;
   shard_.feed_buffer.release_needed().NotifyAll();

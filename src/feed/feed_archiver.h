@@ -23,6 +23,7 @@ class FeedArchiver : private SegmentAllocator {
   };
 
   explicit FeedArchiver(const ShardContext& shard);
+  ~FeedArchiver() override;
 
   // Schedules a pass, because a cursor has advanced or was removed.
   void NotifyCursorChange();

@@ -16,7 +16,7 @@ struct FeedChunk {
   Bytes batch;  // A serialized pb::FeedRecordBatch that does not pin a much larger buffer.
 };
 
-// The acknowledged feed records that only the journal preserves: (released_record, last_record].
+// The acknowledged feed records that are not yet released: (released_record, last_record].
 // The shard store fills it on the active server, on a standby and during replay. The feed service
 // reads it, and releases records through Transaction::ReleaseFeedRecords once they are archived or
 // every consumer has acknowledged them.
@@ -29,8 +29,7 @@ class FeedBuffer {
   void Append(FeedChunk chunk);
   // Call when an entry with a release is acknowledged.
   void Release(uint64_t through_record);
-  // Asks the feed service to release the records through `record`, and waits until it has. A
-  // checkpoint that includes `record` may be committed only afterwards.
+  // Asks the feed service to release the records through `record`, and waits until it has.
   Task<> WaitUntilReleased(uint64_t record);
   // True if archiving has fallen so far behind that mutations which grow the namespace must fail.
   bool is_full() const { return size_bytes_ >= kMaxSize; }
