@@ -78,7 +78,7 @@ TEST(ShardFaultTest, PausedServerIsReplacedWithinFiveSecondsAndAnswersNothingSta
   }
 }
 
-TEST(ShardFaultTest, SuccessorWaitsForTheLeaseOfAServerThatStillReachesStorage) {
+TEST(ShardFaultTest, ServerThatCannotReachTheMapServiceIsReplaced) {
   for (const uint64_t seed : GetTestSeeds(3)) {
     ModelCluster test(seed);
     test.simulator.RunFor(10s);

@@ -89,6 +89,31 @@ TEST_F(ShardServerTest, HandsAShardBackWithoutALeaseWaitOrAFailedCall) {
   EXPECT_NE(&cluster.GetActiveServer(ShardId{0}), &cluster.GetActiveServer(ShardId{1}));
 }
 
+TEST_F(ShardServerTest, PredecessorAnswersNoReadOnceItsSuccessorServes) {
+  simulator.RunFor(10s);
+  ShardStore& old_store = *store;
+  SimulatedProcess& server = cluster.GetActiveServer(kShard);
+  size_t read_count = 0;
+  server.Spawn([&]() -> Task<> {
+    for (;; co_await server.Sleep(1ms)) {
+      EXPECT_OK(co_await old_store.Execute([](Transaction&) { return Status(); }));
+      CO_ASSERT_TRUE(store == &old_store);
+      ++read_count;
+    }
+  });
+  for (SimulatedProcess* map_server : cluster.processes()) {
+    simulator.network().Partition(server, *map_server);
+  }
+  ASSERT_TRUE(
+      simulator.RunUntil([&] { return simulator.GetTracePointCount("map.shard_failover"); }));
+  simulator.network().Isolate(server);
+  const size_t read_count_at_failover = read_count;
+  ASSERT_TRUE(simulator.RunUntil([&] { return store != &old_store; }));
+  simulator.RunFor(5s);
+  EXPECT_GT(read_count, read_count_at_failover);
+  server.Crash();
+}
+
 TEST_F(ShardServerTest, CountsAPauseButNoIdleTimeAsAStall) {
   simulator.RunFor(10s);
   EXPECT_EQ(store->GetStallDuration(), 0s);
