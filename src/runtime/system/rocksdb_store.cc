@@ -55,6 +55,8 @@ rocksdb::Options MakeOptions(uint64_t memory_budget_bytes) {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base =
       options.write_buffer_size * options.level0_file_num_compaction_trigger;
+  // Writes stall while one compaction runs, so its input must be in proportion to the memtables.
+  options.target_file_size_base = options.write_buffer_size;
   options.max_file_opening_threads = 1;
   options.bytes_per_sync = 1 * kMiB;  // Spreads writeback, which competes with commits.
   options.allow_fallocate = false;
