@@ -97,6 +97,22 @@ TEST_F(LogReplayTest, ReportsAMissingContainerOfTheIndex) {
   EXPECT_TRUE(store().damage().is_scrub_needed);
 }
 
+// This is what a torn first write to a recycled file leaves: the old header and a damaged body.
+TEST_F(LogReplayTest, IgnoresDamageInAReleasedContainer) {
+  Reopen();
+  RunInStore([&]() -> Task<> {
+    for (uint64_t index = 0; index < kSegmentCount; ++index) {
+      CO_ASSERT_OK(co_await Append(100, index * kSegmentSize, kSegmentSize));
+    }
+    co_await Delete(100);
+    co_await process().Sleep(1s);
+  });
+  process().Crash();
+  ASSERT_EQ(disk().CorruptPattern(MakeRecord(SegmentId{100}, 0, 1).metadata), 1U);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::IsEmpty());
+  EXPECT_FALSE(HasReportedLoss());
+}
+
 TEST_F(LogReplayTest, RebuildsAMissingIndex) {
   Reopen();
   process().Crash();
