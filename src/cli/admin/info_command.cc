@@ -54,7 +54,7 @@ void PrintInfoAsJson(const PathInfo& info) {
 void PrintInfoAsText(const PathInfo& info) {
   const nlohmann::ordered_json fields = ConvertToJson(info.attributes);
   for (const auto& [name, value] : fields.items()) {
-    fmt::print("{:<11} {}\n", name + ":",
+    fmt::print("{:<12} {}\n", name + ":",
                value.is_string() ? value.get<std::string>() : value.dump());
   }
   if (info.extents.empty()) return;

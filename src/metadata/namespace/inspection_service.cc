@@ -40,6 +40,10 @@ Task<Result<pb::ListInodesResponse>> InspectionService::ListInodes(CallContext& 
                                                                    pb::ListInodesRequest& request) {
   pb::ListInodesResponse response;
   response.set_clock_ns(context_.clock.GenerateTimestamp());
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    response.set_end_inode(ToInteger(MakeInodeId(context_.shard_id, transaction.AllocateId())));
+    return {};
+  }));
   CO_ASSIGN_OR_RETURN(
       const std::vector<uint64_t> inodes,
       co_await context_.store.ListOwners(Table::kInode, request.begin_inode(), kPageSize));
