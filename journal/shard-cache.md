@@ -37,6 +37,6 @@ alternating runs):
 | 1 directory | 2,084; 2,298; 2,788 | 1,455; 1,204; 1,286 |
 | 512 directories | 1,779; 1,938; 1,879 | 1,335; 947; 925 |
 
-One later run of the cluster benchmark gave 10,687 files/s, and one with jemalloc preloaded 8,835. The
-load changed between all three runs, so they support no comparison. The goal of 25,000 files/s per
-shard was not shown.
+Three later alternating pairs of the cluster benchmark gave 10,687, 9,812 and 7,075 files/s with glibc's
+allocator, and 8,835, 10,647 and 10,362 with jemalloc preloaded: too noisy to choose. The goal of 25,000
+files/s per shard was not reached.

@@ -35,6 +35,9 @@ One run with real processes (4 shards, main job at 2,000 arrivals/s, load averag
 SIGKILL until the standby served, of which detection took 0.47 s and the takeover 1.03 s. Handing a
 shard back to the restarted server took 0.34 s. No call failed, and the three consumers matched.
 
+In another run (2 shards, 107,640 files in one directory) both servers were killed and their disks
+erased under load. They restored the checkpoint, and the slowest create took 1.35 s.
+
 ## Does the model test find defects?
 
 300 seeds of `MatchesTheModelUnderRandomFaults` passed. Deliberate defects:
@@ -46,3 +49,7 @@ shard back to the restarted server took 0.34 s. No call failed, and the three co
 | Eviction forgets a merged deletion | Found |
 | The successor does not sleep after a failed confirmation | Not found: across a partition, the call's timeout is the same wait |
 | The successor does not wait at all | Found by `PredecessorAnswersNoReadOnceItsSuccessorServes`, which was added for it |
+
+The random test first also required that its eight seeds reach a tail rewrite, a lease release and a
+damaged database. An unrelated change moved the schedule, and no seed rewrote a tail. Each of the three
+now has a test that forces it.
