@@ -73,7 +73,7 @@ Task<Status> CreateFile(Request& request, fuse_ino_t parent, std::string name, m
 Task<Status> CloseFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   co_await ReleaseFileLocks(request.mount(), *file_info);
-  request.mount().page_cache_invalidator.UnwatchFile(file);
+  request.mount().cache_invalidator.UnwatchFile(file);
   co_return request.client().Close(file);
 }
 
@@ -81,8 +81,7 @@ Task<Status> ReadFile(Request& request, fuse_ino_t inode, size_t size, uint64_t 
                       fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   if (file_info->lock_owner == 0) {  // Only a read into the page cache has no owner.
-    CO_RETURN_IF_ERROR(
-        co_await request.mount().page_cache_invalidator.WatchFile(file, InodeId{inode}));
+    CO_RETURN_IF_ERROR(co_await request.mount().cache_invalidator.WatchFile(file, InodeId{inode}));
   }
   CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
   if (data.size() >= IOV_MAX) data = {Concatenate(data)};

@@ -108,4 +108,8 @@ void KernelSession::InvalidatePages(InodeId inode) const {
   fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), /*off=*/0, /*len=*/0);
 }
 
+void KernelSession::InvalidateEntry(InodeId parent, const std::string& name) const {
+  fuse_lowlevel_notify_inval_entry(session_, ToInteger(parent), name.c_str(), name.size());
+}
+
 }  // namespace epochfs::fuse

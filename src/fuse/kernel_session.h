@@ -30,9 +30,10 @@ class KernelSession {
 
   // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
   void AllowParallelWritesInNextReply();
-  // Drops the inode's page cache. It blocks until other requests are answered, so it must not run
-  // on the event loop. Thread-safe.
+  // These block until other requests are answered, so they must not run on the event loop.
+  // Thread-safe.
   void InvalidatePages(InodeId inode) const;
+  void InvalidateEntry(InodeId parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }
 
@@ -46,5 +47,9 @@ class KernelSession {
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
   void (*patch_next_reply_)(const iovec& body) = nullptr;
 };
+
+inline MountState& GetMountState(fuse_req_t handle) {
+  return static_cast<KernelSession*>(fuse_req_userdata(handle))->mount();
+}
 
 }  // namespace epochfs::fuse

@@ -26,10 +26,10 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   options.on_mounted();
   const auto wait_until_stopped = [&]() -> Task<> {
     co_await Task<>(std::move(stop_request));
-    co_await mount.page_cache_invalidator.Stop();
+    co_await mount.cache_invalidator.Stop();
   };
   const auto status = co_await RunUntil(mount.session.ServeRequests(), wait_until_stopped());
-  co_await mount.page_cache_invalidator.Stop();
+  co_await mount.cache_invalidator.Stop();
   co_return status.value_or(Status());
 }
 

@@ -5,9 +5,10 @@
 
 #include "client/client.h"
 #include "fuse/attributes.h"
+#include "fuse/cache_invalidator.h"
 #include "fuse/caller.h"
+#include "fuse/directory_locations.h"
 #include "fuse/kernel_session.h"
-#include "fuse/page_cache_invalidator.h"
 
 namespace epochfs::fuse {
 
@@ -22,7 +23,8 @@ struct MountState {
   KernelSession session{runtime, *this};
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
-  PageCacheInvalidator page_cache_invalidator{runtime, client, session};
+  DirectoryLocations directory_locations;
+  CacheInvalidator cache_invalidator{runtime, client, session};
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   uint64_t last_directory_handle = 0;

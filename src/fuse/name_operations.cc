@@ -9,14 +9,41 @@ Status ReplyWithEntry(Request& request, fuse_ino_t parent, std::string_view name
                       const Result<pb::Attributes>& attributes) {
   if (!attributes) return std::unexpected(attributes.error());
   const fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, *attributes);
-  request.Reply(fuse_reply_entry, &entry);
+  if (request.Reply(fuse_reply_entry, &entry) && S_ISDIR(attributes->mode())) {
+    request.mount().directory_locations.RecordLookup(InodeId{entry.ino},
+                                                     {InodeId{parent}, std::string(name)});
+  }
   return {};
 }
 
+// Starts to remove the kernel's entry for `directory` if it is not in `parent`.
+void InvalidateOutdatedLocation(MountState& mount, InodeId directory, InodeId parent) {
+  const auto location = mount.directory_locations.FindLocation(directory);
+  if (location && location->first != parent) {
+    mount.cache_invalidator.StartEntryInvalidation(location->first, location->second);
+  }
+}
+
+void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
+  GetMountState(handle).directory_locations.ForgetLookups(InodeId{inode}, lookup_count);
+  fuse_reply_none(handle);
+}
+
 Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
-  request.mount().last_lookup_parent = InodeId{parent};
-  auto attributes = co_await request.client().Lookup(request.caller(), InodeId{parent}, name,
-                                                     Freshness::kRecentDirectoryTimes);
+  MountState& mount = request.mount();
+  mount.last_lookup_parent = InodeId{parent};
+  const auto look_up = [&] {
+    return mount.client.Lookup(request.caller(), InodeId{parent}, name,
+                               Freshness::kRecentDirectoryTimes);
+  };
+  auto attributes = co_await look_up();
+  if (attributes && S_ISDIR(attributes->mode())) {
+    InvalidateOutdatedLocation(mount, InodeId{attributes->inode()}, InodeId{parent});
+    if (mount.cache_invalidator.has_entry_invalidations()) {
+      co_await mount.cache_invalidator.WaitForEntryInvalidations();
+      attributes = co_await look_up();  // The reply's lease needs a current result.
+    }
+  }
   // A deleted directory is empty.
   if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
   co_return ReplyWithEntry(request, parent, name, attributes);
@@ -66,8 +93,11 @@ Task<Status> RenameEntry(Request& request, fuse_ino_t parent, std::string name,
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
   }
-  co_return co_await request.client().Rename(request.caller(), InodeId{parent}, name,
-                                             InodeId{new_parent}, new_name, flags != 0);
+  CO_RETURN_IF_ERROR(co_await request.client().Rename(request.caller(), InodeId{parent}, name,
+                                                      InodeId{new_parent}, new_name, flags != 0));
+  request.mount().directory_locations.RecordRename({InodeId{parent}, std::move(name)},
+                                                   {InodeId{new_parent}, std::move(new_name)});
+  co_return {};
 }
 
 }  // namespace
@@ -82,6 +112,7 @@ fuse_entry_param MakeEntry(MountState& mount, InodeId parent, std::string_view n
 }
 
 void BindNameOperations(fuse_lowlevel_ops& operations) {
+  operations.forget = ForgetInode;
   BindHandler<LookUpName>(operations.lookup, "lookup");
   BindHandler<MakeNode>(operations.mknod, "mknod");
   BindHandler<MakeDirectory>(operations.mkdir, "mkdir");

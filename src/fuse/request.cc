@@ -5,10 +5,6 @@ namespace {
 
 constexpr Duration kSignalCheckInterval = 100ms;
 
-MountState& GetMountState(fuse_req_t handle) {
-  return static_cast<KernelSession*>(fuse_req_userdata(handle))->mount();
-}
-
 Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
                     absl::FunctionRef<Task<Status>(Request&)> handler) {
   Request request(handle);

@@ -103,6 +103,19 @@ def test_open_directory_is_empty_after_removal(mounted_directories: Directories)
     os.close(descriptor)
 
 
+def test_directory_moves_between_parents_on_alternating_mounts(
+    mounted_directories: Directories,
+) -> None:
+    stages = ["queued", "running", "failed", "running", "done", "queued"]
+    for stage in set(stages):
+        (mounted_directories[0] / stage).mkdir()
+    (mounted_directories[1] / "queued" / "job" / "output").mkdir(parents=True)
+    for index, (source, target) in enumerate(zip(stages, stages[1:])):
+        root = mounted_directories[index % 2]
+        (root / source / "job").rename(root / target / "job")
+    assert os.listdir(mounted_directories[1] / "queued" / "job") == ["output"]
+
+
 def test_listing_has_each_stable_entry_once(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     stable_names = [f"stable-{index:0200}" for index in range(1500)]

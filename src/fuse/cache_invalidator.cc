@@ -1,13 +1,14 @@
-#include "fuse/page_cache_invalidator.h"
+#include "fuse/cache_invalidator.h"
 
 namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kEntryInvalidationTimeout = 200ms;
 
 }  // namespace
 
-Task<Status> PageCacheInvalidator::WatchFile(FileHandle file, InodeId inode) {
+Task<Status> CacheInvalidator::WatchFile(FileHandle file, InodeId inode) {
   if (pollers_.contains(file)) co_return {};
   CO_ASSIGN_OR_RETURN(pb::Attributes attributes, co_await client_.GetAttributes(inode));
   CO_RETURN_IF_ERROR(client_.GetInodeId(file));  // The caller may have been killed meanwhile.
@@ -17,16 +18,27 @@ Task<Status> PageCacheInvalidator::WatchFile(FileHandle file, InodeId inode) {
   co_return {};
 }
 
-Task<> PageCacheInvalidator::Stop() {
-  is_stopped_ = true;
-  co_await invalidations_.Join();
+void CacheInvalidator::StartEntryInvalidation(InodeId parent, std::string name) {
+  if (is_stopped_) return;
+  entry_invalidations_.Spawn(
+      runtime_.RunOnWorker([this, parent, name] { session_.InvalidateEntry(parent, name); }));
 }
 
-Task<> PageCacheInvalidator::PollFile(pb::Attributes cached_attributes) {
+Task<> CacheInvalidator::WaitForEntryInvalidations() {
+  co_await RunUntil(entry_invalidations_.Join(), runtime_.Sleep(kEntryInvalidationTimeout));
+}
+
+Task<> CacheInvalidator::Stop() {
+  is_stopped_ = true;
+  co_await page_invalidations_.Join();
+  co_await entry_invalidations_.Join();
+}
+
+Task<> CacheInvalidator::PollFile(pb::Attributes cached_attributes) {
   const InodeId inode{cached_attributes.inode()};
   while (true) {
     co_await runtime_.Sleep(kPollInterval);
-    co_await invalidations_.Join();
+    co_await page_invalidations_.Join();
     const Result<pb::Attributes> attributes = co_await client_.GetAttributes(inode);
     if (is_stopped_) co_return;
     if (!attributes || (attributes->content_version() == cached_attributes.content_version() &&
@@ -34,7 +46,8 @@ Task<> PageCacheInvalidator::PollFile(pb::Attributes cached_attributes) {
       continue;
     }
     cached_attributes = *attributes;
-    invalidations_.Spawn(runtime_.RunOnWorker([this, inode] { session_.InvalidatePages(inode); }));
+    page_invalidations_.Spawn(
+        runtime_.RunOnWorker([this, inode] { session_.InvalidatePages(inode); }));
   }
 }
 

@@ -1,0 +1,54 @@
+# The FUSE adapter
+
+## Requests per file
+
+A thread wake-up costs as much as a loopback hop, so `/dev/fuse` is read without blocking on the client's
+event loop, and every request is a coroutine. The mount's metrics for 1,000 files (create, write 16 KiB, close,
+rename; one thread, real cluster, load average 15):
+
+| Request | Count | Seconds in the daemon |
+| --- | --- | --- |
+| create, write, rename | 1,000 each | 1.29, 1.23, 1.66 |
+| lookup | 3,057 | 0.088 |
+| getattr, flush, release | 1,019, 1,000, 1,000 | 0.025, 0.023, 0.025 |
+
+That is nine requests, of which only the three durable ones leave the machine. `fsync` has no handler, so
+the kernel stops sending it. Flush stays, because it is the only notice that a process's range locks end.
+
+## Interrupts
+
+The kernel sends an interrupt for any signal, and only for the first. Answering it with `EINTR` would make
+a program with a signal handler repeat an append or a rename that may still take effect. So only a lock
+wait is interruptible; any other request polls `/proc` after an interrupt and ends early only if its
+caller is about to die. The first version looked for a pending SIGKILL, to which the kernel converts
+fatal signals. That was wrong: after SIGUSR1 and then SIGTERM, the caller stayed blocked for the remaining
+3.4 s of its request, because the conversion is skipped while another signal is pending. The check now
+evaluates the pending, blocked, ignored and caught sets.
+
+## Directories that another client moved
+
+The differential test failed for 2 of 24 seeds: `rename` returned `ESTALE`. The kernel keeps one entry
+per directory, also after it expires. A lookup that finds the directory under another parent normally moves that
+entry, but this needs the mount's rename lock, which a cross-directory rename already holds. A job directory
+that moves between stages on different clients hits exactly this. Options:
+
+- A new generation number makes the kernel fail all further use of the old inode, working directories
+  included. Not built.
+- A second node id leaves processes inside the directory with a wrong `getcwd` for good. Not built.
+- Chosen: track where the kernel has each directory, and invalidate the old entry before answering
+  the lookup. If the rename has locked the old parent too, the invalidation blocks; the lookup is then answered
+  after 200 ms, and the kernel's own retry succeeds. An entry that is in use cannot be removed, which remains
+  a documented exception.
+
+## Inodes deleted between two requests
+
+`stat` is a lookup and a getattr. If another client replaces the file in between, `ESTALE` would be
+retried only once. The adapter answers with the attributes that it last reported and a link count of 0,
+from a bounded table. That also serves `fstat` of a removed directory or FIFO.
+
+## Mappings
+
+`keep_cache` is never set, a deviation from the design: with `direct_io` it could only help mappings, at the
+price of a content version for every inode that the kernel knows. Files that were read into the page cache are
+polled once a second while they are open, and invalidated on a worker thread when they change. Under a read
+grant the poll sends nothing, and the client library needs no callback.
