@@ -119,7 +119,7 @@ TEST(DirectoryPlacementTest, BalancesAZipfLoadOverAllShards) {
     }
     co_await tasks.Join();
   });
-  // If every directory stayed with its parent, the busiest shard would have 5.6 times the mean.
+  // If every directory stayed with its parent, the busiest shard would have 5.8 times the mean.
   EXPECT_LT(std::ranges::max(task_counts), 1.25 * kMeasuredTaskCount / kShardCount);
   EXPECT_LT(remote_task_count, kMeasuredTaskCount / 3);
 }
