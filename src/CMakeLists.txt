@@ -48,6 +48,9 @@ add_module(cli epochfs_bench epochfs_fuse epochfs_inspection epochfs_metadata ep
 
 add_executable(epochfs cli/main.cc)
 target_link_libraries(epochfs PRIVATE epochfs_cli)
+if(NOT EPOCHFS_SANITIZERS)  # Sanitizers replace the allocator themselves.
+  target_link_libraries(epochfs PRIVATE mimalloc)
+endif()
 
 set(version ${PROJECT_VERSION})
 execute_process(COMMAND git rev-parse --short HEAD WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
