@@ -43,7 +43,8 @@ Each rule answers an interleaving that broke the previous draft on paper.
 
 ## A wrong guess
 
-The barrier was first carried by grants only. The test that withholds maps showed a read of an
-evicted writer's file proceeding at an old epoch: the shard had answered without a grant. The bytes
-were correct, as they were committed, but the gate was bypassed. Every inode state now carries the
-file's barrier.
+The barrier was first carried by grants only. When the test that withholds maps let a read through,
+the guess was that the shard had answered without a grant, as it does under `shared_write`. That gap
+was real, and every inode state now carries the file's barrier. The test kept failing, though: its
+write was shared and so already committed, and the read reached the shard before the blocklist epoch
+did. The test now pauses an exclusive writer, which forces a recovery.

@@ -14,12 +14,16 @@ TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
   });
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await WriteFile(first_, "other", "unrelated"));
+    CO_ASSERT_OK(co_await WriteFile(first_, "held", ""));
+    co_await Sleep(1s);  // Without contention the next write is exclusive, so it stays uncommitted.
     CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
-                            co_await OpenFileHandle(first_, "held", O_CREAT | O_WRONLY));
+                            co_await OpenFileHandle(first_, "held", O_WRONLY));
     CO_ASSERT_OK_AND_ASSIGN(const FileHandle held_file,
                             co_await OpenFileHandle(second_, "held", O_RDWR));
     CO_ASSERT_OK(co_await first_.Write(file, 0, Bytes::Copy("evicted ")));
 
+    // Paused, the writer cannot answer a revocation before the shard learns of its eviction.
+    cluster_.GetClientProcess(first_).Pause();
     second_.map_follower().SetSuspended(true);
     CO_ASSERT_OK_AND_ASSIGN(const Epoch barrier,
                             co_await cluster_.client().Blocklist({first_.instance_id()}));
@@ -28,6 +32,7 @@ TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
     TaskScope held_work;
     held_work.Spawn([&]() -> Task<> { read_result = co_await ReadFile(second_, held_file, 0, 8); });
     co_await Sleep(15s);
+    cluster_.GetClientProcess(first_).Resume();
     held_work.Spawn([&]() -> Task<> {
       write_result = co_await second_.Write(held_file, std::nullopt, Bytes::Copy("writer"));
     });
