@@ -25,3 +25,10 @@ foreach(source ${benchmark_sources})
   add_executable(${name} EXCLUDE_FROM_ALL ${source})
   target_link_libraries(${name} PRIVATE epochfs_test_support benchmark::benchmark)
 endforeach()
+
+# The whole cluster under random faults.
+file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
+add_executable(simulation_test ${simulation_sources}
+  unit/namespace/namespace_fixture.cc unit/namespace/path_operation.cc)
+target_link_libraries(simulation_test PRIVATE epochfs_test_support GTest::gmock_main)
+add_test(NAME simulation_test COMMAND simulation_test)
