@@ -9,6 +9,9 @@ namespace {
 
 // Many tools size their buffers by st_blksize, and each write costs a durable round trip.
 constexpr blksize_t kPreferredIoSize = 1 * kMiB;
+// The C library sizes the buffer of readdir by st_blksize. With a small one, `ls -l` starts its
+// lookups early, which makes the rest of its listing prefetch attributes.
+constexpr blksize_t kPreferredDirectoryIoSize = 4 * kKiB;
 
 timespec ToTimespec(int64_t time_ns) { return absl::ToTimespec(absl::FromUnixNanos(time_ns)); }
 
@@ -26,7 +29,7 @@ struct stat ToStat(const pb::Attributes& attributes) {
   result.st_gid = attributes.gid();
   result.st_rdev = attributes.device();
   result.st_size = attributes.size();
-  result.st_blksize = kPreferredIoSize;
+  result.st_blksize = S_ISDIR(attributes.mode()) ? kPreferredDirectoryIoSize : kPreferredIoSize;
   result.st_blocks = (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE;
   result.st_atim = ToTimespec(attributes.atime_ns());
   result.st_mtim = ToTimespec(attributes.mtime_ns());

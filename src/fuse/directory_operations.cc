@@ -20,6 +20,12 @@ struct DirectoryStream {
 
   uint64_t page_cookie = 0;  // `page` lists the entries after it.
   DirectoryPage page;
+  uint64_t last_returned_cookie = 0;
+  InodeId directory{};
+  pid_t thread_id = 0;  // The thread that opened the stream.
+  // Set if that thread looks up entries between two reads, as `ls -l` does. Prefetching costs two
+  // grants per entry, so a listing of names alone must not do it.
+  bool should_prefetch = false;
 };
 
 namespace {
@@ -27,23 +33,28 @@ namespace {
 constexpr uint64_t kDotCookie = 1;
 constexpr uint64_t kDotDotCookie = 2;
 
-Task<Status> OpenDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
   MountState& mount = request.mount();
   file_info->fh = ++mount.last_directory_handle;
   if (request.Reply(fuse_reply_open, file_info)) {
-    mount.directory_streams.emplace(file_info->fh, std::make_shared<DirectoryStream>());
+    const auto stream = std::make_shared<DirectoryStream>(
+        DirectoryStream{.directory = InodeId{inode}, .thread_id = request.thread_id()});
+    mount.directory_streams.emplace(file_info->fh, stream);
+    mount.directory_streams_by_thread[stream->thread_id] = stream;
   }
   co_return {};
 }
 
 Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
-  request.mount().directory_streams.erase(file_info->fh);
+  const auto stream = std::move(request.mount().directory_streams.extract(file_info->fh).mapped());
+  auto& streams_by_thread = request.mount().directory_streams_by_thread;
+  const auto entry = streams_by_thread.find(stream->thread_id);
+  if (entry != streams_by_thread.end() && entry->second == stream) streams_by_thread.erase(entry);
   co_return {};
 }
 
-Task<Result<DirectoryPage>> FetchPage(MountState& mount, InodeId directory, uint64_t cookie) {
-  // `ls -l` and `rm -r` look up the entries of each page before they read the next.
-  const bool should_prefetch = mount.last_lookup_parent == directory;
+Task<Result<DirectoryPage>> FetchPage(MountState& mount, InodeId directory, uint64_t cookie,
+                                      bool should_prefetch) {
   // The kernel checked the permission at open, and a later chmod does not affect the descriptor.
   auto page = co_await mount.client.ReadDirectory(
       GetRootCredentials(), directory, cookie > kDotDotCookie ? cookie : 0, should_prefetch);
@@ -60,7 +71,8 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_siz
   const std::shared_ptr<DirectoryStream> stream =
       request.mount().directory_streams.at(file_info->fh);
   if (!stream->CoversCookie(cookie)) {
-    CO_ASSIGN_OR_RETURN(stream->page, co_await FetchPage(request.mount(), InodeId{inode}, cookie));
+    CO_ASSIGN_OR_RETURN(stream->page, co_await FetchPage(request.mount(), InodeId{inode}, cookie,
+                                                         stream->should_prefetch));
     stream->page_cookie = cookie;
   }
   const MutableBytes buffer(buffer_size);
@@ -74,12 +86,25 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_siz
                           entry.name.c_str(), &values, entry.cookie);
     if (entry_size > buffer_size - used_size) break;
     used_size += entry_size;
+    stream->last_returned_cookie = entry.cookie;
   }
   request.Reply(fuse_reply_buf, buffer.data(), used_size);
   co_return {};
 }
 
 }  // namespace
+
+void RecordLookupDuringListing(Request& request, InodeId parent) {
+  const auto& streams_by_thread = request.mount().directory_streams_by_thread;
+  const auto entry = streams_by_thread.find(request.thread_id());
+  if (entry == streams_by_thread.end() || entry->second->directory != parent) return;
+  DirectoryStream& stream = *entry->second;
+  // The entries that the kernel has not read yet are fetched again, with their attributes.
+  if (!std::exchange(stream.should_prefetch, true) &&
+      !stream.GetEntriesAfter(stream.last_returned_cookie).empty()) {
+    stream.page = {};
+  }
+}
 
 void BindDirectoryOperations(fuse_lowlevel_ops& operations) {
   BindHandler<OpenDirectory>(operations.opendir, "opendir");

@@ -28,7 +28,8 @@ struct MountState {
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   uint64_t last_directory_handle = 0;
-  InodeId last_lookup_parent{};
+  // The last stream that each thread opened, until it is closed.
+  absl::flat_hash_map<pid_t, std::shared_ptr<DirectoryStream>> directory_streams_by_thread;
   // The owners that set a lock through each file and have not closed it since.
   absl::flat_hash_map<FileHandle, absl::btree_set<uint64_t>> range_lock_owners;
 

@@ -31,7 +31,7 @@ void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
 
 Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
   MountState& mount = request.mount();
-  mount.last_lookup_parent = InodeId{parent};
+  RecordLookupDuringListing(request, InodeId{parent});
   const auto look_up = [&] {
     return mount.client.Lookup(request.caller(), InodeId{parent}, name,
                                Freshness::kRecentDirectoryTimes);

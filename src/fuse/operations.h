@@ -26,4 +26,7 @@ Task<Status> ClearSetIdBits(Request& request, InodeId inode);
 // Removes the locks that end with an open file description.
 Task<> ReleaseFileLocks(MountState& mount, fuse_file_info file_info);
 
+// If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
+void RecordLookupDuringListing(Request& request, InodeId parent);
+
 }  // namespace epochfs::fuse

@@ -22,6 +22,7 @@ class Request {
   MountState& mount() const { return mount_; }
   Client& client() const { return mount_.client; }
   const Credentials& caller() const { return caller_; }
+  pid_t thread_id() const { return thread_id_; }
 
   // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
   template <typename Function, typename... Arguments>
@@ -38,6 +39,7 @@ class Request {
   fuse_req_t handle_;  // Null once the request is answered.
   MountState& mount_;
   Credentials caller_;
+  pid_t thread_id_ = fuse_req_ctx(handle_)->pid;
   Event interrupted_;
   Timer signal_check_timer_;
 };

@@ -130,6 +130,15 @@ def test_listing_has_each_stable_entry_once(mounted_directories: Directories) ->
     assert sorted(name for name in listed_names if name.startswith("stable")) == stable_names
 
 
+def test_listing_is_complete_when_it_starts_to_prefetch(mounted_directories: Directories) -> None:
+    # The long names exceed one readdir buffer, so the lookups happen between two reads.
+    expected_entries = [(f"{size:0200}", size) for size in range(600)]
+    for name, size in expected_entries:
+        (mounted_directories[0] / name).write_bytes(bytes(size))
+    with os.scandir(mounted_directories[1]) as entries:
+        assert sorted((entry.name, entry.stat().st_size) for entry in entries) == expected_entries
+
+
 def test_names_links_and_special_files(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     long_name = os.fsdecode(b"\xff\n" + b"n" * 253)
