@@ -110,6 +110,9 @@ std::string FormatJsonReport(const BenchOptions& options, const BenchResult& res
   const PartResult& total = result.total;
   const Failures failures = result.CollectFailures();
   Json report = DescribePhase(options.bench_case.is_read_phase_primary ? total.read : total.write);
+  // A stall in either phase shows at the top level.
+  report["max_ms"] =
+      std::max(GetQuantileMs(total.write.latency, 1), GetQuantileMs(total.read.latency, 1));
   report.update({{"error_count", failures.error_count},
                  {"verify_failure_count", failures.verify_failure_count},
                  {"client_count", total.client_count},

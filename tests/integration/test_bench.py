@@ -18,6 +18,7 @@ def assert_success(report: Any) -> None:
     assert (report["error_count"], report["verify_failure_count"]) == (0, 0)
     assert report["files_per_s"] > 0
     assert 0 < report["p50_ms"] <= report["p99_ms"] <= report["max_ms"]
+    assert report["max_ms"] == max(report["write"]["max_ms"], report["read"]["max_ms"])
     assert report["write"]["file_count"] == report["read"]["file_count"]
 
 
