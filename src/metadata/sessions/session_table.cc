@@ -6,8 +6,10 @@
 namespace epochfs {
 namespace {
 
-// Maps an instance id to its latest session id.
+// Maps an instance id to its latest session id, followed by kUnestablishedSuffix until the first
+// poll if the session is not established.
 constexpr Partition kSessionPartition{Table::kSession};
+constexpr std::string_view kUnestablishedSuffix = "u";
 
 const Gauge kSessionCount("epochfs_metadata_sessions", "Client sessions of the active shards.");
 
@@ -21,17 +23,19 @@ Task<Status> SessionTable::LoadSessions() {
         Session& session = FindOrAddSession(InstanceId{DecodeKey(key)});
         session.session_id = DecodeKey(value);
         session.state = SessionState::kRestored;
-        session.is_established = true;
+        session.is_established = value.substr(kKeyFieldSize) != kUnestablishedSuffix;
         RenewLease(session);  // The previous instance may have renewed it until now.
         capabilities_.AddUnknownHolder();
         return Status{};
       }));
-  co_return co_await ScanPartition(
-      shard_.store, RequestResults::kPartition,
-      [this](std::string_view key, std::string_view value) {
-        sessions_.at(RequestResults::GetRowOwner(key))->results.RestoreRow(key, value);
-        return Status{};
-      });
+  co_return co_await ScanPartition(shard_.store, RequestResults::kPartition,
+                                   [this](std::string_view key, std::string_view value) {
+                                     Session& session =
+                                         *sessions_.at(RequestResults::GetRowOwner(key));
+                                     session.is_established = true;
+                                     session.results.RestoreRow(key, value);
+                                     return Status{};
+                                   });
 }
 
 SessionPointer SessionTable::FindSession(InstanceId instance_id) const {
@@ -65,7 +69,9 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
   if (is_connected) {
     transaction.DependOnEarlierWrites();
   } else {
-    transaction.Put(kSessionPartition, EncodeKey(instance_id), EncodeKey(session_id));
+    std::string value = EncodeKey(session_id);
+    if (session == nullptr || !session->is_established) value += kUnestablishedSuffix;
+    transaction.Put(kSessionPartition, EncodeKey(instance_id), std::move(value));
   }
   transaction.OnCommit([this, instance_id, session_id, &request] {
     ConnectSession(FindOrAddSession(instance_id), session_id, request);
@@ -90,6 +96,11 @@ void SessionTable::ConnectSession(Session& session, uint64_t session_id,
   }
   session.results.ConfirmThrough(request.confirmed_request_id());
   RenewLease(session);
+}
+
+void SessionTable::StoreAsEstablished(Transaction& transaction, const Session& session) {
+  transaction.Put(kSessionPartition, EncodeKey(session.instance_id()),
+                  EncodeKey(session.session_id));
 }
 
 void SessionTable::RenewLease(Session& session) const {

@@ -33,6 +33,8 @@ class SessionTable {
   // Returns the session id.
   Result<uint64_t> OpenSession(Transaction& transaction, InstanceId instance_id,
                                const pb::OpenSessionRequest& request);
+  // Journals that the client knows the session, so that a missed lease evicts it after a takeover.
+  static void StoreAsEstablished(Transaction& transaction, const Session& session);
   void RenewLease(Session& session) const;
   // Ends all but the write grants. Requires that the client has stopped using them.
   void ExpireSession(Session& session);

@@ -97,6 +97,83 @@ TEST_F(EvictionTest, UnusedSessionEndsWithoutBlocklisting) {
   EXPECT_ERROR(session.Call(methods::kLookup, MakeLookupRequest("a")), ErrorCode::kNoSession);
 }
 
+TEST_F(EvictionTest, FailoverEvictsOnlyClientsThatUsedTheirSession) {
+  RawSession& closed = AddRawSession();
+  ASSERT_OK(closed.Call(methods::kCloseSession, pb::EmptyRequest()));
+  ASSERT_OK(closed.Open());  // A delayed duplicate.
+  RawSession& polled = AddRawSession();
+  ASSERT_OK(polled.Call(methods::kPollSession, pb::PollSessionRequest()));
+  RawSession& writer = AddRawSession();
+  ASSERT_OK(CreateWithStream(writer, "a"));
+
+  FailOver();
+  simulator.RunFor(30s);
+  EXPECT_FALSE(IsBlocklisted(closed.instance_id()));
+  EXPECT_TRUE(IsBlocklisted(polled.instance_id()));
+  EXPECT_TRUE(IsBlocklisted(writer.instance_id()));
+}
+
+TEST_F(EvictionTest, WriterCannotRegisterSegmentsOnceItsEvictionStarts) {
+  RawSession& writer = AddRawSession();
+  ASSERT_OK_AND_ASSIGN(const auto file, CreateWithStream(writer, "a"));
+  pb::AddSegmentsRequest request;
+  request.set_stream_id(file.stream().stream_id());
+  request.set_inode(file.entry().inode());
+  request.set_segment_count(1);
+  ASSERT_OK(writer.Mutate(methods::kAddSegments, request));
+
+  ASSERT_OK(RunTask(cluster.client().Blocklist({writer.instance_id()})));
+  ASSERT_TRUE(
+      simulator.RunUntil([&] { return simulator.GetTracePointCount("eviction.started") > 0; }));
+  EXPECT_ERROR(writer.Mutate(methods::kAddSegments, request), ErrorCode::kBlocklisted);
+  EXPECT_EQ(simulator.GetTracePointCount("eviction.completed"), 0U);
+}
+
+TEST_F(EvictionTest, ReplacedServerCannotCommitItsRecoveryResult) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  ASSERT_OK(WriteWithoutClosing(writer, "a", "acknowledged"));
+  cluster.CrashClient(writer);
+  SimulatedProcess& server = cluster.GetActiveServer(ShardId{0});
+  simulator.AddTracePointObserver(
+      [this, &server](SimulatedProcess& process, std::string_view name) {
+        if (&process != &server || name != "eviction.stream_recovered") return;
+        simulator.network().Isolate(server);  // Delays the journal write of this event.
+        server.Pause();
+      });
+  EXPECT_EQ(RunTask(ReadFile(reader, "/a")), "acknowledged");
+  ASSERT_EQ(simulator.GetTracePointCount("eviction.stream_recovered"), 2U);
+  ASSERT_OK(RunTask(WriteFile(reader, "/a", "later")));
+
+  simulator.network().Heal();
+  server.Resume();
+  simulator.RunFor(30s);
+  FailOver();
+  EXPECT_EQ(simulator.GetTracePointCount("eviction.completed"), 1U);
+  EXPECT_EQ(RunTask(ReadFile(cluster.AddClient(), "/a")), "later");
+}
+
+TEST_F(EvictionTest, NoSpaceIsReturnedOnlyAfterTheCancelCommits) {
+  Client& writer = cluster.AddClient();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+  writer.map_follower().SetSuspended(true);  // The write must reach the storage nodes.
+  SetDataQuota(1);
+  ASSERT_TRUE(simulator.RunUntil([&] { return cluster.map().pool(PoolId::kData).is_full(); }));
+  simulator.RunFor(100ms);
+  const auto write = StartTask(writer.Write(file, 0, Bytes::Copy("later")));
+  writer.map_follower().SetSuspended(false);
+  ASSERT_TRUE(simulator.RunUntil(
+      [&] { return simulator.GetTracePointCount("client.cancelling_write") > 0; }));
+  simulator.network().Isolate(cluster.GetClientProcess(writer));
+  simulator.RunFor(3s);
+  EXPECT_FALSE(write->has_value());
+
+  simulator.network().Heal();
+  EXPECT_ERROR(WaitForResult(write), ErrorCode::kNoSpace);
+  cluster.CrashClient(writer);
+  EXPECT_EQ(RunTask(ReadFile(cluster.AddClient(), "/a")), "first");
+}
+
 TEST_F(EvictionTest, DeadReaderStopsBlockingWithoutTheMapService) {
   Client& client = cluster.AddClient();
   ASSERT_OK(RunTask(WriteFile(client, "/other", "x")));
