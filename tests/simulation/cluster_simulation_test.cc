@@ -33,14 +33,30 @@ class ClusterSimulation {
     EXPECT_TRUE(simulator_.Run(fixture_.cluster().WaitUntilShardsServe()));
     for (Client* client : fixture_.clients()) {
       for (const auto& workload : workloads_) {
-        simulator_.Run(ExpectSuccessUnlessEvicted(workload->VerifyState(*client)));
+        simulator_.Run(CheckOutcome(workload->VerifyState(*client)));
       }
     }
     fixture_.ExpectConsistency();
+    ExpectSpaceReclamation();
     return simulator_.trace_point_counts();
   }
 
  private:
+  void ExpectSpaceReclamation() {
+    for (const auto& [path, attributes] : fixture_.TakeSnapshot()) {
+      if (S_ISREG(attributes.mode())) fixture_.ExpectSuccess({UnlinkPath(path)});
+    }
+    SCOPED_TRACE("waiting for used_bytes=0 in the data pool");
+    simulator_.Run([&]() -> Task<> {
+      while (true) {
+        CO_ASSERT_OK_AND_ASSIGN(const auto usage,
+                                co_await fixture_.cluster().client().Call(kGetSpaceUsage, {}));
+        if (usage.used_bytes() == 0) co_return;
+        co_await simulator_.driver().Sleep(1s);
+      }
+    });
+  }
+
   Task<> RunRound() {
     TaskScope tasks;
     for (Client* client : fixture_.clients()) {
@@ -48,6 +64,8 @@ class ClusterSimulation {
     }
     if (random_.DrawInteger(6) == 0) {
       tasks.Spawn(faults_.InjectDiskLoss());
+    } else if (random_.DrawInteger(12) == 0) {
+      tasks.Spawn(faults_.ReplaceStorageNode());
     } else {
       for (uint64_t fault_count = 1 + random_.DrawInteger(3); fault_count > 0; --fault_count) {
         co_await simulator_.driver().Sleep(std::chrono::microseconds(random_.DrawInteger(20'000)));
@@ -60,16 +78,21 @@ class ClusterSimulation {
   Task<> RunSteps(Client& client) {
     for (int step = 0; step < kStepsPerTask; ++step) {
       Workload& workload = *workloads_[random_.DrawInteger(workloads_.size())];
-      co_await ExpectSuccessUnlessEvicted(workload.RunStep(client));
+      co_await CheckOutcome(workload.RunStep(client));
+      // Spreads the steps over the recovery as well as the start of a fault.
+      if (random_.DrawInteger(8) == 0) {
+        co_await simulator_.driver().Sleep(std::chrono::milliseconds(random_.DrawInteger(2'000)));
+      }
     }
   }
 
-  // The only permitted error is kIo, and only if a client was evicted during `operation`.
-  Task<> ExpectSuccessUnlessEvicted(Task<Status> operation) {
+  // Permits kIo if a client was evicted during `operation`, and kNoSpace after a space fault.
+  Task<> CheckOutcome(Task<Status> operation) {
     const uint64_t eviction_count = simulator_.GetTracePointCount("client.evicted");
     const Status status = co_await operation;
     const bool has_eviction = simulator_.GetTracePointCount("client.evicted") > eviction_count;
     if (has_eviction && HasErrorCode(status, ErrorCode::kIo)) co_return;
+    if (faults_.has_limited_space() && HasErrorCode(status, ErrorCode::kNoSpace)) co_return;
     EXPECT_OK(status);
   }
 
@@ -77,7 +100,7 @@ class ClusterSimulation {
   Simulator& simulator_ = fixture_.simulator();
   RandomSource& random_ = simulator_.random();
   FaultInjector faults_{fixture_.cluster(), fixture_.clients()};
-  std::vector<std::unique_ptr<Workload>> workloads_ = CreateWorkloads(random_);
+  std::vector<std::unique_ptr<Workload>> workloads_ = CreateWorkloads(simulator_);
 };
 
 TEST(ClusterSimulationTest, InvariantsHoldUnderRandomFaults) {
@@ -95,8 +118,10 @@ TEST(ClusterSimulationTest, FaultsReachRecoveryPaths) {
     for (const auto& [name, count] : ClusterSimulation(seed).RunScenario()) totals[name] += count;
   }
   for (const auto& [name, count] : totals) RecordProperty(name, std::to_string(count));
-  for (const char* name : {"capability.recalled", "client.request_retried", "map.shard_failover",
-                           "storage.group_caught_up", "transaction.decided"}) {
+  for (const char* name :
+       {"capability.shared_write_granted", "client.evicted", "request.replayed",
+        "stream.segment_abandoned", "client.request_retried", "map.shard_failover",
+        "storage.group_caught_up", "transaction.decided"}) {
     EXPECT_GT(totals[name], 0) << "trace_point=" << name;
   }
 }

@@ -1,5 +1,6 @@
 #include "simulation/workloads.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "support/assertions.h"
 #include "support/client_files.h"
+#include "unit/namespace/path_operation.h"
 
 namespace epochfs {
 namespace {
@@ -64,6 +66,10 @@ class CounterWorkload final : public Workload {
     is_writing_ = true;
     const Status status = co_await StoreValue(client, ++max_value_);
     if (status) min_value_ = max_value_;
+    if (HasErrorCode(status, ErrorCode::kNoSpace)) {
+      EXPECT_LT(min_value_, max_value_) << "a refused write was read from path=" << path_;
+      refused_values_.insert(max_value_);
+    }
     is_writing_ = false;
     co_return status;
   }
@@ -73,6 +79,7 @@ class CounterWorkload final : public Workload {
     CO_ASSIGN_OR_RETURN(const uint64_t value, co_await LoadValue(client));
     EXPECT_GE(value, min_value_at_start) << "stale read of path=" << path_;
     EXPECT_LE(value, max_value_) << "path=" << path_;
+    EXPECT_FALSE(refused_values_.contains(value)) << "path=" << path_ << " value=" << value;
     min_value_ = std::max(min_value_, value);
     co_return {};
   }
@@ -114,8 +121,9 @@ class CounterWorkload final : public Workload {
   Mutation mutation_;
   std::string path_;
   InodeId inode_id_{};
-  uint64_t min_value_ = 0;  // The highest value that was acknowledged or read.
-  uint64_t max_value_ = 0;  // The highest value whose write has started.
+  uint64_t min_value_ = 0;             // The highest value that was acknowledged or read.
+  uint64_t max_value_ = 0;             // The highest value whose write has started.
+  std::set<uint64_t> refused_values_;  // Their writes returned kNoSpace.
   bool is_writing_ = false;
 };
 
@@ -132,9 +140,10 @@ class AppendWorkload final : public Workload {
   Task<Status> RunStep(Client& client) override {
     if (random_.DrawInteger(3) == 0) co_return co_await VerifyState(client);
     const uint64_t value = ++last_value_;
-    CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                        co_await WriteRecord(client, path_, std::nullopt, value));
-    ObserveRecord(offset, value);
+    const auto offset = co_await WriteRecord(client, path_, std::nullopt, value);
+    if (HasErrorCode(offset, ErrorCode::kNoSpace)) refused_values_.insert(value);
+    CO_RETURN_IF_ERROR(offset);
+    ObserveRecord(*offset, value);
     co_return {};
   }
 
@@ -146,6 +155,7 @@ class AppendWorkload final : public Workload {
     for (size_t offset = 0; offset < content.size(); offset += kRecordSize) {
       const uint64_t value = DecodeRecord(content.substr(offset, kRecordSize));
       EXPECT_TRUE(values.insert(value).second) << "duplicate append of value=" << value;
+      EXPECT_FALSE(refused_values_.contains(value)) << "refused append of value=" << value;
       ObserveRecord(offset, value);
     }
     co_return {};
@@ -160,6 +170,7 @@ class AppendWorkload final : public Workload {
   std::string path_;
   uint64_t last_value_ = 0;
   std::map<uint64_t, uint64_t> values_by_offset_ = {{0, 0}};
+  std::set<uint64_t> refused_values_;  // Their writes returned kNoSpace.
 };
 
 // Creates, renames and unlinks a file with a unique name, then reads it through an open handle. A
@@ -174,12 +185,13 @@ class FileLifecycleWorkload final : public Workload {
     const std::string new_path = fmt::format("{}/renamed-{}", DrawDirectory(random_), value);
     CO_ASSIGN_OR_RETURN(const FileHandle file,
                         co_await OpenFileHandle(client, path, O_RDWR | O_CREAT | O_EXCL));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
     CO_RETURN_IF_ERROR(co_await client.Write(file, 0, Bytes::FromString(EncodeRecord(value))));
     CO_RETURN_IF_ERROR(co_await RenamePath(client, path, new_path));
     CO_RETURN_IF_ERROR(co_await UnlinkPath(client, new_path));
     CO_ASSIGN_OR_RETURN(const std::string content, co_await ReadFile(client, file));
     EXPECT_EQ(DecodeRecord(content), value);
-    co_return client.Close(file);
+    co_return {};
   }
 
  private:
@@ -187,9 +199,85 @@ class FileLifecycleWorkload final : public Workload {
   uint64_t last_value_ = 0;
 };
 
+// Conflicting operations on a few names across shards. fsck and the feed replay check the result.
+class NamespaceWorkload final : public Workload {
+ public:
+  explicit NamespaceWorkload(RandomSource& random) : random_(random) {}
+
+  Task<Status> RunStep(Client& client) override {
+    const std::array operations = {MakeDirectory(DrawPath()),
+                                   MakeDirectory(DrawPath()),
+                                   MakeFile(DrawPath()),
+                                   LinkPath(DrawPath(), DrawPath()),
+                                   RenamePath(DrawPath(), DrawPath()),
+                                   RenamePath(DrawPath(), DrawPath()),
+                                   UnlinkPath(DrawPath()),
+                                   RemoveDirectory(DrawPath()),
+                                   SetAttributes(DrawPath(), "is_mtime_now: true")};
+    using enum ErrorCode;
+    const std::set conflict_codes = {kNotFound, kAlreadyExists, kNotDirectory,    kIsDirectory,
+                                     kNotEmpty, kNotPermitted,  kInvalidArgument, kStale};
+    for (int count = 0; count < 4; ++count) {
+      const PathOperation& operation = operations[random_.DrawInteger(operations.size())];
+      const Status status = co_await ExecuteOperation(client, GetSuperuser(), operation);
+      if (!status && !conflict_codes.contains(status.error().code)) co_return status;
+    }
+    co_return {};
+  }
+
+ private:
+  std::string DrawPath() {
+    std::string path = DrawDirectory(random_) + "/x";
+    while (random_.DrawInteger(3) == 0) path += "/x";
+    return path;
+  }
+
+  RandomSource& random_;
+};
+
+// Critical sections under an exclusive lock must not overlap, unless their client was evicted.
+class LockWorkload final : public Workload {
+ public:
+  explicit LockWorkload(Simulator& simulator)
+      : simulator_(simulator), path_(DrawDirectory(simulator.random()) + "/lock") {}
+
+  Task<Status> CreateFiles(Client& client) override { return WriteFile(client, path_, ""); }
+
+  Task<Status> RunStep(Client& client) override {
+    CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path_, O_RDWR));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+    pb::FileLock lock;
+    lock.set_type(pb::FileLock::EXCLUSIVE);
+    lock.set_owner(++last_owner_);
+    lock.set_end(1);
+    const Status status = co_await client.SetLock(file, lock);
+    if (HasErrorCode(status, ErrorCode::kWouldBlock))
+      co_return co_await client.WaitForLock(file, lock);
+    CO_RETURN_IF_ERROR(status);
+    const Duration start_time = simulator_.elapsed();
+    co_await simulator_.driver().Sleep(5ms);
+    const Duration end_time = simulator_.elapsed();
+    lock.set_type(pb::FileLock::UNLOCK);
+    CO_RETURN_IF_ERROR(co_await client.SetLock(file, lock));
+    for (const auto& [other_start_time, other_end_time] : critical_sections_) {
+      EXPECT_TRUE(end_time <= other_start_time || other_end_time <= start_time)
+          << "owner=" << lock.owner();
+    }
+    critical_sections_.emplace_back(start_time, end_time);
+    co_return {};
+  }
+
+ private:
+  Simulator& simulator_;
+  std::string path_;
+  uint64_t last_owner_ = 0;
+  std::vector<std::pair<Duration, Duration>> critical_sections_;
+};
+
 }  // namespace
 
-std::vector<std::unique_ptr<Workload>> CreateWorkloads(RandomSource& random) {
+std::vector<std::unique_ptr<Workload>> CreateWorkloads(Simulator& simulator) {
+  RandomSource& random = simulator.random();
   using enum CounterWorkload::Mutation;
   std::vector<std::unique_ptr<Workload>> workloads;
   for (const auto mutation : {kOverwrite, kRename, kTruncate, kSetXattr}) {
@@ -197,6 +285,8 @@ std::vector<std::unique_ptr<Workload>> CreateWorkloads(RandomSource& random) {
   }
   workloads.push_back(std::make_unique<AppendWorkload>(random));
   workloads.push_back(std::make_unique<FileLifecycleWorkload>(random));
+  workloads.push_back(std::make_unique<NamespaceWorkload>(random));
+  workloads.push_back(std::make_unique<LockWorkload>(simulator));
   return workloads;
 }
 

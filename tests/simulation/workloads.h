@@ -22,6 +22,6 @@ class Workload {
 };
 
 // The workloads require the directories /a to /d.
-std::vector<std::unique_ptr<Workload>> CreateWorkloads(RandomSource& random);
+std::vector<std::unique_ptr<Workload>> CreateWorkloads(Simulator& simulator);
 
 }  // namespace epochfs
