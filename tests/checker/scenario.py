@@ -1,0 +1,69 @@
+"""Runs the main job and a recorder on a local cluster while a test injects faults."""
+
+import json
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass, field
+
+from checker.history import JsonObject
+from checker.judge import judge_history
+from checker.recorder import Recorder
+from harness import Cluster, Mount
+from harness.waiting import DEFAULT_TIMEOUT_S
+
+AUDIT_DIRECTORY_NAME = "audit"
+MOUNT_COUNT = 3
+MAIN_JOB_OPTIONS = ("--clients", "8", "--rate", "100", "--seconds", "10", "--json")
+
+
+@dataclass
+class Scenario:
+    recorder: Recorder
+    mounts: list[Mount]
+    evicted_clients: set[int] = field(default_factory=set)  # Indexes into `mounts`.
+
+
+def repeat_main_job(cluster: Cluster, stop_event: threading.Event) -> list[JsonObject]:
+    """Return the report of each run. A failed call or a wrong answer fails the assertion."""
+    reports = []
+    while not stop_event.is_set():
+        process = cluster.spawn("bench", *MAIN_JOB_OPTIONS)
+        output, _ = process.communicate()
+        assert process.returncode == 0, f"bench exited with {process.returncode}: {output}"
+        reports.append(json.loads(output))
+    return reports
+
+
+@contextmanager
+def check_promises(cluster: Cluster) -> Iterator[Scenario]:
+    """Record around the body, which must heal its faults, and then assert every promise."""
+    mounts = [cluster.mount() for _ in range(MOUNT_COUNT)]
+    history_directory = cluster.log_directory / "history"
+    recorder = Recorder(cluster.config_path, [mount.path for mount in mounts], history_directory)
+    scenario = Scenario(recorder, mounts)
+    stop_event = threading.Event()
+    executor = ThreadPoolExecutor()
+    main_job = executor.submit(repeat_main_job, cluster, stop_event)
+    try:
+        with recorder:
+            recorder.wait_for_progress(operation_count=200)
+            yield scenario
+            recorder.wait_for_progress()
+            stop_event.set()
+            recorder.finish_recording(cluster.mount().path)
+    finally:
+        stop_event.set()
+        executor.shutdown(wait=False)  # Cluster.close kills a blocked main job.
+
+    main_job.exception(DEFAULT_TIMEOUT_S)  # The audit trace is complete once the job has ended.
+    audit_paths = sorted((cluster.log_directory / AUDIT_DIRECTORY_NAME).iterdir())
+    report = judge_history(history_directory, audit_paths, scenario.evicted_clients)
+    print(json.dumps(asdict(report)))
+    assert report.violations == []
+    assert "ENOSPC" not in report.error_counts
+    assert {"append_applied", "grant_used", "grant_released"} <= report.audit_event_counts.keys()
+    print(f"main_job_max_ms={max(run['max_ms'] for run in main_job.result())}")
+    cluster.wait_until_healthy()
+    cluster.run("fsck")

@@ -1,0 +1,201 @@
+"""Fault scenarios under the main job. scripts/check-promises.sh also runs the long ones."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from checker.partition import drop_packets, restart_with_group_ids
+from checker.scenario import AUDIT_DIRECTORY_NAME, check_promises
+from harness import Cluster, wait_until
+
+ROLES = ("etcd", "map", "metadata", "storage")
+OUTAGE_DURATION_S = 15  # Exceeds the lease, and the failover timeout of every role.
+TRANSACTION_STEPS = (
+    "begun", "preparing", "prepared", "deciding", "decided", "committing", "finished", "confirmed"
+)
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Cluster:
+    """A default cluster whose nodes and clients write audit traces."""
+    audit_directory = unstarted_cluster.log_directory / AUDIT_DIRECTORY_NAME
+    audit_directory.mkdir(parents=True)
+    monkeypatch.setenv("EPOCHFS_AUDIT_DIRECTORY", str(audit_directory))
+    unstarted_cluster.start_all()
+    return unstarted_cluster
+
+
+def get_active_node(cluster: Cluster, role: str) -> str:
+    status = cluster.get_status()
+    names = {"map": status["map_leader"], "metadata": status["shards"][0]["server"]}
+    return str(names.get(role, f"{role}-0"))
+
+
+def test_short_run_with_crashes(cluster: Cluster) -> None:
+    with check_promises(cluster) as scenario:
+        names = ("storage-0", get_active_node(cluster, "metadata"))
+        cluster.kill_nodes(*names)
+        cluster.erase_nodes(*names)
+        scenario.recorder.feed.kill_readers()
+        scenario.recorder.wait_for_progress()
+        cluster.start_nodes(*names)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("storage-0", "storage-1"),
+        ("storage-2", "storage-5"),
+        ("storage-3", "metadata-1"),
+        ("metadata-0", "metadata-1"),
+        ("map-0", "map-1"),
+        ("etcd-0", "etcd-1"),
+    ],
+    ids="+".join,
+)
+def test_two_nodes_erased(cluster: Cluster, names: tuple[str, str]) -> None:
+    with check_promises(cluster) as scenario:
+        cluster.kill_nodes(*names)
+        cluster.erase_nodes(*names)
+        scenario.recorder.wait_for_progress()
+        cluster.start_nodes(*names)
+
+
+@pytest.mark.long_scenario
+def test_every_metadata_disk_erased(cluster: Cluster) -> None:
+    with check_promises(cluster):
+        names = cluster.list_node_names("metadata")
+        cluster.kill_nodes(*names)
+        cluster.erase_nodes(*names)
+        cluster.start_nodes(*names)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("name", ["storage-0", "metadata-0"])
+def test_restart_from_old_disk(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    data_directory = cluster.get_node(name).data_directory
+    with check_promises(cluster) as scenario:
+        cluster.kill_nodes(name)
+        shutil.copytree(data_directory, tmp_path / name)
+        cluster.start_nodes(name)
+        cluster.wait_until_healthy()
+        scenario.recorder.wait_for_progress(operation_count=200)
+        cluster.kill_nodes(name)
+        cluster.erase_nodes(name)
+        shutil.move(tmp_path / name, data_directory)
+        cluster.start_nodes(name)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("role", ROLES)
+def test_node_killed(cluster: Cluster, role: str) -> None:
+    with check_promises(cluster) as scenario:
+        name = get_active_node(cluster, role)
+        cluster.kill_nodes(name)
+        scenario.recorder.wait_for_progress(operation_count=200)
+        cluster.start_nodes(name)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("role", ROLES)
+def test_node_paused(cluster: Cluster, role: str) -> None:
+    with check_promises(cluster) as scenario:
+        name = get_active_node(cluster, role)
+        cluster.pause_nodes(name)
+        time.sleep(OUTAGE_DURATION_S)
+        scenario.recorder.wait_for_progress()
+        cluster.resume_nodes(name)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("role", ROLES)
+def test_node_partitioned(cluster: Cluster, role: str) -> None:
+    group_ids = restart_with_group_ids(cluster)
+    with check_promises(cluster) as scenario:
+        node = cluster.get_node(get_active_node(cluster, role))
+        with drop_packets(group_ids[node.name], f"epochfs_{role}", node.address.split(":")[0]):
+            time.sleep(OUTAGE_DURATION_S)
+            scenario.recorder.wait_for_progress()
+            if role in ("map", "metadata"):
+                assert get_active_node(cluster, role) != node.name
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("step", TRANSACTION_STEPS)
+def test_crash_in_cross_shard_transaction(cluster: Cluster, step: str) -> None:
+    names = ("metadata-0", "metadata-1")
+    with check_promises(cluster) as scenario:
+        cluster.restart_nodes(*names, environment={"EPOCHFS_CRASH_POINT": f"transaction.{step}:20"})
+        wait_until(
+            lambda: all(cluster.get_node(name).pid is None for name in names),
+            f"{names} have crashed at transaction.{step}",
+        )
+        scenario.recorder.wait_for_progress()
+        cluster.start_nodes(*names)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("trigger", ["lease", "command"])
+def test_paused_client_evicted_and_resumed(cluster: Cluster, trigger: str) -> None:
+    with check_promises(cluster) as scenario:
+        writer, reader = scenario.mounts[:2]
+        scenario.evicted_clients.add(0)
+        clients = cluster.run_json("client", "list")
+        (client,) = (row for row in clients if row["mount_point"] == str(writer.path))
+        with open(writer / "unclosed", "wb", buffering=0) as file:
+            file.write(b"acknowledged")
+            # A child process closes its copy of `file` at exec, which needs a running mount.
+            if trigger == "command":
+                cluster.spawn("client", "evict", client["instance_id"])
+            writer.pause()
+            start_time = time.monotonic()
+            try:
+                with open(reader / "unclosed", "ab") as successor:
+                    successor.write(b" successor")
+            finally:
+                writer.resume()
+            print(f"dead_client_delay_s={time.monotonic() - start_time:.2f}")
+            with pytest.raises(OSError, match="Input/output error"):
+                file.write(b" stale")
+        scenario.recorder.wait_for_progress()
+        for mount in scenario.mounts:
+            assert (mount / "unclosed").read_bytes() == b"acknowledged successor"
+
+
+@pytest.mark.long_scenario
+def test_consumer_killed_and_resumed(cluster: Cluster) -> None:
+    with check_promises(cluster) as scenario:
+        for _ in range(10):
+            scenario.recorder.feed.kill_readers()
+            scenario.recorder.wait_for_progress()
+
+
+@pytest.mark.long_scenario
+def test_etcd_down(cluster: Cluster) -> None:
+    with check_promises(cluster):
+        names = cluster.list_node_names("etcd")
+        cluster.kill_nodes(*names)
+        time.sleep(OUTAGE_DURATION_S)
+        cluster.start_nodes(*names)
+
+
+@pytest.mark.long_scenario
+def test_cpu_saturation_causes_no_eviction_or_failover(cluster: Cluster) -> None:
+    all_cores = os.sched_getaffinity(0)
+    cluster.stop_all()
+    os.sched_setaffinity(0, sorted(all_cores)[-2:])  # Inherited by every node and client.
+    try:
+        cluster.start_all()
+        with check_promises(cluster):
+            initial_status = cluster.get_status()
+            cluster.run("bench", "--clients", 64, "--seconds", 20)
+            status = cluster.get_status()
+    finally:
+        os.sched_setaffinity(0, all_cores)
+    assert status["map_leader"] == initial_status["map_leader"]
+    assert status["shards"] == initial_status["shards"]
+    assert status["recent_evictions"] == initial_status["recent_evictions"]
