@@ -119,7 +119,7 @@ Task<Status> CopyFileRange(Request& request, fuse_ino_t /*source_inode*/, uint64
       co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
   const size_t copied_size = GetTotalSize(data);
   if (copied_size > 0) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{target_inode}));
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{target_inode & ~kAliasNodeBit}));
     CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, Concatenate(data)));
   }
   request.Reply(fuse_reply_write, copied_size);

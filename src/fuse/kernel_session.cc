@@ -7,6 +7,8 @@
 
 #include <cstdlib>
 
+#include "fuse/lookup_history.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -105,7 +107,9 @@ Task<Status> KernelSession::ServeRequests() {
 void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
 
 void KernelSession::InvalidatePages(InodeId inode) const {
-  fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), /*off=*/0, /*len=*/0);
+  for (const uint64_t node_id : {ToInteger(inode), ToInteger(inode) | kAliasNodeBit}) {
+    fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0);
+  }
 }
 
 void KernelSession::InvalidateEntry(InodeId parent, const std::string& name) const {

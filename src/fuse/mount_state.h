@@ -9,6 +9,7 @@
 #include "fuse/caller.h"
 #include "fuse/directory_locations.h"
 #include "fuse/kernel_session.h"
+#include "fuse/lookup_history.h"
 
 namespace epochfs::fuse {
 
@@ -24,6 +25,7 @@ struct MountState {
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
   DirectoryLocations directory_locations;
+  LookupHistoryTable lookup_histories;
   CacheInvalidator cache_invalidator{runtime, client, session};
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

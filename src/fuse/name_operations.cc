@@ -6,9 +6,11 @@ namespace epochfs::fuse {
 namespace {
 
 Status ReplyWithEntry(Request& request, fuse_ino_t parent, std::string_view name,
-                      const Result<pb::Attributes>& attributes) {
+                      const Result<pb::Attributes>& attributes,
+                      std::optional<fuse_ino_t> node_id = std::nullopt) {
   if (!attributes) return std::unexpected(attributes.error());
-  const fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, *attributes);
+  fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, *attributes);
+  entry.ino = node_id.value_or(entry.ino);
   if (request.Reply(fuse_reply_entry, &entry) && S_ISDIR(attributes->mode())) {
     request.mount().directory_locations.RecordLookup(InodeId{entry.ino},
                                                      {InodeId{parent}, std::string(name)});
@@ -46,7 +48,14 @@ Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
   }
   // A deleted directory is empty.
   if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
-  co_return ReplyWithEntry(request, parent, name, attributes);
+  LookupHistory& history = request.lookup_history();
+  history.BeginLookup(InodeId{parent}, name);
+  std::optional<fuse_ino_t> node_id;
+  if (attributes && !S_ISDIR(attributes->mode())) {
+    node_id = history.ChooseNodeId(InodeId{attributes->inode()});
+  }
+  mount.lookup_histories.StoreHistory(request.thread_id(), history);
+  co_return ReplyWithEntry(request, parent, name, attributes, node_id);
 }
 
 Task<Status> MakeNode(Request& request, fuse_ino_t parent, std::string name, mode_t mode,

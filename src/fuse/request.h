@@ -31,6 +31,8 @@ class Request {
   }
   // Waits until the caller receives any signal.
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
+  // The calling thread's history. It ends with this request unless the handler stores it again.
+  LookupHistory& lookup_history() { return lookup_history_; }
 
  private:
   static void HandleInterrupt(fuse_req_t handle, void* request);
@@ -42,11 +44,19 @@ class Request {
   pid_t thread_id_ = fuse_req_ctx(handle_)->pid;
   Event interrupted_;
   Timer signal_check_timer_;
+  LookupHistory lookup_history_ = mount_.lookup_histories.TakeHistory(thread_id_);
 };
 
 // Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.
 void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
                   absl::FunctionRef<Task<Status>(Request&)> handler);
+
+// Converts a first argument that is a node id to its inode id.
+template <auto Handler, typename First, typename... Rest>
+Task<Status> CallHandler(Request& request, First first, Rest... rest) {
+  if constexpr (std::is_same_v<First, fuse_ino_t>) first &= ~kAliasNodeBit;
+  return Handler(request, first, rest...);
+}
 
 // Makes `callback` call `Task<Status> Handler(Request&, arguments...)`. Pointer arguments are valid
 // only until the handler first suspends, so it takes names as std::string and copies the others.
@@ -57,7 +67,7 @@ void BindHandler(void (*&callback)(fuse_req_t, Arguments...), const char* operat
                                          {"operation", operation_name});
   callback = [](fuse_req_t handle, Arguments... arguments) {
     StartRequest(handle, kLatency,
-                 [&](Request& request) { return Handler(request, arguments...); });
+                 [&](Request& request) { return CallHandler<Handler>(request, arguments...); });
   };
 }
 

@@ -1,0 +1,68 @@
+// Keeps the kernel from answering a rename by itself.
+//
+// rename(a, b) looks up a, then b. If another client moves a to b in between, both lookups return
+// one inode, and the kernel reports success without a request, as it does for two hard links. So
+// the second of a thread's consecutive lookups of one file gets another node id for that inode.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
+#include <sys/types.h>
+
+#include <string_view>
+#include <utility>
+
+#include "base/ids.h"
+
+namespace epochfs::fuse {
+
+// Distinguishes the two node ids of a file. No inode id has this bit.
+inline constexpr uint64_t kAliasNodeBit = uint64_t{1} << 63;
+
+// The last two names that a thread looked up since its last request of another type.
+class LookupHistory {
+ public:
+  // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
+  void BeginLookup(InodeId parent, std::string_view name) {
+    const size_t name_hash = absl::HashOf(parent, name);
+    if (std::exchange(name_hash_, name_hash) != name_hash) previous_node_id_ = node_id_;
+    node_id_ = 0;
+  }
+
+  // Returns a node id for `file` that differs from the previous name's.
+  uint64_t ChooseNodeId(InodeId file) {
+    node_id_ = ToInteger(file);
+    if (node_id_ == previous_node_id_) node_id_ |= kAliasNodeBit;
+    return node_id_;
+  }
+
+ private:
+  size_t name_hash_ = 0;
+  uint64_t node_id_ = 0;
+  uint64_t previous_node_id_ = 0;
+};
+
+// Holds histories between requests. Two generations bound the entries that exited threads leave.
+class LookupHistoryTable {
+ public:
+  LookupHistory TakeHistory(pid_t thread_id) {
+    auto entry = current_generation_.extract(thread_id);
+    if (!entry) entry = previous_generation_.extract(thread_id);
+    return entry ? entry.mapped() : LookupHistory{};
+  }
+
+  void StoreHistory(pid_t thread_id, const LookupHistory& history) {
+    if (current_generation_.size() == kGenerationSize) {
+      previous_generation_ = std::exchange(current_generation_, {});
+    }
+    current_generation_[thread_id] = history;
+  }
+
+ private:
+  static constexpr size_t kGenerationSize = 16384;
+
+  absl::flat_hash_map<pid_t, LookupHistory> current_generation_;
+  absl::flat_hash_map<pid_t, LookupHistory> previous_generation_;
+};
+
+}  // namespace epochfs::fuse
