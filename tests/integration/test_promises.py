@@ -140,7 +140,12 @@ def test_crash_in_cross_shard_transaction(cluster: Cluster, step: str) -> None:
 
 @pytest.mark.long_scenario
 @pytest.mark.parametrize("trigger", ["lease", "command"])
-def test_paused_client_evicted_and_resumed(cluster: Cluster, trigger: str) -> None:
+def test_paused_client_evicted_and_resumed(
+    cluster: Cluster, trigger: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A child's exec closes inherited files, which blocks on a paused mount. vfork would hold the
+    # interpreter lock for that time, and no thread could resume the mount.
+    monkeypatch.setattr("subprocess._USE_VFORK", False)
     with check_promises(cluster) as scenario:
         writer, reader = scenario.mounts[:2]
         scenario.evicted_clients.add(0)
@@ -148,7 +153,6 @@ def test_paused_client_evicted_and_resumed(cluster: Cluster, trigger: str) -> No
         (client,) = (row for row in clients if row["mount_point"] == str(writer.path))
         with open(writer / "unclosed", "wb", buffering=0) as file:
             file.write(b"acknowledged")
-            # A child process closes its copy of `file` at exec, which needs a running mount.
             if trigger == "command":
                 cluster.spawn("client", "evict", client["instance_id"])
             writer.pause()
