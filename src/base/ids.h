@@ -18,23 +18,31 @@ enum class StreamId : uint64_t {};    // Never reused within its authority.
 
 enum class PoolId : uint8_t { kData = 0, kMetadata = 1, kFeed = 2 };
 
-inline constexpr int kShardShift = 52;
+// Inode ids stay below 2^53, so that JSON parsers with double-precision numbers read them exactly.
+inline constexpr int kInodeCounterBits = 43;
+inline constexpr uint64_t kMaxInodeCounter = (uint64_t{1} << kInodeCounterBits) - 1;
+inline constexpr int kSegmentCounterBits = 52;
 inline constexpr uint32_t kMaxShardCount = 1024;
 // The authority of journal and checkpoint segments: the map service.
 inline constexpr ShardId kMapServiceAuthority{kMaxShardCount};
 
 constexpr InodeId MakeInodeId(ShardId shard, uint64_t counter) {
-  return InodeId{uint64_t{std::to_underlying(shard)} << kShardShift | counter};
+  return InodeId{uint64_t{std::to_underlying(shard)} << kInodeCounterBits | counter};
 }
 constexpr ShardId GetShard(InodeId inode_id) {
-  return static_cast<ShardId>(std::to_underlying(inode_id) >> kShardShift);
+  return static_cast<ShardId>(std::to_underlying(inode_id) >> kInodeCounterBits);
+}
+constexpr uint64_t GetCounter(InodeId inode_id) {
+  return std::to_underlying(inode_id) & kMaxInodeCounter;
 }
 constexpr SegmentId MakeSegmentId(ShardId authority, uint64_t counter) {
-  return SegmentId{uint64_t{std::to_underlying(authority)} << kShardShift | counter};
+  return SegmentId{uint64_t{std::to_underlying(authority)} << kSegmentCounterBits | counter};
 }
 constexpr ShardId GetAuthority(SegmentId segment_id) {
-  return static_cast<ShardId>(std::to_underlying(segment_id) >> kShardShift);
+  return static_cast<ShardId>(std::to_underlying(segment_id) >> kSegmentCounterBits);
 }
+
+static_assert(MakeInodeId(ShardId{kMaxShardCount - 1}, kMaxInodeCounter) < InodeId{1ULL << 53});
 
 inline constexpr InodeId kRootInodeId = MakeInodeId(ShardId{0}, 1);
 

@@ -9,7 +9,7 @@ namespace {
 
 // Transaction::AllocateId does not reach these two bits: that takes 35 years at a million ids a
 // second.
-constexpr int kEmbeddedTagShift = kShardShift - 2;
+constexpr int kEmbeddedTagShift = kSegmentCounterBits - 2;
 constexpr uint64_t kEmbeddedTagMask = uint64_t{3} << kEmbeddedTagShift;
 
 Partition GetSegmentPartition(SegmentId segment_id) {
@@ -23,12 +23,13 @@ bool IsNeeded(const pb::SegmentUsage& usage) {
 }  // namespace
 
 SegmentId MakeEmbeddedSegmentId(InodeId inode_id, uint32_t index) {
-  return SegmentId{ToInteger(inode_id) | uint64_t{index + 1} << kEmbeddedTagShift};
+  return MakeSegmentId(GetShard(inode_id),
+                       GetCounter(inode_id) | uint64_t{index + 1} << kEmbeddedTagShift);
 }
 
 std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id) {
   if ((ToInteger(segment_id) & kEmbeddedTagMask) == 0) return std::nullopt;
-  return InodeId{ToInteger(segment_id) & ~kEmbeddedTagMask};
+  return MakeInodeId(GetAuthority(segment_id), ToInteger(segment_id) & kMaxInodeCounter);
 }
 
 void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {

@@ -33,7 +33,9 @@ SegmentReferenceService::FindUnreferencedSegments(
   pb::FindUnreferencedSegmentsResponse response;
   const auto check_segment = [&](uint64_t id) -> Task<Status> {
     const SegmentId segment_id{id};
-    const uint64_t allocated_id = ToInteger(FindEmbeddingInode(segment_id).value_or(InodeId{id}));
+    const std::optional<InodeId> inode_id = FindEmbeddingInode(segment_id);
+    const uint64_t allocated_id =
+        inode_id ? ToInteger(MakeSegmentId(shard_.shard_id, GetCounter(*inode_id))) : id;
     if (GetAuthority(segment_id) != shard_.shard_id || allocated_id >= first_unissued_id) {
       co_return Status{};
     }

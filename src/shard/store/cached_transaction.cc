@@ -111,6 +111,11 @@ uint64_t CachedTransaction::AllocateId() {
 
 Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
   if (IsNamespaceGrowth(record)) {
+    // The margin is for directories that other shards' mkdir operations place here.
+    if (constexpr uint64_t kMaxIdCount = kMaxInodeCounter / 8 * 7;
+        state_.counters.allocated_id_count() > kMaxIdCount) {
+      return MakeError(ErrorCode::kNoSpace, "the shard has used its {} ids", kMaxIdCount);
+    }
     if (state_.map.pool(PoolId::kMetadata).is_full()) {
       return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
     }
