@@ -50,3 +50,12 @@ a lost replica, so that a restart during two real disk losses would lose data.
 In single runs on a 32-core machine that was saturated by other work, `cluster up` took 2.3 s with the
 default sizes, and 6.0 s with 32 metadata servers and 600 storage nodes; `cluster down` took 0.6 s for
 the latter. An idle, empty storage node had 5.9 MiB of anonymous memory and 6.4 threads on average.
+
+## An etcd member with an old disk
+
+Raft assumes that a member remembers its log and its vote. Nothing on an old copy of a disk shows
+that it is old, and a boot counter kept in etcd would miss a copy made during the same boot. So a
+member never trusts its data if it can avoid that: if a linearizable read succeeds without it, it
+discards the data and joins under a new id, as an erased member does. The cost is one membership
+change and one snapshot per restart. When a majority starts together, no quorum exists and each uses
+its data; the storage nodes' persisted epochs then detect a rollback.

@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import urllib.request
 from pathlib import Path
 
@@ -55,6 +56,30 @@ def test_down_stops_paused_nodes_and_up_keeps_the_data(cluster: Cluster) -> None
     assert {node.pid for node in cluster.list_nodes()} == {None}
     cluster.start_all()
     assert (cluster.mount() / "file").read_text() == "content"
+
+
+def test_etcd_member_with_an_old_disk_rejoins_under_a_new_id(cluster: Cluster) -> None:
+    directory = cluster.get_node("etcd-0").data_directory
+    old_copy = directory.with_name("old-copy")
+    cluster.stop_all()
+    shutil.copytree(directory, old_copy, ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.start_all()
+    cluster.run("pool", "set-quota", "data", "1GiB")
+    wait_until(lambda: len(read_etcd_member_ids(cluster, "etcd-4")) == 5, "etcd has five members")
+    old_id = read_etcd_member_ids(cluster, "etcd-4")["etcd-0"]
+
+    cluster.kill_nodes("etcd-0")
+    cluster.run("pool", "set-quota", "data", "2GiB")
+    shutil.rmtree(directory)
+    old_copy.rename(directory)
+    cluster.start_nodes("etcd-0")
+
+    wait_until(
+        lambda: read_etcd_member_ids(cluster, "etcd-4").get("etcd-0") not in (None, old_id),
+        "etcd-0 has joined etcd",
+    )
+    cluster.kill_nodes("etcd-1", "etcd-2")
+    cluster.run("pool", "set-quota", "data", "3GiB")
 
 
 def test_erased_etcd_members_rejoin_under_new_ids(cluster: Cluster) -> None:

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "cli/cluster/node_process.h"
 #include "runtime/backoff.h"
+#include "runtime/disk.h"
 #include "runtime/http_client.h"
 #include "runtime/metrics_server.h"
 
@@ -85,6 +86,17 @@ class MemberAdmission {
   MemberAdmission(Runtime& runtime, const std::vector<NodeConfig>& etcd_nodes,
                   const NodeConfig& node)
       : runtime_(runtime), etcd_nodes_(etcd_nodes), node_(node) {}
+
+  // Returns whether a linearizable read succeeds while this member is stopped.
+  Task<bool> HasQuorumWithoutMember() {
+    std::vector<Task<Result<std::string>>> reads;
+    for (const PeerState& peer : co_await QueryPeers()) {
+      if (peer.members.empty()) continue;
+      reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
+    }
+    co_return std::ranges::any_of(co_await WaitForAll(std::move(reads)),
+                                  [](const auto& read) { return read.has_value(); });
+  }
 
   Task<Result<InitialCluster>> Run() {
     Gauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.").Set(1);
@@ -224,8 +236,19 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
   std::erase_if(etcd_nodes, [](const NodeConfig& other) { return other.role != NodeRole::kEtcd; });
   const std::string data_directory = config.ResolvePath(node.data_directory);
   InitialCluster cluster{"existing", ListPeerUrls(etcd_nodes)};
-  if (access((data_directory + "/member/wal").c_str(), F_OK) != 0) {
-    CO_ASSIGN_OR_RETURN(cluster, co_await MemberAdmission(runtime, etcd_nodes, node).Run());
+  MemberAdmission admission(runtime, etcd_nodes, node);
+  const std::string discarded_directory = data_directory + "/discarded";
+  CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
+  bool has_data = access((data_directory + "/member/wal").c_str(), F_OK) == 0;
+  if (has_data && co_await admission.HasQuorumWithoutMember()) {
+    // A member cannot tell an old copy of its log from the current one, and must not vote with it.
+    CO_RETURN_IF_ERROR(
+        co_await runtime.disk().Rename(data_directory + "/member", discarded_directory));
+    CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
+    has_data = false;
+  }
+  if (!has_data) {
+    CO_ASSIGN_OR_RETURN(cluster, co_await admission.Run());
   }
   setenv("NO_PROXY", "*", /*replace=*/1);  // Members connect to each other directly.
   co_return ExecuteProgram({
