@@ -1,7 +1,8 @@
-# Component benchmarks: bench/<name>.cc becomes bin/<name>.
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-foreach(source ${sources})
+# Component benchmarks: bench/<name>.cc becomes bin/<name>, built only on request.
+find_package(benchmark REQUIRED)
+file(GLOB benchmark_sources CONFIGURE_DEPENDS *.cc)
+foreach(source ${benchmark_sources})
   cmake_path(GET source STEM name)
-  add_executable(${name} ${source})
-  target_link_libraries(${name} PRIVATE epochfs_cli)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source})
+  target_link_libraries(${name} PRIVATE epochfs_test_support benchmark::benchmark)
 endforeach()

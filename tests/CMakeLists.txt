@@ -17,15 +17,6 @@ foreach(module ${modules})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
-# Microbenchmarks: tests/benchmarks/<name>.cc becomes bin/<name>, built only on request.
-find_package(benchmark REQUIRED)
-file(GLOB benchmark_sources CONFIGURE_DEPENDS benchmarks/*.cc)
-foreach(source ${benchmark_sources})
-  cmake_path(GET source STEM name)
-  add_executable(${name} EXCLUDE_FROM_ALL ${source})
-  target_link_libraries(${name} PRIVATE epochfs_test_support benchmark::benchmark)
-endforeach()
-
 # The whole cluster under random faults.
 file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
 add_executable(simulation_test ${simulation_sources}

@@ -27,8 +27,8 @@ class LocalAllocator : public SegmentAllocator {
     std::vector<pb::SegmentGrant> grants;
     for (const ReplicaGroup* group :
          map_.ChooseWritableGroups(rpc_.runtime(), PoolId::kData, count, avoided_nodes)) {
-      const SegmentId segment_id =
-          MakeSegmentId(ShardId{kMaxShardCount - 1}, rpc_.runtime().GetRandom(1ULL << kShardShift));
+      const SegmentId segment_id = MakeSegmentId(
+          ShardId{kMaxShardCount - 1}, rpc_.runtime().GetRandom(1ULL << kSegmentCounterBits));
       grants.push_back(
           IssueSegmentGrant(rpc_.pool().keyring(), segment_id, *group, rpc_.instance_id()));
       segments_.push_back({segment_id, group->group_id});
