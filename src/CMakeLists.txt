@@ -52,6 +52,16 @@ if(NOT EPOCHFS_SANITIZERS)  # Sanitizers replace the allocator themselves.
   target_link_libraries(epochfs PRIVATE mimalloc)
 endif()
 
+# libepochfs.so exports only the functions of include/epochfs/epochfs.h.
+file(GLOB c_api_sources CONFIGURE_DEPENDS c_api/*.cc)
+add_library(epochfs_shared SHARED ${c_api_sources})
+target_include_directories(epochfs_shared PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(epochfs_shared PRIVATE epochfs_client epochfs_config epochfs_feed)
+target_link_options(epochfs_shared PRIVATE
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c_api/exports.map)
+set_target_properties(epochfs_shared PROPERTIES OUTPUT_NAME epochfs VERSION ${PROJECT_VERSION}
+                      SOVERSION ${PROJECT_VERSION_MAJOR})
+
 set(version ${PROJECT_VERSION})
 execute_process(COMMAND git rev-parse --short HEAD WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
                 OUTPUT_VARIABLE commit OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)

@@ -17,6 +17,8 @@ LOG_TAIL_LINE_COUNT = 15
 
 open_clusters: list[Cluster] = []
 
+os.environ["EPOCHFS_LIBRARY"] = str(BUILD_DIRECTORY / "lib" / "libepochfs.so")
+
 
 def pytest_xdist_auto_num_workers() -> int:
     return max(1, min(len(os.sched_getaffinity(0)) // CORES_PER_WORKER, MAX_WORKER_COUNT))

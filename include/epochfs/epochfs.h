@@ -1,0 +1,161 @@
+// The C API of EpochFS. Link with -lepochfs.
+//
+// A function with an integer result returns a negative errno value on failure, and otherwise 0
+// unless its comment names another result. Calls block, and wait through failovers. Any number of
+// threads may share a handle, but no call may overlap or follow the one that frees it. Handles do
+// not survive fork(2).
+//
+// Paths are relative to the file system's root. Permissions are checked against the effective user
+// and groups that the process had when it connected. No umask applies.
+#pragma once
+
+// NOLINTBEGIN: C has neither the naming rules nor the syntax of the C++ code.
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+// Describes the calling thread's latest failure. Valid until that thread's next call.
+const char* epochfs_get_error_message(void);
+
+typedef struct epochfs_bytes {
+  const char* data;  // Valid until the visitor returns.
+  size_t length;
+  void* context;  // The argument that followed the visitor.
+} epochfs_bytes;
+
+// Receives a result of variable length, on the calling thread.
+typedef void (*epochfs_bytes_visitor)(epochfs_bytes bytes);
+
+// Clients.
+
+typedef struct epochfs_client epochfs_client;
+
+// `config_path` is the cluster's epochfs.toml. The process must be able to read the client key.
+int epochfs_connect(const char* config_path, epochfs_client** client);
+// Waits for asynchronous operations, releases the client's files and locks, and frees it.
+void epochfs_disconnect(epochfs_client* client);
+// Returns the id that `epochfs client list` shows. It changes after an eviction.
+int64_t epochfs_get_instance_id(epochfs_client* client);
+int epochfs_get_space_usage(epochfs_client* client, uint64_t* total_bytes,
+                            uint64_t* available_bytes);
+
+// Attributes. The fields are those of stat(2); times are nanoseconds since 1970.
+
+typedef struct epochfs_attributes {
+  uint64_t inode;
+  uint64_t size;
+  int64_t atime_ns;
+  int64_t mtime_ns;
+  int64_t ctime_ns;
+  uint32_t mode;
+  uint32_t uid;
+  uint32_t gid;
+  uint32_t link_count;
+} epochfs_attributes;
+
+int epochfs_stat(epochfs_client* client, const char* path, epochfs_attributes* attributes);
+int epochfs_lstat(epochfs_client* client, const char* path, epochfs_attributes* attributes);
+int epochfs_chmod(epochfs_client* client, const char* path, uint32_t mode);
+// A `uid` or `gid` of UINT32_MAX stays unchanged.
+int epochfs_chown(epochfs_client* client, const char* path, uint32_t uid, uint32_t gid);
+int epochfs_set_times(epochfs_client* client, const char* path, int64_t atime_ns, int64_t mtime_ns);
+
+int epochfs_getxattr(epochfs_client* client, const char* path, const char* name,
+                     epochfs_bytes_visitor visit_value, void* context);
+int epochfs_listxattr(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_name,
+                      void* context);
+// `flags` is 0, XATTR_CREATE or XATTR_REPLACE.
+int epochfs_setxattr(epochfs_client* client, const char* path, const char* name, const void* value,
+                     size_t length, int flags);
+int epochfs_removexattr(epochfs_client* client, const char* path, const char* name);
+
+// Names.
+
+int epochfs_mkdir(epochfs_client* client, const char* path, uint32_t mode);
+int epochfs_rmdir(epochfs_client* client, const char* path);
+int epochfs_unlink(epochfs_client* client, const char* path);
+// With a nonzero `is_no_replace`, fails with EEXIST if `new_path` exists.
+int epochfs_rename(epochfs_client* client, const char* path, const char* new_path,
+                   int is_no_replace);
+int epochfs_link(epochfs_client* client, const char* path, const char* new_path);
+int epochfs_symlink(epochfs_client* client, const char* target, const char* path);
+int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_target,
+                     void* context);
+// Visits each name but "." and "..". A name that exists throughout the call is visited once.
+int epochfs_list_directory(epochfs_client* client, const char* path,
+                           epochfs_bytes_visitor visit_name, void* context);
+
+// Files.
+
+// As the offset of a write, appends atomically.
+#define EPOCHFS_APPEND UINT64_MAX
+
+// Opens a regular file and returns its positive handle. `flags` is an access mode with any of
+// O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW. O_APPEND is refused: use EPOCHFS_APPEND.
+int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32_t mode);
+// Also releases the handle's locks.
+int epochfs_close(epochfs_client* client, int64_t file);
+int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attributes);
+int epochfs_ftruncate(epochfs_client* client, int64_t file, uint64_t size);
+// Returns the byte count, which is below `length` only at the end of the file.
+int64_t epochfs_read(epochfs_client* client, int64_t file, void* buffer, size_t length,
+                     uint64_t offset);
+// Durably writes all of `data` or, on ENOSPC, none of it. Returns the offset of its first byte.
+int64_t epochfs_write(epochfs_client* client, int64_t file, const void* data, size_t length,
+                      uint64_t offset);
+
+// Receives the result of the matching blocking function, exactly once, on the client's own thread.
+// It must not block: a blocking call on that client fails with EDEADLK.
+typedef void (*epochfs_completion)(void* context, int64_t result);
+
+// `buffer` must stay valid until `completion` runs.
+void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size_t length,
+                        uint64_t offset, epochfs_completion completion, void* context);
+// Copies `data` before it returns.
+void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
+                         uint64_t offset, epochfs_completion completion, void* context);
+
+// Sets a byte range lock that the handle owns, like F_OFD_SETLK. `type` is F_RDLCK, F_WRLCK or
+// F_UNLCK, and a `length` of 0 has no end. A conflict fails with EAGAIN unless `should_wait`.
+int epochfs_set_lock(epochfs_client* client, int64_t file, int type, uint64_t offset,
+                     uint64_t length, int should_wait);
+
+// The change feed. A call fails if a shard stays unreachable for 60 s, and may then be repeated.
+
+typedef struct epochfs_feed epochfs_feed;
+typedef struct epochfs_feed_reader epochfs_feed_reader;
+
+// The process must be able to read the consumer key.
+int epochfs_feed_connect(const char* config_path, epochfs_feed** feed);
+// Close the readers first.
+void epochfs_feed_disconnect(epochfs_feed* feed);
+// Returns the number of shards, which is the length of each array of record numbers below.
+int epochfs_feed_get_shard_count(epochfs_feed* feed);
+// Stores the number of each shard's newest record. Records are numbered from 1 on each shard.
+int epochfs_feed_get_last_records(epochfs_feed* feed, uint64_t* last_records);
+// Registers `consumer` at each shard's next record, unless it exists.
+int epochfs_feed_register(epochfs_feed* feed, const char* consumer);
+int epochfs_feed_deregister(epochfs_feed* feed, const char* consumer);
+// Durably releases the records of `shard` up to and including `through_record`.
+int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t shard,
+                             uint64_t through_record);
+
+// Follows every shard. `cursors` holds each shard's last processed record. A cursor of 0, or NULL
+// for all, starts at the first unacknowledged record.
+int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uint64_t* cursors,
+                             epochfs_feed_reader** reader);
+void epochfs_feed_close_reader(epochfs_feed_reader* reader);
+// Visits the next records of one shard, as one text in the JSON Lines format of `epochfs feed
+// read`. Returns their count: 0 if none arrives within `timeout_ms`. A failure consumes nothing.
+int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
+                            epochfs_bytes_visitor visit_records, void* context);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+// NOLINTEND

@@ -1,0 +1,205 @@
+"""The ctypes binding of epochfs.h."""
+
+import ctypes
+import errno
+import functools
+import os
+import threading
+from collections.abc import Generator
+from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from typing import Self
+
+PathArgument = str | bytes | os.PathLike[str]
+
+
+class Attributes(ctypes.Structure):
+    """The fields of stat(2). Times are nanoseconds since 1970."""
+
+    inode: int
+    size: int
+    atime_ns: int
+    mtime_ns: int
+    ctime_ns: int
+    mode: int
+    uid: int
+    gid: int
+    link_count: int
+
+    _fields_ = [
+        *((name, c_uint64) for name in ("inode", "size")),
+        *((name, c_int64) for name in ("atime_ns", "mtime_ns", "ctime_ns")),
+        *((name, c_uint32) for name in ("mode", "uid", "gid", "link_count")),
+    ]
+
+
+class _Bytes(ctypes.Structure):
+    _fields_ = [("data", c_void_p), ("length", c_size_t), ("context", c_void_p)]
+
+
+_Visitor = ctypes.CFUNCTYPE(None, _Bytes)
+
+# The result type, then the types of the parameters after the first, which is always a pointer.
+_SIGNATURES: dict[str, list[object]] = {
+    "connect": [c_int, c_void_p],
+    "disconnect": [None],
+    "get_instance_id": [c_int64],
+    "get_space_usage": [c_int, c_void_p, c_void_p],
+    "stat": [c_int, c_char_p, c_void_p],
+    "lstat": [c_int, c_char_p, c_void_p],
+    "chmod": [c_int, c_char_p, c_uint32],
+    "chown": [c_int, c_char_p, c_uint32, c_uint32],
+    "set_times": [c_int, c_char_p, c_int64, c_int64],
+    "getxattr": [c_int, c_char_p, c_char_p, _Visitor, c_void_p],
+    "listxattr": [c_int, c_char_p, _Visitor, c_void_p],
+    "setxattr": [c_int, c_char_p, c_char_p, c_char_p, c_size_t, c_int],
+    "removexattr": [c_int, c_char_p, c_char_p],
+    "mkdir": [c_int, c_char_p, c_uint32],
+    "rmdir": [c_int, c_char_p],
+    "unlink": [c_int, c_char_p],
+    "rename": [c_int, c_char_p, c_char_p, c_int],
+    "link": [c_int, c_char_p, c_char_p],
+    "symlink": [c_int, c_char_p, c_char_p],
+    "readlink": [c_int, c_char_p, _Visitor, c_void_p],
+    "list_directory": [c_int, c_char_p, _Visitor, c_void_p],
+    "open": [c_int64, c_char_p, c_int, c_uint32],
+    "close": [c_int, c_int64],
+    "fstat": [c_int, c_int64, c_void_p],
+    "ftruncate": [c_int, c_int64, c_uint64],
+    "read": [c_int64, c_int64, c_void_p, c_size_t, c_uint64],
+    "write": [c_int64, c_int64, c_char_p, c_size_t, c_uint64],
+    "set_lock": [c_int, c_int64, c_int, c_uint64, c_uint64, c_int],
+    "feed_connect": [c_int, c_void_p],
+    "feed_disconnect": [None],
+    "feed_get_shard_count": [c_int],
+    "feed_get_last_records": [c_int, c_void_p],
+    "feed_register": [c_int, c_char_p],
+    "feed_deregister": [c_int, c_char_p],
+    "feed_acknowledge": [c_int, c_char_p, c_uint32, c_uint64],
+    "feed_open_reader": [c_int, c_char_p, c_void_p, c_void_p],
+    "feed_close_reader": [None],
+    "feed_read_batch": [c_int, c_uint32, _Visitor, c_void_p],
+}
+
+
+@functools.cache
+def _load_library() -> ctypes.CDLL:
+    library = ctypes.CDLL(os.environ.get("EPOCHFS_LIBRARY", "libepochfs.so.0"))
+    library.epochfs_get_error_message.restype = c_char_p
+    for name, (result_type, *parameter_types) in _SIGNATURES.items():
+        function = getattr(library, f"epochfs_{name}")
+        function.restype = result_type
+        function.argtypes = [c_void_p, *parameter_types]
+    return library
+
+
+def _call_function(name: str, *arguments: object) -> int:
+    library = _load_library()
+    result: int = getattr(library, f"epochfs_{name}")(*arguments) or 0
+    if result < 0:
+        raise OSError(-result, library.epochfs_get_error_message().decode(errors="replace"))
+    return result
+
+
+def encode_string(text: PathArgument) -> bytes:
+    """Encode a path or name. C would truncate one that contains NUL."""
+    encoded_text = os.fsencode(text)
+    if b"\0" in encoded_text:
+        raise ValueError(f"{text!r} contains a NUL byte")
+    return encoded_text
+
+
+def check_range(name: str, value: int, end: int = 2**63) -> int:
+    """Return `value` if it is in [0, end). ctypes would truncate an integer that is too large."""
+    if not 0 <= value < end:
+        raise OSError(errno.EINVAL, f"{name}={value} is not in [0, {end})")
+    return value
+
+
+def connect_handle(function_name: str, config_path: PathArgument | None) -> c_void_p:
+    config_path = config_path or os.environ.get("EPOCHFS_CONFIG")
+    if not config_path:
+        raise ValueError("pass config_path, or set EPOCHFS_CONFIG to the cluster's epochfs.toml")
+    pointer = c_void_p()
+    _call_function(function_name, encode_string(config_path), ctypes.byref(pointer))
+    return pointer
+
+
+class Handle:
+    """Owns a C handle, and raises ValueError where C has undefined behavior."""
+
+    def __init__(self, pointer: c_void_p, destructor_name: str) -> None:
+        self._pointer = pointer
+        self._destructor_name = destructor_name
+        self._process_id = os.getpid()
+        self._condition = threading.Condition()
+        self._call_count = 0
+        self._is_closed = False
+
+    def call_function(self, name: str, *arguments: object) -> int:
+        """Call epochfs_`name` with this handle and `arguments`. A failure raises OSError."""
+        if os.getpid() != self._process_id:
+            raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
+        with self._condition:
+            if self._is_closed:
+                raise ValueError(f"{name} on a closed connection")
+            self._call_count += 1
+        try:
+            return _call_function(name, self._pointer, *arguments)
+        finally:
+            with self._condition:
+                self._call_count -= 1
+                self._condition.notify_all()
+
+    def collect_values(self, name: str, *arguments: object) -> list[bytes]:
+        """Call a function whose last parameters are a visitor and its context."""
+        values: list[bytes] = []
+        errors: list[BaseException] = []
+
+        # ctypes discards an exception that leaves a callback, which would lose a value to a
+        # KeyboardInterrupt. Unlike a function, a generator is entered inside its `try` block.
+        def receive_values() -> Generator[None, _Bytes, None]:
+            while True:
+                try:
+                    value = yield
+                    values.append(ctypes.string_at(value.data, value.length))
+                except GeneratorExit:
+                    return
+                except BaseException as error:
+                    errors.append(error)
+
+        receiver = receive_values()
+        next(receiver)
+        self.call_function(name, *arguments, _Visitor(receiver.send), None)
+        if errors:
+            raise errors[0]
+        return values
+
+    def is_idle(self) -> bool:
+        """Return whether this process owns the handle and no thread is inside a call."""
+        return os.getpid() == self._process_id and self._call_count == 0
+
+    def close(self) -> None:
+        """Wait for the calls in progress and free the handle."""
+        if os.getpid() != self._process_id:
+            return
+        with self._condition:
+            self._is_closed = True
+            self._condition.wait_for(lambda: self._call_count == 0)
+            pointer, self._pointer = self._pointer, c_void_p()
+            if pointer:
+                _call_function(self._destructor_name, pointer)
+
+
+class HandleOwner:
+    """A context manager that closes its handle."""
+
+    _handle: Handle
+
+    def close(self) -> None:
+        self._handle.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

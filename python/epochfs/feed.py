@@ -1,0 +1,122 @@
+"""The change feed."""
+
+import ctypes
+import json
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from ._library import Handle, HandleOwner, PathArgument, check_range, connect_handle, encode_string
+
+
+@dataclass(frozen=True)
+class FeedBatch:
+    """Consecutive records of one shard, with the fields that `epochfs feed read` prints."""
+
+    shard: int
+    last_record: int
+    records: list[dict[str, Any]]
+
+
+class Feed(HandleOwner):
+    """A thread-safe connection to the change feed."""
+
+    def __init__(self, config_path: PathArgument | None = None) -> None:
+        """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
+        self._handle = Handle(connect_handle("feed_connect", config_path), "feed_disconnect")
+        self._reader_handles: set[Handle] = set()
+        self.shard_count = self._handle.call_function("feed_get_shard_count")
+
+    def register_consumer(self, consumer: str) -> None:
+        """Register `consumer` at each shard's next record, unless it exists."""
+        self._handle.call_function("feed_register", encode_string(consumer))
+
+    def deregister_consumer(self, consumer: str) -> None:
+        self._handle.call_function("feed_deregister", encode_string(consumer))
+
+    def acknowledge_records(self, consumer: str, shard: int, through_record: int) -> None:
+        """Durably release the records of `shard` up to and including `through_record`."""
+        self._handle.call_function(
+            "feed_acknowledge",
+            encode_string(consumer),
+            check_range("shard", shard, self.shard_count),
+            check_range("through_record", through_record),
+        )
+
+    def get_last_records(self) -> list[int]:
+        """Return the number of each shard's newest record."""
+        last_records = (ctypes.c_uint64 * self.shard_count)()
+        self._handle.call_function("feed_get_last_records", last_records)
+        return list(last_records)
+
+    def open_reader(self, consumer: str, cursors: Sequence[int] | None = None) -> "FeedReader":
+        """Read after saved `FeedReader.cursors`, or else from the first unacknowledged records."""
+        cursors = [0] * self.shard_count if cursors is None else cursors
+        if len(cursors) != self.shard_count:
+            raise ValueError(f"cursors has {len(cursors)} items; expected {self.shard_count}")
+        return FeedReader(self, consumer, [check_range("cursor", cursor) for cursor in cursors])
+
+    def close(self) -> None:
+        """Close the readers and the connection."""
+        for handle in list(self._reader_handles):
+            self._close_reader_handle(handle)
+        super().close()
+
+    def _open_reader_handle(self, consumer: str, cursors: Sequence[int]) -> Handle:
+        pointer = ctypes.c_void_p()
+        array = (ctypes.c_uint64 * self.shard_count)(*cursors)
+        self._handle.call_function(
+            "feed_open_reader", encode_string(consumer), array, ctypes.byref(pointer)
+        )
+        handle = Handle(pointer, "feed_close_reader")
+        self._reader_handles.add(handle)
+        return handle
+
+    def _close_reader_handle(self, handle: Handle) -> None:
+        handle.close()
+        self._reader_handles.discard(handle)
+
+
+class FeedReader(HandleOwner):
+    """An endless iterator over the batches of every shard, for one thread at a time."""
+
+    def __init__(self, feed: Feed, consumer: str, cursors: list[int]) -> None:
+        self._feed = feed
+        self._consumer = consumer
+        self._cursors = cursors
+        self._handle = feed._open_reader_handle(consumer, cursors)
+
+    @property
+    def cursors(self) -> list[int]:
+        """Each shard's last delivered record, or 0. Save it atomically with the effects."""
+        return self._cursors.copy()
+
+    def read_batch(self, timeout: float = 0.2) -> FeedBatch | None:
+        """Return the next batch, or None after `timeout` seconds."""
+        timeout_ms = check_range("timeout in milliseconds", round(timeout * 1000), 2**32)
+        try:
+            texts = self._handle.collect_values("feed_read_batch", timeout_ms)
+            if not texts:
+                return None
+            records = json.loads(b"[" + texts[0].rstrip().replace(b"\n", b",") + b"]")
+            batch = FeedBatch(records[-1]["shard"], records[-1]["record"], records)
+        except BaseException:
+            # A signal handler's exception can discard a batch that the library has consumed.
+            if self._handle in self._feed._reader_handles:
+                self.close()
+                self._handle = self._feed._open_reader_handle(self._consumer, self._cursors)
+            raise
+        self._cursors[batch.shard] = batch.last_record
+        return batch
+
+    def acknowledge_batch(self, batch: FeedBatch) -> None:
+        """Durably release `batch` and the earlier records of its shard."""
+        self._feed.acknowledge_records(self._consumer, batch.shard, batch.last_record)
+
+    def close(self) -> None:
+        self._feed._close_reader_handle(self._handle)
+
+    def __iter__(self) -> Iterator[FeedBatch]:
+        while True:
+            if batch := self.read_batch():
+                yield batch

@@ -1,0 +1,103 @@
+"""Unbuffered files."""
+
+import contextlib
+import ctypes
+import errno
+import io
+import os
+from typing import TYPE_CHECKING
+
+from ._library import Attributes, Handle, check_range
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, WriteableBuffer
+
+_APPEND_OFFSET = 2**64 - 1
+
+
+class RawFile(io.RawIOBase):
+    """An open file. Each write is atomic, and durable when it returns."""
+
+    def __init__(self, client: Handle, descriptor: int, flags: int) -> None:
+        self._client = client
+        self._descriptor = descriptor
+        self._flags = flags
+        self._position = self.stat().size if flags & os.O_APPEND else 0
+
+    def readable(self) -> bool:
+        return self._flags & os.O_ACCMODE != os.O_WRONLY
+
+    def writable(self) -> bool:
+        return self._flags & os.O_ACCMODE != os.O_RDONLY
+
+    def seekable(self) -> bool:
+        return True
+
+    def stat(self) -> Attributes:
+        attributes = Attributes()
+        self._call_function("fstat", ctypes.byref(attributes))
+        return attributes
+
+    def pread(self, length: int, offset: int) -> bytes:
+        buffer = bytearray(length)
+        return bytes(memoryview(buffer)[:self._read_into_buffer(buffer, offset)])
+
+    def pwrite(self, data: bytes, offset: int) -> None:
+        self._call_function("write", data, len(data), check_range("offset", offset))
+
+    def append(self, data: bytes) -> int:
+        """Write at the end of the file, and return the offset of the first byte."""
+        return self._call_function("write", data, len(data), _APPEND_OFFSET)
+
+    def readinto(self, buffer: "WriteableBuffer") -> int:
+        byte_count = self._read_into_buffer(buffer, self._position)
+        self._position += byte_count
+        return byte_count
+
+    def readall(self) -> bytes:
+        data = self.pread(max(self.stat().size - self._position, 0), self._position)
+        self._position += len(data)
+        return data
+
+    def write(self, buffer: "ReadableBuffer") -> int:
+        data = buffer if isinstance(buffer, bytes) else memoryview(buffer).tobytes()
+        if data and self._flags & os.O_APPEND:
+            self._position = self.append(data)
+        else:
+            self.pwrite(data, self._position)
+        self._position += len(data)
+        return len(data)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence == os.SEEK_CUR:
+            offset += self._position
+        elif whence == os.SEEK_END:
+            offset += self.stat().size
+        elif whence != os.SEEK_SET:
+            raise OSError(errno.EINVAL, f"whence={whence} is not SEEK_SET, SEEK_CUR or SEEK_END")
+        self._position = check_range("offset", offset)
+        return offset
+
+    def truncate(self, size: int | None = None) -> int:
+        size = self._position if size is None else check_range("size", size)
+        self._call_function("ftruncate", size)
+        return size
+
+    def set_lock(self, lock_type: int, offset: int = 0, length: int = 0, wait: bool = True) -> None:
+        """Lock a range with fcntl.F_RDLCK, F_WRLCK or F_UNLCK. A `length` of 0 has no end."""
+        byte_range = check_range("offset", offset), check_range("length", length)
+        self._call_function("set_lock", lock_type, *byte_range, wait)
+
+    def close(self) -> None:
+        if not self.closed:
+            super().close()
+            with contextlib.suppress(ValueError):  # A disconnect has closed the descriptor.
+                self._call_function("close")
+
+    def _read_into_buffer(self, buffer: "WriteableBuffer", offset: int) -> int:
+        length = memoryview(buffer).nbytes
+        array = (ctypes.c_char * 0).from_buffer(buffer)
+        return self._call_function("read", array, length, check_range("offset", offset))
+
+    def _call_function(self, name: str, *arguments: object) -> int:
+        return self._client.call_function(name, self._descriptor, *arguments)

@@ -1,0 +1,106 @@
+"""The fsspec file system for epochfs:// URLs."""
+
+import contextlib
+import posixpath
+import shutil
+import stat
+import weakref
+from typing import Any
+
+from fsspec import AbstractFileSystem
+
+from .client import Client
+
+
+class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has no type hints.
+    protocol = "epochfs"
+    root_marker = "/"
+
+    def __init__(self, config_path: str | None = None, **options: Any) -> None:
+        super().__init__(**options)
+        self.client = Client(config_path)
+        # At exit, the client closes itself unless another thread is inside a call.
+        weakref.finalize(self, self.client.close).atexit = False
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(item) for item in path]
+        return "/" + super()._strip_protocol(path).lstrip("/")
+
+    def info(self, path: str, **options: Any) -> dict[str, Any]:
+        path = self._strip_protocol(path)
+        attributes = self.client.stat(path, follow_symlinks=False)
+        is_link = stat.S_ISLNK(attributes.mode)
+        if is_link:
+            # A link to a directory stays a link, so a recursive removal does not follow it.
+            with contextlib.suppress(OSError):
+                if stat.S_ISREG((target := self.client.stat(path)).mode):
+                    attributes = target
+        type_names = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
+        return {
+            "name": path,
+            "size": attributes.size,
+            "type": type_names.get(stat.S_IFMT(attributes.mode), "other"),
+            "islink": is_link,
+            "mode": attributes.mode,
+            "mtime": attributes.mtime_ns / 1e9,
+        }
+
+    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        path = self._strip_protocol(path)
+        try:
+            paths = [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
+        except NotADirectoryError:
+            paths = [self.info(path)["name"]]
+        if not detail:
+            return paths
+        entries = []
+        for entry_path in paths:
+            with contextlib.suppress(FileNotFoundError):  # Another client removed it.
+                entries.append(self.info(entry_path))
+        return entries
+
+    def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
+        path = self._strip_protocol(path)
+        if create_parents and not self.exists(parent := posixpath.dirname(path)):
+            self.makedirs(parent, exist_ok=True)
+        self.client.mkdir(path)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        try:
+            self.mkdir(path)
+        except OSError:
+            if not (exist_ok and self.isdir(f"{path}/.")):
+                raise
+
+    def rmdir(self, path: str) -> None:
+        self.client.rmdir(self._strip_protocol(path))
+
+    def rm_file(self, path: str) -> None:
+        if self.isdir(path):
+            self.rmdir(path)
+        else:
+            self.client.unlink(self._strip_protocol(path))
+
+    def mv(self, path1: str, path2: str, **options: Any) -> None:
+        """Rename atomically."""
+        self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
+
+    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        path1, path2 = self._strip_protocol([path1, path2])
+        if self.isdir(path1):
+            self.makedirs(path2, exist_ok=True)
+        elif self.isfile(path2) and self.client.stat(path1).inode == self.client.stat(path2).inode:
+            raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
+        else:
+            with self._open(path1, "rb") as source, self._open(path2, "wb") as target:
+                shutil.copyfileobj(source, target)
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+        if not autocommit and mode != "rb":
+            raise NotImplementedError("fsspec transactions (autocommit=False) are not supported")
+        file: Any = self.client.open(self._strip_protocol(path), mode)
+        file.fs = self  # Keeps the client connected while the file exists.
+        file.size = file.raw.stat().size
+        return file

@@ -1,0 +1,76 @@
+// The C API's functions on a client as a whole.
+#include <unistd.h>
+
+#include "base/host_name.h"
+#include "c_api/client_handle.h"
+#include "config/cluster_config.h"
+
+namespace epochfs::c_api {
+namespace {
+
+// After it, the client ends like a crashed one, which loses no acknowledged write.
+constexpr Duration kStopTimeout = 20s;
+
+Credentials GetProcessCredentials() {
+  Credentials credentials;
+  credentials.set_uid(geteuid());
+  credentials.set_gid(getegid());
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  groups.resize(getgroups(NGROUPS_MAX, groups.data()));
+  credentials.mutable_supplementary_gids()->Add(groups.begin(), groups.end());
+  return credentials;
+}
+
+}  // namespace
+
+extern "C" {
+
+int epochfs_connect(const char* config_path, epochfs_client** client) {
+  const Result<ClusterAccess> access = LoadClusterAccess(config_path, Role::kClient);
+  if (!access) return ReportError(access.error());
+  auto handle = std::make_unique<epochfs_client>();
+  handle->caller = GetProcessCredentials();
+  const Status status = handle->executor.Run([&]() -> Task<Status> {
+    auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
+    auto core = std::make_unique<Client>(
+        *pool, ClientOptions{.map_addresses = access->map_addresses,
+                             .host_name = GetHostName(),
+                             .process_id = static_cast<uint32_t>(getpid())});
+    CO_RETURN_IF_ERROR(co_await core->Start());
+    handle->pool = std::move(pool);
+    handle->core = std::move(core);
+    co_return {};
+  });
+  if (status) *client = handle.release();
+  return ToReturnValue(status);
+}
+
+void epochfs_disconnect(epochfs_client* client) {
+  const std::unique_ptr<epochfs_client> handle(client);
+  const Status status = client->executor.Run([&]() -> Task<Status> {
+    co_await client->executor.JoinStartedTasks();
+    co_await RunUntil(client->core->Stop(), client->executor.runtime().Sleep(kStopTimeout));
+    client->core.reset();
+    client->pool.reset();
+    co_return {};
+  });
+  CHECK(status.has_value(), "epochfs_disconnect: {}", status.error().message);
+}
+
+int64_t epochfs_get_instance_id(epochfs_client* client) {
+  return ToReturnValue(client->executor.RunForValue<uint64_t>(
+      [&]() -> Task<Result<uint64_t>> { co_return ToInteger(client->core->instance_id()); }));
+}
+
+int epochfs_get_space_usage(epochfs_client* client, uint64_t* total_bytes,
+                            uint64_t* available_bytes) {
+  const auto usage =
+      client->executor.RunForValue<SpaceUsage>([&] { return client->core->GetSpaceUsage(); });
+  if (!usage) return ReportError(usage.error());
+  *total_bytes = usage->total_bytes;
+  *available_bytes = usage->available_bytes;
+  return 0;
+}
+
+}  // extern "C"
+}  // namespace epochfs::c_api

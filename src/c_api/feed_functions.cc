@@ -1,0 +1,106 @@
+// The C API's functions on the change feed.
+#include "c_api/call_executor.h"
+#include "config/cluster_config.h"
+#include "epochfs/epochfs.h"
+#include "feed/feed_json.h"
+#include "feed/feed_reader.h"
+
+struct epochfs_feed {
+  epochfs::c_api::CallExecutor executor;
+  uint32_t shard_count = 0;
+  std::unique_ptr<epochfs::ConnectionPool> pool;
+  std::unique_ptr<epochfs::FeedClient> core;
+};
+
+struct epochfs_feed_reader {
+  epochfs::c_api::CallExecutor& executor;
+  epochfs::FeedReader core;
+};
+
+namespace epochfs::c_api {
+extern "C" {
+
+int epochfs_feed_connect(const char* config_path, epochfs_feed** feed) {
+  const Result<ClusterAccess> access = LoadClusterAccess(config_path, Role::kConsumer);
+  if (!access) return ReportError(access.error());
+  auto handle = std::make_unique<epochfs_feed>();
+  const Status status = handle->executor.Run([&]() -> Task<Status> {
+    auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
+    CO_ASSIGN_OR_RETURN(handle->core, co_await FeedClient::Connect(*pool, access->map_addresses));
+    handle->pool = std::move(pool);
+    handle->shard_count = handle->core->shard_count();
+    co_return {};
+  });
+  if (status) *feed = handle.release();
+  return ToReturnValue(status);
+}
+
+void epochfs_feed_disconnect(epochfs_feed* feed) {
+  const std::unique_ptr<epochfs_feed> handle(feed);
+  // If Close fails, the map service ends the instance later.
+  std::ignore = feed->executor.Run([&]() -> Task<Status> {
+    const auto pool = std::move(feed->pool);
+    const auto core = std::move(feed->core);
+    co_return co_await core->Close();
+  });
+}
+
+int epochfs_feed_get_shard_count(epochfs_feed* feed) { return static_cast<int>(feed->shard_count); }
+
+int epochfs_feed_get_last_records(epochfs_feed* feed, uint64_t* last_records) {
+  return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto shards, co_await feed->core->GetStatus());
+    std::ranges::transform(shards, last_records, &pb::FeedStatus::last_record);
+    co_return {};
+  }));
+}
+
+int epochfs_feed_register(epochfs_feed* feed, const char* consumer) {
+  return ToReturnValue(feed->executor.Run([&] { return feed->core->RegisterConsumer(consumer); }));
+}
+
+int epochfs_feed_deregister(epochfs_feed* feed, const char* consumer) {
+  return ToReturnValue(
+      feed->executor.Run([&] { return feed->core->DeregisterConsumer(consumer); }));
+}
+
+int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t shard,
+                             uint64_t through_record) {
+  return ToReturnValue(feed->executor.Run(
+      [&] { return feed->core->Acknowledge(consumer, ShardId{shard}, through_record); }));
+}
+
+int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uint64_t* cursors,
+                             epochfs_feed_reader** reader) {
+  std::vector<uint64_t> start_cursors(feed->shard_count);
+  if (cursors != nullptr) start_cursors.assign(cursors, cursors + feed->shard_count);
+  return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
+    *reader = new epochfs_feed_reader{
+        .executor = feed->executor,
+        .core = FeedReader(feed->executor.runtime(), *feed->core, consumer, start_cursors)};
+    co_return {};
+  }));
+}
+
+void epochfs_feed_close_reader(epochfs_feed_reader* reader) {
+  std::ignore = reader->executor.Run([&]() -> Task<Status> {
+    delete reader;
+    co_return {};
+  });
+}
+
+int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
+                            epochfs_bytes_visitor visit_records, void* context) {
+  const auto batch = reader->executor.RunForValue<ShardBatch>(
+      [&] { return reader->core.ReadBatch(std::chrono::milliseconds(timeout_ms)); });
+  if (!batch) return ReportError(batch.error());
+  std::string lines;
+  for (const pb::FeedRecord* record : batch->records)
+    AppendRecordJson(batch->shard_id, *record, lines);
+  if (!lines.empty())
+    visit_records({.data = lines.data(), .length = lines.size(), .context = context});
+  return static_cast<int>(batch->records.size());
+}
+
+}  // extern "C"
+}  // namespace epochfs::c_api

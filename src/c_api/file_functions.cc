@@ -1,0 +1,146 @@
+// The C API's functions on open files.
+#include <fcntl.h>
+
+#include "c_api/client_handle.h"
+
+namespace epochfs::c_api {
+namespace {
+
+FileHandle ToHandle(int64_t file) { return static_cast<FileHandle>(file); }
+
+Task<Result<uint64_t>> ReadIntoBuffer(epochfs_client* client, int64_t file, void* buffer,
+                                      size_t length, uint64_t offset) {
+  CO_ASSIGN_OR_RETURN(const BytesList parts,
+                      co_await client->core->Read(ToHandle(file), offset, length));
+  uint64_t byte_count = 0;
+  for (const Bytes& part : parts) {
+    byte_count += part.view().copy(static_cast<char*>(buffer) + byte_count, part.size());
+  }
+  co_return byte_count;
+}
+
+// The client caches written data, so it cannot borrow the caller's buffer.
+Bytes CopyBuffer(const void* data, size_t length) {
+  return Bytes::Copy({static_cast<const char*>(data), length});
+}
+
+Task<Result<uint64_t>> WriteBytes(epochfs_client* client, int64_t file, Bytes data,
+                                  uint64_t offset) {
+  return client->core->Write(ToHandle(file),
+                             offset == EPOCHFS_APPEND ? std::nullopt : std::optional(offset),
+                             std::move(data));
+}
+
+Result<pb::FileLock::Type> ConvertLockType(int type) {
+  switch (type) {
+    case F_RDLCK:
+      return pb::FileLock::SHARED;
+    case F_WRLCK:
+      return pb::FileLock::EXCLUSIVE;
+    case F_UNLCK:
+      return pb::FileLock::UNLOCK;
+    default:
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "lock type {} is not F_RDLCK, F_WRLCK or F_UNLCK", type);
+  }
+}
+
+Task<Status> SetLock(epochfs_client* client, int64_t file, int type, uint64_t offset,
+                     uint64_t length, bool should_wait) {
+  CO_ASSIGN_OR_RETURN(const pb::FileLock::Type lock_type, ConvertLockType(type));
+  if (length > UINT64_MAX - offset) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "lock offset {} + length {} overflows", offset,
+                        length);
+  }
+  pb::FileLock lock;
+  lock.set_type(lock_type);
+  lock.set_owner(file);
+  lock.set_begin(offset);
+  lock.set_end(length == 0 ? UINT64_MAX : offset + length);
+  while (true) {
+    const Status status = co_await client->core->SetLock(ToHandle(file), lock);
+    if (!should_wait || !HasErrorCode(status, ErrorCode::kWouldBlock)) co_return status;
+    CO_RETURN_IF_ERROR(co_await client->core->WaitForLock(ToHandle(file), lock));
+  }
+}
+
+}  // namespace
+
+extern "C" {
+
+int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32_t mode) {
+  return ToReturnValue(client->executor.RunForValue<uint64_t>([&]() -> Task<Result<uint64_t>> {
+    if ((flags & O_APPEND) != 0) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "flags has O_APPEND: write at offset EPOCHFS_APPEND instead");
+    }
+    CO_ASSIGN_OR_RETURN(const OpenedFile file,
+                        co_await OpenPath(*client->core, client->caller, path, flags, mode));
+    co_return ToInteger(file.handle);
+  }));
+}
+
+int epochfs_close(epochfs_client* client, int64_t file) {
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    // This fails only for a handle that is invalid or evicted, and then holds no lock.
+    std::ignore = co_await SetLock(client, file, F_UNLCK, 0, 0, /*should_wait=*/false);
+    co_return client->core->Close(ToHandle(file));
+  }));
+}
+
+int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attributes) {
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const InodeId inode, client->core->GetInodeId(ToHandle(file)));
+    CO_ASSIGN_OR_RETURN(const auto current_attributes, co_await client->core->GetAttributes(inode));
+    *attributes = ConvertAttributes(current_attributes);
+    co_return {};
+  }));
+}
+
+int epochfs_ftruncate(epochfs_client* client, int64_t file, uint64_t size) {
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const InodeId inode, client->core->GetInodeId(ToHandle(file)));
+    pb::AttributeChanges changes;
+    changes.set_size(size);
+    CO_RETURN_IF_ERROR(
+        co_await client->core->SetAttributes(client->caller, inode, changes, ToHandle(file)));
+    co_return {};
+  }));
+}
+
+int64_t epochfs_read(epochfs_client* client, int64_t file, void* buffer, size_t length,
+                     uint64_t offset) {
+  return ToReturnValue(client->executor.RunForValue<uint64_t>(
+      [&] { return ReadIntoBuffer(client, file, buffer, length, offset); }));
+}
+
+int64_t epochfs_write(epochfs_client* client, int64_t file, const void* data, size_t length,
+                      uint64_t offset) {
+  const Bytes bytes = CopyBuffer(data, length);
+  return ToReturnValue(client->executor.RunForValue<uint64_t>(
+      [&] { return WriteBytes(client, file, bytes, offset); }));
+}
+
+void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size_t length,
+                        uint64_t offset, epochfs_completion completion, void* context) {
+  client->executor.Start([=]() -> Task<> {
+    completion(context,
+               ToReturnValue(co_await ReadIntoBuffer(client, file, buffer, length, offset)));
+  });
+}
+
+void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
+                         uint64_t offset, epochfs_completion completion, void* context) {
+  client->executor.Start([=, bytes = CopyBuffer(data, length)]() -> Task<> {
+    completion(context, ToReturnValue(co_await WriteBytes(client, file, bytes, offset)));
+  });
+}
+
+int epochfs_set_lock(epochfs_client* client, int64_t file, int type, uint64_t offset,
+                     uint64_t length, int should_wait) {
+  return ToReturnValue(client->executor.Run(
+      [&] { return SetLock(client, file, type, offset, length, should_wait != 0); }));
+}
+
+}  // extern "C"
+}  // namespace epochfs::c_api

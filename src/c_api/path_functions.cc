@@ -1,0 +1,208 @@
+// The C API's functions on names and attributes.
+#include <sys/stat.h>
+
+#include "c_api/client_handle.h"
+
+namespace epochfs::c_api {
+namespace {
+
+constexpr uint32_t kPermissionBits = 07777;
+
+enum class Symlink : uint8_t { kFollow, kNoFollow };
+
+// Resolves `path` and runs `operation` with its attributes.
+int RunOnInode(epochfs_client* client, const char* path, Symlink symlink,
+               const std::function<Task<Status>(InodeId, const pb::Attributes&)>& operation) {
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    Status status;
+    do {  // kStale means that the inode was removed after its resolution.
+      CO_ASSIGN_OR_RETURN(
+          const pb::Attributes attributes,
+          co_await ResolvePath(*client->core, client->caller, path, symlink == Symlink::kFollow));
+      status = co_await operation(InodeId{attributes.inode()}, attributes);
+    } while (HasErrorCode(status, ErrorCode::kStale));
+    co_return status;
+  }));
+}
+
+// Resolves the parent of `path` and runs `operation` with it.
+int RunOnEntry(epochfs_client* client, const char* path,
+               const std::function<Task<Status>(const ParentAndName&)>& operation) {
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto entry,
+                        co_await ResolveParent(*client->core, client->caller, path));
+    co_return co_await operation(entry);
+  }));
+}
+
+template <typename T>
+Task<Status> DiscardValue(Task<Result<T>> task) {
+  CO_RETURN_IF_ERROR(co_await task);
+  co_return {};
+}
+
+template <typename T>
+Task<Status> StoreValue(Task<Result<T>> task, T& value) {
+  CO_ASSIGN_OR_RETURN(value, co_await task);
+  co_return {};
+}
+
+int GetAttributes(epochfs_client* client, const char* path, Symlink symlink,
+                  epochfs_attributes* output) {
+  return RunOnInode(client, path, symlink,
+                    [&](InodeId, const pb::Attributes& attributes) -> Task<Status> {
+                      *output = ConvertAttributes(attributes);
+                      co_return {};
+                    });
+}
+
+int SetAttributes(epochfs_client* client, const char* path, const pb::AttributeChanges& changes) {
+  return RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
+    return DiscardValue(client->core->SetAttributes(client->caller, inode, changes));
+  });
+}
+
+}  // namespace
+
+extern "C" {
+
+int epochfs_stat(epochfs_client* client, const char* path, epochfs_attributes* attributes) {
+  return GetAttributes(client, path, Symlink::kFollow, attributes);
+}
+
+int epochfs_lstat(epochfs_client* client, const char* path, epochfs_attributes* attributes) {
+  return GetAttributes(client, path, Symlink::kNoFollow, attributes);
+}
+
+int epochfs_chmod(epochfs_client* client, const char* path, uint32_t mode) {
+  pb::AttributeChanges changes;
+  changes.set_mode(mode & kPermissionBits);
+  return SetAttributes(client, path, changes);
+}
+
+int epochfs_chown(epochfs_client* client, const char* path, uint32_t uid, uint32_t gid) {
+  pb::AttributeChanges changes;
+  if (uid != UINT32_MAX) changes.set_uid(uid);
+  if (gid != UINT32_MAX) changes.set_gid(gid);
+  return SetAttributes(client, path, changes);
+}
+
+int epochfs_set_times(epochfs_client* client, const char* path, int64_t atime_ns,
+                      int64_t mtime_ns) {
+  pb::AttributeChanges changes;
+  changes.set_atime_ns(atime_ns);
+  changes.set_mtime_ns(mtime_ns);
+  return SetAttributes(client, path, changes);
+}
+
+int epochfs_getxattr(epochfs_client* client, const char* path, const char* name,
+                     epochfs_bytes_visitor visit_value, void* context) {
+  std::string value;
+  const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
+    return StoreValue(client->core->GetXattr(client->caller, inode, name), value);
+  });
+  if (result == 0) visit_value({.data = value.data(), .length = value.size(), .context = context});
+  return result;
+}
+
+int epochfs_listxattr(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_name,
+                      void* context) {
+  std::vector<std::string> names;
+  const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
+    return StoreValue(client->core->ListXattrs(client->caller, inode), names);
+  });
+  for (const std::string& name : names)
+    visit_name({.data = name.data(), .length = name.size(), .context = context});
+  return result;
+}
+
+int epochfs_setxattr(epochfs_client* client, const char* path, const char* name, const void* value,
+                     size_t length, int flags) {
+  return RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
+    return client->core->SetXattr(client->caller, inode, name,
+                                  std::string_view(static_cast<const char*>(value), length), flags);
+  });
+}
+
+int epochfs_removexattr(epochfs_client* client, const char* path, const char* name) {
+  return RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
+    return client->core->SetXattr(client->caller, inode, name, std::nullopt);
+  });
+}
+
+int epochfs_mkdir(epochfs_client* client, const char* path, uint32_t mode) {
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
+    return DiscardValue(client->core->MakeNode(client->caller, entry.parent, entry.name,
+                                               S_IFDIR | (mode & kPermissionBits)));
+  });
+}
+
+int epochfs_rmdir(epochfs_client* client, const char* path) {
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
+    return client->core->RemoveDirectory(client->caller, entry.parent, entry.name);
+  });
+}
+
+int epochfs_unlink(epochfs_client* client, const char* path) {
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
+    return client->core->Unlink(client->caller, entry.parent, entry.name);
+  });
+}
+
+int epochfs_rename(epochfs_client* client, const char* path, const char* new_path,
+                   int is_no_replace) {
+  return RunOnEntry(client, path, [&](const ParentAndName& source) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto target,
+                        co_await ResolveParent(*client->core, client->caller, new_path));
+    co_return co_await client->core->Rename(client->caller, source.parent, source.name,
+                                            target.parent, target.name, is_no_replace != 0);
+  });
+}
+
+int epochfs_link(epochfs_client* client, const char* path, const char* new_path) {
+  return RunOnInode(
+      client, path, Symlink::kNoFollow, [&](InodeId inode, const auto&) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const auto target,
+                            co_await ResolveParent(*client->core, client->caller, new_path));
+        co_return co_await DiscardValue(
+            client->core->Link(client->caller, inode, target.parent, target.name));
+      });
+}
+
+int epochfs_symlink(epochfs_client* client, const char* target, const char* path) {
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
+    return DiscardValue(
+        client->core->MakeSymlink(client->caller, entry.parent, entry.name, target));
+  });
+}
+
+int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_target,
+                     void* context) {
+  std::string target;
+  const int result = RunOnInode(client, path, Symlink::kNoFollow, [&](InodeId inode, const auto&) {
+    return StoreValue(client->core->ReadSymlink(inode), target);
+  });
+  if (result == 0)
+    visit_target({.data = target.data(), .length = target.size(), .context = context});
+  return result;
+}
+
+int epochfs_list_directory(epochfs_client* client, const char* path,
+                           epochfs_bytes_visitor visit_name, void* context) {
+  epochfs_attributes directory{};
+  if (const int result = epochfs_stat(client, path, &directory); result < 0) return result;
+  for (uint64_t cookie = 0;;) {
+    const auto page = client->executor.RunForValue<DirectoryPage>([&] {
+      return client->core->ReadDirectory(client->caller, InodeId{directory.inode}, cookie);
+    });
+    if (!page) return ReportError(page.error());
+    for (const DirectoryPage::Entry& entry : page->entries) {
+      visit_name({.data = entry.name.data(), .length = entry.name.size(), .context = context});
+      cookie = entry.cookie;
+    }
+    if (page->is_end) return 0;
+  }
+}
+
+}  // extern "C"
+}  // namespace epochfs::c_api

@@ -1,0 +1,208 @@
+"""The C API and the Python package."""
+
+import errno
+import fcntl
+import json
+import os
+import random
+import signal
+import stat
+import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from epochfs import Client, Feed
+from epochfs.fsspec_adapter import EpochFileSystem
+from harness import BUILD_DIRECTORY, Cluster
+from harness.program import REPOSITORY_DIRECTORY
+
+
+@pytest.fixture
+def client(shared_cluster: Cluster) -> Iterator[Client]:
+    with Client(shared_cluster.config_path) as client:
+        yield client
+
+
+def run_c_program(source_path: str, cluster: Cluster, output_directory: Path) -> str:
+    program = output_directory / "program"
+    library_directory = BUILD_DIRECTORY / "lib"
+    subprocess.run(
+        ["clang-19", "-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source_path]
+        + [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}", "-lepochfs"]
+        + ["-o", str(program)],
+        cwd=REPOSITORY_DIRECTORY,
+        check=True,
+    )
+    return subprocess.check_output([program, cluster.config_path], text=True)
+
+
+def test_c_example_prints_content_and_record(shared_cluster: Cluster, tmp_path: Path) -> None:
+    lines = run_c_program("examples/write_and_follow.c", shared_cluster, tmp_path).splitlines()
+    assert lines[0] == "ACGT"
+    assert "example.txt" in [json.loads(line).get("name") for line in lines[1:]]
+
+
+def test_disconnect_waits_for_asynchronous_writes(
+    shared_cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    run_c_program("tests/integration/asynchronous_appends.c", shared_cluster, tmp_path)
+    with client.open("/appends", "rb") as file:
+        assert sorted(memoryview(file.read()).cast("i")) == list(range(1000))
+
+
+@pytest.mark.parametrize("size", [0, 1, 20_000_000])
+def test_other_client_reads_content(shared_cluster: Cluster, client: Client, size: int) -> None:
+    content = random.Random(size).randbytes(size)
+    with client.open("/content", "wb") as file:
+        file.write(content)
+    with Client(shared_cluster.config_path) as reader, reader.open("/content", "rb") as file:
+        assert file.read() == content
+
+
+def test_exit_flushes_files_and_disconnects(shared_cluster: Cluster, client: Client) -> None:
+    script = "import epochfs, sys; client = epochfs.Client(sys.argv[1]); " + (
+        "file = client.open('/unclosed', 'w'); file.write('text'); print(client.get_instance_id())"
+    )
+    output = subprocess.check_output(
+        [sys.executable, "-c", script, shared_cluster.config_path],
+        cwd=REPOSITORY_DIRECTORY / "python",
+    )
+    with client.open("/unclosed") as file:
+        assert file.read() == "text"
+    evictions = shared_cluster.get_status()["recent_evictions"]
+    assert int(output) not in [eviction["instance_id"] for eviction in evictions]
+
+
+def test_file_modes(client: Client) -> None:
+    for mode in "xa":
+        with client.open("/text", mode) as file:
+            file.write(f"é{mode}\n")
+    with client.open("/text", "r+b") as file:
+        assert file.seek(-2, os.SEEK_END) == 6
+        file.write(b"z")
+        file.truncate()
+    with client.open("/text") as file:
+        assert list(file) == ["éx\n", "éz"]
+
+
+def test_names_and_attributes(client: Client) -> None:
+    client.mkdir("/names")
+    client.open("/names/a", "x").close()
+    client.link("/names/a", b"/names/\xff")
+    client.rename("/names/a", "/names/b")
+    client.symlink("b", "/names/link")
+    client.chmod("/names/link", 0o600)
+    client.chown("/names/b", -1, os.getegid())
+    client.utime("/names/b", ns=(1, 2))
+    client.setxattr("/names/b", "user.key", b"\0value")
+    assert sorted(client.listdir("/names")) == ["b", "link", os.fsdecode(b"\xff")]
+    assert client.readlink("/names/link") == "b"
+    assert stat.S_ISLNK(client.stat("/names/link", follow_symlinks=False).mode)
+    attributes = client.stat("/names/link")
+    assert (attributes.mode, attributes.link_count, attributes.mtime_ns) == (0o100600, 2, 2)
+    assert client.getxattr("/names/b", "user.key") == b"\0value"
+    assert client.listxattr("/names/b") == ["user.key"]
+    client.removexattr("/names/b", "user.key")
+    assert client.listxattr("/names/b") == []
+    total_bytes, available_bytes = client.get_space_usage()
+    assert 0 < available_bytes <= total_bytes
+
+
+def test_invalid_calls_raise_specific_errors(client: Client) -> None:
+    client.open("/errors", "x").close()
+    with pytest.raises(FileNotFoundError, match="missing"):
+        client.stat("/missing")
+    with pytest.raises(FileExistsError):
+        client.open("/errors", "x")
+    with pytest.raises(NotADirectoryError):
+        client.listdir("/errors")
+    with pytest.raises(IsADirectoryError):
+        client.open("/")
+    with pytest.raises(ValueError, match="NUL"):
+        client.unlink("/errors\0suffix")
+    with client.open_raw("/errors", os.O_RDWR) as file, pytest.raises(OSError, match="offset=-1"):
+        file.pwrite(b"x", -1)
+    with pytest.raises(FileNotFoundError, match="missing.toml"):
+        Client("missing.toml")
+    client.close()
+    with pytest.raises(ValueError, match="closed"):
+        client.stat("/")
+
+
+def test_threads_append_through_one_client(client: Client) -> None:
+    with client.open_raw("/threads", os.O_RDWR | os.O_CREAT) as file, ThreadPoolExecutor(8) as pool:
+        offsets = list(pool.map(lambda value: file.append(bytes([value])), range(256)))
+        content = file.pread(1000, 0)
+    assert [content[offset] for offset in offsets] == list(range(256))
+
+
+def test_close_releases_locks(client: Client) -> None:
+    with client.open_raw("/locked", os.O_RDWR | os.O_CREAT) as waiter:
+        with client.open_raw("/locked", os.O_RDWR) as holder:
+            holder.set_lock(fcntl.F_WRLCK, 0, 10)
+            waiter.set_lock(fcntl.F_WRLCK, 10, wait=False)
+            with pytest.raises(BlockingIOError):
+                waiter.set_lock(fcntl.F_RDLCK, wait=False)
+        waiter.set_lock(fcntl.F_WRLCK, wait=False)
+
+
+def test_fsspec_file_system(shared_cluster: Cluster) -> None:
+    file_system = EpochFileSystem(str(shared_cluster.config_path))
+    with file_system.client as client:
+        file_system.makedirs("epochfs://fsspec/a/b")
+        file_system.pipe("/fsspec/a/b/x.txt", b"content")
+        file_system.copy("/fsspec/a/b/x.txt", "/fsspec/copy")
+        with pytest.raises(OSError, match="same file"):
+            file_system.copy("/fsspec/copy", "/fsspec/copy")
+        file_system.mv("/fsspec/copy", "/fsspec/y.txt")
+        assert file_system.find("/fsspec") == ["/fsspec/a/b/x.txt", "/fsspec/y.txt"]
+        client.symlink("/fsspec", "/fsspec/a/link")
+        file_system.rm("/fsspec/a", recursive=True)
+        assert file_system.ls("/fsspec", detail=False) == ["/fsspec/y.txt"]
+        assert file_system.cat("/fsspec/y.txt") == b"content"
+        assert file_system.cat_file("/fsspec/y.txt", start=-4, end=-1) == b"ten"
+
+
+def test_feed_resumes_from_cursors(shared_cluster: Cluster, client: Client) -> None:
+    expected_names = [f"resumed-{index}" for index in range(20)]
+    names: list[str] = []
+    with Feed(shared_cluster.config_path) as feed:
+        feed.register_consumer("resuming")
+        cursors = feed.get_last_records()
+        for name in expected_names:
+            client.symlink("target", name)
+            while name not in names:
+                with feed.open_reader("resuming", cursors) as reader:
+                    batch = next(iter(reader))
+                    names += [item["name"] for item in batch.records if item["type"] == "symlink"]
+                    previous_cursors, cursors = cursors, reader.cursors
+        assert names == expected_names
+        reader.acknowledge_batch(batch)
+        with pytest.raises(OSError) as error:
+            list(feed.open_reader("resuming", previous_cursors))
+        assert error.value.errno == errno.ERANGE
+        feed.deregister_consumer("resuming")
+        with pytest.raises(FileNotFoundError, match="resuming"):
+            list(feed.open_reader("resuming"))
+
+
+def test_interrupted_read_loses_no_record(cluster: Cluster) -> None:
+    def interrupt_and_write(client: Client) -> None:
+        client.stat("/")  # The main thread enters the library meanwhile.
+        os.kill(os.getpid(), signal.SIGUSR1)
+        client.symlink("target", "/interrupted")
+
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with Feed(cluster.config_path) as feed, Client(cluster.config_path) as client:
+        feed.register_consumer("interrupted")
+        reader = feed.open_reader("interrupted")
+        with ThreadPoolExecutor() as pool, pytest.raises(KeyboardInterrupt):
+            pool.submit(interrupt_and_write, client)
+            reader.read_batch(timeout=60)
+        batch = reader.read_batch(timeout=60)
+        assert batch is not None and batch.records[0]["name"] == "interrupted"
+    signal.signal(signal.SIGUSR1, previous_handler)
