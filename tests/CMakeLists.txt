@@ -17,6 +17,14 @@ foreach(module ${modules})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
+# libFuzzer programs: tests/fuzz/<name>.cc becomes bin/<name>, built only by scripts/fuzz.sh.
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*.cc)
+foreach(source ${fuzzer_sources})
+  cmake_path(GET source STEM name)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source})
+  target_link_libraries(${name} PRIVATE epochfs_shard epochfs_storage -fsanitize=fuzzer)
+endforeach()
+
 # The whole cluster under random faults.
 file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
 add_executable(simulation_test ${simulation_sources}
