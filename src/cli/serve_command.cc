@@ -77,7 +77,10 @@ Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
   }
   MapServerOptions options{.shard_count = config.shard_count};
   if (config.repair_delay_seconds != 0) options.repair_delay = config.repair_delay_seconds * 1s;
-  MapServer server(runtime, server_options, options, CreateEtcdStore(runtime, etcd_addresses));
+  const TlsFiles tls_files = GetEtcdTlsFiles(config.ResolvePath(config.key_directory));
+  CO_ASSIGN_OR_RETURN(const auto etcd_network, CreateTlsNetwork(runtime.network(), tls_files));
+  MapServer server(runtime, server_options, options,
+                   CreateEtcdStore(runtime, *etcd_network, etcd_addresses));
   co_return co_await server.Run();
 }
 

@@ -38,4 +38,8 @@ Result<Keyring> LoadKeyring(const std::string& directory, Role role) {
   return Keyring(role, absl::HexStringToBytes(text));
 }
 
+TlsFiles GetEtcdTlsFiles(const std::string& directory) {
+  return {.certificate_path = directory + "/etcd.crt", .private_key_path = directory + "/etcd.key"};
+}
+
 }  // namespace epochfs

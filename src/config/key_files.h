@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "rpc/keyring.h"
+#include "runtime/tls_network.h"
 
 namespace epochfs {
 
@@ -13,5 +14,8 @@ namespace epochfs {
 Status WriteKeyFiles(const std::string& directory, const Keyring& server_keyring);
 
 Result<Keyring> LoadKeyring(const std::string& directory, Role role);
+
+// The credentials that etcd members and map servers share.
+TlsFiles GetEtcdTlsFiles(const std::string& directory);
 
 }  // namespace epochfs

@@ -59,7 +59,7 @@ class RpcServer::Impl {
   }
 
   Result<Address> Listen(const Address& address) {
-    return StartAcceptLoop(runtime_, tasks_, address,
+    return StartAcceptLoop(runtime_, runtime_.network(), tasks_, address,
                            std::bind_front(&Impl::ServeConnection, this));
   }
 

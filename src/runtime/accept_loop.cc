@@ -4,9 +4,9 @@
 
 namespace epochfs {
 
-Result<Address> StartAcceptLoop(Runtime& runtime, TaskScope& scope, const Address& address,
-                                ConnectionHandler handler) {
-  ASSIGN_OR_RETURN(auto listener, runtime.network().Listen(address));
+Result<Address> StartAcceptLoop(Runtime& runtime, Network& network, TaskScope& scope,
+                                const Address& address, ConnectionHandler handler) {
+  ASSIGN_OR_RETURN(auto listener, network.Listen(address));
   Address bound_address = listener->GetAddress();
   scope.Spawn(
       [&runtime, &scope, listener = std::move(listener), handler = std::move(handler)]() -> Task<> {

@@ -11,7 +11,7 @@ using ConnectionHandler = std::function<Task<>(std::unique_ptr<Connection>)>;
 
 // Listens at `address` until `scope` is cancelled, and runs `handler` in `scope` for each
 // connection. Returns the bound address.
-Result<Address> StartAcceptLoop(Runtime& runtime, TaskScope& scope, const Address& address,
-                                ConnectionHandler handler);
+Result<Address> StartAcceptLoop(Runtime& runtime, Network& network, TaskScope& scope,
+                                const Address& address, ConnectionHandler handler);
 
 }  // namespace epochfs

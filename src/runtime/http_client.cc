@@ -58,7 +58,7 @@ Task<Result<HttpResponse>> HttpClient::Send(Address address, HttpRequest request
 Task<Result<HttpResponse>> HttpClient::Exchange(Address address, HttpRequest request) {
   std::unique_ptr<Connection> connection = std::move(idle_connection_);
   if (connection == nullptr || idle_address_ != address) {
-    CO_ASSIGN_OR_RETURN(connection, co_await runtime_.network().Connect(address));
+    CO_ASSIGN_OR_RETURN(connection, co_await network_.Connect(address));
   }
   const std::array buffers = {Bytes::FromString(SerializeRequest(address, std::move(request)))};
   CO_RETURN_IF_ERROR(co_await connection->Write(buffers));

@@ -24,15 +24,17 @@ struct HttpResponse {
 // An HTTP/1.1 client that keeps the connection of its latest successful request open.
 class HttpClient {
  public:
-  explicit HttpClient(Runtime& runtime) : runtime_(runtime) {}
+  HttpClient(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
 
-  // Sends `request` once. Any status code is a success; a failure is a transient error.
+  // Sends `request` once. Any status code is a success. Fails with a transient error, or with
+  // kUnauthenticated on a TLS network.
   Task<Result<HttpResponse>> Send(Address address, HttpRequest request, Duration timeout);
 
  private:
   Task<Result<HttpResponse>> Exchange(Address address, HttpRequest request);
 
   Runtime& runtime_;
+  Network& network_;
   Address idle_address_;
   std::unique_ptr<Connection> idle_connection_;
 };

@@ -62,10 +62,11 @@ Task<Status> ServeRequest(std::unique_ptr<Connection> connection) {
 }  // namespace
 
 Result<Address> MetricsServer::Listen(const Address& address) {
-  return StartAcceptLoop(
-      runtime_, tasks_, address, [this](std::unique_ptr<Connection> connection) -> Task<> {
-        co_await runtime_.RunWithTimeout(ServeRequest(std::move(connection)), kRequestTimeout);
-      });
+  return StartAcceptLoop(runtime_, network_, tasks_, address,
+                         [this](std::unique_ptr<Connection> connection) -> Task<> {
+                           co_await runtime_.RunWithTimeout(ServeRequest(std::move(connection)),
+                                                            kRequestTimeout);
+                         });
 }
 
 }  // namespace epochfs

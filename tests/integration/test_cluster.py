@@ -3,20 +3,14 @@
 import json
 import random
 import shutil
-import urllib.request
 from pathlib import Path
 
-from harness import Cluster, wait_until
-
-
-def fetch_url(address: str, target: str, body: bytes | None = None) -> str:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{address}{target}", body) as response:
-        return str(response.read().decode())
+from harness import Cluster, create_etcd_tls_context, fetch_url, wait_until
 
 
 def read_etcd_member_ids(cluster: Cluster, queried_name: str) -> dict[str, str]:
-    response = fetch_url(cluster.get_node(queried_name).address, "/v3/cluster/member/list", b"{}")
+    url = f"https://{cluster.get_node(queried_name).address}/v3/cluster/member/list"
+    response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
     return {member.get("name"): member["ID"] for member in json.loads(response)["members"]}
 
 
@@ -29,7 +23,7 @@ def test_default_cluster_runs_one_process_per_node(shared_cluster: Cluster) -> N
         assert node.data_directory.is_dir()
         assert node.address.startswith("127.") and int(node.address.split(":")[1]) < 32768
         if node.role != "etcd":
-            assert "epochfs_" in fetch_url(node.metrics_address, "/metrics")
+            assert "epochfs_" in fetch_url(f"http://{node.metrics_address}/metrics")
 
 
 def test_repeated_start_leaves_running_nodes_unchanged(shared_cluster: Cluster) -> None:

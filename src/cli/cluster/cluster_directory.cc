@@ -91,6 +91,8 @@ Result<ClusterConfig> CreateClusterDirectory(Runtime& runtime, const std::string
   RETURN_IF_ERROR(
       WriteKeyFiles(key_directory, Keyring(Role::kServer, runtime.GetSecureRandomBytes(kKeySize))));
   RETURN_IF_ERROR(
+      GenerateTlsFiles(GetEtcdTlsFiles(key_directory), config.GetAddresses(NodeRole::kEtcd)));
+  RETURN_IF_ERROR(
       ReplaceTextFile(GetConfigPath(directory), FormatClusterConfig(config), kConfigFileMode));
   return LoadClusterDirectory(directory);
 }

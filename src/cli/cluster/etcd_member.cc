@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "cli/cluster/node_process.h"
+#include "config/key_files.h"
 #include "runtime/backoff.h"
 #include "runtime/disk.h"
 #include "runtime/http_client.h"
@@ -46,7 +47,7 @@ struct InitialCluster {
   std::vector<std::string> peer_urls;
 };
 
-std::string FormatUrl(const Address& address) { return "http://" + address; }
+std::string FormatUrl(const Address& address) { return "https://" + address; }
 
 Address GetPeerListenAddress(const NodeConfig& node) {
   return node.listen_address.substr(0, node.listen_address.rfind(':')) +
@@ -83,9 +84,9 @@ Json ParseJson(const std::string& text) {
 // Decides how a member without data enters the cluster.
 class MemberAdmission {
  public:
-  MemberAdmission(Runtime& runtime, const std::vector<NodeConfig>& etcd_nodes,
+  MemberAdmission(Runtime& runtime, Network& network, const std::vector<NodeConfig>& etcd_nodes,
                   const NodeConfig& node)
-      : runtime_(runtime), etcd_nodes_(etcd_nodes), node_(node) {}
+      : runtime_(runtime), network_(network), etcd_nodes_(etcd_nodes), node_(node) {}
 
   // Returns whether a linearizable read succeeds while this member is stopped.
   Task<bool> HasQuorumWithoutMember() {
@@ -100,7 +101,7 @@ class MemberAdmission {
 
   Task<Result<InitialCluster>> Run() {
     Gauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.").Set(1);
-    MetricsServer announcement(runtime_);
+    MetricsServer announcement(runtime_, network_);
     CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
     LOG(kInfo, "{} has no data; waiting for a quorum of the etcd members", node_.name);
     Backoff backoff(runtime_, 20ms, 200ms);
@@ -128,7 +129,7 @@ class MemberAdmission {
   // Sends a POST with `body`, or a GET without one. Any status but 200 is kUnavailable.
   Task<Result<std::string>> SendRequest(Address address, std::string target,
                                         std::string body = "") {
-    HttpClient client(runtime_);
+    HttpClient client(runtime_, network_);
     CO_ASSIGN_OR_RETURN(
         HttpResponse response,
         co_await client.Send(address, {body.empty() ? "GET" : "POST", target, body},
@@ -209,6 +210,7 @@ class MemberAdmission {
   }
 
   Runtime& runtime_;
+  Network& network_;
   const std::vector<NodeConfig>& etcd_nodes_;
   const NodeConfig& node_;
   const std::string peer_url_ = FormatUrl(node_.peer_address);
@@ -235,8 +237,10 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
   std::vector<NodeConfig> etcd_nodes = config.nodes;
   std::erase_if(etcd_nodes, [](const NodeConfig& other) { return other.role != NodeRole::kEtcd; });
   const std::string data_directory = config.ResolvePath(node.data_directory);
+  const TlsFiles tls_files = GetEtcdTlsFiles(config.ResolvePath(config.key_directory));
+  CO_ASSIGN_OR_RETURN(const auto network, CreateTlsNetwork(runtime.network(), tls_files));
   InitialCluster cluster{"existing", ListPeerUrls(etcd_nodes)};
-  MemberAdmission admission(runtime, etcd_nodes, node);
+  MemberAdmission admission(runtime, *network, etcd_nodes, node);
   const std::string discarded_directory = data_directory + "/discarded";
   CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
   bool has_data = access((data_directory + "/member/wal").c_str(), F_OK) == 0;
@@ -261,6 +265,16 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
       "--initial-advertise-peer-urls=" + FormatUrl(node.peer_address),
       "--initial-cluster=" + FormatMemberList(etcd_nodes, cluster),
       fmt::format("--initial-cluster-state={}", cluster.state),
+      "--client-cert-auth",
+      "--cert-file=" + tls_files.certificate_path,
+      "--key-file=" + tls_files.private_key_path,
+      "--trusted-ca-file=" + tls_files.certificate_path,
+      "--peer-client-cert-auth",
+      "--peer-cert-file=" + tls_files.certificate_path,
+      "--peer-key-file=" + tls_files.private_key_path,
+      "--peer-trusted-ca-file=" + tls_files.certificate_path,
+      // The key authenticates a peer, whose source address can differ from its `peer_address`.
+      "--experimental-peer-skip-client-san-verification",
       "--strict-reconfig-check=false",  // It forbids a replacement while another member is down.
       "--pre-vote",
       "--snapshot-count=10000",  // Bounds the log in memory.

@@ -36,7 +36,7 @@ std::string GetLogPath(const ClusterConfig& config, const NodeConfig& node) {
 }
 
 Result<FileDescriptor> OpenFile(const std::string& path, int flags) {
-  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, 0644));
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, 0600));
   if (!file.is_valid()) return MakeSystemError(errno, path);
   return file;
 }

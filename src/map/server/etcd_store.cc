@@ -44,8 +44,8 @@ Result<int64_t> DecodeTransactionResponse(const Json& response) {
 
 class EtcdStore final : public ConsensusStore {
  public:
-  EtcdStore(Runtime& runtime, std::vector<Address> member_addresses)
-      : http_client_(runtime),
+  EtcdStore(Runtime& runtime, Network& network, std::vector<Address> member_addresses)
+      : http_client_(runtime, network),
         member_addresses_(std::move(member_addresses)),
         member_index_(runtime.GetRandom(member_addresses_.size())) {}
 
@@ -107,9 +107,9 @@ class EtcdStore final : public ConsensusStore {
 
 }  // namespace
 
-std::unique_ptr<ConsensusStore> CreateEtcdStore(Runtime& runtime,
+std::unique_ptr<ConsensusStore> CreateEtcdStore(Runtime& runtime, Network& network,
                                                 std::vector<Address> member_addresses) {
-  return std::make_unique<EtcdStore>(runtime, std::move(member_addresses));
+  return std::make_unique<EtcdStore>(runtime, network, std::move(member_addresses));
 }
 
 }  // namespace epochfs

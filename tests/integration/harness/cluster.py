@@ -43,6 +43,7 @@ class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.config_path = directory / "epochfs.toml"
+        self.key_directory = directory / "keys"
         self.log_directory = directory / "logs"
         self._process_count = 0
         self._cleanup = ExitStack()

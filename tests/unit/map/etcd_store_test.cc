@@ -26,7 +26,8 @@ Result<std::vector<ConsensusStore::Entry>> ReadWithResponse(const std::string& r
   simulator.AddProcess("down");
   simulator.AddProcess("etcd").Start(
       [&](Runtime& runtime) { return ServeResponse(runtime, response); });
-  const auto store = CreateEtcdStore(simulator.driver(), {"down:2379", "etcd:2379"});
+  const auto store =
+      CreateEtcdStore(simulator.driver(), simulator.driver().network(), {"down:2379", "etcd:2379"});
   auto entries = simulator.Run(store->ReadRange({}, 1s));
   return entries ? entries : simulator.Run(store->ReadRange({}, 1s));
 }
