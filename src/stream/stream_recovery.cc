@@ -19,6 +19,9 @@ constexpr Duration kTailReadTimeout = 5s;
 constexpr uint32_t kRecordsPerPage = 4096;
 
 const Counter kRecoveryCount("epochfs_stream_recoveries_total", "Streams recovered.");
+const Counter kInconsistentStreamCount(
+    "epochfs_stream_inconsistent_recoveries_total",
+    "Recovered streams in which a client reported a write as acknowledged that no replica had.");
 const Counter kRewrittenByteCount("epochfs_stream_rewritten_bytes_total",
                                   "Bytes of recovered tails that were copied to a healthy group.");
 
@@ -121,6 +124,36 @@ Task<> CollectSegment(StorageClient& storage, const RecoveryRequest& request,
   }
 }
 
+// Returns the sequence number through which the writes are known to have three replicas. Requires
+// that every complete write was taken from `assembler`.
+Result<uint64_t> ValidateAcknowledgedSequence(const RecoveryRequest& request,
+                                              const WriteAssembler& assembler) {
+  if (assembler.acknowledged_sequence() < assembler.next_sequence()) {
+    return assembler.acknowledged_sequence();
+  }
+  const auto error =
+      MakeError(ErrorCode::kCorrupt, "stream_id={} lacks sequence={} but acknowledged_sequence={}",
+                request.stream_id, assembler.next_sequence(), assembler.acknowledged_sequence());
+  if (request.is_writer_trusted) return error;
+  LOG(kError, "recovering only the earlier writes: {}", error.error().message);
+  kInconsistentStreamCount.Increment();
+  return request.committed_sequence;
+}
+
+// Returns the extents that may have fewer than three replicas.
+std::vector<pb::Extent*> ListTailExtents(std::vector<std::vector<StoredPart>>& parts_by_write,
+                                         uint64_t acknowledged_sequence) {
+  std::vector<pb::Extent*> extents;
+  for (std::vector<StoredPart>& parts : parts_by_write) {
+    for (StoredPart& part : parts) {
+      if (!part.has_all_replicas && part.header.sequence() > acknowledged_sequence) {
+        extents.push_back(&part.extent);
+      }
+    }
+  }
+  return extents;
+}
+
 // Copies each of `extents`, which are single records, and makes it refer to its copy.
 Task<Status> RewriteExtents(StorageClient& storage, SegmentAllocator& allocator,
                             const std::vector<pb::Extent*>& extents) {
@@ -173,20 +206,14 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
   storage.runtime().ReachTracePoint("stream.recovery_fenced");
 
   std::vector<std::vector<StoredPart>> parts_by_write;
-  std::vector<pb::Extent*> tail_extents;
   for (auto parts = assembler.TakeNextWrite(); !parts.empty(); parts = assembler.TakeNextWrite()) {
-    for (StoredPart& part : parts_by_write.emplace_back(std::move(parts))) {
-      if (!part.has_all_replicas && part.header.sequence() > assembler.acknowledged_sequence()) {
-        tail_extents.push_back(&part.extent);
-      }
-    }
+    parts_by_write.push_back(std::move(parts));
   }
   if (rewrite_allocator != nullptr) {
-    if (assembler.next_sequence() <= assembler.acknowledged_sequence()) {
-      co_return MakeError(
-          ErrorCode::kCorrupt, "stream_id={} lacks sequence={} but acknowledged_sequence={}",
-          request.stream_id, assembler.next_sequence(), assembler.acknowledged_sequence());
-    }
+    CO_ASSIGN_OR_RETURN(const uint64_t acknowledged_sequence,
+                        ValidateAcknowledgedSequence(request, assembler));
+    const std::vector<pb::Extent*> tail_extents =
+        ListTailExtents(parts_by_write, acknowledged_sequence);
     if (!tail_extents.empty()) {
       CO_RETURN_IF_ERROR(co_await RewriteExtents(storage, *rewrite_allocator, tail_extents));
     }

@@ -14,6 +14,10 @@ struct RecoveryRequest {
   std::vector<pb::SegmentGrant> segments;
   uint64_t committed_sequence = 0;
   Epoch blocklist_epoch{};  // An epoch whose map blocklists the writer.
+  // Storage nodes do not validate record headers, so a record may report a write as acknowledged
+  // that no replica has. That fails the recovery of a trusted writer with kCorrupt. Any other
+  // writer's reports are then ignored, because it must not be able to block its file.
+  bool is_writer_trusted = true;
 };
 
 // Fences a dead writer's segments and returns the longest gap-free run of complete writes after

@@ -44,7 +44,8 @@ Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoc
   RecoveryRequest request{.stream_id = stream_id,
                           .segments = {stream.segments().begin(), stream.segments().end()},
                           .committed_sequence = stream.committed_sequence(),
-                          .blocklist_epoch = blocklist_epoch};
+                          .blocklist_epoch = blocklist_epoch,
+                          .is_writer_trusted = false};
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
                       co_await RecoverStream(shard_.storage, std::move(request), &allocator));
   ExtentMap extents;

@@ -1,5 +1,7 @@
 // Most tests here replay an event sequence that loses an acknowledged write, or exposes one with
 // too few copies, if one rule of the stream protocol is removed.
+#include "base/checksum.h"
+#include "stream/storage_methods.h"
 #include "unit/stream/stream_fixture.h"
 
 namespace epochfs {
@@ -184,6 +186,35 @@ TEST_F(StreamRecoveryTest, ChoosesAcknowledgedCopyOfResentWrite) {
   ASSERT_OK_AND_ASSIGN(const auto writes, Recover(EvictWriter()));
   ASSERT_EQ(writes.size(), 3U);
   EXPECT_EQ(writes[1].extents[0].segment_id(), resent.extents[0].segment_id());
+}
+
+TEST_F(StreamRecoveryTest, FalseAcknowledgementFailsOnlyTheRecoveryOfATrustedWriter) {
+  ASSERT_OK(Write(100));
+  ASSERT_OK(Write(100));
+  const Bytes payload = Bytes::Copy("x");
+  pb::AppendRequest append;
+  *append.mutable_grant() = writer_instance.registered_segments().front();
+  append.set_segment_offset(200);
+  append.set_checksum(ComputeCrc32c(payload.view()));
+  append.mutable_header()->set_stream_id(ToInteger(kTestStreamId));
+  append.mutable_header()->set_sequence(1000);
+  append.mutable_header()->set_acknowledged_sequence(999);
+  for (const NodeId node_id :
+       cluster.map().FindGroup(GroupId{append.grant().group_id()})->node_ids) {
+    ASSERT_OK(writer_instance.Run(
+        writer_instance.storage().CallNode(kAppend, node_id, append, {.payload = {payload}})));
+  }
+  HideFromRecovery({first_});
+  RecoveryRequest request = EvictWriter();
+  EXPECT_ERROR(Recover(request), ErrorCode::kCorrupt);
+
+  request.is_writer_trusted = false;
+  ASSERT_OK_AND_ASSIGN(const auto writes, Recover(request));
+  ASSERT_EQ(writes.size(), 2U);
+  for (const StreamWrite& write : writes) {
+    EXPECT_TRUE(IsReadable(write));
+    EXPECT_NE(write.extents.front().segment_id(), append.grant().segment_id());
+  }
 }
 
 TEST_F(StreamRecoveryTest, DiscardsWriteWithMissingParts) {
