@@ -89,6 +89,16 @@ int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_vis
 int epochfs_list_directory(epochfs_client* client, const char* path,
                            epochfs_bytes_visitor visit_name, void* context);
 
+typedef struct epochfs_entry {
+  epochfs_attributes attributes;  // As from epochfs_lstat.
+  char name[256];                 // Ends with NUL.
+} epochfs_entry;
+
+// The same with attributes, much faster than a call for each name. Each visit receives an array of
+// epochfs_entry.
+int epochfs_scan_directory(epochfs_client* client, const char* path,
+                           epochfs_bytes_visitor visit_entries, void* context);
+
 // Files.
 
 // As the offset of a write, appends atomically.

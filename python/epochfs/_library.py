@@ -32,6 +32,10 @@ class Attributes(ctypes.Structure):
     ]
 
 
+class Entry(ctypes.Structure):
+    _fields_ = [("attributes", Attributes), ("name", ctypes.c_char * 256)]
+
+
 class _Bytes(ctypes.Structure):
     _fields_ = [("data", c_void_p), ("length", c_size_t), ("context", c_void_p)]
 
@@ -61,6 +65,7 @@ _SIGNATURES: dict[str, list[object]] = {
     "symlink": [c_int, c_char_p, c_char_p],
     "readlink": [c_int, c_char_p, _Visitor, c_void_p],
     "list_directory": [c_int, c_char_p, _Visitor, c_void_p],
+    "scan_directory": [c_int, c_char_p, _Visitor, c_void_p],
     "open": [c_int64, c_char_p, c_int, c_uint32],
     "close": [c_int, c_int64],
     "fstat": [c_int, c_int64, c_void_p],

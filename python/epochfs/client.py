@@ -8,7 +8,15 @@ import os
 import weakref
 from typing import IO, Any
 
-from ._library import Attributes, Handle, HandleOwner, PathArgument, connect_handle, encode_string
+from ._library import (
+    Attributes,
+    Entry,
+    Handle,
+    HandleOwner,
+    PathArgument,
+    connect_handle,
+    encode_string,
+)
 from .file import RawFile
 
 _FLAGS_BY_MODE = {
@@ -121,6 +129,12 @@ class Client(HandleOwner):
 
     def listdir(self, path: PathArgument) -> list[str]:
         return self._collect_strings("list_directory", path)
+
+    def scandir(self, path: PathArgument) -> dict[str, Attributes]:
+        """Return each name with its attributes, without following symbolic links."""
+        data = b"".join(self._handle.collect_values("scan_directory", encode_string(path)))
+        entries = (Entry * (len(data) // ctypes.sizeof(Entry))).from_buffer_copy(data)
+        return {os.fsdecode(entry.name): entry.attributes for entry in entries}
 
     def _close_at_exit(self) -> None:
         if self._handle.is_idle():

@@ -39,8 +39,11 @@ class RawFile(io.RawIOBase):
         return attributes
 
     def pread(self, length: int, offset: int) -> bytes:
-        buffer = bytearray(length)
-        return bytes(memoryview(buffer)[:self._read_into_buffer(buffer, offset)])
+        buffer = io.BytesIO(bytes(length))  # Unlike a bytearray, it yields bytes without a copy.
+        with buffer.getbuffer() as view:
+            byte_count = self._read_into_buffer(view, offset)
+        buffer.truncate(byte_count)
+        return buffer.getvalue()
 
     def pwrite(self, data: bytes, offset: int) -> None:
         self._call_function("write", data, len(data), check_range("offset", offset))

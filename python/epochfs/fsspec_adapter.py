@@ -9,6 +9,7 @@ from typing import Any
 
 from fsspec import AbstractFileSystem
 
+from ._library import Attributes
 from .client import Client
 
 
@@ -30,7 +31,9 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
-        attributes = self.client.stat(path, follow_symlinks=False)
+        return self._describe_entry(path, self.client.stat(path, follow_symlinks=False))
+
+    def _describe_entry(self, path: str, attributes: Attributes) -> dict[str, Any]:
         is_link = stat.S_ISLNK(attributes.mode)
         if is_link:
             # A link to a directory stays a link, so a recursive removal does not follow it.
@@ -50,16 +53,16 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            paths = [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
+            if not detail:
+                return [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
+            entries = self.client.scandir(path)
         except NotADirectoryError:
-            paths = [self.info(path)["name"]]
-        if not detail:
-            return paths
-        entries = []
-        for entry_path in paths:
-            with contextlib.suppress(FileNotFoundError):  # Another client removed it.
-                entries.append(self.info(entry_path))
-        return entries
+            entry = self.info(path)
+            return [entry if detail else path]
+        return [
+            self._describe_entry(posixpath.join(path, name), entries[name])
+            for name in sorted(entries)
+        ]
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         path = self._strip_protocol(path)

@@ -18,6 +18,9 @@ struct epochfs_feed_reader {
 };
 
 namespace epochfs::c_api {
+
+constexpr size_t kTypicalLineSize = 512;
+
 extern "C" {
 
 int epochfs_feed_connect(const char* config_path, epochfs_feed** feed) {
@@ -95,6 +98,7 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
       [&] { return reader->core.ReadBatch(std::chrono::milliseconds(timeout_ms)); });
   if (!batch) return ReportError(batch.error());
   std::string lines;
+  lines.reserve(batch->records.size() * kTypicalLineSize);
   for (const pb::FeedRecord* record : batch->records)
     AppendRecordJson(batch->shard_id, *record, lines);
   if (!lines.empty())

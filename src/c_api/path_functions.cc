@@ -62,6 +62,42 @@ int SetAttributes(epochfs_client* client, const char* path, const pb::AttributeC
   });
 }
 
+// Calls `visit_page` on the calling thread with each page of the directory at `path`.
+int VisitPages(epochfs_client* client, const char* path, bool should_prefetch,
+               const std::function<Status(InodeId, const DirectoryPage&)>& visit_page) {
+  epochfs_attributes attributes{};
+  if (const int result = epochfs_stat(client, path, &attributes); result < 0) return result;
+  const InodeId directory{attributes.inode};
+  for (uint64_t cookie = 0;;) {
+    const auto page = client->executor.RunForValue<DirectoryPage>([&] {
+      return client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
+    });
+    if (!page) return ReportError(page.error());
+    const Status status = visit_page(directory, *page);
+    if (!status || page->is_end) return ToReturnValue(status);
+    if (!page->entries.empty()) cookie = page->entries.back().cookie;
+  }
+}
+
+// Omits the entries that were removed since `page` was read.
+Task<Result<std::vector<epochfs_entry>>> LookUpEntries(epochfs_client* client, InodeId directory,
+                                                       const DirectoryPage& page) {
+  std::vector<Task<Result<pb::Attributes>>> lookups;
+  lookups.reserve(page.entries.size());
+  for (const DirectoryPage::Entry& entry : page.entries) {
+    lookups.push_back(client->core->Lookup(client->caller, directory, entry.name));
+  }
+  const auto results = co_await WaitForAll(std::move(lookups));
+  std::vector<epochfs_entry> entries;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (HasErrorCode(results[index], ErrorCode::kNotFound)) continue;
+    CO_RETURN_IF_ERROR(results[index]);
+    entries.push_back({.attributes = ConvertAttributes(*results[index])});
+    page.entries[index].name.copy(entries.back().name, sizeof(epochfs_entry::name) - 1);
+  }
+  co_return entries;
+}
+
 }  // namespace
 
 extern "C" {
@@ -189,19 +225,27 @@ int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_vis
 
 int epochfs_list_directory(epochfs_client* client, const char* path,
                            epochfs_bytes_visitor visit_name, void* context) {
-  epochfs_attributes directory{};
-  if (const int result = epochfs_stat(client, path, &directory); result < 0) return result;
-  for (uint64_t cookie = 0;;) {
-    const auto page = client->executor.RunForValue<DirectoryPage>([&] {
-      return client->core->ReadDirectory(client->caller, InodeId{directory.inode}, cookie);
-    });
-    if (!page) return ReportError(page.error());
-    for (const DirectoryPage::Entry& entry : page->entries) {
+  return VisitPages(client, path, /*should_prefetch=*/false, [&](InodeId, const auto& page) {
+    for (const DirectoryPage::Entry& entry : page.entries) {
       visit_name({.data = entry.name.data(), .length = entry.name.size(), .context = context});
-      cookie = entry.cookie;
     }
-    if (page->is_end) return 0;
-  }
+    return Status();
+  });
+}
+
+int epochfs_scan_directory(epochfs_client* client, const char* path,
+                           epochfs_bytes_visitor visit_entries, void* context) {
+  const auto visit_page = [&](InodeId directory, const DirectoryPage& page) -> Status {
+    ASSIGN_OR_RETURN(const auto entries,
+                     client->executor.RunForValue<std::vector<epochfs_entry>>(
+                         [&] { return LookUpEntries(client, directory, page); }));
+    if (entries.empty()) return {};
+    visit_entries({.data = reinterpret_cast<const char*>(entries.data()),
+                   .length = std::span(entries).size_bytes(),
+                   .context = context});
+    return {};
+  };
+  return VisitPages(client, path, /*should_prefetch=*/true, visit_page);
 }
 
 }  // extern "C"

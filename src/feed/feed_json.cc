@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/stubs/common.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace epochfs {
@@ -29,7 +30,12 @@ class ObjectWriter {
   }
   // Bytes that are not UTF-8 get the key "<key>_base64".
   void AddText(std::string_view key, const std::string& text) {
-    if (google::protobuf::internal::IsStructurallyValidUTF8(text)) {
+    const auto needs_no_escape = [](char character) {
+      return absl::ascii_isprint(character) && character != '"' && character != '\\';
+    };
+    if (std::ranges::all_of(text, needs_no_escape)) {
+      AddKey(key).append(1, '"').append(text).append(1, '"');
+    } else if (google::protobuf::internal::IsStructurallyValidUTF8(text)) {
       AddKey(key) += nlohmann::json(text).dump();
     } else {
       AddKey(fmt::format("{}_base64", key)) += nlohmann::json(absl::Base64Escape(text)).dump();

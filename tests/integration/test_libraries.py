@@ -100,6 +100,8 @@ def test_names_and_attributes(client: Client) -> None:
     client.utime("/names/b", ns=(1, 2))
     client.setxattr("/names/b", "user.key", b"\0value")
     assert sorted(client.listdir("/names")) == ["b", "link", os.fsdecode(b"\xff")]
+    link_counts = {name: item.link_count for name, item in client.scandir("/names").items()}
+    assert link_counts == {"b": 2, "link": 1, os.fsdecode(b"\xff"): 2}
     assert client.readlink("/names/link") == "b"
     assert stat.S_ISLNK(client.stat("/names/link", follow_symlinks=False).mode)
     attributes = client.stat("/names/link")
