@@ -3,6 +3,7 @@
 // rename(a, b) looks up a, then b. If another client moves a to b in between, both lookups return
 // one inode, and the kernel reports success without a request, as it does for two hard links. So
 // the second of a thread's consecutive lookups of one file gets another node id for that inode.
+// A directory must keep one node id, so its lookup gets ESTALE, and the kernel restarts the call.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -34,6 +35,12 @@ class LookupHistory {
     node_id_ = ToInteger(file);
     if (node_id_ == previous_node_id_) node_id_ |= kAliasNodeBit;
     return node_id_;
+  }
+
+  // Returns false if the previous name also resolved to `directory`, which has thus moved.
+  bool TryRecordDirectory(InodeId directory) {
+    node_id_ = ToInteger(directory);
+    return node_id_ != previous_node_id_;
   }
 
  private:

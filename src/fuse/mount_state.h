@@ -10,6 +10,7 @@
 #include "fuse/directory_locations.h"
 #include "fuse/kernel_session.h"
 #include "fuse/lookup_history.h"
+#include "fuse/restarted_calls.h"
 
 namespace epochfs::fuse {
 
@@ -26,6 +27,7 @@ struct MountState {
   ReportedAttributes reported_attributes;
   DirectoryLocations directory_locations;
   LookupHistoryTable lookup_histories;
+  RestartedCalls restarted_calls;
   CacheInvalidator cache_invalidator{runtime, client, session};
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
@@ -35,6 +37,7 @@ struct MountState {
   // The owners that set a lock through each file and have not closed it since.
   absl::flat_hash_map<FileHandle, absl::btree_set<uint64_t>> range_lock_owners;
 
+  TaskScope delayed_closes;
   TaskScope requests;
 };
 

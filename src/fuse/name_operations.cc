@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <cstdio>
 
 #include "fuse/operations.h"
@@ -26,6 +28,25 @@ void InvalidateOutdatedLocation(MountState& mount, InodeId directory, InodeId pa
   }
 }
 
+// Returns whether the kernel has `directory` under another name in `parent`.
+bool IsRenamedInParent(const MountState& mount, InodeId directory, InodeId parent,
+                       std::string_view name) {
+  const auto location = mount.directory_locations.FindLocation(directory);
+  return location && location->first == parent && location->second != name;
+}
+
+Task<> CloseAfterRestartTimeout(MountState& mount, FileHandle file) {
+  co_await mount.runtime.Sleep(RestartedCalls::kTimeout);
+  std::ignore = mount.client.Close(file);
+}
+
+// Keeps a file from deletion for the rest of a restarted call. Returns false if it is deleted.
+Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
+  const auto file = co_await mount.client.Open(GetRootCredentials(), inode, O_RDONLY);
+  if (file) mount.delayed_closes.Spawn(CloseAfterRestartTimeout(mount, file->handle));
+  co_return !HasErrorCode(file, ErrorCode::kStale);
+}
+
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
   GetMountState(handle).directory_locations.ForgetLookups(InodeId{inode}, lookup_count);
   fuse_reply_none(handle);
@@ -38,7 +59,13 @@ Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
     return mount.client.Lookup(request.caller(), InodeId{parent}, name,
                                Freshness::kRecentDirectoryTimes);
   };
+  const bool is_restarted =
+      mount.restarted_calls.IsRestarted(request.thread_id(), mount.runtime.GetTime());
   auto attributes = co_await look_up();
+  while (is_restarted && attributes && S_ISREG(attributes->mode()) &&
+         !co_await TryRetainFile(mount, InodeId{attributes->inode()})) {
+    attributes = co_await look_up();
+  }
   if (attributes && S_ISDIR(attributes->mode())) {
     InvalidateOutdatedLocation(mount, InodeId{attributes->inode()}, InodeId{parent});
     if (mount.cache_invalidator.has_entry_invalidations()) {
@@ -53,6 +80,13 @@ Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
   std::optional<fuse_ino_t> node_id;
   if (attributes && !S_ISDIR(attributes->mode())) {
     node_id = history.ChooseNodeId(InodeId{attributes->inode()});
+  } else if (attributes) {
+    // The history lacks a rename's source if the kernel had it cached, which a restart rules out.
+    const InodeId directory{attributes->inode()};
+    if (!history.TryRecordDirectory(directory) ||
+        (!is_restarted && IsRenamedInParent(mount, directory, InodeId{parent}, name))) {
+      co_return MakeError(ErrorCode::kStale, "inode={} has moved to name={}", directory, name);
+    }
   }
   mount.lookup_histories.StoreHistory(request.thread_id(), history);
   co_return ReplyWithEntry(request, parent, name, attributes, node_id);

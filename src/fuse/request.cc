@@ -13,6 +13,8 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   const Status status = co_await handler(request);
   const int error_number = status ? 0 : ToErrno(status.error().code);
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
+  if (error_number == ESTALE)
+    request.mount().restarted_calls.RecordRestart(request.thread_id(), runtime.GetTime());
   request.Reply(fuse_reply_err, error_number);
   latency.Observe(runtime.GetTime() - start_time);
 }
