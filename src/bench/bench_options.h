@@ -73,6 +73,7 @@ struct BenchOptions {
   uint32_t concurrency = 0;  // Tasks in flight or workers; ignored with `files_per_second`.
   bool should_fsync = false;
   uint32_t epochs_per_minute = 0;
+  std::vector<pid_t> server_pids;  // Local processes whose CPU time is reported.
 
   // Several processes, usually on different hosts, each run one part of the same benchmark.
   uint32_t part_index = 0;

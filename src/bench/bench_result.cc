@@ -17,11 +17,12 @@ namespace epochfs::bench {
 namespace {
 
 constexpr uint64_t kMaxMessageCountPerKind = 5;
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, file_count, byte_count, seconds, latency)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, file_count, byte_count, seconds, server_cpu_seconds,
+                                   latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, error_count, verify_failure_count, messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskHistory, started_count, failed_sequences)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, client_count, write, read, failures, task_histories)
@@ -30,6 +31,7 @@ void PhaseResult::Merge(const PhaseResult& other) {
   file_count += other.file_count;
   byte_count += other.byte_count;
   seconds = std::max(seconds, other.seconds);
+  server_cpu_seconds += other.server_cpu_seconds;
   latency.Merge(other.latency);
 }
 

@@ -17,6 +17,7 @@ struct PhaseResult {
   uint64_t file_count = 0;
   uint64_t byte_count = 0;
   double seconds = 0;
+  double server_cpu_seconds = 0;  // Of BenchOptions::server_pids, during `seconds`.
   Histogram latency;
 };
 

@@ -26,7 +26,11 @@ class MainJob {
     context_.StartStep("verified files");
     TaskScope deletion_scheduler;
     deletion_scheduler.Spawn(ScheduleDeletions());
+    TaskScope cpu_measurement;
+    cpu_measurement.Spawn(MeasureServerCpu());
     co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
+    tasks_finished_.Set();
+    co_await cpu_measurement.Join();
     context_.result.write.seconds = context_.result.read.seconds = ToSeconds(
         std::clamp(Clock::now(), window_start_time_, window_end_time_) - window_start_time_);
 
@@ -114,6 +118,18 @@ class MainJob {
     result.read.byte_count += kReferenceFileSize;
   }
 
+  Task<> MeasureServerCpu() {
+    co_await RunUntil(SleepUntil(window_start_time_), tasks_finished_.Wait());
+    const double start_cpu_seconds = context_.ReadServerCpuSeconds();
+    if (options_.warmup_seconds > 0) {
+      co_await RunUntil(SleepUntil(window_end_time_), tasks_finished_.Wait());
+    } else {
+      co_await tasks_finished_.Wait();
+    }
+    context_.result.write.server_cpu_seconds = context_.result.read.server_cpu_seconds =
+        context_.ReadServerCpuSeconds() - start_cpu_seconds;
+  }
+
   Task<> ScheduleDeletions() {
     while (true) {
       const TimePoint now = Clock::now();
@@ -155,6 +171,7 @@ class MainJob {
                                                                  : TimePoint::max();
   uint64_t running_task_count_ = 0;
   bool is_finishing_ = false;
+  Event tasks_finished_;
   std::deque<RetainedTask> retained_tasks_;  // In the order of deletion_time.
   TaskScope deletions_;
 };

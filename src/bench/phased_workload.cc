@@ -129,6 +129,7 @@ Task<PhaseResult> RunPhase(
     RunContext& context, std::vector<Worker>& workers, uint32_t client_offset,
     std::function<Task<Status>(Worker&, FileSystem&, PhaseResult&)> run_worker) {
   PhaseResult total;
+  const double start_cpu_seconds = context.ReadServerCpuSeconds();
   const TimePoint start_time = Clock::now();
   co_await context.RunConcurrently(
       workers.size(), workers.size(), [&](size_t index) -> Task<Status> {
@@ -141,6 +142,7 @@ Task<PhaseResult> RunPhase(
         co_return status;
       });
   total.seconds = ToSeconds(Clock::now() - start_time);
+  total.server_cpu_seconds = context.ReadServerCpuSeconds() - start_cpu_seconds;
   co_return total;
 }
 

@@ -17,6 +17,11 @@ double GetQuantileMs(const Histogram& histogram, double quantile) {
   return histogram.GetQuantile(quantile) / std::chrono::duration<double, std::milli>(1);
 }
 
+double GetServerCpuMsPerFile(const PhaseResult& phase) {
+  if (phase.file_count == 0) return 0;
+  return 1000 * phase.server_cpu_seconds / static_cast<double>(phase.file_count);
+}
+
 std::string FormatLatency(const Histogram& histogram) {
   return fmt::format("p50 {:.2f} ms, p99 {:.2f} ms, p99.9 {:.2f} ms, max {:.2f} ms",
                      GetQuantileMs(histogram, 0.5), GetQuantileMs(histogram, 0.99),
@@ -70,6 +75,7 @@ Json DescribePhase(const PhaseResult& phase) {
                 {"file_count", phase.file_count},
                 {"seconds", phase.seconds}};
   value.update(DescribeLatency(phase.latency));
+  if (phase.server_cpu_seconds > 0) value["server_cpu_ms_per_file"] = GetServerCpuMsPerFile(phase);
   return value;
 }
 
@@ -96,6 +102,12 @@ std::string FormatTextReport(const BenchOptions& options, const BenchResult& res
   text += FormatPhase("write", result.total.write, bench_case.write_operation,
                       bench_case.workload == Workload::kSequentialFiles);
   text += FormatPhase("read", result.total.read, bench_case.read_operation, false);
+  if (!options.server_pids.empty()) {
+    text +=
+        fmt::format("{:<10}{:.3f} ms of CPU time per file\n", "servers",
+                    GetServerCpuMsPerFile(bench_case.is_read_phase_primary ? result.total.read
+                                                                           : result.total.write));
+  }
   for (const ConsumerResult& consumer : result.consumers) {
     text += fmt::format("{:<10}{} records, {} tasks matched; lag: {}\n", "consumer",
                         consumer.record_count, consumer.verified_task_count,

@@ -1,5 +1,9 @@
 #include "bench/run_context.h"
 
+#include <absl/time/time.h>
+
+#include <ctime>
+
 namespace epochfs::bench {
 
 void RunContext::StartStep(std::string name) {
@@ -17,6 +21,19 @@ Task<> RunContext::RunConcurrently(size_t item_count, size_t concurrency,
     });
   }
   co_await workers.Join();
+}
+
+double RunContext::ReadServerCpuSeconds() {
+  absl::Duration total;
+  for (const pid_t pid : options.server_pids) {
+    clockid_t clock_id{};
+    timespec cpu_time{};
+    if (clock_getcpuclockid(pid, &clock_id) != 0 || clock_gettime(clock_id, &cpu_time) != 0) {
+      result.failures.Check(MakeError(ErrorCode::kNotFound, "server pid={} does not exist", pid));
+    }
+    total += absl::DurationFromTimespec(cpu_time);
+  }
+  return absl::ToDoubleSeconds(total);
 }
 
 }  // namespace epochfs::bench

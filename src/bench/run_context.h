@@ -20,6 +20,9 @@ struct RunContext {
   Task<> RunConcurrently(size_t item_count, size_t concurrency,
                          std::function<Task<Status>(size_t)> run_item);
 
+  // Returns the CPU time that options.server_pids have used. A missing process counts as a failure.
+  double ReadServerCpuSeconds();
+
   SystemRuntime& runtime;
   Backend& backend;
   const BenchOptions& options;

@@ -1,4 +1,5 @@
 // `epochfs bench`.
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -20,6 +21,7 @@ constexpr double kMaxSeconds = 1e7;
 struct BenchArguments {
   BenchOptions options;
   std::string case_name{options.bench_case.name};
+  std::vector<std::string> server_pids;
   bool is_json = false;
 };
 
@@ -55,6 +57,12 @@ Result<BenchOptions> ResolveOptions(Runtime& runtime, const BenchArguments& argu
       *std::ranges::find(bench::kBenchCases, arguments.case_name, &bench::BenchCase::name);
   if (options.size_bytes == 0) options.size_bytes = options.bench_case.default_size_bytes;
   RETURN_IF_ERROR(ValidateOptions(options));
+  for (const std::string& text : arguments.server_pids) {
+    if (pid_t& pid = options.server_pids.emplace_back();
+        !absl::SimpleAtoi(text, &pid) || pid <= 0) {
+      return MakeError(ErrorCode::kInvalidArgument, "--server-pids has the invalid pid {:?}", text);
+    }
+  }
   if (options.concurrency == 0) options.concurrency = options.bench_case.default_concurrency;
   if (options.thread_count == 0) {
     options.thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
@@ -142,6 +150,8 @@ void AddBenchCommand(Command root) {
   command.AddOption("--case", &arguments.case_name, "The workload").SetChoices(case_names);
   AddClientOptions(command, arguments.options);
   AddLoadOptions(command, arguments.options);
+  command.AddOption("--server-pids", &arguments.server_pids,
+                    "Local processes whose CPU time per file is reported, comma-separated");
   command.AddJsonFlag(&arguments.is_json);
 }
 

@@ -1,6 +1,7 @@
 """`epochfs bench` on a local directory, on mounts and on library clients."""
 
 import json
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -34,6 +35,18 @@ def test_main_job_on_another_file_system_keeps_existing_directories(tmp_path: Pa
     assert_success(report)
     assert (report["file_count"], report["consumers"]) == (80, [])
     assert sorted(tmp_path.rglob("*")) == [tmp_path / "pinned", tmp_path / "pinned" / "0"]
+
+
+def test_server_cpu_is_reported_per_file(shared_cluster: Cluster) -> None:
+    pids = ",".join(str(node.pid) for node in shared_cluster.list_nodes())
+    options = ["--rate", "80", "--seconds", "0.1", "--server-pids", pids]
+    assert shared_cluster.run_json("bench", *options)["server_cpu_ms_per_file"] > 0
+
+
+def test_invalid_server_pid_is_rejected(tmp_path: Path) -> None:
+    pids = f"{os.getpid()},abc"
+    result = run_epochfs("bench", "--mounts", tmp_path, "--server-pids", pids, check=False)
+    assert 'invalid pid "abc"' in result.stderr
 
 
 def test_mounts_of_different_directories_fail_verification(tmp_path: Path) -> None:
