@@ -43,8 +43,10 @@ add_module(bench epochfs_client epochfs_feed epochfs_config)
 
 add_module(inspection epochfs_client)
 
-add_module(cli epochfs_bench epochfs_fuse epochfs_inspection epochfs_metadata epochfs_storage
-           CLI11::CLI11 SQLite::SQLite3)
+add_module(indexer epochfs_feed epochfs_inspection SQLiteCpp)
+
+add_module(cli epochfs_bench epochfs_fuse epochfs_indexer epochfs_metadata epochfs_storage
+           CLI11::CLI11)
 
 add_executable(epochfs cli/main.cc)
 target_link_libraries(epochfs PRIVATE epochfs_cli)

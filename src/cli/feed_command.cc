@@ -10,6 +10,7 @@
 #include "cli/termination.h"
 #include "feed/feed_consumer.h"
 #include "feed/feed_json.h"
+#include "indexer/indexer.h"
 
 namespace epochfs {
 namespace {
@@ -19,7 +20,9 @@ struct FeedArguments {
   std::string consumer_name;
   std::optional<uint32_t> shard_id;
   std::optional<uint64_t> record;
+  std::string database_path;
   bool should_follow = false;
+  bool should_exit_when_current = false;
   bool is_json = false;
 };
 
@@ -141,6 +144,13 @@ Task<Status> RunRead(SystemRuntime& runtime, FeedClient& client, const FeedArgum
   co_return co_await task;
 }
 
+Task<Status> RunIndex(SystemRuntime& runtime, FeedClient& client, const FeedArguments& arguments) {
+  return RunUntilTerminationSignal(runtime,
+                                   RunIndexer(runtime, client,
+                                              {arguments.consumer_name, arguments.database_path,
+                                               arguments.should_exit_when_current}));
+}
+
 // Adds NAME and --config to `command`.
 template <auto kHandler>
 FeedArguments& SetConsumerHandler(Command command) {
@@ -158,6 +168,16 @@ void AddReadCommand(Command feed) {
   const Option shard = read.AddOption("--shard", &arguments.shard_id, "Read only this shard");
   read.AddOption("--from", &arguments.record, "The first record to print").SetDependentOn(shard);
   read.AddFlag("--follow", &arguments.should_follow, "Keep printing new records");
+}
+
+void AddIndexCommand(Command feed) {
+  Command index =
+      feed.AddCommand("index", "Keep SQLite tables of the namespace: scan it, then follow the feed",
+                      "epochfs feed index indexer --database index.sqlite");
+  FeedArguments& arguments = SetConsumerHandler<RunIndex>(index);
+  index.AddOption("--database", &arguments.database_path, "The SQLite file").SetRequired();
+  index.AddFlag("--until-current", &arguments.should_exit_when_current,
+                "Exit at the current end of the feed");
 }
 
 void AddAcknowledgeCommand(Command feed) {
@@ -186,6 +206,7 @@ void AddFeedCommand(Command root) {
   list.AddConfigOption(&arguments.config_path);
   AddReadCommand(feed);
   AddAcknowledgeCommand(feed);
+  AddIndexCommand(feed);
 }
 
 }  // namespace epochfs

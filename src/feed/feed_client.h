@@ -29,6 +29,9 @@ class FeedClient {
   // Shards are numbered from 0.
   uint32_t shard_count() const { return map_follower_.map().shard_count(); }
 
+  const RpcClient& rpc() const { return rpc_; }
+  MapFollower& map_follower() { return map_follower_; }
+
   // Registers `name` on every shard that lacks it, starting at that shard's next record.
   // A name has 1 to 64 letters, digits, '.', '_' and '-'.
   Task<Status> RegisterConsumer(std::string name);

@@ -1,4 +1,4 @@
-// The methods that `epochfs fsck` calls on shards. proto/inspection.proto has their contracts.
+// The methods that scan shards. proto/inspection.proto has their contracts.
 #pragma once
 
 #include "proto/inspection.pb.h"
@@ -6,9 +6,11 @@
 
 namespace epochfs {
 
+inline constexpr Role kInspectionRoles = Role::kServer | Role::kAdmin | Role::kConsumer;
+
 inline constexpr Method<pb::ListInodesRequest, pb::ListInodesResponse> kListInodes{
-    {380, "ListInodes", Role::kServer | Role::kAdmin}};
+    {380, "ListInodes", kInspectionRoles}};
 inline constexpr Method<pb::DumpInodeRequest, pb::InodeDump> kDumpInode{
-    {381, "DumpInode", Role::kServer | Role::kAdmin}};
+    {381, "DumpInode", kInspectionRoles}};
 
 }  // namespace epochfs

@@ -11,10 +11,11 @@ namespace {
 constexpr int kPageSize = 2048;
 
 Result<pb::InodeDump> ReadDump(Transaction& transaction, const pb::StoredInode& inode,
-                               uint64_t cursor) {
+                               uint64_t cursor, Role role) {
   pb::InodeDump dump;
   *dump.mutable_attributes() = inode.attributes();
   dump.set_entry_count(inode.entry_count());
+  dump.set_symlink_target(inode.symlink_target());
   if (S_ISDIR(inode.attributes().mode())) {
     const auto add_entry = [&](const EntryView& entry) {
       *dump.add_entries() = MakeDirectoryEntry(entry);
@@ -25,6 +26,7 @@ Result<pb::InodeDump> ReadDump(Transaction& transaction, const pb::StoredInode& 
     if (!is_end) dump.set_next_cursor(dump.entries().rbegin()->cookie());
     return dump;
   }
+  if (role == Role::kConsumer) return dump;
   RETURN_IF_ERROR(VisitExtents(transaction, inode.content(), cursor, [&](const pb::Extent& extent) {
     *dump.add_extents() = extent;
     if (dump.extents_size() < kPageSize) return true;
@@ -51,12 +53,12 @@ Task<Result<pb::ListInodesResponse>> InspectionService::ListInodes(CallContext& 
   co_return response;
 }
 
-Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& /*call*/,
+Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& call,
                                                          pb::DumpInodeRequest& request) {
   pb::InodeDump dump;
   CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, InodeId{request.inode()}));
-    ASSIGN_OR_RETURN(dump, ReadDump(transaction, inode, request.cursor()));
+    ASSIGN_OR_RETURN(dump, ReadDump(transaction, inode, request.cursor(), call.role));
     return {};
   }));
   co_return dump;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "indexer/index_changes.h"
+
+namespace SQLite {  // NOLINT(readability-identifier-naming)
+class Database;
+}
+
+namespace epochfs {
+
+// The SQLite file of `epochfs feed index`; docs/feed.md has its schema. Calls block.
+class IndexDatabase {
+ public:
+  // Creates the tables in a new or empty file. Refuses any other database, and the index of another
+  // consumer.
+  static Result<std::shared_ptr<IndexDatabase>> Open(const std::string& path,
+                                                     const std::string& consumer_name);
+  ~IndexDatabase();
+
+  // Indexed by shard. Empty before the first commit.
+  const std::vector<ShardProgress>& progress() const { return progress_; }
+
+  // Stores both arguments atomically and durably. Fails with kBusy if another process has committed
+  // since this one opened the file.
+  Status Commit(const IndexChanges& changes, const std::vector<ShardProgress>& progress);
+
+ private:
+  explicit IndexDatabase(const std::string& path);
+
+  Status Load(const std::string& consumer_name);
+  void WriteInodes(const IndexChanges& changes);
+  void WriteEntries(const IndexChanges& changes);
+
+  std::unique_ptr<SQLite::Database> database_;
+  int64_t commit_count_ = 0;
+  std::vector<ShardProgress> progress_;
+};
+
+}  // namespace epochfs
