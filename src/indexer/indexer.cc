@@ -168,6 +168,7 @@ Task<Status> Indexer::AcknowledgeCursors(std::vector<uint64_t>& acknowledged_rec
     co_return co_await client_.Acknowledge(options_.consumer_name, ShardId{index}, record);
   };
   std::vector<Task<Status>> calls;
+  calls.reserve(progress_.size());
   for (uint32_t index = 0; index < progress_.size(); ++index) {
     calls.push_back(acknowledge_shard(index));
   }
