@@ -27,8 +27,10 @@ run_as_root apt-get -qq update
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600 \
   install --no-install-recommends "${missing_packages[@]}"
 
-# The package starts a system-wide etcd service, but EpochFS runs its own members.
-if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
-  run_as_root invoke-rc.d etcd stop
-  run_as_root update-rc.d etcd disable
-fi
+# These packages start system-wide services, but EpochFS and its tests run their own processes.
+for package in "${missing_packages[@]}"; do
+  if [[ $package == etcd-server || $package == prometheus ]]; then
+    run_as_root invoke-rc.d "${package%-server}" stop
+    run_as_root update-rc.d "${package%-server}" disable
+  fi
+done
