@@ -37,9 +37,9 @@ def prometheus_url(cluster: Cluster, tmp_path: Path) -> Iterator[str]:
             server.kill()
 
 
-def run_query(prometheus_url: str, expression: str) -> Any:
+def run_query(prometheus_url: str, expression: str) -> list[Any]:
     response = fetch_url(f"{prometheus_url}/query?query={urllib.parse.quote(expression)}")
-    return json.loads(response)["data"]["result"]
+    return list(json.loads(response)["data"]["result"])
 
 
 def test_panels_have_data_and_faults_raise_alerts(cluster: Cluster, prometheus_url: str) -> None:
