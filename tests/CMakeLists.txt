@@ -30,4 +30,7 @@ file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
 add_executable(simulation_test ${simulation_sources}
   unit/namespace/namespace_fixture.cc unit/namespace/path_operation.cc)
 target_link_libraries(simulation_test PRIVATE epochfs_test_support GTest::gmock_main)
+if(NOT EPOCHFS_SANITIZERS)
+  target_link_libraries(simulation_test PRIVATE mimalloc)
+endif()
 add_test(NAME simulation_test COMMAND simulation_test)

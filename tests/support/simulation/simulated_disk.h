@@ -24,6 +24,7 @@ class SimulatedDisk final : public Disk {
  public:
   // Entries by normalized path. A directory's value is null.
   using Snapshot = std::map<std::string, std::shared_ptr<SimulatedFile>>;
+  static constexpr DurationRange kDefaultLatency{20us, 400us};
 
   SimulatedDisk(SimulatedProcess& process, RandomSource& random)
       : process_(process), random_(random) {}
@@ -70,7 +71,7 @@ class SimulatedDisk final : public Disk {
 
   SimulatedProcess& process_;
   RandomSource& random_;
-  DurationRange latency_{20us, 400us};
+  DurationRange latency_ = kDefaultLatency;
   DiskFaults faults_;
   Snapshot entries_;
 };

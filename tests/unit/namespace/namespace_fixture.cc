@@ -6,7 +6,6 @@
 namespace epochfs {
 namespace {
 
-constexpr const char* kConsumerName = "test";
 constexpr int kInterleavingCount = 4;
 
 // The namespace as a feed consumer reproduces it.
@@ -67,7 +66,8 @@ NamespaceSnapshot ReplayFeeds(ShardFeeds feeds, RandomSource& random) {
 
 std::string FormatSnapshot(const NamespaceSnapshot& snapshot) {
   std::string text;
-  for (const auto& [path, attributes] : snapshot) {
+  for (auto [path, attributes] : snapshot) {
+    attributes.clear_content_version();  // Compaction increments it without a feed record.
     text += fmt::format("{:?} {}\n", path, attributes.ShortDebugString());
   }
   return text;
@@ -75,14 +75,15 @@ std::string FormatSnapshot(const NamespaceSnapshot& snapshot) {
 
 }  // namespace
 
-NamespaceFixture::NamespaceFixture(uint32_t shard_count, uint64_t seed, size_t client_count)
-    : simulator_(seed),
-      cluster_(simulator_, {.shard_count = shard_count, .metadata_server_count = shard_count + 1}) {
+NamespaceFixture::NamespaceFixture(const SimulatedClusterOptions& options,
+                                   const ClientOptions& client_options, uint64_t seed,
+                                   size_t client_count)
+    : simulator_(seed), cluster_(simulator_, options) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(feed_, co_await FeedClient::Connect(feed_pool_, cluster_.addresses()));
     CO_ASSERT_OK(co_await feed_->RegisterConsumer(kConsumerName));
   });
-  while (clients_.size() < client_count) clients_.push_back(&cluster_.AddClient());
+  while (clients_.size() < client_count) clients_.push_back(&cluster_.AddClient(client_options));
   ExpectSuccess(
       {MakeDirectory("/a"), MakeDirectory("/b"), MakeDirectory("/c"), MakeDirectory("/d")});
 }
@@ -156,10 +157,9 @@ FsckReport NamespaceFixture::RunFsck(InodeSource* source) {
   return report;
 }
 
-void NamespaceFixture::ExpectConsistency() {
+void NamespaceFixture::ExpectConsistency(const ShardFeeds& feeds) {
   EXPECT_EQ(RunFsck().problems, std::vector<std::string>());
   const std::string expected = FormatSnapshot(TakeSnapshot());
-  const ShardFeeds feeds = ReadFeeds();
   for (int count = 0; count < kInterleavingCount; ++count) {
     ASSERT_EQ(FormatSnapshot(ReplayFeeds(feeds, simulator_.random())), expected);
   }

@@ -19,7 +19,13 @@ using ShardFeeds = std::vector<std::deque<pb::FeedRecord>>;
 // every test also checks that cached state is revoked.
 class NamespaceFixture {
  public:
-  explicit NamespaceFixture(uint32_t shard_count, uint64_t seed = 1, size_t client_count = 2);
+  static constexpr const char* kConsumerName = "test";  // Registered before the first mutation.
+
+  explicit NamespaceFixture(uint32_t shard_count, uint64_t seed = 1, size_t client_count = 2)
+      : NamespaceFixture({.shard_count = shard_count, .metadata_server_count = shard_count + 1}, {},
+                         seed, client_count) {}
+  NamespaceFixture(const SimulatedClusterOptions& options, const ClientOptions& client_options,
+                   uint64_t seed, size_t client_count);
 
   // Returns 0 or an errno.
   int Execute(const PathOperation& operation, const Credentials& caller = {});
@@ -32,12 +38,14 @@ class NamespaceFixture {
   FsckReport RunFsck(InodeSource* source = nullptr);
   // Expects that fsck finds nothing, and that the feeds reproduce the namespace in several random
   // interleavings.
-  void ExpectConsistency();
+  void ExpectConsistency() { ExpectConsistency(ReadFeeds()); }
+  void ExpectConsistency(const ShardFeeds& feeds);
 
   Simulator& simulator() { return simulator_; }
   SimulatedCluster& cluster() { return cluster_; }
   const std::vector<Client*>& clients() const { return clients_; }
   Client& DrawClient() { return *clients_[simulator_.random().DrawInteger(clients_.size())]; }
+  FeedClient& feed_client() { return *feed_; }
   InodeSource& inode_source() { return inode_source_; }
 
  private:

@@ -1,0 +1,148 @@
+#include "simulation/cluster_simulation.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kClientCount = 3;
+constexpr int kTasksPerClient = 3;
+constexpr int kRoundCount = 4;
+constexpr int kStepsPerTask = 12;
+
+SimulatedClusterOptions MakeClusterOptions(uint64_t seed) {
+  const auto shard_count = static_cast<uint32_t>(1 + (seed % 3));
+  SimulatedClusterOptions options{.shard_count = shard_count,
+                                  .metadata_server_count = shard_count + 1};
+  if (seed % 2 == 0) options.metadata.max_checkpoint_interval_bytes = 64 * kKiB;
+  if (seed % 4 == 0) options.metadata.memory_budget_bytes = 1 * kMiB;
+  return options;
+}
+
+ClientOptions MakeClientOptions(uint64_t seed) {
+  if (seed % 5 != 0) return {};
+  return {.data_cache_bytes = 64 * kKiB, .max_grant_count = 8};
+}
+
+}  // namespace
+
+ClusterSimulation::ClusterSimulation(uint64_t seed)
+    : client_options_(MakeClientOptions(seed)),
+      fixture_(MakeClusterOptions(seed), client_options_, seed, kClientCount) {
+  AddContentWorkloads({simulator_, feed_}, workloads_);
+  AddNamespaceWorkloads({simulator_, feed_}, workloads_);
+  simulator_.AddAuditObserver(std::bind_front(&ClusterSimulation::CheckAuditEvent, this));
+  simulator_.AddTracePointObserver([this](SimulatedProcess& process, std::string_view name) {
+    if (name == "client.evicted") ++eviction_counts_[&process];
+  });
+}
+
+Simulator::TracePointCounts ClusterSimulation::RunScenario() {
+  for (const auto& workload : workloads_) {
+    EXPECT_OK(simulator_.Run(workload->CreateFiles(fixture_.DrawClient())));
+  }
+  for (int round = 0; round < kRoundCount; ++round) {
+    simulator_.Run(RunRound(cluster_.AddClient(client_options_)));
+  }
+  ExpectLiveness();
+  fixture_.ExpectConsistency(feed_.VerifyFeeds());
+  ExpectSpaceReclamation();
+  return simulator_.trace_point_counts();
+}
+
+void ClusterSimulation::CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event) {
+  if (event.type == AuditEventType::kGrantUsed) {
+    EXPECT_GE(event.epoch, event.barrier_epoch) << "process=" << process.name();
+  } else if (event.type == AuditEventType::kGrantReleased) {
+    EXPECT_NE(event.epoch, Epoch{}) << "instance_id=" << ToInteger(event.instance_id);
+  } else if (event.type == AuditEventType::kGrantIssued) {
+    Epoch& barrier_epoch = barrier_epochs_[event.object_id];
+    // A server at an older epoch may have been replaced, and then never sends its grant.
+    if (event.epoch < barrier_epoch) return;
+    EXPECT_GE(event.barrier_epoch, barrier_epoch) << "inode=" << event.object_id;
+    barrier_epoch = event.barrier_epoch;
+  }
+}
+
+Task<> ClusterSimulation::RunRound(Client& crashing_client) {
+  TaskScope tasks;
+  for (Client* client : fixture_.clients()) {
+    for (int index = 0; index < kTasksPerClient; ++index) tasks.Spawn(RunSteps(*client));
+  }
+  tasks.Spawn(RunStepsUntilCrash(crashing_client));
+  if (random_.DrawInteger(4) == 0) {
+    tasks.Spawn(faults_.InjectStorageLoss());
+  } else {
+    for (uint64_t fault_count = 1 + random_.DrawInteger(3); fault_count > 0; --fault_count) {
+      const Duration max_delay = random_.DrawInteger(4) == 0 ? 3s : Duration(20ms);
+      co_await simulator_.driver().Sleep(random_.DrawDuration({0s, max_delay}));
+      tasks.Spawn(faults_.InjectTransientFault());
+    }
+  }
+  co_await tasks.Join();
+}
+
+Task<> ClusterSimulation::RunSteps(Client& client) {
+  for (int step = 0; step < kStepsPerTask; ++step) {
+    Workload& workload = *workloads_[random_.DrawInteger(workloads_.size())];
+    co_await CheckOutcome(client, workload.RunStep(client));
+    // Spreads the steps over the recovery as well as the start of a fault.
+    if (random_.DrawInteger(8) == 0) {
+      co_await simulator_.driver().Sleep(random_.DrawDuration({0s, 2s}));
+    }
+  }
+}
+
+Task<> ClusterSimulation::RunStepsUntilCrash(Client& client) {
+  // In the other rounds, no operation waits for the lease of a dead client.
+  if (random_.DrawInteger(3) == 0) {
+    TaskScope tasks;
+    for (int index = 0; index < kTasksPerClient; ++index) tasks.Spawn(RunSteps(client));
+    const Duration max_delay = random_.DrawInteger(4) == 0 ? 3s : Duration(50ms);
+    co_await simulator_.driver().Sleep(random_.DrawDuration({0s, max_delay}));
+    simulator_.driver().ReachTracePoint("fault.client_crash");
+    cluster_.GetClientProcess(client).CutPower();
+  }
+  cluster_.CrashClient(client);
+}
+
+// Permits kIo if `client` was evicted during `operation`, and kNoSpace after a space fault.
+Task<> ClusterSimulation::CheckOutcome(Client& client, Task<Status> operation) {
+  const uint64_t& eviction_count = eviction_counts_[&cluster_.GetClientProcess(client)];
+  const uint64_t initial_eviction_count = eviction_count;
+  const Status status = co_await operation;
+  if (eviction_count > initial_eviction_count && HasErrorCode(status, ErrorCode::kIo)) co_return;
+  if (faults_.has_limited_space() && !is_healed_ && HasErrorCode(status, ErrorCode::kNoSpace)) {
+    co_return;
+  }
+  EXPECT_OK(status);
+}
+
+void ClusterSimulation::ExpectLiveness() {
+  EXPECT_TRUE(cluster_.RunUntilHealthy());
+  EXPECT_TRUE(simulator_.Run(cluster_.WaitUntilShardsServe()));
+  is_healed_ = true;
+  for (const auto& workload : workloads_) {
+    Client& writer = fixture_.DrawClient();
+    simulator_.Run(CheckOutcome(writer, workload->RunStep(writer)));
+    for (Client* client : fixture_.clients()) {
+      simulator_.Run(CheckOutcome(*client, workload->VerifyState(*client)));
+    }
+  }
+  fixture_.TakeSnapshot();  // Waits for the recovery of the files that dead clients were writing.
+}
+
+void ClusterSimulation::ExpectSpaceReclamation() {
+  for (const auto& [path, attributes] : fixture_.TakeSnapshot()) {
+    if (S_ISREG(attributes.mode())) fixture_.ExpectSuccess({UnlinkPath(path)});
+  }
+  SCOPED_TRACE("waiting for used_bytes=0 in the data pool");
+  simulator_.Run([&]() -> Task<> {
+    while (true) {
+      CO_ASSERT_OK_AND_ASSIGN(const auto usage,
+                              co_await cluster_.client().Call(kGetSpaceUsage, {}));
+      if (usage.used_bytes() == 0) co_return;
+      co_await simulator_.driver().Sleep(1s);
+    }
+  });
+}
+
+}  // namespace epochfs

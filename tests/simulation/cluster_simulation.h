@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/fault_injector.h"
+#include "simulation/workload.h"
+
+namespace epochfs {
+
+// Runs every workload on a whole cluster under faults, then checks liveness, fsck and the feeds.
+// The seed also selects the shard count, the cache sizes and the checkpoint interval.
+class ClusterSimulation {
+ public:
+  explicit ClusterSimulation(uint64_t seed);
+
+  // Returns how often each trace point was reached.
+  Simulator::TracePointCounts RunScenario();
+
+ private:
+  void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
+  Task<> RunRound(Client& crashing_client);
+  Task<> RunSteps(Client& client);
+  Task<> RunStepsUntilCrash(Client& client);
+  Task<> CheckOutcome(Client& client, Task<Status> operation);
+  void ExpectLiveness();
+  void ExpectSpaceReclamation();
+
+  ClientOptions client_options_;
+  NamespaceFixture fixture_;
+  Simulator& simulator_ = fixture_.simulator();
+  SimulatedCluster& cluster_ = fixture_.cluster();
+  RandomSource& random_ = simulator_.random();
+  FeedVerifier feed_{fixture_};
+  FaultInjector faults_{cluster_, fixture_.clients(), feed_.process()};
+  Workloads workloads_;
+  bool is_healed_ = false;
+  std::map<const SimulatedProcess*, uint64_t> eviction_counts_;
+  std::map<uint64_t, Epoch> barrier_epochs_;  // The highest that was granted, by inode.
+};
+
+}  // namespace epochfs

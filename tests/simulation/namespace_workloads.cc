@@ -1,0 +1,144 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include <set>
+
+#include "simulation/workload.h"
+#include "support/client_files.h"
+
+namespace epochfs {
+namespace {
+
+// Creates, links, renames and unlinks a file with unique names, then reads it through an open
+// handle. A request that is applied twice fails with kAlreadyExists or kNotFound.
+class FileLifecycleWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+  Task<Status> RunStep(Client& client) override {
+    const uint64_t value = ++last_value_;
+    const Entry created = DrawEntry("created", value);
+    const Entry linked = DrawEntry("linked", value);
+    const Entry renamed = DrawEntry("renamed", value);
+    CO_ASSIGN_OR_RETURN(const FileHandle file,
+                        co_await feed_.ExpectRecord(
+                            pb::FeedRecord::CREATE, created.name,
+                            OpenFileHandle(client, created.path, O_RDWR | O_CREAT | O_EXCL)));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+    CO_RETURN_IF_ERROR(co_await client.Write(file, 0, Bytes::FromString(EncodeRecord(value))));
+    CO_RETURN_IF_ERROR(co_await feed_.ExpectRecord(
+        pb::FeedRecord::LINK, linked.name,
+        ExecuteOperation(client, GetSuperuser(), LinkPath(created.path, linked.path))));
+    CO_RETURN_IF_ERROR(co_await feed_.ExpectRecord(pb::FeedRecord::RENAME, created.name,
+                                                   RenamePath(client, created.path, renamed.path)));
+    EXPECT_FALSE(co_await StatPath(client, created.path)) << "path=" << created.path;
+    for (uint32_t link_count = 2; const Entry& entry : {renamed, linked}) {
+      CO_ASSIGN_OR_RETURN(const auto attributes, co_await StatPath(client, entry.path));
+      EXPECT_EQ(attributes.link_count(), link_count--) << "path=" << entry.path;
+      EXPECT_EQ(attributes.size(), kRecordSize) << "path=" << entry.path;
+      CO_RETURN_IF_ERROR(co_await feed_.ExpectRecord(pb::FeedRecord::UNLINK, entry.name,
+                                                     UnlinkPath(client, entry.path)));
+    }
+    co_await SleepOccasionally();
+    CO_ASSIGN_OR_RETURN(const std::string content, co_await ReadFile(client, file));
+    EXPECT_EQ(DecodeRecord(content), value);
+    co_return {};
+  }
+
+ private:
+  struct Entry {
+    std::string name;
+    std::string path;
+  };
+
+  Entry DrawEntry(std::string_view prefix, uint64_t value) {
+    const std::string name = fmt::format("{}-{}", prefix, value);
+    return {.name = name, .path = fmt::format("{}/{}", DrawDirectory(), name)};
+  }
+
+  uint64_t last_value_ = 0;
+};
+
+// Conflicting operations on a few names across shards. fsck and the feed replay check the result.
+class NamespaceWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+  Task<Status> RunStep(Client& client) override {
+    const std::array operations = {MakeDirectory(DrawPath()),
+                                   MakeDirectory(DrawPath()),
+                                   MakeFile(DrawPath()),
+                                   LinkPath(DrawPath(), DrawPath()),
+                                   RenamePath(DrawPath(), DrawPath()),
+                                   RenamePath(DrawPath(), DrawPath()),
+                                   UnlinkPath(DrawPath()),
+                                   RemoveDirectory(DrawPath()),
+                                   SetAttributes(DrawPath(), "is_mtime_now: true")};
+    using enum ErrorCode;
+    const std::set conflict_codes = {kNotFound, kAlreadyExists, kNotDirectory,    kIsDirectory,
+                                     kNotEmpty, kNotPermitted,  kInvalidArgument, kStale};
+    for (int count = 0; count < 4; ++count) {
+      const PathOperation& operation = operations[random_.DrawInteger(operations.size())];
+      const Status status = co_await ExecuteOperation(client, GetSuperuser(), operation);
+      if (!status && !conflict_codes.contains(status.error().code)) co_return status;
+    }
+    co_return {};
+  }
+
+ private:
+  std::string DrawPath() {
+    std::string path = DrawDirectory() + "/x";
+    while (random_.DrawInteger(3) == 0) path += "/x";
+    return path;
+  }
+};
+
+// Critical sections under an exclusive lock must not overlap, unless their client was evicted.
+class LockWorkload final : public Workload {
+ public:
+  explicit LockWorkload(Context context) : Workload(context), path_(DrawDirectory() + "/lock") {}
+
+  Task<Status> CreateFiles(Client& client) override { return WriteFile(client, path_, ""); }
+
+  Task<Status> RunStep(Client& client) override {
+    CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path_, O_RDWR));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+    pb::FileLock lock;
+    lock.set_type(pb::FileLock::EXCLUSIVE);
+    lock.set_owner(++last_owner_);
+    lock.set_end(1);
+    Status status = co_await client.SetLock(file, lock);
+    while (HasErrorCode(status, ErrorCode::kWouldBlock)) {
+      CO_RETURN_IF_ERROR(co_await client.WaitForLock(file, lock));
+      status = co_await client.SetLock(file, lock);
+    }
+    CO_RETURN_IF_ERROR(status);
+    const Duration start_time = simulator_.elapsed();
+    co_await simulator_.driver().Sleep(5ms);
+    co_await SleepOccasionally();
+    const Duration end_time = simulator_.elapsed();
+    lock.set_type(pb::FileLock::UNLOCK);
+    CO_RETURN_IF_ERROR(co_await client.SetLock(file, lock));
+    for (const auto& [other_start_time, other_end_time] : critical_sections_) {
+      EXPECT_TRUE(end_time <= other_start_time || other_end_time <= start_time)
+          << "owner=" << lock.owner();
+    }
+    critical_sections_.emplace_back(start_time, end_time);
+    co_return {};
+  }
+
+ private:
+  std::string path_;
+  uint64_t last_owner_ = 0;
+  std::vector<std::pair<Duration, Duration>> critical_sections_;
+};
+
+}  // namespace
+
+void AddNamespaceWorkloads(Workload::Context context, Workloads& workloads) {
+  workloads.push_back(std::make_unique<FileLifecycleWorkload>(context));
+  workloads.push_back(std::make_unique<NamespaceWorkload>(context));
+  workloads.push_back(std::make_unique<LockWorkload>(context));
+}
+
+}  // namespace epochfs
