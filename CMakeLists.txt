@@ -41,6 +41,7 @@ pkg_check_modules(libzstd REQUIRED IMPORTED_TARGET libzstd)
 add_subdirectory(proto)
 add_subdirectory(src)
 add_subdirectory(bench)
+add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)

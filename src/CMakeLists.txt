@@ -57,7 +57,7 @@ endif()
 # libepochfs.so exports only the functions of include/epochfs/epochfs.h.
 file(GLOB c_api_sources CONFIGURE_DEPENDS c_api/*.cc)
 add_library(epochfs_shared SHARED ${c_api_sources})
-target_include_directories(epochfs_shared PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(epochfs_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(epochfs_shared PRIVATE epochfs_client epochfs_config epochfs_feed)
 target_link_options(epochfs_shared PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c_api/exports.map)

@@ -1,6 +1,7 @@
 // `epochfs cluster`: creates a cluster directory and manages the processes on this host.
 #include <nlohmann/json.hpp>
 
+#include "base/host_name.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/readiness.h"
@@ -113,6 +114,15 @@ Status RunPs(const ClusterArguments& arguments) {
   return {};
 }
 
+Status RunUnits(const ClusterArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(arguments.directory));
+  ASSIGN_OR_RETURN(
+      const auto nodes,
+      SelectHostNodes(config, arguments.host.empty() ? GetHostName() : arguments.host));
+  for (const NodeConfig& node : nodes) fmt::print("epochfs@{}.service\n", node.name);
+  return {};
+}
+
 Task<Status> RunStart(SystemRuntime& runtime, const ClusterArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(arguments.directory));
   CO_ASSIGN_OR_RETURN(const auto nodes, SelectNamedNodes(config, arguments.node_names));
@@ -210,6 +220,12 @@ void AddClusterCommand(Command root) {
   init.AddOption("--inventory", &SetClusterHandler(init, RunInit).inventory_path,
                  "A TOML file with a [[host]] table per host or range of hosts")
       .SetRequired();
+
+  Command units =
+      cluster.AddCommand("units", "Print the systemd units of a host's nodes",
+                         "systemctl enable --now $(epochfs cluster units /etc/epochfs)");
+  units.AddOption("--host", &SetClusterHandler(units, RunUnits).host,
+                  "The host's name in the inventory (default: this machine's name)");
 
   const Command wait = cluster.AddCommand(
       "wait", "Wait until the nodes of every host have joined and the cluster accepts writes",

@@ -15,6 +15,7 @@ namespace epochfs {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr int kBlocklistedExitCode = 3;  // packaging/epochfs@.service does not restart after it.
 
 // Parses a non-negative decimal number. CLI11's own conversion wraps "-1" to the largest unsigned
 // value and reads "010" as octal, either of which would name the wrong record or instance.
@@ -166,7 +167,7 @@ int Command::RunProgram(int argc, const char* const* argv, void (*add_commands)(
   if (status) status = FlushStandardOutput();
   if (status) return EXIT_SUCCESS;
   fmt::print(stderr, "epochfs: {}\n", status.error().message);
-  return EXIT_FAILURE;
+  return HasErrorCode(status, ErrorCode::kBlocklisted) ? kBlocklistedExitCode : EXIT_FAILURE;
 }
 
 }  // namespace epochfs

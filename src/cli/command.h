@@ -93,7 +93,7 @@ class Command {
   }
 
   // Calls `add_commands` with the root command, parses `argv`, runs the selected handler, and
-  // returns the exit code: 0, 1 if the handler failed, or 2 for a usage error.
+  // returns the exit code: 0, 1 if the handler failed, 2 for a usage error, or 3 for kBlocklisted.
   static int RunProgram(int argc, const char* const* argv, void (*add_commands)(Command root));
 
  private:

@@ -38,17 +38,18 @@ Result<NodeConfig> SelectNode(const ClusterConfig& config, const ServeArguments&
   const std::string host_name = GetHostName();
   std::vector<NodeConfig> nodes = config.nodes;
   std::erase_if(nodes, [&](const NodeConfig& node) {
-    return GetNodeRoleName(node.role) != arguments.role ||
+    return (!arguments.role.empty() && GetNodeRoleName(node.role) != arguments.role) ||
            (arguments.node_name.empty() ? node.host != host_name
                                         : node.name != arguments.node_name);
   });
   if (nodes.size() == 1) return nodes.front();
+  const std::string kind = arguments.role.empty() ? "node" : arguments.role + " node";
   if (!arguments.node_name.empty()) {
-    return MakeError(ErrorCode::kNotFound, "{} has no {} node named {:?}", config.path,
-                     arguments.role, arguments.node_name);
+    return MakeError(ErrorCode::kNotFound, "{} has no {} named {:?}", config.path, kind,
+                     arguments.node_name);
   }
-  return MakeError(ErrorCode::kInvalidArgument, "--name is required: {} has {} {} nodes on host {}",
-                   config.path, nodes.size(), arguments.role, host_name);
+  return MakeError(ErrorCode::kInvalidArgument, "--name is required: {} has {} {}s on host {}",
+                   config.path, nodes.size(), kind, host_name);
 }
 
 // Keeps a second process out of `data_directory`. The lock survives the execution of etcd.
@@ -131,9 +132,8 @@ void AddServeCommand(Command root) {
       root.AddCommand("serve", "Run one node in the foreground, until SIGINT or SIGTERM",
                       "epochfs serve storage --name storage-0 --config /etc/epochfs/epochfs.toml");
   ServeArguments& arguments = serve.SetHandler(RunServe);
-  serve.AddOption("ROLE", &arguments.role, "The node's role")
-      .SetChoices({kNodeRoleNames.begin(), kNodeRoleNames.end()})
-      .SetRequired();
+  serve.AddOption("ROLE", &arguments.role, "The node's role; optional with --name")
+      .SetChoices({kNodeRoleNames.begin(), kNodeRoleNames.end()});
   serve.AddOption("--name", &arguments.node_name,
                   "The node's name (default: this host's only node of the role)");
   serve.AddConfigOption(&arguments.config_path);
