@@ -23,7 +23,8 @@ constexpr int kFormatVersion = 2;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, file_count, byte_count, seconds, server_cpu_seconds,
                                    latency)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, error_count, verify_failure_count, messages)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, error_count, no_space_count, verify_failure_count,
+                                   messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskHistory, started_count, failed_sequences)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, client_count, write, read, failures, task_histories)
 
@@ -37,6 +38,7 @@ void PhaseResult::Merge(const PhaseResult& other) {
 
 bool Failures::Check(const Status& status) {
   if (status) return true;
+  if (status.error().code == ErrorCode::kNoSpace) ++no_space_count;
   uint64_t& count = status.error().code == ErrorCode::kCorrupt ? verify_failure_count : error_count;
   if (++count <= kMaxMessageCountPerKind) messages.push_back(status.error().message);
   return false;
@@ -44,6 +46,7 @@ bool Failures::Check(const Status& status) {
 
 void Failures::Merge(const Failures& other) {
   error_count += other.error_count;
+  no_space_count += other.no_space_count;
   verify_failure_count += other.verify_failure_count;
   messages.insert(messages.end(), other.messages.begin(), other.messages.end());
 }

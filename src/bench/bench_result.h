@@ -29,6 +29,7 @@ struct Failures {
   bool empty() const { return error_count + verify_failure_count == 0; }
 
   uint64_t error_count = 0;
+  uint64_t no_space_count = 0;  // The errors that were ENOSPC.
   uint64_t verify_failure_count = 0;
   std::vector<std::string> messages;  // The first few of each kind.
 };

@@ -11,6 +11,10 @@
 #include "base/result.h"
 #include "runtime/task.h"
 
+namespace epochfs {
+class Client;
+}  // namespace epochfs
+
 namespace epochfs::bench {
 
 // An open file. Destroying it closes it and ignores an error.
@@ -41,6 +45,8 @@ class FileSystem {
   // Passes each name except "." and ".." to `visit_name`.
   virtual Task<Status> ListDirectory(const std::string& path, const NameVisitor& visit_name) = 0;
   virtual Task<Status> RemoveDirectory(const std::string& path) = 0;
+  // Returns nullptr for a mount.
+  virtual Client* GetLibraryClient() { return nullptr; }
 };
 
 }  // namespace epochfs::bench

@@ -93,6 +93,8 @@ class LibraryFileSystem final : public FileSystem {
     co_return co_await client_.RemoveDirectory(caller_, entry.parent, entry.name);
   }
 
+  Client* GetLibraryClient() override { return &client_; }
+
  private:
   Task<Result<std::unique_ptr<File>>> OpenFile(const std::string& path, int flags) {
     CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await OpenPath(client_, caller_, path, flags));

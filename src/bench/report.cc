@@ -61,13 +61,6 @@ std::string FormatPhase(std::string_view name, const PhaseResult& phase, std::st
       FormatLatency(phase.latency));
 }
 
-Json DescribeLatency(const Histogram& histogram) {
-  return {{"p50_ms", GetQuantileMs(histogram, 0.5)},
-          {"p99_ms", GetQuantileMs(histogram, 0.99)},
-          {"p999_ms", GetQuantileMs(histogram, 0.999)},
-          {"max_ms", GetQuantileMs(histogram, 1)}};
-}
-
 Json DescribePhase(const PhaseResult& phase) {
   Json value = {{"files_per_s", GetRate(phase.file_count, phase.seconds)},
                 {"mib_per_s", GetRate(phase.byte_count, phase.seconds) / kMiB},
@@ -95,6 +88,13 @@ Json DescribeParameters(const BenchOptions& options) {
 }
 
 }  // namespace
+
+Json DescribeLatency(const Histogram& histogram) {
+  return {{"p50_ms", GetQuantileMs(histogram, 0.5)},
+          {"p99_ms", GetQuantileMs(histogram, 0.99)},
+          {"p999_ms", GetQuantileMs(histogram, 0.999)},
+          {"max_ms", GetQuantileMs(histogram, 1)}};
+}
 
 std::string FormatTextReport(const BenchOptions& options, const BenchResult& result) {
   const BenchCase& bench_case = options.bench_case;
@@ -126,6 +126,7 @@ std::string FormatJsonReport(const BenchOptions& options, const BenchResult& res
   report["max_ms"] =
       std::max(GetQuantileMs(total.write.latency, 1), GetQuantileMs(total.read.latency, 1));
   report.update({{"error_count", failures.error_count},
+                 {"no_space_count", failures.no_space_count},
                  {"verify_failure_count", failures.verify_failure_count},
                  {"client_count", total.client_count},
                  {"epochs_per_minute", result.epochs_per_minute},

@@ -38,16 +38,22 @@ class Node:
 
 
 class Cluster:
-    """A cluster under `directory`. `close` ends every process that it started."""
+    """A cluster under `directory`. `close` ends every process that it started.
 
-    def __init__(self, directory: Path) -> None:
+    With `client_directory`, which gets the clients' logs and mount points, `close` leaves the nodes
+    running.
+    """
+
+    def __init__(self, directory: Path, client_directory: Path | None = None) -> None:
         self.directory = directory
         self.config_path = directory / "epochfs.toml"
         self.key_directory = directory / "keys"
-        self.log_directory = directory / "logs"
+        self.client_directory = client_directory or directory
+        self.log_directory = self.client_directory / "logs"
         self._process_count = 0
         self._cleanup = ExitStack()
-        self._cleanup.callback(DeferredCommand(EPOCHFS, "cluster", "down", directory).run)
+        if client_directory is None:
+            self._cleanup.callback(DeferredCommand(EPOCHFS, "cluster", "down", directory).run)
 
     def close(self) -> None:
         self._cleanup.close()
@@ -82,7 +88,7 @@ class Cluster:
 
     def mount(self, *options: Argument, environment: Environment | None = None) -> Mount:
         """Mount a new client on a new directory."""
-        path = self.directory / f"mount-{self._process_count + 1}"
+        path = self.client_directory / f"mount-{self._process_count + 1}"
         path.mkdir()
         mount = Mount(path, self.spawn("mount", path, *options, environment=environment))
         self._cleanup.callback(mount.kill)

@@ -1,0 +1,69 @@
+"""Fault schedules. Every host computes the same schedule and applies it to its own nodes."""
+
+import random
+import time
+from collections.abc import Iterator
+
+from harness import Node, wait_until
+from scale.host import Host
+
+STORAGE_RESTART_INTERVAL_S = 12
+FULL_FLAG_INTERVAL_S = 20  # Each interval has two changes of the flag.
+RANDOM_FAULT_INTERVAL_S = 15
+MAX_RANDOM_FAULT_DURATION_S = 10
+
+
+def schedule_events(host: Host, interval_s: float) -> Iterator[None]:
+    """Yield every `interval_s` during the measured window."""
+    for index in range(int(host.options.seconds / interval_s)):
+        host.sleep_until(host.options.warmup + (index + 0.5) * interval_s)
+        yield
+
+
+def restart_storage_nodes(host: Host) -> None:
+    generator = random.Random(host.options.seed)
+    nodes = [node for node in host.all_nodes if node.role == "storage"]
+    for _ in schedule_events(host, STORAGE_RESTART_INTERVAL_S):
+        if host.is_local(node := generator.choice(nodes)):
+            host.cluster.restart_nodes(node.name)
+            host.report.setdefault("faults", []).append(f"restart {node.name}")
+
+
+def is_data_pool_full(host: Host) -> bool:
+    pools = host.cluster.get_status()["pools"]
+    return any(pool["full"] for pool in pools if pool["name"] == "data")
+
+
+def toggle_full_flag(host: Host) -> None:
+    for _ in schedule_events(host, FULL_FLAG_INTERVAL_S):
+        try:
+            host.cluster.run("pool", "set-quota", "data", "1")
+            wait_until(lambda: is_data_pool_full(host), "the data pool is full")
+        finally:
+            host.cluster.run("pool", "set-quota", "data", "none")
+        host.report.setdefault("faults", []).append("set and clear the full flag")
+
+
+def apply_fault(host: Host, node: Node, kind: str, duration_s: float) -> None:
+    if kind == "pause":
+        host.cluster.pause_nodes(node.name)
+        time.sleep(duration_s)
+        host.cluster.resume_nodes(node.name)
+        return
+    host.cluster.kill_nodes(node.name)
+    if kind == "erase":
+        host.cluster.erase_nodes(node.name)
+    time.sleep(duration_s)
+    host.cluster.start_nodes(node.name)
+
+
+def inject_random_faults(host: Host) -> None:
+    generator = random.Random(host.options.seed)
+    for _ in schedule_events(host, RANDOM_FAULT_INTERVAL_S):
+        role = generator.choice(("storage", "storage", "metadata", "metadata", "map", "etcd"))
+        node = generator.choice([node for node in host.all_nodes if node.role == role])
+        kind = generator.choice(("kill", "kill", "pause", "pause", "erase"))
+        duration_s = generator.uniform(0, MAX_RANDOM_FAULT_DURATION_S)
+        if host.is_local(node):
+            apply_fault(host, node, kind, duration_s)
+            host.report.setdefault("faults", []).append(f"{kind} {node.name}")

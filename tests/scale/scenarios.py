@@ -1,0 +1,252 @@
+"""Each function is one host's share of a scenario. Its docstring is the scenario's help."""
+
+import os
+import shlex
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import wait_until
+from harness.program import Argument
+from scale import faults
+from scale.host import Host
+from scale.sampling import count_events, sum_metrics
+
+EVICTION_INTERVAL_S = 3
+EPOCHS_PER_MINUTE = 200
+MOUNT_FILES_PER_S = 4  # Of each mount beside the main job.
+CONSUMER_NAMES = ("first", "second", "third")
+RECOVERY_TIMEOUT_S = 3600
+
+
+def run_bench(host: Host, key: str, *arguments: Argument) -> None:
+    options = host.options
+    common: list[Argument] = ["--directory", f"{host.run_name}-{key}", "--json"]
+    common += ["--parts", host.part_count, "--part", host.part_index]
+    common += ["--warmup", options.warmup, "--seconds", options.seconds]
+    host.run_program(key, "epochfs", "bench", *common, *arguments)
+
+
+def run_main_job(host: Host) -> None:
+    """The main job through --clients library clients, and lightly through --mounts mounts."""
+    options = host.options
+    host.sleep_until(0)
+    if options.faults == "churn":
+        host.start_thread(faults.restart_storage_nodes, host)
+    if options.faults == "random":
+        host.start_thread(faults.inject_random_faults, host)
+    if host.is_coordinator and options.faults == "churn":
+        host.start_thread(faults.toggle_full_flag, host)
+    if host.is_coordinator and options.faults in ("churn", "random"):
+        count = int(options.seconds / EVICTION_INTERVAL_S)
+        schedule = ["--delay", options.warmup, "--interval", EVICTION_INTERVAL_S]
+        schedule += ["--clients", count + 20, "--evictions", count]
+        schedule += ["--seconds", options.warmup + options.seconds + 5]
+        host.start_thread(host.run_clients, "evictions", "writers", *schedule)
+    if not host.is_client:
+        host.sleep_until(options.warmup + options.seconds)
+        return
+    if options.mounts > 0:
+        mount_count = max(2, -(-options.mounts // host.part_count))
+        paths = ",".join(str(host.cluster.mount().path) for _ in range(mount_count))
+        rate = MOUNT_FILES_PER_S * mount_count * host.part_count
+        load = ["--mounts", paths, "--rate", rate, "--consumers", 0]
+        host.start_thread(run_bench, host, "mounts", *load)
+    load = ["--clients", options.clients // host.part_count, "--threads", options.threads]
+    load += ["--epochs-per-minute", 0 if options.faults == "none" else EPOCHS_PER_MINUTE]
+    host.start_thread(run_bench, host, "library", *load, *shlex.split(options.bench_options))
+    if host.is_coordinator:
+        host.sleep_until(options.warmup)
+        with count_events(host, "counters", "map", "metadata"):
+            host.sleep_until(options.warmup + options.seconds)
+
+
+def run_map_churn(host: Host) -> None:
+    """200 evictions a minute beside --clients writers in one process, which has one clock."""
+    options = host.options
+    if host.is_coordinator:
+        host.sleep_until(0)
+        interval_s = 60 / EPOCHS_PER_MINUTE
+        count = int((options.seconds + options.warmup) / interval_s)
+        schedule = ["--clients", options.clients + count, "--evictions", count, "--delay", 0]
+        schedule += ["--interval", interval_s, "--seconds", options.warmup + options.seconds + 5]
+        host.start_thread(host.run_clients, "writers", "writers", *schedule)
+        host.sleep_until(options.warmup)
+        with count_events(host, "counters", "map", "metadata"):
+            time.sleep(options.seconds)
+    host.sleep_until(options.warmup + options.seconds)
+
+
+def run_held_grants(host: Host) -> None:
+    """One client's other files while --count of its grants wait for a map."""
+    if host.is_coordinator:
+        host.run_clients("barrier", "barrier", "--grants", host.options.count, "--clients", 2)
+
+
+def run_epoch_flood(host: Host) -> None:
+    """Unthrottled epochs for --seconds with one storage node down, under a light main job."""
+    options = host.options
+    node = next(node for node in host.all_nodes if node.role == "storage")
+    if host.is_local(node):
+        host.start_thread(faults.apply_fault, host, node, "kill", options.warmup + options.seconds)
+    if host.is_client:
+        load = ["--clients", options.clients // host.part_count, "--threads", options.threads]
+        load += ["--rate", 100, "--epochs-per-minute", 1_000_000]
+        host.start_thread(run_bench, host, "library", *load)
+    for _ in faults.schedule_events(host, options.seconds / 10):
+        if host.is_coordinator:
+            metrics = sum_metrics(host.all_nodes, "map")
+            row = {name: metrics[f"cluster_{name}"] for name in ("epoch", "blocklist_ranges")}
+            host.report.setdefault("map", []).append(row)
+    host.sleep_until(options.warmup + options.seconds)
+
+
+def run_full_mark(host: Host) -> None:
+    """Eight writers for each of --clients fill a quota of --count more MiB, after --warmup."""
+    options = host.options
+    if host.is_coordinator:
+        (pool,) = (pool for pool in host.cluster.get_status()["pools"] if pool["name"] == "data")
+        host.cluster.run("pool", "set-quota", "data", pool["used_bytes"] + options.count * 2**20)
+    try:
+        if host.is_client:
+            load = ["--clients", options.clients // host.part_count, "--seconds", options.seconds]
+            load += ["--start-time", options.start_time + options.warmup]
+            host.run_clients("full_mark", "full-mark", *load)
+        host.sleep_until(options.warmup + options.seconds)
+    finally:
+        if host.is_coordinator:
+            host.cluster.run("pool", "set-quota", "data", "none")
+
+
+def run_mount_storm(host: Host) -> None:
+    """--mounts mounts start at once, and each writes a file."""
+    if not host.is_client:
+        return
+
+    def mount_and_write(path: Path) -> float:
+        path.mkdir()
+        host.cluster.run("mount", "-d", path)
+        (path / f"{host.run_name}-{host.part_index}-{path.name}").write_text(path.name)
+        return float(time.time() - host.options.start_time)
+
+    count = host.options.mounts // host.part_count
+    paths = [host.output_directory / f"storm-{index}" for index in range(count)]
+    host.sleep_until(0)
+    try:
+        with ThreadPoolExecutor(max_workers=count) as executor:
+            host.report["mount_storm"] = {"max_s": max(executor.map(mount_and_write, paths))}
+        host.sleep_until(host.options.seconds)
+        for path, other_path in zip(paths, paths[1:] + paths[:1]):
+            file = other_path / f"{host.run_name}-{host.part_index}-{path.name}"
+            assert file.read_text() == path.name, f"{file} has wrong content"
+            file.unlink()
+    finally:
+        for path in filter(os.path.ismount, paths):
+            subprocess.run(["fusermount3", "-u", path])
+            path.rmdir()
+
+
+def run_eviction_storm(host: Host) -> None:
+    """--count of --clients writers are evicted at once."""
+    if host.is_coordinator:
+        load = ["--clients", host.options.clients, "--seconds", host.options.seconds]
+        host.run_clients("writers", "writers", *load, "--evictions", host.options.count)
+
+
+def run_failover_storm(host: Host) -> None:
+    """After --warmup, kill the server of a shard that has sessions of all --clients writers."""
+    options = host.options
+    if host.is_client:
+        load = ["--clients", options.clients // host.part_count]
+        load += ["--seconds", options.warmup + options.seconds]
+        host.start_thread(host.run_clients, "writers", "writers", *load)
+    host.sleep_until(options.warmup - 3)
+    shard = host.cluster.run_json("info", f"{host.run_name}-writers")["shard"]
+    node = host.cluster.get_node(host.cluster.get_status()["shards"][shard]["server"])
+    if host.is_local(node):
+        host.report["session_count"] = sum_metrics([node], "metadata")["metadata_sessions"]
+        host.sleep_until(options.warmup)
+        faults.apply_fault(host, node, "kill", options.seconds / 2)
+
+
+def run_feed_backlog(host: Host) -> None:
+    """Three stopped consumers, while --count files are created, renamed and removed."""
+    options = host.options
+    if host.is_coordinator:
+        for name in CONSUMER_NAMES:
+            host.cluster.run("feed", "register", name)
+    host.sleep_until(0)
+    if options.faults == "random":
+        host.start_thread(faults.inject_random_faults, host)
+    if host.is_client:
+        load = ["--clients", options.clients // host.part_count, "--remove"]
+        load += ["--files", options.count // host.part_count]
+        host.run_clients("populate", "populate", *load, is_shared=False)
+    else:
+        host.sleep_until(options.warmup + options.seconds)
+
+
+def run_feed_catch_up(host: Host) -> None:
+    """The consumers of feed-backlog advance to different positions, and then read the rest."""
+    if not host.is_coordinator:
+        return
+    host.report["metadata"] = {
+        name: value
+        for name, value in sum_metrics(host.all_nodes, "metadata").items()
+        if name.startswith(("feed_", "shard_journal_size"))
+    }
+    for step, fractions in (("advance", (0, 0.1, 0.3)), ("resume", (1, 1, 1))):
+        for name, fraction in zip(CONSUMER_NAMES, fractions):
+            command = ("scale_benchmark", "consume", name, "--fraction", fraction)
+            host.start_thread(host.run_program, f"{step}_{name}", *command)
+        host.join_threads()
+    expected_count = host.options.count // host.part_count * host.part_count
+    for name in CONSUMER_NAMES:
+        reports = [host.report[f"{step}_{name}"] for step in ("advance", "resume")]
+        count = sum(report.get("type_counts", {}).get("UNLINK", 0) for report in reports)
+        if count < expected_count:
+            host.failures.append(f"{name} read {count} unlink records, expected {expected_count}")
+        host.cluster.run("feed", "deregister", name)
+
+
+def run_populate(host: Host) -> None:
+    """Create --count files, for at most --seconds, and read random ones."""
+    options = host.options
+    if host.is_client:
+        load = ["--clients", options.clients // host.part_count, "--seconds", options.seconds]
+        load += ["--files", options.count // host.part_count, "--size", options.size]
+        host.run_clients("populate", "populate", *load, is_shared=False)
+
+
+def run_recovery(host: Host) -> None:
+    """Kill --node, with --erase delete its data, start it, and time the recovery."""
+    node = host.cluster.get_node(host.options.node)
+    if not host.is_local(node):
+        return
+
+    def is_recovered() -> bool:
+        status = host.cluster.get_status()
+        return bool(status["health"] == "ok" and status["epoch"] > initial_epoch)
+
+    initial_epoch = host.cluster.get_status()["epoch"]
+    start_time = time.monotonic()
+    faults.apply_fault(host, node, "erase" if host.options.erase else "kill", 0)
+    wait_until(is_recovered, "the cluster's health is ok", RECOVERY_TIMEOUT_S)
+    host.report["recovery_s"] = time.monotonic() - start_time
+
+
+SCENARIOS = {
+    "main-job": run_main_job,
+    "map-churn": run_map_churn,
+    "held-grants": run_held_grants,
+    "epoch-flood": run_epoch_flood,
+    "full-mark": run_full_mark,
+    "mount-storm": run_mount_storm,
+    "eviction-storm": run_eviction_storm,
+    "failover-storm": run_failover_storm,
+    "feed-backlog": run_feed_backlog,
+    "feed-catch-up": run_feed_catch_up,
+    "populate": run_populate,
+    "recovery": run_recovery,
+}
