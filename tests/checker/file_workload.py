@@ -1,127 +1,168 @@
-"""Concurrent clients that contend for a few files and record every call."""
+"""Concurrent clients that contend for a few objects and record every call."""
 
 import errno
+import fcntl
 import itertools
-import json
 import os
 import random
 import threading
 import time
-from collections.abc import Sequence
-from dataclasses import asdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from checker.history import (
-    Operation,
-    get_file_name,
-    get_temporary_name,
-    make_block,
-    parse_blocks,
-)
+from checker.history import Operation, append_json_line
 from checker.linearizability import NAME_COUNT
+from checker.system_calls import SystemCaller
 
-BLOCK_SIZE = 9000  # Spans pages, so that a partial write is detectable.
 OPERATIONS_PER_KEY = 60
-MAX_FILE_SIZE = (OPERATIONS_PER_KEY + 1) * BLOCK_SIZE  # Below the kernel's limit for one request.
-OPERATION_INTERVAL_S = 0.01
-# Opening and then using a file is not atomic, so one key gets data or name operations, not both.
-DATA_KINDS = ("link", "append", "append", "overwrite", "read", "read", "read")
-NAME_KINDS = ("link", "replace", "rename", "rename", "unlink", "read", "read")
+OPERATIONS_PER_LOCK = 10
+MAX_OPERATION_INTERVAL_S = 0.01
+MAX_BLOCK_INDEX = 5
+LOCK_FUNCTIONS = {"flock": fcntl.flock, "fcntl": fcntl.lockf}
+# The model's names for "does not exist" and "exists".
+EQUIVALENT_ERRORS = {errno.ENODATA: errno.ENOENT, errno.ENOTEMPTY: errno.EEXIST}
+
+
+@dataclass(frozen=True)
+class KeyType:
+    object_type: str
+    kinds: Sequence[str]
+    # Opening and then using a file is not atomic, so a key's files change either names or data.
+    changes_names: bool
+
+
+DATA_KEY = KeyType(
+    "file", "link append append append overwrite truncate read read read stat".split(), False
+)
+LOG_KEY = KeyType("file", ["append"] * 16 + ["overwrite", "truncate", "read"], False)
+SHARED_KEY_TYPES = (
+    DATA_KEY,
+    KeyType("file", "link replace rename rename unlink read read".split(), True),
+    KeyType("xattr", "link replace unlink read read".split(), True),
+    DATA_KEY,
+    KeyType("directory", "link rename rename unlink read read".split(), True),
+)
 
 
 class FileWorkload:
-    """All clients use one key at a time. Earlier keys stay unchanged until `read_all_keys`.
+    """Each use_* method runs in a thread for each client, until `stop_event` is set or the
+    client's mount is killed. Earlier keys stay unchanged until `read_all_keys`."""
 
-    The names of a key are in different top-level directories, and thus on different shards.
-    """
-
-    def __init__(self, mount_paths: Sequence[Path], prefix: str, output_path: Path) -> None:
-        self.mount_paths = list(mount_paths)
-        self.completed_counts = [0] * len(mount_paths)
+    def __init__(
+        self,
+        mount_paths: Sequence[Path],
+        prefix: str,
+        output_path: Path,
+        stop_event: threading.Event,
+    ) -> None:
+        # Calls on shared keys, by client. A killed mount has no entry.
+        self.completed_counts = dict.fromkeys(range(len(mount_paths)), 0)
+        self._mount_paths = mount_paths
         self._prefix = prefix
         self._output_path = output_path
-        self._lock = threading.Lock()
-        self._sequence = itertools.count()
-        self._keys: set[str] = set()
+        self._stop_event = stop_event
+        self._tokens = itertools.count()
+        self._shared_sequence = itertools.count()
+        self._key_types: dict[str, KeyType] = {}
+        self._killed_clients: set[int] = set()
 
     def create_directories(self) -> None:
+        caller = SystemCaller(self._mount_paths[0], self._prefix)
         for name_index in range(NAME_COUNT):
-            self._get_directory(0, name_index).mkdir()
+            caller.get_directory(name_index).mkdir()
+        for name in LOCK_FUNCTIONS:
+            (caller.get_directory(0) / name).write_bytes(b"lock")
 
-    def run_client(self, client: int, stop_event: threading.Event) -> None:
-        generator = random.Random(client)
-        while not stop_event.wait(generator.uniform(0, OPERATION_INTERVAL_S)):
-            sequence_number = next(self._sequence)
-            key_index = sequence_number // OPERATIONS_PER_KEY
-            key = f"{self._prefix}-{key_index}"
-            self._keys.add(key)
-            is_name_key = key_index % 2 == 1
-            kind = generator.choice(NAME_KINDS if is_name_key else DATA_KINDS)
-            operation = Operation(str(sequence_number), client, key, kind, time.monotonic_ns())
-            if is_name_key:
-                indexes = generator.sample(range(NAME_COUNT), 2)
-                operation.name_index, operation.source_index = indexes
-            self._record_operation(operation)
-            self.completed_counts[client] += 1
+    def use_shared_keys(self, client: int) -> None:
+        """All clients use the same key, for OPERATIONS_PER_KEY calls in total."""
+        for count, generator, caller in self._repeat_until_stopped(client):
+            key_index = next(self._shared_sequence) // OPERATIONS_PER_KEY
+            key_type = SHARED_KEY_TYPES[key_index % len(SHARED_KEY_TYPES)]
+            operation = self._draw_operation(client, f"shared{key_index}", key_type, generator)
+            self._record_operation(operation, caller.execute_operation)
+            if operation.error or key_type.changes_names or generator.random() < 0.3:
+                caller.close_files()
+            self.completed_counts[client] = count + 1
+        del self.completed_counts[client]
+
+    def use_own_log(self, client: int) -> None:
+        """Write to an open, uncontended file, so that only its stream holds the latest writes."""
+        for count, generator, caller in self._repeat_until_stopped(client):
+            key_index, index = divmod(count, OPERATIONS_PER_KEY)
+            operation = self._draw_operation(client, f"log{client}-{key_index}", LOG_KEY, generator)
+            if index == 0:
+                operation.kind = "replace"
+            self._record_operation(operation, caller.execute_operation)
+            if operation.error or index == 0:
+                caller.close_files()
+
+    def use_locks(self, client: int) -> None:
+        for _, generator, caller in self._repeat_until_stopped(client):
+            operation = self._make_operation(client, generator.choice([*LOCK_FUNCTIONS]), "lock")
+            self._record_operation(operation, lambda operation: self._hold_lock(operation, caller))
+            caller.close_files()
 
     def read_all_keys(self, mount_path: Path) -> None:
         """Record the final state through `mount_path`, which should have an empty cache."""
-        client = len(self.mount_paths)
-        self.mount_paths.append(mount_path)
-        for key, name_index in itertools.product(sorted(self._keys), range(NAME_COUNT)):
-            token = str(next(self._sequence))
-            self._record_operation(
-                Operation(token, client, key, "read", time.monotonic_ns(), name_index=name_index)
-            )
+        caller = SystemCaller(mount_path, self._prefix)
+        for key, key_type in self._key_types.items():
+            name_indexes = range(NAME_COUNT if key_type.changes_names else 1)
+            kinds = ["read", "stat"] if key_type.object_type == "file" else ["read"]
+            for name_index, kind in itertools.product(name_indexes, kinds):
+                operation = self._make_operation(len(self._mount_paths), key, kind)
+                operation.name_index, operation.object_type = name_index, key_type.object_type
+                self._record_operation(operation, caller.execute_operation)
+                caller.close_files()
 
-    def _record_operation(self, operation: Operation) -> None:
-        self._write_line(operation)
+    def _repeat_until_stopped(
+        self, client: int
+    ) -> Iterator[tuple[int, random.Random, SystemCaller]]:
+        generator = random.Random(client)
+        caller = SystemCaller(self._mount_paths[client], self._prefix)
+        for count in itertools.count():
+            delay_s = generator.uniform(0, MAX_OPERATION_INTERVAL_S)
+            if self._stop_event.wait(delay_s) or client in self._killed_clients:
+                break
+            yield count, generator, caller
+        caller.close_files()
+
+    def _hold_lock(self, operation: Operation, caller: SystemCaller) -> None:
+        """Hold it for a count of other calls, and thus throughout a failover that delays them."""
+        descriptor = caller.open_file(caller.get_directory(0) / operation.key, os.O_RDWR)
+        LOCK_FUNCTIONS[operation.key](descriptor, fcntl.LOCK_EX)
+        acquired_ns = time.monotonic_ns()
+        target_count = self.completed_counts.get(operation.client, 0) + OPERATIONS_PER_LOCK
+        while self.completed_counts.get(operation.client, target_count) < target_count:
+            time.sleep(MAX_OPERATION_INTERVAL_S)
+        last_held_ns = time.monotonic_ns()
+        os.pread(descriptor, 1, 0)  # Fails if an eviction has ended the lock.
+        operation.held_interval_ns = [acquired_ns, last_held_ns]
+        LOCK_FUNCTIONS[operation.key](descriptor, fcntl.LOCK_UN)
+
+    def _make_operation(self, client: int, key: str, kind: str) -> Operation:
+        return Operation(str(next(self._tokens)), client, key, kind, time.monotonic_ns())
+
+    def _draw_operation(
+        self, client: int, key_suffix: str, key_type: KeyType, generator: random.Random
+    ) -> Operation:
+        key = f"{self._prefix}-{key_suffix}"
+        self._key_types[key] = key_type
+        operation = self._make_operation(client, key, generator.choice(key_type.kinds))
+        operation.object_type = key_type.object_type
+        operation.block_index = generator.randint(0, MAX_BLOCK_INDEX)
+        if key_type.changes_names:
+            operation.name_index, operation.source_index = generator.sample(range(NAME_COUNT), 2)
+        return operation
+
+    def _record_operation(self, operation: Operation, execute: Callable[[Operation], None]) -> None:
+        append_json_line(self._output_path, asdict(operation))
+        operation.start_ns = time.monotonic_ns()
         try:
-            self._execute_operation(operation)
+            execute(operation)
         except OSError as error:
-            operation.error = errno.errorcode[error.errno]
+            operation.error = errno.errorcode[EQUIVALENT_ERRORS.get(error.errno, error.errno)]
         operation.end_ns = time.monotonic_ns()
-        self._write_line(operation)
-
-    def _execute_operation(self, operation: Operation) -> None:
-        path = self._get_path(operation, operation.name_index)
-        source_path = self._get_path(operation, operation.source_index)
-        match operation.kind:
-            case "read":
-                with open(path, "rb", buffering=0) as file:
-                    operation.tokens = parse_blocks(file.read(MAX_FILE_SIZE), BLOCK_SIZE)
-            case "append":
-                write_block(path, os.O_APPEND, operation.token)
-            case "overwrite":
-                write_block(path, 0, operation.token)
-            case "link" | "replace":
-                temporary_path = source_path.with_name(get_temporary_name(operation))
-                write_block(temporary_path, os.O_CREAT | os.O_EXCL, operation.token)
-                if operation.kind == "link":
-                    os.link(temporary_path, path)
-                else:
-                    os.rename(temporary_path, path)
-            case "rename":
-                os.rename(source_path, path)
-            case "unlink":
-                os.unlink(path)
-
-    def _get_directory(self, client: int, name_index: int) -> Path:
-        return self.mount_paths[client] / f"{self._prefix}.{name_index}"
-
-    def _get_path(self, operation: Operation, name_index: int) -> Path:
-        directory = self._get_directory(operation.client, name_index)
-        return directory / get_file_name(operation.key, name_index)
-
-    def _write_line(self, operation: Operation) -> None:
-        with self._lock, open(self._output_path, "a") as output:
-            output.write(json.dumps(asdict(operation)) + "\n")
-
-
-def write_block(path: Path, flags: int, token: str, block_size: int = BLOCK_SIZE) -> None:
-    """Issue exactly one write. A short write leaves a block that parse_blocks rejects."""
-    descriptor = os.open(path, os.O_WRONLY | flags, 0o644)
-    try:
-        os.write(descriptor, make_block(token, block_size))
-    finally:
-        os.close(descriptor)
+        append_json_line(self._output_path, asdict(operation))
+        if operation.error == "ENOTCONN":
+            self._killed_clients.add(operation.client)

@@ -3,10 +3,11 @@
 import math
 from collections.abc import Sequence
 
-from checker.history import Operation
+from checker.history import BLOCK_SIZE, HOLE_TOKEN, Operation
 
 NAME_COUNT = 3
 DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
+KINDS_THAT_NEED_NO_SPACE = {"read", "stat", "truncate", "unlink"}
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist.
 State = tuple[tuple[str, ...] | None, ...]
@@ -18,39 +19,52 @@ def is_indeterminate(operation: Operation) -> bool:
     return operation.end_ns is None or operation.error not in {None, *DEFINITE_ERRORS}
 
 
+def resize_blocks(blocks: tuple[str, ...], block_count: int) -> tuple[str, ...]:
+    return blocks[:block_count] + (HOLE_TOKEN,) * (block_count - len(blocks))
+
+
 def apply_operation(state: State, operation: Operation) -> tuple[State, str | None]:
     """Return the next state and the errno name that a sequential file system gives."""
     files = list(state)
     index = operation.name_index
     content = files[index]
+    blocks = content or ()
     match operation.kind:
         case "link" if content is not None:
             return state, "EEXIST"
         case "link" | "replace":
             files[index] = (operation.token,)
+        case "rename" if files[operation.source_index] is None:
+            return state, "ENOENT"
+        case "rename" if operation.object_type == "directory" and content is not None:
+            return state, "EEXIST"
         case "rename":
-            if files[operation.source_index] is None:
-                return state, "ENOENT"
             files[index], files[operation.source_index] = files[operation.source_index], None
         case _ if content is None:
             return state, "ENOENT"
         case "unlink":
             files[index] = None
         case "append":
-            files[index] = (*(content or ()), operation.token)
+            files[index] = (*blocks, operation.token)
+        case "truncate":
+            files[index] = resize_blocks(blocks, operation.block_index)
         case "overwrite":
-            files[index] = (operation.token, *(content or ())[1:])
+            head = resize_blocks(blocks, operation.block_index)
+            files[index] = (*head, operation.token, *blocks[operation.block_index + 1:])
     return tuple(files), None
 
 
 def get_next_state(state: State, operation: Operation) -> State | None:
     """Return None if the recorded result of `operation` is impossible in `state`."""
     if operation.error == "ENOSPC":
-        return None if operation.kind == "read" else state
+        return None if operation.kind in KINDS_THAT_NEED_NO_SPACE else state
     next_state, expected_error = apply_operation(state, operation)
     if is_indeterminate(operation):
         return next_state
-    if operation.tokens is not None and tuple(operation.tokens) != state[operation.name_index]:
+    blocks = state[operation.name_index] or ()
+    if operation.tokens is not None and tuple(operation.tokens) != blocks:
+        return None
+    if operation.size not in (None, len(blocks) * BLOCK_SIZE):
         return None
     return next_state if operation.error == expected_error else None
 

@@ -23,20 +23,21 @@ class Recorder:
         self._history_directory = history_directory
         self._prefix = f"checker-{secrets.token_hex(4)}"
         self._stop_event = threading.Event()
-        self._files = FileWorkload(mount_paths, self._prefix, history_directory / OPERATIONS_FILE)
+        self._files = FileWorkload(
+            mount_paths, self._prefix, history_directory / OPERATIONS_FILE, self._stop_event
+        )
         self.feed = FeedWorkload(config_path, self._prefix, history_directory / FEED_FILE)
+        loops = (self._files.use_shared_keys, self._files.use_own_log, self._files.use_locks)
         # Daemon threads, because a call on a mount blocks for as long as the cluster is down.
         self._client_threads = [
-            threading.Thread(
-                target=self._files.run_client, args=(client, self._stop_event), daemon=True
-            )
+            threading.Thread(target=run_loop, args=(client,), daemon=True)
             for client in range(len(mount_paths))
+            for run_loop in loops
         ]
 
     def __enter__(self) -> "Recorder":
         self._files.create_directories()
-        for shard in self.feed.initial_cursors:
-            threading.Thread(target=self.feed.follow_shard, args=(shard,), daemon=True).start()
+        self.feed.start_readers()
         for thread in self._client_threads:
             thread.start()
         return self
@@ -46,11 +47,11 @@ class Recorder:
         self.feed.stop_readers()
 
     def wait_for_progress(self, operation_count: int = 60) -> None:
-        """Wait until every client has completed `operation_count` more operations."""
+        """Wait until every mounted client has made `operation_count` more calls on shared keys."""
         counts = self._files.completed_counts
-        targets = [count + operation_count for count in counts]
+        targets = {client: count + operation_count for client, count in counts.copy().items()}
         wait_until(
-            lambda: all(count >= target for count, target in zip(counts, targets)),
+            lambda: all(count >= targets[client] for client, count in counts.copy().items()),
             f"every client has completed {operation_count} more operations",
         )
 

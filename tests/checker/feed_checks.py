@@ -1,0 +1,107 @@
+"""Checks delivered feed records against the recorded operations."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from checker.history import JsonObject, Operation, get_file_name, get_temporary_name
+from checker.linearizability import is_indeterminate
+
+# A record's type, its name or xattr_name, and its new_name or xattr_value.
+Change = tuple[str, str, str | None]
+CHANGE_TYPES = {"create", "mkdir", "symlink", "link", "unlink", "rename", "xattr"}
+
+
+def check_feed_sequence(
+    records: Iterable[JsonObject], record_ranges: Mapping[str, Sequence[int]]
+) -> Iterator[str]:
+    next_records = {int(shard): first for shard, (first, _) in record_ranges.items()}
+    for record in records:
+        shard, number = record["shard"], record["record"]
+        if number != next_records[shard]:
+            yield f"shard={shard} delivered record={number}, expected {next_records[shard]}"
+        next_records[shard] = number + record.get("count", 1)
+    for shard, (_, last) in record_ranges.items():
+        if next_records[int(shard)] <= last:
+            yield f"shard={shard} did not deliver records {next_records[int(shard)]} to {last}"
+
+
+def list_changes(operation: Operation) -> list[Change]:
+    """Return the records of a successful `operation`. The last is its effect on the key."""
+    name = get_file_name(operation.key, operation.name_index)
+    temporary_name = get_temporary_name(operation)
+    match operation.object_type, operation.kind:
+        case "xattr", "link" | "replace":
+            return [("xattr", f"user.{name}", operation.token)]
+        case "xattr", "unlink":
+            return [("xattr", f"user.{name}", None)]
+        case "directory", "link":
+            return [
+                ("mkdir", temporary_name, None),
+                ("symlink", temporary_name, None),
+                ("rename", temporary_name, name),
+            ]
+        case "directory", "unlink":
+            return [("rename", name, temporary_name)]
+        case _, "link":
+            return [("create", temporary_name, None), ("link", name, None)]
+        case _, "replace":
+            return [("create", temporary_name, None), ("rename", temporary_name, name)]
+        case _, "unlink":
+            return [("unlink", name, None)]
+        case _, "rename":
+            return [("rename", get_file_name(operation.key, operation.source_index), name)]
+    return []
+
+
+def check_feed_changes(
+    operations: Iterable[Operation], records: Iterable[JsonObject], prefix: str
+) -> Iterator[str]:
+    """Require one record for each change, in an order on each shard that real time allows."""
+    candidates: dict[Change, list[Operation]] = defaultdict(list)
+    min_counts: Counter[Change] = Counter()
+    for operation in operations:
+        changes = list_changes(operation)
+        if operation.error and not is_indeterminate(operation):
+            changes = changes[:-1]
+        for change in changes:
+            candidates[change].append(operation)
+            min_counts[change] += not is_indeterminate(operation) and operation.error != "ENOSPC"
+
+    record_counts: Counter[Change] = Counter()
+    min_commit_ns: dict[int, int] = defaultdict(int)  # A lower bound for each shard's last record.
+    for record in records:
+        name = record.get("name", record.get("xattr_name", ""))
+        # The directories and the files for xattrs and locks have "." after the prefix.
+        if record.get("type") not in CHANGE_TYPES or f"{prefix}-" not in name:
+            continue
+        change = record["type"], name, record.get("new_name", record.get("xattr_value"))
+        record_counts[change] += 1
+        if len(candidates[change]) == 1:
+            operation, shard = candidates[change][0], record["shard"]
+            if not is_indeterminate(operation) and (operation.end_ns or 0) < min_commit_ns[shard]:
+                yield f"shard={shard} delivered record={record['record']} out of commit order"
+            min_commit_ns[shard] = max(min_commit_ns[shard], operation.start_ns)
+
+    for change, matches in candidates.items():
+        count, min_count = record_counts[change], min_counts[change]
+        if not min_count <= count <= len(matches):
+            yield f"{change} has {count} feed records, expected {min_count} to {len(matches)}"
+
+
+def check_feed_sizes(
+    operations: Sequence[Operation], records: Iterable[JsonObject]
+) -> Iterator[str]:
+    """Require increasing inode versions, and each file's final size in its last record."""
+    newest_attributes: dict[int, JsonObject] = {}
+    for record in records:
+        if attributes := record.get("attributes"):
+            previous = newest_attributes.get(record["inode"], {"version": -1})
+            if attributes["version"] <= previous["version"]:
+                yield f"the inode version does not exceed {previous['version']}: {record}"
+            newest_attributes[record["inode"]] = attributes
+    verification_client = max(operation.client for operation in operations)
+    for operation in operations:
+        if operation.client == verification_client and operation.inode is not None:
+            size = newest_attributes.get(operation.inode, {}).get("size")
+            if size != operation.size:
+                yield f"the last feed record has size={size}: {operation}"
