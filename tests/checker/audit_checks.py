@@ -2,8 +2,10 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from pathlib import Path
 
-from checker.history import JsonObject
+from checker.history import JsonObject, read_json_lines
 
 TraceReader = Callable[[], Iterable[JsonObject]]  # Returns one process's events, in order.
 
@@ -20,6 +22,10 @@ class AuditChecker:
         for read_trace in self._trace_readers:
             for event in read_trace():
                 self._index_event(event)
+
+    @classmethod
+    def from_files(cls, paths: Iterable[Path]) -> "AuditChecker":
+        return cls(partial(read_json_lines, path) for path in paths)
 
     def check_traces(self) -> Iterator[str]:
         for read_trace in self._trace_readers:

@@ -19,7 +19,7 @@ OPERATIONS_PER_KEY = 60
 OPERATIONS_PER_LOCK = 10
 MAX_OPERATION_INTERVAL_S = 0.01
 MAX_BLOCK_INDEX = 5
-LOCK_FUNCTIONS = {"flock": fcntl.flock, "fcntl": fcntl.lockf}
+LOCK_FUNCTIONS: dict[str, Callable[[int, int], None]] = {"flock": fcntl.flock, "fcntl": fcntl.lockf}
 # The model's names for "does not exist" and "exists".
 EQUIVALENT_ERRORS = {errno.ENODATA: errno.ENOENT, errno.ENOTEMPTY: errno.EEXIST}
 

@@ -4,7 +4,6 @@ import json
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -76,7 +75,7 @@ def judge_history(
     else:
         violations.append(f"the recording did not finish: {summary_path} is missing")
 
-    audit_checker = AuditChecker(partial(read_json_lines, path) for path in audit_paths)
+    audit_checker = AuditChecker.from_files(audit_paths)
     violations += audit_checker.check_traces()
 
     latencies_ns = [call.end_ns - call.start_ns for call in file_calls if call.end_ns is not None]

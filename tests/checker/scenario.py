@@ -6,6 +6,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+import pytest
 
 from checker.history import JsonObject
 from checker.judge import judge_history
@@ -13,7 +16,6 @@ from checker.recorder import Recorder
 from harness import Cluster, Mount
 from harness.waiting import DEFAULT_TIMEOUT_S
 
-AUDIT_DIRECTORY_NAME = "audit"
 MOUNT_COUNT = 3
 MAIN_JOB_OPTIONS = ("--clients", "8", "--rate", "100", "--seconds", "10", "--json")
 
@@ -23,6 +25,16 @@ class Scenario:
     recorder: Recorder
     mounts: list[Mount]
     evicted_clients: set[int] = field(default_factory=set)  # Indexes into `mounts`.
+
+
+def enable_audit_trace(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Make the nodes and clients that start from now on write audit traces."""
+    (cluster.log_directory / "audit").mkdir(parents=True)
+    monkeypatch.setenv("EPOCHFS_AUDIT_DIRECTORY", str(cluster.log_directory / "audit"))
+
+
+def list_audit_paths(cluster: Cluster) -> list[Path]:
+    return sorted((cluster.log_directory / "audit").iterdir())
 
 
 def repeat_main_job(cluster: Cluster, stop_event: threading.Event) -> list[JsonObject]:
@@ -58,8 +70,7 @@ def check_promises(cluster: Cluster) -> Iterator[Scenario]:
         executor.shutdown(wait=False)  # Cluster.close kills a blocked main job.
 
     main_job.exception(DEFAULT_TIMEOUT_S)  # The audit trace is complete once the job has ended.
-    audit_paths = sorted((cluster.log_directory / AUDIT_DIRECTORY_NAME).iterdir())
-    report = judge_history(history_directory, audit_paths, scenario.evicted_clients)
+    report = judge_history(history_directory, list_audit_paths(cluster), scenario.evicted_clients)
     print(json.dumps(asdict(report)))
     assert report.violations == []
     assert "ENOSPC" not in report.error_counts

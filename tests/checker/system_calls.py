@@ -73,7 +73,10 @@ class SystemCaller:
             case "link" | "replace":
                 flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
                 os.write(self.open_file(temporary_path, flags), block)
-                (os.link if operation.kind == "link" else os.rename)(temporary_path, path)
+                if operation.kind == "link":
+                    os.link(temporary_path, path)
+                else:
+                    os.rename(temporary_path, path)
             case "unlink":
                 os.unlink(path)
 

@@ -4,18 +4,28 @@ from dataclasses import replace
 
 import pytest
 
-from checker import judge
-from checker.history import CORRUPT_TOKEN, JsonObject, Operation, make_block, parse_blocks
+from checker import feed_checks, judge
+from checker.audit_checks import AuditChecker
+from checker.history import (
+    BLOCK_SIZE,
+    CORRUPT_TOKEN,
+    HOLE_TOKEN,
+    JsonObject,
+    Operation,
+    make_block,
+    parse_blocks,
+)
 from checker.linearizability import is_linearizable
 
-LINK = Operation("a", 0, "key", "link", 0, 1)
-APPEND = Operation("b", 0, "key", "append", 10, 20)
-UNLINK = Operation("c", 0, "key", "unlink", 10, 20)
-RENAME = Operation("d", 0, "key", "rename", 10, 20, name_index=1, source_index=0)
+LINK = Operation("a", 0, "test-key", "link", 0, 1)
+APPEND = Operation("b", 0, "test-key", "append", 10, 20)
+UNLINK = Operation("c", 0, "test-key", "unlink", 10, 20)
+RENAME = Operation("d", 0, "test-key", "rename", 10, 20, name_index=1, source_index=0)
 
 
 def make_read(start_ns: int, tokens: str, name_index: int = 0) -> Operation:
-    return Operation("r", 1, "key", "read", start_ns, start_ns + 1, name_index, tokens=list(tokens))
+    blocks = [HOLE_TOKEN if token == "0" else token for token in tokens]
+    return Operation("r", 1, "test-key", "read", start_ns, start_ns + 1, name_index, tokens=blocks)
 
 
 VALID_HISTORIES = {
@@ -23,6 +33,8 @@ VALID_HISTORIES = {
     "late_effect": [replace(APPEND, error="EIO"), make_read(30, "a"), make_read(40, "ab")],
     "no_effect": [replace(APPEND, error="EIO"), make_read(30, "a")],
     "enospc": [replace(APPEND, error="ENOSPC"), make_read(30, "a")],
+    "extension": [replace(APPEND, kind="truncate", block_index=2), make_read(30, "a0")],
+    "sparse_write": [replace(APPEND, kind="overwrite", block_index=2), make_read(30, "a0b")],
     "atomic_rename": [RENAME, make_read(11, "a"), make_read(15, "a", name_index=1)],
 }
 INVALID_HISTORIES = {
@@ -33,6 +45,9 @@ INVALID_HISTORIES = {
     "write_after_enospc": [replace(APPEND, error="ENOSPC"), make_read(30, "ab")],
     "non_atomic_rename": [RENAME, make_read(11, "a", name_index=1), make_read(15, "a")],
     "two_exclusive_links": [replace(LINK, token="b")],
+    "lost_truncation": [replace(APPEND, kind="truncate"), make_read(30, "a")],
+    "stale_size": [APPEND, Operation("s", 1, "test-key", "stat", 30, 31, size=BLOCK_SIZE)],
+    "unlink_without_space": [replace(UNLINK, error="ENOSPC")],
     "lost_file": [replace(APPEND, error="ENOENT")],
     "read_after_unlink": [UNLINK, make_read(30, "a")],
 }
@@ -63,7 +78,7 @@ def test_calls_must_return_and_only_evicted_clients_may_fail() -> None:
 @pytest.mark.parametrize("numbers", [[1, 2, 3], [1, 3], [1, 2, 2, 3], [2, 1, 3], [2, 3], [1, 2]])
 def test_feed_must_be_consecutive(numbers: list[int]) -> None:
     records = [{"shard": 0, "record": number} for number in numbers]
-    violations = list(judge.check_feed_sequence(records, {"0": (1, 3)}))
+    violations = list(feed_checks.check_feed_sequence(records, {"0": (1, 3)}))
     assert bool(violations) == (numbers != [1, 2, 3])
 
 
@@ -71,13 +86,29 @@ def test_feed_must_be_consecutive(numbers: list[int]) -> None:
     "types", ["link unlink", "link", "unlink link", "link link unlink", "link unlink rename"]
 )
 def test_feed_must_match_the_operations(types: str) -> None:
-    records = [{"shard": 0, "record": 1, "type": kind, "name": "key.0"} for kind in types.split()]
-    violations = list(judge.check_feed_content([LINK, UNLINK], records, "key"))
+    records: list[JsonObject] = [{"type": "create", "name": "test-key.a.tmp"}]
+    records += [{"type": kind, "name": "test-key.0"} for kind in types.split()]
+    rows = [{"shard": 0, "record": 1, **record} for record in records]
+    violations = list(feed_checks.check_feed_changes([LINK, UNLINK], rows, "test"))
     assert bool(violations) == (types != "link unlink")
 
 
+@pytest.mark.parametrize("versions", [[1, 2], [1], [2, 1], [1, 2, 2], []])
+def test_feed_must_end_with_the_final_size(versions: list[int]) -> None:
+    records = [{"inode": 7, "attributes": {"version": value, "size": value}} for value in versions]
+    stat = replace(LINK, kind="stat", inode=7, size=2)
+    assert bool(list(feed_checks.check_feed_sizes([stat], records))) == (versions != [1, 2])
+
+
+@pytest.mark.parametrize(("acquired_ns", "expected_count"), [(21, 0), (19, 1)])
+def test_locks_must_exclude_each_other(acquired_ns: int, expected_count: int) -> None:
+    intervals = [[10, 20], None, [acquired_ns, 30]]
+    locks = [replace(LINK, kind="lock", held_interval_ns=interval) for interval in intervals]
+    assert len(list(judge.check_lock_exclusion(locks))) == expected_count
+
+
 def make_event(event_type: str, epoch: int) -> JsonObject:
-    return {"type": event_type, "epoch": epoch, "instance_id": 1, "barrier_epoch": 5}
+    return dict(type=event_type, epoch=epoch, instance_id=1, object_id=2, barrier_epoch=5)
 
 
 @pytest.mark.parametrize(
@@ -88,8 +119,10 @@ def make_event(event_type: str, epoch: int) -> JsonObject:
         ([make_event("epoch_adopted", 5), make_event("append_applied", 4)], 1),
         ([make_event("epoch_adopted", 5), make_event("epoch_adopted", 4)], 1),
         ([make_event("grant_used", 4)], 1),
+        ([make_event("grant_issued", 5), make_event("grant_used", 4) | {"barrier_epoch": 0}], 1),
         ([make_event("grant_released", 0)], 1),
     ],
 )
 def test_audit_trace_violations(events: list[JsonObject], expected_count: int) -> None:
-    assert len(list(judge.check_audit_trace(events, {1: 5}))) == expected_count
+    checker = AuditChecker([lambda: events, lambda: [make_event("blocklisted", 5)]])
+    assert len(list(checker.check_traces())) == expected_count

@@ -1,18 +1,22 @@
 """Fault scenarios under the main job. scripts/check-promises.sh also runs the long ones."""
 
 import os
+import random
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
+from checker.audit_checks import AuditChecker
 from checker.partition import drop_packets, restart_with_group_ids
-from checker.scenario import AUDIT_DIRECTORY_NAME, check_promises
-from harness import Cluster, wait_until
+from checker.scenario import check_promises, enable_audit_trace, list_audit_paths
+from harness import Cluster, Mount, wait_until
 
 ROLES = ("etcd", "map", "metadata", "storage")
 OUTAGE_DURATION_S = 15  # Exceeds the lease, and the failover timeout of every role.
+RANDOM_FAULT_COUNT = 12
 TRANSACTION_STEPS = (
     "begun", "preparing", "prepared", "deciding", "decided", "committing", "finished", "confirmed"
 )
@@ -21,9 +25,7 @@ TRANSACTION_STEPS = (
 @pytest.fixture
 def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Cluster:
     """A default cluster whose nodes and clients write audit traces."""
-    audit_directory = unstarted_cluster.log_directory / AUDIT_DIRECTORY_NAME
-    audit_directory.mkdir(parents=True)
-    monkeypatch.setenv("EPOCHFS_AUDIT_DIRECTORY", str(audit_directory))
+    enable_audit_trace(unstarted_cluster, monkeypatch)
     unstarted_cluster.start_all()
     return unstarted_cluster
 
@@ -32,6 +34,15 @@ def get_active_node(cluster: Cluster, role: str) -> str:
     status = cluster.get_status()
     names = {"map": status["map_leader"], "metadata": status["shards"][0]["server"]}
     return str(names.get(role, f"{role}-0"))
+
+
+def get_instance_id(cluster: Cluster, mount: Mount) -> int:
+    def find_instance_id() -> int | None:
+        rows = cluster.run_json("client", "list")
+        ids = (row["instance_id"] for row in rows if row["mount_point"] == str(mount.path))
+        return max(ids, default=None)
+
+    return wait_until(find_instance_id, f"`client list` shows {mount.path}")
 
 
 def test_short_run_with_crashes(cluster: Cluster) -> None:
@@ -139,6 +150,35 @@ def test_crash_in_cross_shard_transaction(cluster: Cluster, step: str) -> None:
 
 
 @pytest.mark.long_scenario
+@pytest.mark.parametrize("step", TRANSACTION_STEPS)
+def test_crash_in_one_cross_shard_rename(cluster: Cluster, step: str) -> None:
+    """Without other load, the transaction that crashes is certainly this rename."""
+    mount = cluster.mount()
+    for name in ("source", "destination"):
+        (mount / name).mkdir()
+        (mount / name / "file").write_text(name)
+    assert len({cluster.run_json("info", name)["shard"] for name in ("source", "destination")}) == 2
+    cluster.run("feed", "register", "consumer")
+    names = cluster.list_node_names("metadata")
+    cluster.restart_nodes(*names, environment={"EPOCHFS_CRASH_POINT": f"transaction.{step}"})
+    cluster.wait_until_healthy()
+    with subprocess.Popen(["mv", mount / "source/file", mount / "destination/file"]) as rename:
+        wait_until(
+            lambda: any(node.pid is None for node in cluster.list_nodes("metadata")),
+            f"a metadata server has crashed at transaction.{step}",
+        )
+        cluster.run("cluster", "stop", cluster.directory, *names)
+        cluster.start_nodes(*names)
+    assert rename.returncode == 0
+    new_mount = cluster.mount()
+    assert os.listdir(new_mount / "source") == []
+    assert (new_mount / "destination/file").read_text() == "source"
+    assert [record["type"] for record in cluster.read_feed("consumer")].count("rename") == 1
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
+
+
+@pytest.mark.long_scenario
 @pytest.mark.parametrize("trigger", ["lease", "command"])
 def test_paused_client_evicted_and_resumed(
     cluster: Cluster, trigger: str, monkeypatch: pytest.MonkeyPatch
@@ -149,25 +189,73 @@ def test_paused_client_evicted_and_resumed(
     with check_promises(cluster) as scenario:
         writer, reader = scenario.mounts[:2]
         scenario.evicted_clients.add(0)
-        clients = cluster.run_json("client", "list")
-        (client,) = (row for row in clients if row["mount_point"] == str(writer.path))
+        writer_id = get_instance_id(cluster, writer)
         with open(writer / "unclosed", "wb", buffering=0) as file:
             file.write(b"acknowledged")
             if trigger == "command":
-                cluster.spawn("client", "evict", client["instance_id"])
+                cluster.spawn("client", "evict", writer_id)
             writer.pause()
-            start_time = time.monotonic()
             try:
                 with open(reader / "unclosed", "ab") as successor:
                     successor.write(b" successor")
             finally:
                 writer.resume()
-            print(f"dead_client_delay_s={time.monotonic() - start_time:.2f}")
             with pytest.raises(OSError, match="Input/output error"):
                 file.write(b" stale")
         scenario.recorder.wait_for_progress()
         for mount in scenario.mounts:
             assert (mount / "unclosed").read_bytes() == b"acknowledged successor"
+        inode = (reader / "unclosed").stat().st_ino
+        successor_id = get_instance_id(cluster, reader)
+    audit = AuditChecker.from_files(list_audit_paths(cluster))
+    assert audit.min_barrier_epochs[successor_id, inode] >= audit.blocklist_epochs[writer_id]
+
+
+@pytest.mark.long_scenario
+def test_running_client_evicted(cluster: Cluster) -> None:
+    with check_promises(cluster) as scenario:
+        scenario.evicted_clients.update([0, 1])
+        for index in range(20):
+            cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[index % 2]))
+            scenario.recorder.wait_for_progress()
+
+
+@pytest.mark.long_scenario
+def test_client_killed_with_two_storage_nodes_erased(cluster: Cluster) -> None:
+    names = ("storage-0", "storage-1")
+    with check_promises(cluster) as scenario:
+        scenario.evicted_clients.add(0)
+        scenario.mounts[0].process.kill()
+        cluster.kill_nodes(*names)
+        cluster.erase_nodes(*names)
+        scenario.recorder.wait_for_progress()
+        cluster.start_nodes(*names)
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("seed", range(3))
+def test_random_faults(cluster: Cluster, seed: int) -> None:
+    generator = random.Random(seed)
+    with check_promises(cluster) as scenario:
+        scenario.evicted_clients.add(0)
+        for _ in range(RANDOM_FAULT_COUNT):
+            role = generator.choice(["metadata", "storage"])
+            names = [generator.choice(cluster.list_node_names(role))]
+            names.append(generator.choice(sorted({*cluster.list_node_names()} - {*names})))
+            fault = generator.choice(["kill", "erase", "pause"])
+            print(fault, names)
+            if generator.random() < 0.5:
+                cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[0]))
+            (cluster.pause_nodes if fault == "pause" else cluster.kill_nodes)(*names)
+            if fault == "erase":
+                cluster.erase_nodes(*names)
+            time.sleep(generator.uniform(0, 6))
+            if fault == "pause":
+                cluster.resume_nodes(*names)
+            else:
+                cluster.start_nodes(*names)
+            scenario.recorder.wait_for_progress()
+            cluster.wait_until_healthy()
 
 
 @pytest.mark.long_scenario

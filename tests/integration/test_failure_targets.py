@@ -1,0 +1,90 @@
+"""Measures what a failure costs with default settings. The limits assume an idle machine."""
+
+import errno
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import epochfs
+from harness import Cluster
+
+pytestmark = [pytest.mark.long_scenario, pytest.mark.parametrize("run_index", range(3))]
+
+FAULT_DELAY_S = 5
+MAX_DEAD_CLIENT_DELAY_S = 15
+QUOTA_BYTES = 1 << 30
+WRITE_RATE_BYTES_PER_S = 200 << 20
+WRITER_COUNT = 8
+WRITE_SIZE = 1 << 20
+MAX_OVERSHOOT = 0.05
+
+
+@pytest.mark.parametrize(
+    ("fault", "role", "max_stall_ms"),
+    [
+        ("kill", "storage", 500),
+        ("pause", "storage", 1000),
+        ("kill", "metadata", 3000),
+        ("pause", "metadata", 5000),
+    ],
+)
+def test_longest_stall(
+    cluster: Cluster, fault: str, role: str, max_stall_ms: int, run_index: int
+) -> None:
+    mount_paths = ",".join(str(cluster.mount().path) for _ in range(8))
+    job = cluster.spawn("bench", "--mounts", mount_paths, "--rate", 556, "--seconds", 15, "--json")
+    time.sleep(FAULT_DELAY_S)
+    inject_fault = cluster.kill_nodes if fault == "kill" else cluster.pause_nodes
+    inject_fault(f"{role}-{run_index}")
+    report = json.loads(job.communicate()[0])
+    print(f"{fault} {role}: max_ms={report['max_ms']:.0f} p99_ms={report['p99_ms']:.1f}")
+    assert job.returncode == 0
+    assert report["max_ms"] <= max_stall_ms
+
+
+def test_dead_client_delay(cluster: Cluster, run_index: int) -> None:
+    writer, successor = cluster.mount(), cluster.mount()
+    descriptor = os.open(writer / "log", os.O_WRONLY | os.O_CREAT)
+    time.sleep(run_index)  # Varies the time since the last lease renewal.
+    os.write(descriptor, b"first")
+    writer.kill()
+    start_time = time.monotonic()
+    with open(successor / "log", "ab") as file:
+        file.write(b" second")
+    delay_s = time.monotonic() - start_time
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    print(f"dead client: delay_s={delay_s:.1f}")
+    assert (successor / "log").read_bytes() == b"first second"
+    assert delay_s <= MAX_DEAD_CLIENT_DELAY_S
+
+
+def test_quota_overshoot(cluster: Cluster, run_index: int) -> None:
+    cluster.run("pool", "set-quota", "data", QUOTA_BYTES)
+    block = os.urandom(WRITE_SIZE)
+    interval_s = WRITE_SIZE * WRITER_COUNT / WRITE_RATE_BYTES_PER_S
+
+    def write_until_full(client: epochfs.Client, name: str) -> int:
+        with client.open_raw(name, os.O_WRONLY | os.O_CREAT) as file:
+            with pytest.raises(OSError) as error:
+                while True:
+                    write_time = start_time + file.tell() / WRITE_SIZE * interval_s
+                    time.sleep(max(0, write_time - time.monotonic()))
+                    file.write(block)
+            assert error.value.errno == errno.ENOSPC
+            return file.tell()
+
+    with (
+        epochfs.Client(cluster.config_path) as client,
+        ThreadPoolExecutor(WRITER_COUNT) as executor,
+    ):
+        start_time = time.monotonic()
+        names = map(str, range(WRITER_COUNT))
+        byte_count = sum(executor.map(lambda name: write_until_full(client, name), names))
+        rate_mib_per_s = byte_count / (time.monotonic() - start_time) / (1 << 20)
+    overshoot = byte_count / QUOTA_BYTES - 1
+    print(f"quota: overshoot={overshoot:.2%} rate_mib_per_s={rate_mib_per_s:.0f}")
+    assert abs(overshoot) <= MAX_OVERSHOOT
