@@ -68,7 +68,7 @@ class Client {
   Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name);
   Task<Status> Rename(const Credentials& caller, InodeId parent, std::string_view name,
                       InodeId new_parent, std::string_view new_name, bool is_no_replace = false);
-  // With a `file` that is open for writing, a size change needs no write permission.
+  // With a `file` that is open for writing, a size change or a hole needs no write permission.
   Task<Result<pb::Attributes>> SetAttributes(const Credentials& caller, InodeId inode,
                                              const pb::AttributeChanges& changes,
                                              std::optional<FileHandle> file = std::nullopt);

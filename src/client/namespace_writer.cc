@@ -1,6 +1,7 @@
 #include "client/namespace_writer.h"
 
 #include "protocol/limits.h"
+#include "protocol/permissions.h"
 
 namespace epochfs {
 namespace {
@@ -91,7 +92,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
   const Semaphore::Permit permit = co_await inode->write_mutex.Acquire();
   const pb::AttributeChanges& changes = request.changes();
-  if (changes.has_size() || changes.has_mtime_ns() || changes.is_mtime_now())
+  if (HasContentChange(changes) || changes.has_mtime_ns() || changes.is_mtime_now())
     co_await file_writer_.CommitWrites(inode->id);
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);

@@ -2,6 +2,7 @@
 
 #include "fuse/operations.h"
 #include "protocol/limits.h"
+#include "protocol/permissions.h"
 
 namespace epochfs::fuse {
 namespace {

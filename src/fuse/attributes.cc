@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include "fuse/kernel_session.h"
+#include "protocol/permissions.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -55,11 +56,6 @@ pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mas
     changes.set_mtime_ns(ToNanoseconds(values.st_mtim));
   }
   return changes;
-}
-
-uint32_t GetSetIdBits(uint32_t mode) {
-  if (!S_ISREG(mode)) return 0;
-  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
 }
 
 void ReportedAttributes::Record(const pb::Attributes& attributes) {

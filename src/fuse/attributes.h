@@ -16,9 +16,6 @@ struct stat ToStat(const pb::Attributes& attributes);
 // `field_mask` has the FUSE_SET_ATTR_ bits of the valid fields in `values`.
 pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mask);
 
-// Returns the bits of `mode` that an unprivileged write clears.
-uint32_t GetSetIdBits(uint32_t mode);
-
 // What the kernel was told about inodes. It keeps using an inode that was deleted, for example
 // between the lookup and the getattr of one stat call, or as a working directory or an open FIFO.
 class ReportedAttributes {

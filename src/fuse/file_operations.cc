@@ -126,6 +126,20 @@ Task<Status> CopyFileRange(Request& request, fuse_ino_t /*source_inode*/, uint64
   co_return {};
 }
 
+// Every write takes new space, so no mode that promises to reserve space is supported.
+Task<Status> PunchHole(Request& request, fuse_ino_t inode, int mode, uint64_t offset,
+                       uint64_t length, fuse_file_info* file_info) {
+  if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
+    co_return MakeError(ErrorCode::kUnsupported, "unsupported fallocate mode={:#x}", mode);
+  }
+  pb::AttributeChanges changes;
+  changes.set_hole_offset(offset);
+  changes.set_hole_length(length);
+  CO_RETURN_IF_ERROR(co_await request.client().SetAttributes(request.caller(), InodeId{inode},
+                                                             changes, FileHandle{file_info->fh}));
+  co_return {};
+}
+
 Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, int whence,
                       fuse_file_info* file_info) {
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
@@ -143,6 +157,7 @@ void BindFileOperations(fuse_lowlevel_ops& operations) {
   BindHandler<ReadFile>(operations.read, "read");
   BindHandler<WriteFile>(operations.write, "write");
   BindHandler<CopyFileRange>(operations.copy_file_range, "copy_file_range");
+  BindHandler<PunchHole>(operations.fallocate, "fallocate");
   BindHandler<SeekFile>(operations.lseek, "lseek");
 }
 

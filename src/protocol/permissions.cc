@@ -35,4 +35,9 @@ Status CheckAccess(const pb::Credentials& credentials, const pb::Attributes& att
                    attributes.uid(), attributes.gid());
 }
 
+uint32_t GetSetIdBits(uint32_t mode) {
+  if (!S_ISREG(mode)) return 0;
+  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
 }  // namespace epochfs

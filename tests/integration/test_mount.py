@@ -1,6 +1,7 @@
 """Files and directories through two mounts."""
 
 import errno
+import fcntl
 import mmap
 import os
 import random
@@ -8,14 +9,17 @@ import shutil
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, wait_until
+from harness import system_calls as calls
 
 Directories = tuple[Path, Path]
 MIB = 1024 * 1024
+FICLONE = 0x40049409
 
 
 def test_copied_tree_is_equal_and_removal_frees_its_space(cluster: Cluster) -> None:
@@ -177,6 +181,73 @@ def test_copy_file_range_and_posix_fallocate(mounted_directories: Directories) -
         assert os.copy_file_range(source.fileno(), target.fileno(), 9 * MIB, MIB, 5) == 2 * MIB
         os.posix_fallocate(target.fileno(), 2 * MIB, 10_000)
     assert (second / "target").read_bytes() == bytes(5) + content[MIB:] + bytes(9995)
+
+
+@pytest.mark.parametrize("should_use_sendfile", [False, True])
+def test_kernel_copy_has_the_size_of_the_last_open_or_stat(
+    mounted_directories: Directories, should_use_sendfile: bool
+) -> None:
+    def copy_remaining_data() -> None:
+        if should_use_sendfile:
+            os.sendfile(target.fileno(), source.fileno(), None, MIB)
+        else:
+            os.copy_file_range(source.fileno(), target.fileno(), MIB)
+
+    first, second = mounted_directories
+    with open(first / "source", "wb", 0) as writer, open(second / "target", "wb", 0) as target:
+        assert (second / "source").stat().st_size == 0
+        writer.write(b"before ")
+        with open(second / "source", "rb", 0) as source:
+            copy_remaining_data()
+            assert (first / "target").read_bytes() == b"before "
+            writer.write(b"after")
+            os.fstat(source.fileno())
+            copy_remaining_data()
+    assert (first / "target").read_bytes() == b"before after"
+
+
+def test_punched_hole_reads_as_zeros_and_is_not_allocated(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
+        writer.write(b"d" * 3072)
+        assert reader.read() == b"d" * 3072
+        old_mtime_ns = os.fstat(reader.fileno()).st_mtime_ns
+        calls.punch_hole(writer.fileno(), 512, 1024)
+        calls.punch_hole(writer.fileno(), 2560, MIB)
+        assert os.pread(reader.fileno(), MIB, 0) == (b"d" * 512 + bytes(1024) + b"d" * 1024).ljust(
+            3072, b"\0"
+        )
+        assert reader.seek(512, os.SEEK_DATA) == 1536
+        attributes = os.fstat(reader.fileno())
+        assert attributes.st_blocks == 3 and attributes.st_mtime_ns > old_mtime_ns
+
+
+def test_unsupported_calls_return_the_errno_for_a_fallback(
+    mounted_directories: Directories,
+) -> None:
+    first, _ = mounted_directories
+    expect_unsupported = partial(pytest.raises, OSError, match=os.strerror(errno.EOPNOTSUPP))
+    with open(first / "file", "wb") as file, open(first / "other", "w+b") as other:
+        for mode in (0, calls.FALLOC_FL_KEEP_SIZE, calls.FALLOC_FL_ZERO_RANGE):
+            with expect_unsupported():
+                calls.fallocate(file.fileno(), mode, 0, MIB)
+        with expect_unsupported():
+            fcntl.ioctl(file, FICLONE, other.fileno())
+    with expect_unsupported():
+        os.open(first, os.O_TMPFILE | os.O_RDWR)
+    with pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
+        calls.renameat2(first / "file", first / "other", calls.RENAME_EXCHANGE)
+    assert (first / "file").stat().st_size == 0
+
+
+def test_private_mapping_leaves_the_file_unchanged(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"old")
+    with open(second / "file", "rb") as file:
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
+            mapping[:1] = b"O"
+            assert mapping[:] == b"Old"
+    assert (first / "file").read_bytes() == b"old"
 
 
 def test_shared_mapping_is_written_back(mounted_directories: Directories) -> None:

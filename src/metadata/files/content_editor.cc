@@ -11,11 +11,7 @@ constexpr int kMaxInlineExtentCount = 16;
 }  // namespace
 
 Status ContentEditor::InsertExtent(const pb::Extent& extent) {
-  if (content_.inline_extents_size() >= kMaxInlineExtentCount) {
-    MoveExtentsToRows(transaction_, content_);
-    // The deletion queue may process the partition after the inode is gone.
-    segments_.MoveEmbeddedSegmentsToRows();
-  }
+  LimitInlineExtents();
   const uint64_t begin_offset = extent.offset();
   const uint64_t end_offset = GetEndOffset(extent);
   // Includes the predecessor that ends at begin_offset.
@@ -49,12 +45,32 @@ Status ContentEditor::SetSize(uint64_t size) {
     content_.clear_extent_partition();
     attributes_.clear_allocated_bytes();
   }
-  ASSIGN_OR_RETURN(const std::vector<pb::Extent> extents,
-                   ListExtents(transaction_, content_, size, UINT64_MAX));
-  for (const pb::Extent& extent : extents) RETURN_IF_ERROR(RemoveOverlap(extent, size, UINT64_MAX));
+  RETURN_IF_ERROR(RemoveRange(size, UINT64_MAX));
   if (size == 0) {
     content_.clear_added_extent_count();
     content_.clear_shadowed_bytes();
+  }
+  return {};
+}
+
+Status ContentEditor::PunchHole(uint64_t offset, uint64_t length) {
+  if (length == 0 || offset >= attributes_.size()) return {};
+  LimitInlineExtents();  // The hole may split an extent.
+  return RemoveRange(offset, offset + std::min(length, attributes_.size() - offset));
+}
+
+void ContentEditor::LimitInlineExtents() {
+  if (content_.inline_extents_size() < kMaxInlineExtentCount) return;
+  MoveExtentsToRows(transaction_, content_);
+  // The deletion queue may process the partition after the inode is gone.
+  segments_.MoveEmbeddedSegmentsToRows();
+}
+
+Status ContentEditor::RemoveRange(uint64_t begin_offset, uint64_t end_offset) {
+  ASSIGN_OR_RETURN(const std::vector<pb::Extent> extents,
+                   ListExtents(transaction_, content_, begin_offset, end_offset));
+  for (const pb::Extent& extent : extents) {
+    RETURN_IF_ERROR(RemoveOverlap(extent, begin_offset, end_offset));
   }
   return {};
 }

@@ -21,10 +21,15 @@ class ContentEditor {
   Status InsertExtent(const pb::Extent& extent);
   // Takes constant time for a `size` of 0, and otherwise time proportional to the removed extents.
   Status SetSize(uint64_t size);
+  // Unmaps the range and keeps the size. Takes time proportional to the removed extents.
+  Status PunchHole(uint64_t offset, uint64_t length);
   SegmentLedger& segments() { return segments_; }
   void FlushChanges();
 
  private:
+  // Call before adding an extent.
+  void LimitInlineExtents();
+  Status RemoveRange(uint64_t begin_offset, uint64_t end_offset);
   // Removes [begin_offset, end_offset) from the stored `extent`, which overlaps that range.
   Status RemoveOverlap(const pb::Extent& extent, uint64_t begin_offset, uint64_t end_offset);
 

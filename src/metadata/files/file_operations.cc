@@ -32,13 +32,15 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
   return {};
 }
 
-Status FileOperations::TruncateFile(Transaction& transaction, pb::StoredInode& inode,
-                                    uint64_t size) {
+Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& inode,
+                                     const pb::AttributeChanges& changes) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  if (size == attributes.size()) return {};
+  const bool is_resized = changes.has_size() && changes.size() != attributes.size();
+  if (!is_resized && changes.hole_length() == 0) return {};
   attributes.set_content_version(attributes.content_version() + 1);
   ContentEditor editor(transaction, deletions_, inode);
-  RETURN_IF_ERROR(editor.SetSize(size));
+  if (is_resized) RETURN_IF_ERROR(editor.SetSize(changes.size()));
+  RETURN_IF_ERROR(editor.PunchHole(changes.hole_offset(), changes.hole_length()));
   editor.FlushChanges();
   return {};
 }

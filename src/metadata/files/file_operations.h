@@ -25,9 +25,10 @@ class FileOperations {
   Status CreateFile(Transaction& transaction, RequestContext& request, pb::StoredInode& inode,
                     bool should_open_stream, pb::EntryResponse& response);
 
-  // Sets size, allocated_bytes and content_version of the regular file `inode`. The caller revokes
-  // its readers and writers first, and afterwards sets its times and stores it.
-  Status TruncateFile(Transaction& transaction, pb::StoredInode& inode, uint64_t size);
+  // Applies the size and the hole of `changes`, if any, to the regular file `inode`. The caller
+  // revokes its readers and writers first, and afterwards sets its times and stores it.
+  Status ChangeContent(Transaction& transaction, pb::StoredInode& inode,
+                       const pb::AttributeChanges& changes);
 
   // Replaces InodeTable::Store for a non-directory whose link_count has become 0. Increments the
   // version, and deletes the inode and its content once no client has it open. Fails only with

@@ -18,7 +18,7 @@ constexpr size_t kMaxAvoidedNodeCount = 64;
 // Returns whether the mode has changed.
 bool ClearPrivilegeBits(const pb::Credentials& credentials, pb::Attributes& attributes) {
   const uint32_t mode = attributes.mode();
-  const uint32_t cleared_bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  const uint32_t cleared_bits = GetSetIdBits(mode);
   if (credentials.uid() == 0 || cleared_bits == 0) return false;
   attributes.set_mode(mode & ~cleared_bits);
   return true;

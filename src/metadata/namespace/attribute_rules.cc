@@ -43,14 +43,15 @@ Status ValidateSymlinkTarget(std::string_view target) {
   return {};
 }
 
-Status CheckSizeChange(const pb::Attributes& attributes, uint64_t size) {
+Status CheckContentChange(const pb::Attributes& attributes, const pb::AttributeChanges& changes) {
   if (!S_ISREG(attributes.mode())) {
     return MakeError(
         S_ISDIR(attributes.mode()) ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
-        "cannot truncate inode={} with mode={:o}", attributes.inode(), attributes.mode());
+        "cannot change the content of inode={} with mode={:o}", attributes.inode(),
+        attributes.mode());
   }
-  if (size > kMaxFileSize) {
-    return MakeError(ErrorCode::kFileTooLarge, "size={} exceeds the limit of {}", size,
+  if (changes.size() > kMaxFileSize) {
+    return MakeError(ErrorCode::kFileTooLarge, "size={} exceeds the limit of {}", changes.size(),
                      kMaxFileSize);
   }
   return {};
@@ -75,7 +76,7 @@ Status CheckOwnerChange(const pb::Credentials& caller, const pb::Attributes& att
 Status CheckTimeChanges(const pb::Credentials& caller, const pb::Attributes& attributes,
                         const pb::AttributeChanges& changes) {
   if (changes.has_atime_ns() || changes.has_mtime_ns()) return CheckOwnerRights(caller, attributes);
-  if (changes.has_size()) return {};
+  if (HasContentChange(changes)) return {};
   if (changes.is_atime_now() != changes.is_mtime_now()) return CheckOwnerRights(caller, attributes);
   if (!changes.is_mtime_now() || HasOwnerRights(caller, attributes)) return {};
   return CheckAccess(caller, attributes, W_OK);
@@ -157,8 +158,8 @@ void SetCreationTime(pb::Attributes& attributes, int64_t time_ns) {
 
 Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes& attributes,
                              const pb::AttributeChanges& changes, bool is_open_for_writing) {
-  if (changes.has_size()) {
-    RETURN_IF_ERROR(CheckSizeChange(attributes, changes.size()));
+  if (HasContentChange(changes)) {
+    RETURN_IF_ERROR(CheckContentChange(attributes, changes));
     if (!is_open_for_writing) RETURN_IF_ERROR(CheckAccess(caller, attributes, W_OK));
   }
   if (changes.has_uid() || changes.has_gid()) {
@@ -171,7 +172,7 @@ Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes
     }
     // The kernel clears the setuid and setgid bits with the credentials of the writer.
     const bool is_side_effect_of_write =
-        (is_open_for_writing || changes.has_size()) &&
+        (is_open_for_writing || HasContentChange(changes)) &&
         ((changes.mode() ^ GetModeWithoutPrivileges(caller, attributes)) & ALLPERMS) == 0;
     if (!is_side_effect_of_write) RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
   }
@@ -180,7 +181,7 @@ Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes
 
 void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
                            int64_t time_ns, pb::Attributes& attributes) {
-  if (changes.has_uid() || changes.has_gid() || (changes.has_size() && caller.uid() != 0)) {
+  if (changes.has_uid() || changes.has_gid() || (HasContentChange(changes) && caller.uid() != 0)) {
     attributes.set_mode(GetModeWithoutPrivileges(caller, attributes));
   }
   if (changes.has_uid()) attributes.set_uid(changes.uid());
@@ -191,7 +192,7 @@ void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeCha
     attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
   }
   if (changes.is_atime_now()) attributes.set_atime_ns(time_ns);
-  if (changes.is_mtime_now() || changes.has_size()) attributes.set_mtime_ns(time_ns);
+  if (changes.is_mtime_now() || HasContentChange(changes)) attributes.set_mtime_ns(time_ns);
   if (changes.has_atime_ns()) attributes.set_atime_ns(changes.atime_ns());
   if (changes.has_mtime_ns()) attributes.set_mtime_ns(changes.mtime_ns());
   attributes.set_ctime_ns(time_ns);

@@ -39,8 +39,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(CallContext& cal
     if (S_ISREG(attributes.mode())) context.revocations.RevokeWriters(inode_id);
     RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
 
-    if (changes.has_size())
-      RETURN_IF_ERROR(files_.TruncateFile(transaction, inode, changes.size()));
+    RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
     ApplyAttributeChanges(context.credentials(), changes, clock_.GenerateTimestamp(), attributes);
     InodeTable::Store(transaction, inode);
     RETURN_IF_ERROR(transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, attributes)));

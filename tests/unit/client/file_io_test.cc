@@ -28,6 +28,28 @@ TEST_F(FileIoTest, ReadsHolesAndSeeksInASparseFile) {
   });
 }
 
+TEST_F(FileIoTest, OutputIsNewerThanItsInputUnderClockSkew) {
+  cluster_.GetClientProcess(first_).SetWallClockSkew(30s);
+  cluster_.GetClientProcess(second_).SetWallClockSkew(-30s);
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await MakeDirectory(first_, "0"));
+    CO_ASSERT_OK(co_await WriteFile(first_, "0/file", "content"));
+    // The directories are on different shards, and the writers of the inputs keep them open.
+    for (int stage = 1; stage <= 8; ++stage) {
+      Client& client = stage % 2 == 0 ? first_ : second_;
+      const std::string input_path = fmt::format("{}/file", stage - 1);
+      const std::string output_path = fmt::format("{}/file", stage);
+      CO_ASSERT_OK(co_await MakeDirectory(client, std::to_string(stage)));
+      CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                              co_await OpenFileHandle(client, output_path, O_CREAT | O_WRONLY));
+      CO_ASSERT_OK_AND_ASSIGN(const auto input, co_await StatPath(client, input_path));
+      CO_ASSERT_OK(co_await client.Write(file, 0, Bytes::Copy("content")));
+      CO_ASSERT_OK_AND_ASSIGN(const auto output, co_await StatPath(client, output_path));
+      EXPECT_GT(output.mtime_ns(), input.mtime_ns()) << "stage=" << stage;
+    }
+  });
+}
+
 TEST_F(FileIoTest, RejectsTheWrongAccessModeAClosedHandleAndAHugeOffset) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const FileHandle output,

@@ -40,13 +40,27 @@ class ExtentModelTest : public SingleShardFixture {
     UseSegment(added.segments(0));
   }
 
-  void TruncateFile(uint64_t size) {
+  void SetAttributes(const pb::AttributeChanges& changes) {
     pb::SetAttributesRequest request;
     request.mutable_header()->add_exempt_inodes(file.entry().inode());
     request.set_inode(file.entry().inode());
-    request.mutable_changes()->set_size(size);
+    *request.mutable_changes() = changes;
     ASSERT_OK(session.Mutate(methods::kSetAttributes, request));
+  }
+
+  void TruncateFile(uint64_t size) {
+    pb::AttributeChanges changes;
+    changes.set_size(size);
+    SetAttributes(changes);
     model.Truncate(size);
+  }
+
+  void PunchHole(uint64_t offset, uint64_t length) {
+    pb::AttributeChanges changes;
+    changes.set_hole_offset(offset);
+    changes.set_hole_length(length);
+    SetAttributes(changes);
+    model.Erase(offset, std::min(length, UINT64_MAX - offset));
   }
 
   // Returns the file's state with all pages of its extents.
@@ -94,11 +108,13 @@ class ExtentModelTest : public SingleShardFixture {
   ExtentMap model;
 };
 
-TEST_F(ExtentModelTest, RandomOverwritesAndTruncationsMatchTheModel) {
+TEST_F(ExtentModelTest, RandomOverwritesHolesAndTruncationsMatchTheModel) {
   Runtime& runtime = simulator.driver();
   for (int step = 0; step < 400; ++step) {
     CommitRandomWrites(1 + runtime.GetRandom(3), 128 * kKiB);
     if (step % 10 == 3) TruncateFile(runtime.GetRandom(256 * kKiB));
+    if (step % 4 == 1) PunchHole(runtime.GetRandom(160 * kKiB), runtime.GetRandom(16 * kKiB));
+    if (step % 70 == 20) PunchHole(runtime.GetRandom(160 * kKiB), UINT64_MAX);
     if (step % 70 == 50) TruncateFile(0);
     ASSERT_NO_FATAL_FAILURE(ExpectExtentsMatchModel()) << "step=" << step;
   }
