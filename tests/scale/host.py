@@ -4,7 +4,6 @@ import argparse
 import json
 import subprocess
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
@@ -12,8 +11,9 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
-from checker.history import JsonObject, read_json_lines
-from checker.judge import check_audit_trace, judge_history
+from checker.audit_checks import AuditChecker
+from checker.history import JsonObject
+from checker.judge import judge_history
 from checker.recorder import Recorder
 from harness import BUILD_DIRECTORY, Cluster, Node
 from harness.program import Argument, make_environment
@@ -111,8 +111,6 @@ class Host:
 
     def check_node_traces(self, directory: Path) -> None:
         """Judge the audit traces that this host's nodes have written to `directory`."""
-        counts: Counter[str] = Counter()
-        for path in directory.iterdir():
-            counts.update(f"{event['type']}_count" for event in read_json_lines(path))
-            self.failures += check_audit_trace(read_json_lines(path), {})
-        self.report["node_audit"] = counts
+        checker = AuditChecker.from_files(directory.iterdir())
+        self.failures += checker.check_traces()
+        self.report["node_audit"] = {f"{key}_count": n for key, n in checker.event_counts.items()}
