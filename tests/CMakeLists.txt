@@ -17,6 +17,10 @@ foreach(module ${modules})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
+# tests/integration/test_security.py runs it against a real cluster.
+add_executable(authorization_test integration/authorization_test.cc)
+target_link_libraries(authorization_test PRIVATE epochfs_test_support GTest::gmock_main)
+
 # libFuzzer programs: tests/fuzz/<name>.cc becomes bin/<name>, built only by scripts/fuzz.sh.
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*.cc)
 foreach(source ${fuzzer_sources})

@@ -92,6 +92,12 @@ Task<Status> RunInit(SystemRuntime& runtime, const ClusterArguments& arguments) 
   co_return {};
 }
 
+Task<Status> RunReplaceKeys(SystemRuntime& runtime, const ClusterArguments& arguments) {
+  CO_RETURN_IF_ERROR(ReplaceClusterKeys(runtime, arguments.directory));
+  fmt::print("Replaced the keys. Copy them to the other hosts, then start the cluster.\n");
+  co_return {};
+}
+
 Status RunPs(const ClusterArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(arguments.directory));
   Table table = {{"NAME", "ROLE", "PID", "ADDRESS", "DATA DIRECTORY"}};
@@ -226,6 +232,10 @@ void AddClusterCommand(Command root) {
                          "systemctl enable --now $(epochfs cluster units /etc/epochfs)");
   units.AddOption("--host", &SetClusterHandler(units, RunUnits).host,
                   "The host's name in the inventory (default: this machine's name)");
+
+  SetClusterHandler(cluster.AddCommand("replace-keys", "Generate new keys for a stopped cluster",
+                                       "epochfs cluster replace-keys /srv/epochfs"),
+                    RunReplaceKeys);
 
   const Command wait = cluster.AddCommand(
       "wait", "Wait until the nodes of every host have joined and the cluster accepts writes",

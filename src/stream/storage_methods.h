@@ -30,6 +30,7 @@ inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{
 // Returns exactly the requested committed range, with verified checksums, or fails with kCorrupt.
 // Any node that has the bytes answers, at any epoch, trusted or not. Without them, a trusted member
 // fails with kNotFound and any other node with kUntrusted.
+// A client may read only the data pool, and a consumer only the feed pool.
 inline constexpr Method<pb::ReadSegmentRequest, pb::ReadSegmentResponse> kReadSegment{
     {201, "ReadSegment", kAnyRole}};
 

@@ -3,12 +3,14 @@
 import shutil
 import ssl
 import stat
+import subprocess
 import tomllib
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, create_etcd_tls_context, fetch_url, run_epochfs
+from harness import BUILD_DIRECTORY, Cluster, create_etcd_tls_context, fetch_url, run_epochfs
+from harness.program import make_environment
 
 INVENTORY = '[[host]]\nname = "127.0.0.{1..5}"\nmetadata_servers = 1\nstorage_nodes = 1\n'
 
@@ -79,3 +81,25 @@ def test_wrong_key_is_refused(
     result = run_epochfs(*arguments, "--config", config_path, check=False)
     assert result.returncode == 1
     assert f"the keys for role={role} differ" in result.stderr
+
+
+def test_unauthorized_requests_are_refused(shared_cluster: Cluster) -> None:
+    shared_cluster.mount().path.chmod(0o755)
+    environment = make_environment({"EPOCHFS_CONFIG": str(shared_cluster.config_path)})
+    subprocess.run([BUILD_DIRECTORY / "bin" / "authorization_test"], env=environment, check=True)
+
+
+def test_replaced_keys_keep_the_data(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_text("old")
+    mount.unmount()
+    refused = cluster.run("cluster", "replace-keys", cluster.directory, check=False)
+    assert "is running" in refused.stderr
+    cluster.stop_all()
+    old_keys = {path.read_text() for path in cluster.key_directory.iterdir()}
+    cluster.run("cluster", "replace-keys", cluster.directory)
+    assert old_keys.isdisjoint(path.read_text() for path in cluster.key_directory.iterdir())
+    cluster.start_all()
+    with open(cluster.mount() / "file", "a") as file:
+        file.write(" and new")
+    assert (cluster.mount() / "file").read_text() == "old and new"

@@ -8,6 +8,7 @@
 #include "base/file_descriptor.h"
 #include "base/size.h"
 #include "base/text_file.h"
+#include "cli/cluster/node_process.h"
 #include "config/cluster_layout.h"
 #include "config/key_files.h"
 
@@ -72,6 +73,13 @@ Status CheckExistingSize(const ClusterConfig& config, const LocalClusterSize& si
   return {};
 }
 
+Status GenerateKeyFiles(Runtime& runtime, const ClusterConfig& config,
+                        const std::string& key_directory) {
+  RETURN_IF_ERROR(
+      WriteKeyFiles(key_directory, Keyring(Role::kServer, runtime.GetSecureRandomBytes(kKeySize))));
+  return GenerateTlsFiles(GetEtcdTlsFiles(key_directory), config.GetAddresses(NodeRole::kEtcd));
+}
+
 }  // namespace
 
 Result<ClusterConfig> LoadClusterDirectory(const std::string& directory) {
@@ -88,13 +96,22 @@ Result<ClusterConfig> CreateClusterDirectory(Runtime& runtime, const std::string
     if (!IsExistingPath(path)) continue;
     return MakeError(ErrorCode::kAlreadyExists, "cannot create a cluster: {} already exists", path);
   }
-  RETURN_IF_ERROR(
-      WriteKeyFiles(key_directory, Keyring(Role::kServer, runtime.GetSecureRandomBytes(kKeySize))));
-  RETURN_IF_ERROR(
-      GenerateTlsFiles(GetEtcdTlsFiles(key_directory), config.GetAddresses(NodeRole::kEtcd)));
+  RETURN_IF_ERROR(GenerateKeyFiles(runtime, config, key_directory));
   RETURN_IF_ERROR(
       ReplaceTextFile(GetConfigPath(directory), FormatClusterConfig(config), kConfigFileMode));
   return LoadClusterDirectory(directory);
+}
+
+Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
+  ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(directory));
+  for (const NodeConfig& node : config.nodes) {
+    ASSIGN_OR_RETURN(const std::optional<pid_t> pid, FindNodePid(config, node));
+    if (!pid) continue;
+    return MakeError(ErrorCode::kBusy, "{} is running; run `epochfs cluster down {}` first",
+                     node.name, directory);
+  }
+  return GenerateKeyFiles(runtime, config, config.ResolvePath(config.key_directory));
 }
 
 Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,

@@ -22,6 +22,9 @@ Result<ClusterConfig> LoadClusterDirectory(const std::string& directory);
 Result<ClusterConfig> CreateClusterDirectory(Runtime& runtime, const std::string& directory,
                                              const ClusterConfig& config);
 
+// Writes new keys over those of the cluster in `directory`. Fails if one of its nodes runs here.
+Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory);
+
 // Loads the cluster in `directory`, which must agree with `size`, or creates one on loopback.
 Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,
                                                const LocalClusterSize& size);

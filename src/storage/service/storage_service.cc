@@ -32,6 +32,15 @@ Result<std::vector<SegmentKey>> ToSegmentKeys(
   return keys;
 }
 
+Status CheckReadAccess(Role role, PoolId pool_id) {
+  if (ContainsRole(Role::kServer | Role::kAdmin, role) ||
+      pool_id == (role == Role::kConsumer ? PoolId::kFeed : PoolId::kData)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kNotPermitted, "role={} may not read pool={}", GetRoleName(role),
+                   GetPoolName(pool_id));
+}
+
 void SetResponsePayload(CallContext& context, BytesList payload) {
   context.response_payload = payload.size() > kMaxResponseSliceCount
                                  ? BytesList{Concatenate(payload)}
@@ -57,6 +66,7 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
                         request.length(), kMaxReadSize);
   }
   const SegmentKey key = ToSegmentKey(request);
+  CO_RETURN_IF_ERROR(CheckReadAccess(context.role, GetPool(key.group_id)));
   // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.
   const bool is_trusted = node_epoch_.IsTrustedMember(key.group_id);
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
