@@ -45,8 +45,13 @@ CLI::Option* AddParsedOption(CLI::App& app, const std::string& name, Target* var
   });
 }
 
+// An empty argument is usually an unset shell variable, and must not select a default.
+std::string CheckNotEmpty(const std::string& text) {
+  return text.empty() ? "expected a non-empty value" : "";
+}
+
 CLI::Option* BindVariable(CLI::App& app, const std::string& name, std::string* variable) {
-  return app.add_option(name, *variable)->default_str(*variable);
+  return app.add_option(name, *variable)->default_str(*variable)->check(CheckNotEmpty);
 }
 
 CLI::Option* BindVariable(CLI::App& app, const std::string& name,
@@ -132,6 +137,7 @@ Option Command::AddConfigOption(std::string* config_path) {
 Option Command::AddOptionalConfigOption(std::string* config_path) {
   return Option(app_->add_option("--config", *config_path, "The cluster's epochfs.toml")
                     ->type_name("FILE")
+                    ->check(CheckNotEmpty)
                     ->envname(kConfigEnvironmentVariable));
 }
 

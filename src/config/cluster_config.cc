@@ -19,11 +19,10 @@ std::string GetDefaultFailureDomain(const NodeConfig& node) {
 }
 
 NodeRole ReadNodeRole(TomlTable table) {
-  const std::string name = table.GetString("role");
-  const auto* const match = std::ranges::find(kNodeRoleNames, name);
-  if (match != kNodeRoleNames.end()) return static_cast<NodeRole>(match - kNodeRoleNames.begin());
-  table.ReportError("role", fmt::format("expected etcd, map, metadata or storage, got {:?}", name));
-  return NodeRole::kStorage;
+  const auto* const match =
+      std::ranges::find(kNodeRoleNames, table.GetChoice("role", kNodeRoleNames));
+  return match == kNodeRoleNames.end() ? NodeRole::kStorage
+                                       : static_cast<NodeRole>(match - kNodeRoleNames.begin());
 }
 
 NodeConfig ReadNode(TomlTable table) {
@@ -31,13 +30,16 @@ NodeConfig ReadNode(TomlTable table) {
                   .role = ReadNodeRole(table),
                   .host = table.GetName("host", ""),
                   .address = table.GetAddress("address"),
-                  .metrics_address = table.GetAddress("metrics_address", ""),
                   .data_directory = table.GetString("data_directory")};
   node.listen_address = table.GetAddress("listen_address", node.address);
   node.failure_domain = table.GetName("failure_domain", GetDefaultFailureDomain(node));
-  if (node.role == NodeRole::kEtcd) node.peer_address = table.GetAddress("peer_address");
+  if (node.role == NodeRole::kEtcd) {
+    node.peer_address = table.GetAddress("peer_address");
+  } else {
+    node.metrics_address = table.GetAddress("metrics_address", "");
+  }
   if (node.role == NodeRole::kStorage) {
-    node.device_class = table.GetName("device_class", "");
+    node.device_class = table.GetChoice("device_class", kDeviceClassNames, "");
     node.quota_bytes = table.GetSize("quota", kMinNodeQuota);
   }
   if (node.role == NodeRole::kStorage || node.role == NodeRole::kMetadata) {

@@ -22,6 +22,7 @@ inline constexpr uint64_t kMinNodeMemoryBudget = 16 * kMiB;
 enum class NodeRole : uint8_t { kEtcd, kMap, kMetadata, kStorage };
 inline constexpr std::array<std::string_view, 4> kNodeRoleNames = {"etcd", "map", "metadata",
                                                                    "storage"};
+inline constexpr std::array<std::string_view, 2> kDeviceClassNames = {"ssd", "hdd"};
 
 constexpr std::string_view GetNodeRoleName(NodeRole role) {
   return kNodeRoleNames[ToInteger(role)];

@@ -36,7 +36,7 @@ Host ReadInheritedSettings(TomlTable table, Host host) {
   HostLayout& layout = host.layout;
   layout.listen_host = table.GetName("listen_host", layout.listen_host);
   layout.data_directory = table.GetString("data_directory", layout.data_directory);
-  layout.device_class = table.GetName("device_class", layout.device_class);
+  layout.device_class = table.GetChoice("device_class", kDeviceClassNames, layout.device_class);
   layout.storage_quota_bytes =
       table.GetSize("storage_quota", kMinNodeQuota, layout.storage_quota_bytes);
   return host;

@@ -61,6 +61,12 @@ std::optional<Diagnostic> FindUnknownKey(const Document& document) {
   return std::nullopt;
 }
 
+std::string FormatValue(const toml::node& value) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(value, toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
 bool IsValidAddress(const std::string& address) {
   const size_t colon_index = address.rfind(':');
   if (colon_index == std::string::npos) return false;
@@ -99,6 +105,15 @@ std::string TomlTable::GetName(std::string_view key, const std::optional<std::st
   return name;
 }
 
+std::string TomlTable::GetChoice(std::string_view key, std::span<const std::string_view> choices,
+                                 const std::optional<std::string>& fallback) {
+  std::string choice = GetString(key, fallback);
+  if (choice != fallback && std::ranges::count(choices, choice) == 0) {
+    ReportError(key, fmt::format("expected one of {}, got {:?}", fmt::join(choices, ", "), choice));
+  }
+  return choice;
+}
+
 std::string TomlTable::GetAddress(std::string_view key,
                                   const std::optional<std::string>& fallback) {
   std::string address = GetString(key, fallback);
@@ -114,7 +129,8 @@ uint32_t TomlTable::GetInteger(std::string_view key, uint32_t minimum, uint32_t 
   if (value == nullptr) return fallback.value_or(minimum);
   const std::optional<int64_t> number = value->value_exact<int64_t>();
   if (number && *number >= minimum && *number <= maximum) return static_cast<uint32_t>(*number);
-  ReportError(key, fmt::format("expected an integer from {} to {}", minimum, maximum));
+  ReportError(key, fmt::format("expected an integer from {} to {}, got {}", minimum, maximum,
+                               FormatValue(*value)));
   return minimum;
 }
 
@@ -179,10 +195,7 @@ Status ReadTomlFile(const std::string& path, const std::function<void(TomlTable)
 }
 
 std::string QuoteTomlString(std::string_view text) {
-  std::ostringstream stream;
-  stream << toml::toml_formatter(toml::value<std::string>(text),
-                                 toml::format_flags::allow_unicode_strings);
-  return stream.str();
+  return FormatValue(toml::value<std::string>(text));
 }
 
 }  // namespace epochfs

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,6 +27,9 @@ class TomlTable {
   std::string GetString(std::string_view key, const std::optional<std::string>& fallback = {});
   // A string that IsValidName accepts.
   std::string GetName(std::string_view key, const std::optional<std::string>& fallback = {});
+  // A string that equals one of `choices`.
+  std::string GetChoice(std::string_view key, std::span<const std::string_view> choices,
+                        const std::optional<std::string>& fallback = {});
   // A "host:port" string.
   std::string GetAddress(std::string_view key, const std::optional<std::string>& fallback = {});
   uint32_t GetInteger(std::string_view key, uint32_t minimum, uint32_t maximum,

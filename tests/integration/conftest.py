@@ -38,6 +38,31 @@ def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo[None]) ->
                 item.add_report_section(call.when, str(log_path), "\n".join(lines))
 
 
+def check_sanitizer_reports(report_directory: Path) -> None:
+    reports = []
+    for path in report_directory.iterdir():
+        reports.append(path.read_text(errors="replace"))
+        path.unlink()
+    if reports:
+        pytest.fail("\n".join(reports), pytrace=False)
+
+
+@pytest.fixture(scope="session")
+def sanitizer_report_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("sanitizer-reports")
+    for name in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
+        os.environ[name] = f"{os.environ.get(name, '')}:log_path={directory}/report"
+    yield directory
+    check_sanitizer_reports(directory)
+
+
+@pytest.fixture(autouse=True)
+def fail_on_sanitizer_report(sanitizer_report_directory: Path) -> Iterator[None]:
+    """A cluster survives a node that a sanitizer aborts, so no other assertion would notice."""
+    yield
+    check_sanitizer_reports(sanitizer_report_directory)
+
+
 @contextmanager
 def open_cluster() -> Iterator[Cluster]:
     # Unlike pytest's tmp_path, other users can reach this directory, and it is always deleted.

@@ -1,6 +1,7 @@
 """Help texts, and the errors for invalid options and configuration files."""
 
 import re
+import shlex
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -49,6 +50,9 @@ def test_version() -> None:
         ("cluster up DIR --storage-quota 4GX", "invalid size"),
         ("cluster up DIR --storage-quota 4096", "--storage-quota must be at least"),
         ("cluster up DIR --host store1", "No such file"),
+        ("cluster up DIR --host ''", "--host: expected a non-empty value"),
+        ("cluster down ''", "DIR: expected a non-empty value"),
+        ("status --config ''", "--config: expected a non-empty value"),
         ("cluster ps DIR --json", "No such file"),
         ("cluster down DIR", "No such file"),
         ("cluster init DIR --inventory DIR/hosts.toml", "hosts.toml: No such file"),
@@ -64,7 +68,7 @@ def test_version() -> None:
 def test_invalid_command_names_the_cause_and_creates_nothing(
     tmp_path: Path, command_line: str, expected_message: str
 ) -> None:
-    arguments = [word.replace("DIR", str(tmp_path / "new")) for word in command_line.split()]
+    arguments = [word.replace("DIR", str(tmp_path / "new")) for word in shlex.split(command_line)]
     result = run_epochfs(*arguments, check=False)
     assert result.returncode in (1, 2)
     assert expected_message in result.stderr

@@ -92,12 +92,15 @@ TEST_F(ConfigTest, ErrorNamesFileAndLine) {
                 {"\"1.5 GiB\"", "4096", "input.toml:13: quota: expected at least"},
                 {"quota = \"1.5 GiB\"", "", "input.toml:8: quota: the key is required"},
                 {"version = 1", "version = 2", "input.toml:1: version"},
-                {"= 2", "= \"2\"", "input.toml:2: shard_count: expected an integer"},
+                {"= 2", "= \"2\"",
+                 "input.toml:2: shard_count: expected an integer from 1 to 1024, got \"2\""},
                 {":7402", ":70000", "input.toml:11: address"},
                 {":7402", ":7400", "input.toml:11: address: another node"},
                 {"\"storage-0", "\"../storage-0", "input.toml:9: name"},
                 {"nodes/storage-0", "nodes/./map-0/", "input.toml:12: data_directory: another"},
                 {"\"storage\"", "\"disk\"", "input.toml:10: role"},
+                {"quota =", "device_class = \"SSD\"\nquota =",
+                 "input.toml:13: device_class: expected one of ssd, hdd"},
                 {"\"storage\"", "storage", "input.toml:10: "}});
 }
 
@@ -140,6 +143,7 @@ TEST_F(ConfigTest, InventoryErrorNamesFileAndLine) {
                 {"08..10", "10..08", "input.toml:8: name"},
                 {"08..10", "0..4000000000", "input.toml:8: name"},
                 {"\"meta\"", "\"store09\"", "input.toml:8: name: host \"store09\" is listed twice"},
+                {"base_port = 9000", "device_class = \"nvme\"", "input.toml:1: device_class"},
                 {"9000", "65530", "input.toml:4: name: port 65536"},
                 {"metadata_servers = 2", "", "no host has metadata_servers"}});
 }
