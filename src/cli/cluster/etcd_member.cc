@@ -1,5 +1,6 @@
 #include "cli/cluster/etcd_member.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include "base/metrics.h"
 #include "cli/cluster/node_process.h"
 #include "config/key_files.h"
+#include "map/server/etcd_store.h"
 #include "runtime/backoff.h"
 #include "runtime/disk.h"
 #include "runtime/http_client.h"
@@ -22,8 +24,11 @@ constexpr const char* kNoDataMetricName = "epochfs_etcd_member_has_no_data";
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kMembershipChangeTimeout = 10s;
 // etcd refuses to join if the membership changes between its addition and its start, so members
-// join one at a time. This limits the wait for one that has failed meanwhile.
-constexpr Duration kMaxWaitForOtherJoin = 10s;
+// join one at a time. This key names the latest one to begin, as "<previous id> <peer URL>".
+constexpr const char* kJoinLockKey = "member-join-lock";
+// Limits the wait for a lock holder that has failed.
+constexpr Duration kJoinLockTimeout = 20s;
+constexpr Duration kMaxWaitForFollowers = 5s;
 // A member that does not answer yet may be starting with data, which forbids a bootstrap.
 constexpr Duration kMaxWaitForMinority = 10s;
 
@@ -90,9 +95,11 @@ class MemberAdmission {
 
   // Returns whether a linearizable read succeeds while this member is stopped.
   Task<bool> HasQuorumWithoutMember() {
+    std::vector<PeerState> peers = co_await QueryPeers();
+    std::erase_if(peers, [](const PeerState& peer) { return peer.members.empty(); });
     std::vector<Task<Result<std::string>>> reads;
-    for (const PeerState& peer : co_await QueryPeers()) {
-      if (peer.members.empty()) continue;
+    for (const PeerState& peer : peers) {
+      if (peers.size() <= peer.members.size() / 2) continue;  // The read would only time out.
       reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
     }
     co_return std::ranges::any_of(co_await WaitForAll(std::move(reads)),
@@ -116,9 +123,10 @@ class MemberAdmission {
       }
       was_bootstrap_allowed = is_bootstrap_allowed;
       for (const PeerState& peer : peers) {
-        if (!IsReplacementRequired(peer) || ShouldWaitForOtherJoin(peers, peer)) continue;
-        const Result<InitialCluster> joined = co_await ReplaceMember(peer);
+        if (!IsReplacementRequired(peer)) continue;
+        const Result<InitialCluster> joined = co_await ReplaceMember(peer.node);
         if (joined) co_return joined;
+        if (joined.error().code == ErrorCode::kBusy) break;
         LOG(kWarning, "replacement through {} failed: {}", peer.node->name, joined.error().message);
       }
       co_await backoff.Wait();
@@ -176,18 +184,50 @@ class MemberAdmission {
            (no_data_count > etcd_nodes_.size() / 2 && runtime_.GetTime() > minority_deadline_);
   }
 
-  bool ShouldWaitForOtherJoin(const std::vector<PeerState>& peers, const PeerState& running_peer) {
-    const bool has_predecessor = std::ranges::any_of(peers, [&](const PeerState& peer) {
-      return peer.has_no_data && peer.node->name < node_.name;
+  // Returns the state of `node` as of the acquisition. Fails with kBusy while another member joins.
+  Task<Result<PeerState>> AcquireJoinLock(const NodeConfig* node) {
+    const auto store = CreateEtcdStore(runtime_, network_, {node->address});
+    const std::string key = kJoinLockKey;
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store->ReadRange({key, key + '\0'}, kMembershipChangeTimeout));
+    const ConsensusStore::Entry lock = entries.empty() ? ConsensusStore::Entry() : entries.front();
+    const PeerState peer = co_await QueryPeer(node);  // At least as new as the linearizable read.
+    if (peer.members.empty()) co_return MakeError(ErrorCode::kUnavailable, "no member list");
+    if (std::exchange(lock_revision_, lock.revision) != lock.revision) {
+      lock_deadline_ = runtime_.GetTime() + kJoinLockTimeout;
+    }
+    const auto [previous_id, holder_url] =
+        std::pair<std::string, std::string>(absl::StrSplit(lock.value, ' '));
+    const bool has_holder_joined = std::ranges::any_of(peer.members, [&](const Member& member) {
+      return member.peer_url == holder_url && member.has_run &&
+             std::to_string(member.id) != previous_id;
     });
-    const bool is_other_joining = std::ranges::any_of(
-        running_peer.members,
-        [&](const Member& member) { return member.is_joining && member.peer_url != peer_url_; });
-    if (!is_other_joining) other_join_deadline_ = runtime_.GetTime() + kMaxWaitForOtherJoin;
-    return has_predecessor || (is_other_joining && runtime_.GetTime() < other_join_deadline_);
+    if (!has_holder_joined && holder_url != peer_url_ && runtime_.GetTime() < lock_deadline_) {
+      co_return MakeError(ErrorCode::kBusy, "{} is joining", holder_url);
+    }
+    const Member* const member = FindOwnMember(peer);
+    const std::string value = fmt::format("{} {}", member == nullptr ? 0 : member->id, peer_url_);
+    CO_RETURN_IF_ERROR(co_await store->Commit(
+        {.guard_key = key, .guard_revision = lock.revision, .puts = {{key, value}}}));
+    co_return peer;
   }
 
-  Task<Result<InitialCluster>> ReplaceMember(const PeerState& peer) {
+  // etcd compares its initial cluster with the list of any one member, which may be a follower.
+  Task<> WaitForFollowers(const InitialCluster& cluster) {
+    const auto is_behind = [&](const PeerState& peer) {
+      const Member* const member = FindOwnMember(peer);
+      return !peer.members.empty() && (member == nullptr || !member->is_joining ||
+                                       peer.members.size() != cluster.peer_urls.size());
+    };
+    const TimePoint deadline = runtime_.GetTime() + kMaxWaitForFollowers;
+    Backoff backoff(runtime_, 20ms, 200ms);
+    while (runtime_.GetTime() < deadline && std::ranges::any_of(co_await QueryPeers(), is_behind)) {
+      co_await backoff.Wait();
+    }
+  }
+
+  Task<Result<InitialCluster>> ReplaceMember(const NodeConfig* node) {
+    CO_ASSIGN_OR_RETURN(const PeerState peer, co_await AcquireJoinLock(node));
     if (const Member* const member = FindOwnMember(peer)) {
       const Json removal = {{"ID", std::to_string(member->id)}};
       CO_RETURN_IF_ERROR(
@@ -206,6 +246,7 @@ class MemberAdmission {
     for (const Member& member : ParseMembers(response["members"])) {
       cluster.peer_urls.push_back(member.peer_url);
     }
+    co_await WaitForFollowers(cluster);
     co_return cluster;
   }
 
@@ -215,7 +256,8 @@ class MemberAdmission {
   const NodeConfig& node_;
   const std::string peer_url_ = FormatUrl(node_.peer_address);
   const TimePoint minority_deadline_ = runtime_.GetTime() + kMaxWaitForMinority;
-  TimePoint other_join_deadline_ = runtime_.GetTime() + kMaxWaitForOtherJoin;
+  int64_t lock_revision_ = 0;
+  TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
 };
 
 std::string FormatMemberList(const std::vector<NodeConfig>& etcd_nodes,
