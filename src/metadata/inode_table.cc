@@ -1,9 +1,11 @@
 #include "metadata/inode_table.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <vector>
 
+#include "protocol/permissions.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -24,6 +26,17 @@ Result<std::optional<pb::StoredInode>> InodeTable::Find(Transaction& transaction
                                                         LockMode mode) {
   RETURN_IF_ERROR(locks_.CheckAvailable(transaction, {.inode_id = inode_id, .mode = mode}));
   return GetMessage<pb::StoredInode>(transaction, GetInodePartition(ToInteger(inode_id)), "");
+}
+
+Result<bool> InodeTable::IsSearchable(Transaction& transaction, InodeId inode_id,
+                                      const pb::Credentials& caller) {
+  RETURN_IF_ERROR(
+      locks_.CheckAvailable(transaction, {.inode_id = inode_id, .mode = LockMode::kShared}));
+  ASSIGN_OR_RETURN(const auto value, transaction.Peek(GetInodePartition(ToInteger(inode_id)), ""));
+  if (!value) return false;
+  pb::StoredInode inode;
+  RETURN_IF_ERROR(ParseValue(*value, inode));
+  return S_ISDIR(inode.attributes().mode()) && CheckAccess(caller, inode.attributes(), X_OK);
 }
 
 InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode) {

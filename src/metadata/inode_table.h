@@ -20,6 +20,11 @@ class InodeTable {
   // The same, but returns nullopt if the inode does not exist.
   Result<std::optional<pb::StoredInode>> Find(Transaction& transaction, InodeId inode_id,
                                               LockMode mode = LockMode::kExclusive);
+  // Returns whether `caller` may search the directory `inode_id`. Unlike Find, true does not make
+  // the reply wait for the journal entries of the directory's latest entry changes. On false, use
+  // Find to get the error. A change of a directory's mode or owner must call AddPeekBarrier.
+  Result<bool> IsSearchable(Transaction& transaction, InodeId inode_id,
+                            const pb::Credentials& caller);
   // Returns whether Load with the default mode would wait for a lock.
   bool IsLocked(InodeId inode_id) const { return locks_.HasConflict({.inode_id = inode_id}); }
 

@@ -59,6 +59,11 @@ class Transaction {
   // it may continue reading to have several keys loaded at once.
   virtual Result<std::optional<std::string_view>> Get(Partition partition,
                                                       std::string_view key) = 0;
+  // Like Get, but the outcome waits only for the last transaction that called AddPeekBarrier, not
+  // for the key's last write. The body may use only the fields that such transactions change.
+  virtual Result<std::optional<std::string_view>> Peek(Partition partition,
+                                                       std::string_view key) = 0;
+  virtual void AddPeekBarrier() = 0;
   // Visits the keys from `begin_key` on in ascending order, until `visitor` returns false.
   // The visitor may read, but not write.
   virtual Status Scan(

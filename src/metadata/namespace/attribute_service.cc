@@ -40,6 +40,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(CallContext& cal
     RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
 
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
+    if (S_ISDIR(attributes.mode())) transaction.AddPeekBarrier();
     ApplyAttributeChanges(context.credentials(), changes, clock_.GenerateTimestamp(), attributes);
     InodeTable::Store(transaction, inode);
     RETURN_IF_ERROR(transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, attributes)));

@@ -7,6 +7,7 @@
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/directory_table.h"
 #include "metadata/namespace/name_operations.h"
+#include "protocol/limits.h"
 #include "protocol/permissions.h"
 
 namespace epochfs {
@@ -20,9 +21,14 @@ constexpr size_t kMaxSmallDirectorySize = 32;
 
 Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
                                std::string_view name, pb::DirectoryEntry& entry) {
-  ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, parent, LockMode::kShared));
-  if (!directory) return MakeRemovedInodeError(parent);
-  RETURN_IF_ERROR(CheckSearch(context.credentials(), directory->attributes(), name));
+  ASSIGN_OR_RETURN(const bool is_searchable,
+                   inodes_.IsSearchable(transaction, parent, context.credentials()));
+  if (!is_searchable) {
+    ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, parent, LockMode::kShared));
+    if (!directory) return MakeRemovedInodeError(parent);
+    return CheckSearch(context.credentials(), directory->attributes(), name);
+  }
+  RETURN_IF_ERROR(ValidateName(name));
   RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, {parent, name}));
   ASSIGN_OR_RETURN(const pb::EntryTarget target, FindEntry(transaction, parent, name));
   entry.set_inode(target.inode());

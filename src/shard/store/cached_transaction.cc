@@ -69,6 +69,14 @@ Result<std::optional<std::string_view>> CachedTransaction::Get(Partition partiti
   return lookup->value;
 }
 
+Result<std::optional<std::string_view>> CachedTransaction::Peek(Partition partition,
+                                                                std::string_view key) {
+  const uint64_t required_offset = std::max(outcome_.required_offset, state_.peek_barrier_offset);
+  auto value = Get(partition, key);
+  outcome_.required_offset = required_offset;
+  return value;
+}
+
 Status CachedTransaction::Scan(
     Partition partition, std::string_view begin_key,
     absl::FunctionRef<bool(std::string_view, std::string_view)> visitor) {

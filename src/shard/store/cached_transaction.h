@@ -18,7 +18,8 @@ struct StoreState {
   PartitionCache cache;
   FeedJournal feed;
   pb::ShardCounters counters;
-  uint64_t last_write_offset = 0;  // The journal offset after the last committed transaction.
+  uint64_t last_write_offset = 0;    // The journal offset after the last committed transaction.
+  uint64_t peek_barrier_offset = 0;  // The same, for the last one that called AddPeekBarrier.
 };
 
 struct CacheMiss {
@@ -54,6 +55,10 @@ class CachedTransaction final : private Transaction {
   uint64_t AllocateId() override;
   Status AddFeedRecord(pb::FeedRecord record) override;
   void ReleaseFeedRecords(uint64_t last_record) override;
+  Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;
+  void AddPeekBarrier() override {
+    OnCommit([&state = state_] { state.peek_barrier_offset = state.last_write_offset; });
+  }
   void DependOnEarlierWrites() override { DependOn(state_.last_write_offset); }
   void OnCommit(std::move_only_function<void()> effect) override;
   std::unexpected<Error> RetryAfter(Task<> wait) override;
