@@ -76,6 +76,15 @@ Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
   return supervisor_->instance().namespace_reader().LeaseAttributes(attributes);
 }
 
+bool Client::HasReadGrant(const pb::Attributes& attributes) {
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().namespace_reader().HasAttributesGrant(attributes);
+}
+
+void Client::SetReadReleaseHandler(std::function<void(InodeId)> handler) {
+  supervisor_->options().on_read_release = std::move(handler);
+}
+
 Task<Result<DirectoryPage>> Client::ReadDirectory(const Credentials& caller, InodeId directory,
                                                   uint64_t cookie, bool should_prefetch) {
   return supervisor_->RunQuery([=, &caller](ClientInstance& instance) {

@@ -8,6 +8,7 @@
 // Not thread-safe. Arguments passed by reference or view must outlive the task.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -50,6 +51,10 @@ class Client {
   // that returned `attributes`.
   Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   Duration LeaseAttributes(const pb::Attributes& attributes);
+  // Returns whether a grant keeps other clients from changing a file with these `attributes`.
+  bool HasReadGrant(const pb::Attributes& attributes);
+  // `handler`, which may be null, runs before each release of such a grant.
+  void SetReadReleaseHandler(std::function<void(InodeId)> handler);
 
   // Returns the entries after `cookie` (0 at first), without "." and "..". An entry that exists
   // throughout a listing appears exactly once. `should_prefetch` also caches their attributes.

@@ -11,7 +11,7 @@ namespace epochfs {
 ClientInstance::ClientInstance(RpcClient rpc, MapFollowerOptions map_options,
                                const ClientOptions& options)
     : context_(std::move(rpc), std::move(map_options)),
-      cache_(context_.gate, sessions_, options.max_grant_count),
+      cache_(context_.gate, sessions_, options),
       file_reader_(context_.storage, namespace_reader_, options.data_cache_bytes) {}
 
 Task<Result<ClientInstance::OpenResult>> ClientInstance::Open(Credentials caller, InodeId inode_id,

@@ -16,6 +16,7 @@ class ClientInstance final : private SessionObserver {
     pb::Attributes attributes;
   };
 
+  // `options` must outlive the instance.
   ClientInstance(RpcClient rpc, MapFollowerOptions map_options, const ClientOptions& options);
 
   InstanceContext& context() { return context_; }

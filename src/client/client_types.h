@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct ClientOptions {
   std::string mount_point;                 // Shown by `client list`; empty for a library client.
   uint64_t data_cache_bytes = 256 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
+  std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.

@@ -206,6 +206,8 @@ void InodeCache::StoreEntry(CachedInode& directory, std::string_view name,
 
 void InodeCache::ReleaseAttributesGrant(CachedInode& inode, pb::Capability capability,
                                         uint64_t revoked_sequence) {
+  if (capability == pb::CAPABILITY_READ && options_.on_read_release)
+    options_.on_read_release(inode.id);
   ReleaseHeldGrant(inode, MakeKey(capability, inode), inode.attributes_grant, revoked_sequence);
 }
 
@@ -244,7 +246,7 @@ void InodeCache::MarkRecentlyUsed(CachedInode& inode) {
 }
 
 void InodeCache::EvictLeastRecentlyUsed() {
-  while (!recency_list_.empty() && recency_list_.size() + entry_count_ > max_grant_count_) {
+  while (!recency_list_.empty() && recency_list_.size() + entry_count_ > options_.max_grant_count) {
     const InodeReference inode = &recency_list_.front();
     recency_list_.pop_front();
     ReleaseGrants(*inode);

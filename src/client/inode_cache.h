@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/cached_inode.h"
+#include "client/client_types.h"
 #include "client/shard_sessions.h"
 
 namespace epochfs {
@@ -15,8 +16,8 @@ namespace epochfs {
 // them. Releasing a grant never waits for an operation, so revocations cannot deadlock.
 class InodeCache {
  public:
-  InodeCache(EpochGate& gate, ShardSessions& sessions, size_t max_grant_count)
-      : gate_(gate), sessions_(sessions), max_grant_count_(max_grant_count) {}
+  InodeCache(EpochGate& gate, ShardSessions& sessions, const ClientOptions& options)
+      : gate_(gate), sessions_(sessions), options_(options) {}
 
   // Returns the record of `inode_id`, which is empty if it is new.
   InodeReference GetInode(InodeId inode_id);
@@ -70,7 +71,7 @@ class InodeCache {
 
   EpochGate& gate_;
   ShardSessions& sessions_;
-  size_t max_grant_count_;
+  const ClientOptions& options_;
   size_t entry_count_ = 0;
   absl::node_hash_map<InodeId, CachedInode> inodes_;
   absl::btree_set<InodeId> open_inodes_;

@@ -26,6 +26,7 @@ class InstanceSupervisor {
 
   // The current instance or, until it has been replaced, the evicted one. Requires Start.
   ClientInstance& instance() const { return *instance_; }
+  ClientOptions& options() { return options_; }
   bool IsInstanceUsable() const { return instance_ && !instance_->context().evicted.is_set(); }
 
   template <typename Operation>
@@ -90,7 +91,7 @@ class InstanceSupervisor {
   Task<> ConfirmEviction();
 
   ConnectionPool& pool_;
-  const ClientOptions options_;
+  ClientOptions options_;
   MapServiceClient map_service_;
   bool is_running_ = false;
   std::unique_ptr<ClientInstance> instance_;

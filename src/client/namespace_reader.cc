@@ -128,15 +128,18 @@ Duration NamespaceReader::LeaseEntry(InodeId parent, std::string_view name,
 }
 
 Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
-  if (!S_ISDIR(attributes.mode())) return 0s;
+  if (!S_ISDIR(attributes.mode()) || !HasAttributesGrant(attributes)) return 0s;
   const InodeReference inode = cache_.GetInode(InodeId{attributes.inode()});
-  if (inode->attributes.version() != attributes.version() ||
-      !cache_.TryUseGrant(*inode, inode->attributes_grant))
-    return 0s;
   const TimePoint read_time =
       inode->complete_grant ? context_.runtime.GetTime() : inode->attributes_time;
   return LeaseGrant({.capability = pb::CAPABILITY_PERMISSIONS, .inode_id = inode->id},
                     read_time + kDirectoryCacheTimeout);
+}
+
+bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
+  const InodeReference inode = cache_.GetInode(InodeId{attributes.inode()});
+  return inode->attributes.version() == attributes.version() &&
+         cache_.TryUseGrant(*inode, inode->attributes_grant);
 }
 
 Duration NamespaceReader::LeaseGrant(const GrantKey& key, TimePoint deadline) {

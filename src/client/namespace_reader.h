@@ -26,6 +26,7 @@ class NamespaceReader {
 
   Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   Duration LeaseAttributes(const pb::Attributes& attributes);
+  bool HasAttributesGrant(const pb::Attributes& attributes);
 
   // Returns whether the cached state of `inode` may answer a query now.
   bool TryUseCache(CachedInode& inode, Freshness freshness);

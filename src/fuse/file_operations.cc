@@ -15,12 +15,20 @@ void ReplyWithFile(Request& request, const OpenedFile& file, const fuse_entry_pa
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
+  FileAttributeCache& file_attributes = request.mount().file_attributes;
+  const InodeId inode{file.attributes.inode()};
+  file_attributes.RecordOpen(inode);
   const bool is_delivered = request.Reply([&](fuse_req_t handle) {
     request.mount().session.AllowParallelWritesInNextReply();
     return entry != nullptr ? fuse_reply_create(handle, entry, &file_info)
                             : fuse_reply_open(handle, &file_info);
   });
-  if (!is_delivered) std::ignore = request.client().Close(file.handle);
+  if (!is_delivered) {
+    file_attributes.RecordClose(inode);
+    std::ignore = request.client().Close(file.handle);
+  } else if (entry != nullptr) {
+    file_attributes.RecordLookup(inode);
+  }
 }
 
 Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
@@ -70,7 +78,8 @@ Task<Status> CreateFile(Request& request, fuse_ino_t parent, std::string name, m
   co_return {};
 }
 
-Task<Status> CloseFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+Task<Status> CloseFile(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
+  request.mount().file_attributes.RecordClose(InodeId{inode});
   const FileHandle file{file_info->fh};
   co_await ReleaseFileLocks(request.mount(), *file_info);
   request.mount().cache_invalidator.UnwatchFile(file);

@@ -106,6 +106,11 @@ Task<Status> KernelSession::ServeRequests() {
 
 void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
 
+bool KernelSession::InvalidateAttributes(InodeId inode) const {
+  return fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), /*off=*/-1, /*len=*/0) !=
+         -ENOENT;
+}
+
 void KernelSession::InvalidatePages(InodeId inode) const {
   for (const uint64_t node_id : {ToInteger(inode), ToInteger(inode) | kAliasNodeBit}) {
     fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0);

@@ -30,6 +30,8 @@ class KernelSession {
 
   // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
   void AllowParallelWritesInNextReply();
+  // Does not block. Returns false if the kernel has no such inode.
+  bool InvalidateAttributes(InodeId inode) const;
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
   void InvalidatePages(InodeId inode) const;

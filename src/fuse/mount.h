@@ -1,7 +1,8 @@
 // The kernel adapter: serves a Client as a FUSE file system, on the client's event loop.
 //
-// The kernel caches no file data, file attributes or file entries, so that access is linearizable
-// across clients. It caches a directory's entry and attributes for as long as the client allows.
+// The kernel caches no file data or file entries, and a file's attributes only from a lookup to the
+// end of its call, so that access is linearizable across clients. It caches a directory's entry and
+// attributes for as long as the client allows.
 #pragma once
 
 #include <functional>

@@ -8,6 +8,7 @@
 #include "fuse/cache_invalidator.h"
 #include "fuse/caller.h"
 #include "fuse/directory_locations.h"
+#include "fuse/file_attribute_cache.h"
 #include "fuse/kernel_session.h"
 #include "fuse/lookup_history.h"
 #include "fuse/restarted_calls.h"
@@ -18,13 +19,19 @@ struct DirectoryStream;
 
 // The state that the request handlers of one mount share.
 struct MountState {
-  MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {}
+  MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
+    client.SetReadReleaseHandler(
+        [this](InodeId inode) { file_attributes.InvalidateAttributes(inode); });
+  }
+  MountState(const MountState&) = delete;
+  ~MountState() { client.SetReadReleaseHandler(nullptr); }
 
   SystemRuntime& runtime;
   Client& client;
   KernelSession session{runtime, *this};
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
+  FileAttributeCache file_attributes{runtime, session};
   DirectoryLocations directory_locations;
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;

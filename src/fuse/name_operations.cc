@@ -7,16 +7,23 @@
 namespace epochfs::fuse {
 namespace {
 
-Status ReplyWithEntry(Request& request, fuse_ino_t parent, std::string_view name,
-                      const Result<pb::Attributes>& attributes,
-                      std::optional<fuse_ino_t> node_id = std::nullopt) {
-  if (!attributes) return std::unexpected(attributes.error());
-  fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, *attributes);
-  entry.ino = node_id.value_or(entry.ino);
-  if (request.Reply(fuse_reply_entry, &entry) && S_ISDIR(attributes->mode())) {
-    request.mount().directory_locations.RecordLookup(InodeId{entry.ino},
-                                                     {InodeId{parent}, std::string(name)});
+void SendEntry(Request& request, fuse_ino_t parent, std::string_view name,
+               const fuse_entry_param& entry) {
+  MountState& mount = request.mount();
+  const InodeId inode{entry.attr.st_ino};
+  const bool is_delivered = request.Reply(fuse_reply_entry, &entry);
+  if (S_ISREG(entry.attr.st_mode) && entry.ino == ToInteger(inode)) {
+    mount.file_attributes.RecordLookup(inode);
+    if (!is_delivered) mount.file_attributes.ForgetLookups(inode, 1);
+  } else if (S_ISDIR(entry.attr.st_mode) && is_delivered) {
+    mount.directory_locations.RecordLookup(inode, {InodeId{parent}, std::string(name)});
   }
+}
+
+Status ReplyWithEntry(Request& request, fuse_ino_t parent, std::string_view name,
+                      const Result<pb::Attributes>& attributes) {
+  if (!attributes) return std::unexpected(attributes.error());
+  SendEntry(request, parent, name, MakeEntry(request.mount(), InodeId{parent}, name, *attributes));
   return {};
 }
 
@@ -49,6 +56,7 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
 
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
   GetMountState(handle).directory_locations.ForgetLookups(InodeId{inode}, lookup_count);
+  GetMountState(handle).file_attributes.ForgetLookups(InodeId{inode}, lookup_count);
   fuse_reply_none(handle);
 }
 
@@ -89,7 +97,16 @@ Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
     }
   }
   mount.lookup_histories.StoreHistory(request.thread_id(), history);
-  co_return ReplyWithEntry(request, parent, name, attributes, node_id);
+  CO_RETURN_IF_ERROR(attributes);
+  fuse_entry_param entry = MakeEntry(mount, InodeId{parent}, name, *attributes);
+  entry.ino = node_id.value_or(entry.ino);
+  if (S_ISREG(attributes->mode()) && entry.ino == attributes->inode() &&
+      co_await mount.file_attributes.PrepareReply(*attributes,
+                                                  mount.client.HasReadGrant(*attributes))) {
+    entry.attr_timeout = ToSeconds(FileAttributeCache::kTimeout);
+  }
+  SendEntry(request, parent, name, entry);
+  co_return {};
 }
 
 Task<Status> MakeNode(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
