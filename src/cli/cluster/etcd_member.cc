@@ -97,9 +97,10 @@ class MemberAdmission {
   Task<bool> HasQuorumWithoutMember() {
     std::vector<PeerState> peers = co_await QueryPeers();
     std::erase_if(peers, [](const PeerState& peer) { return peer.members.empty(); });
+    if (peers.size() <= etcd_nodes_.size() / 2) co_return false;  // A read would only time out.
     std::vector<Task<Result<std::string>>> reads;
+    reads.reserve(peers.size());
     for (const PeerState& peer : peers) {
-      if (peers.size() <= peer.members.size() / 2) continue;  // The read would only time out.
       reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
     }
     co_return std::ranges::any_of(co_await WaitForAll(std::move(reads)),
