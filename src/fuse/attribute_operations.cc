@@ -31,9 +31,27 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t inode, fuse_file_info* /
   co_return {};
 }
 
+// Before fallocate and copy_file_range, the kernel clears the setuid and setgid bits with the
+// writer's credentials. It never forwards a chmod by a user who does not own the file.
+bool IsSetIdRemovalByWriter(const Request& request, InodeId inode,
+                            const pb::AttributeChanges& changes) {
+  const ReportedAttributes& reported_attributes = request.mount().reported_attributes;
+  if (!changes.has_mode() || changes.has_size() || changes.has_uid() || changes.has_gid() ||
+      !reported_attributes.HasSetIdBits(inode)) {
+    return false;
+  }
+  const std::optional<pb::Attributes> attributes = reported_attributes.Find(inode);
+  return attributes && request.caller().uid() != 0 && request.caller().uid() != attributes->uid() &&
+         changes.mode() == (attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
+}
+
 Task<Status> SetAttributes(Request& request, fuse_ino_t inode, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
   const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
+  if (IsSetIdRemovalByWriter(request, InodeId{inode}, changes)) {
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
+    co_return co_await GetAttributes(request, inode, nullptr);
+  }
   std::optional<FileHandle> file;
   if (file_info != nullptr && changes.has_size()) file = FileHandle{file_info->fh};
   CO_ASSIGN_OR_RETURN(

@@ -108,8 +108,14 @@ Task<Status> WriteFile(Request& request, fuse_ino_t inode, const char* buffer, s
   // The offset of an append is the kernel's cached size, which another client may have outdated.
   const bool is_append = (file_info->flags & O_APPEND) != 0 && file_info->writepage == 0;
   Bytes data = Bytes::Copy({buffer, size});
-  if (file_info->writepage == 0)
+  if (file_info->writepage == 0) {
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
+  } else {
+    // A store to a mapping must not extend a file that another client has truncated.
+    CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                        co_await request.client().GetAttributes(InodeId{inode}));
+    data = data.Slice(0, std::min(size, attributes.size() - std::min(offset, attributes.size())));
+  }
   CO_RETURN_IF_ERROR(co_await request.client().Write(
       file, is_append ? std::nullopt : std::optional(offset), std::move(data)));
   request.Reply(fuse_reply_write, size);

@@ -83,8 +83,7 @@ def test_evicted_mount_rejoins_as_a_new_instance(cluster: Cluster) -> None:
     contents = write_files(mount.path, "before")
 
     def list_instance_ids() -> set[int]:
-        clients = cluster.run_json("client", "list")
-        return {row["instance_id"] for row in clients if row["mount_point"] == str(mount.path)}
+        return set(cluster.list_instance_ids(mount.path))
 
     (instance_id,) = list_instance_ids()
     previous_epoch = cluster.get_status()["epoch"]

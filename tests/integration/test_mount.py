@@ -11,6 +11,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from subprocess import PIPE
 
 import pytest
 
@@ -48,6 +49,19 @@ def test_open_reader_sees_each_write_at_once(mounted_directories: Directories) -
             assert reader.read(100) == line
     assert (first / "log").stat().st_ino == (second / "log").stat().st_ino
     assert (first / "log").stat().st_mtime_ns == (second / "log").stat().st_mtime_ns
+
+
+def test_tail_follows_a_log_of_another_client(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    command = ["tail", "--follow", "--sleep-interval=0.01", str(second / "log")]
+    with open(first / "log", "ab", 0) as log, subprocess.Popen(command, stdout=PIPE) as tail:
+        assert tail.stdout is not None
+        try:
+            for line in (b"line %d\n" % index for index in range(20)):
+                log.write(line)
+                assert tail.stdout.readline() == line
+        finally:
+            tail.kill()
 
 
 def test_concurrent_appends_are_atomic(mounted_directories: Directories) -> None:
@@ -257,6 +271,15 @@ def test_shared_mapping_is_written_back(mounted_directories: Directories) -> Non
         mapping[9998:] = b"ab"
         mapping.flush()
         assert (second / "file").read_bytes() == b"." * 9998 + b"ab"
+
+
+def test_writeback_does_not_extend_a_truncated_file(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"." * 10_000)
+    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = mapping[9999] = ord("x")
+        os.truncate(second / "file", 3)
+    assert (second / "file").read_bytes() == b"x.."
 
 
 def test_mapping_follows_a_write_by_another_client(mounted_directories: Directories) -> None:

@@ -13,17 +13,12 @@ from harness import EPOCHFS, Cluster, wait_until
 from harness.program import DeferredCommand
 
 
-def list_instance_ids(cluster: Cluster, mount_point: Path) -> list[int]:
-    clients = cluster.run_json("client", "list")
-    return [row["instance_id"] for row in clients if row["mount_point"] == str(mount_point)]
-
-
 def test_unmount_ends_the_client(shared_cluster: Cluster) -> None:
     mount = shared_cluster.mount()
     (mount / "unmounted").write_text("content")
-    wait_until(lambda: list_instance_ids(shared_cluster, mount.path), "the client is listed")
+    wait_until(lambda: shared_cluster.list_instance_ids(mount.path), "the client is listed")
     mount.unmount()
-    wait_until(lambda: not list_instance_ids(shared_cluster, mount.path), "the client has ended")
+    wait_until(lambda: not shared_cluster.list_instance_ids(mount.path), "the client has ended")
     assert (shared_cluster.mount() / "unmounted").read_text() == "content"
 
 
@@ -76,8 +71,8 @@ def test_evicted_mount_fails_open_files_and_rejoins(shared_cluster: Cluster) -> 
     mount = shared_cluster.mount()
     with open(mount / "evicted", "wb", 0) as file:
         file.write(b"before")
-        wait_until(lambda: list_instance_ids(shared_cluster, mount.path), "the client is listed")
-        shared_cluster.run("client", "evict", *list_instance_ids(shared_cluster, mount.path))
+        wait_until(lambda: shared_cluster.list_instance_ids(mount.path), "the client is listed")
+        shared_cluster.run("client", "evict", *shared_cluster.list_instance_ids(mount.path))
         # Reading through another client recovers the stream, which fences its replicas.
         assert (shared_cluster.mount() / "evicted").read_text() == "before"
         with pytest.raises(OSError, match=os.strerror(errno.EIO)):

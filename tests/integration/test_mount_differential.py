@@ -1,24 +1,48 @@
 """Random operations give the same results alternately on two mounts as in a local directory."""
 
 import errno
+import fcntl
+import mmap
 import os
 import random
 import stat
-from collections.abc import Callable
+import struct
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-Operation = Callable[[Path], object]
-OPERATION_COUNT = 1000
+from harness.system_calls import RENAME_NOREPLACE, punch_hole, renameat2
+
+OPERATION_COUNT = 3000
+DESCRIPTOR_COUNT = 4
+NAMES = ["a", "b", "c", os.fsdecode(b"\xff" * 255)]
+USER_IDS = (61001, 61002)  # Each is also a group id, and the first group contains both users.
+
+# The descriptors that stay open between operations, by index. Each belongs to one mount.
+Descriptors = dict[int, int]
+
+
+def describe_attributes(attributes: os.stat_result) -> object:
+    ownership = oct(attributes.st_mode), attributes.st_uid, attributes.st_gid
+    if stat.S_ISDIR(attributes.st_mode):  # The size and link count depend on the file system.
+        return ownership
+    return ownership, attributes.st_nlink, attributes.st_size
 
 
 def describe_entry(path: Path) -> object:
-    attributes = path.lstat()
-    if stat.S_ISDIR(attributes.st_mode):  # The size and link count depend on the file system.
-        return attributes.st_mode, sorted(os.listdir(path))
-    content = os.readlink(path) if path.is_symlink() else path.read_bytes()
-    return attributes.st_mode, attributes.st_nlink, attributes.st_size, content
+    content: object = None
+    if path.is_symlink():
+        content = os.readlink(path)
+    elif path.is_dir():
+        content = sorted(os.listdir(path))
+    elif path.is_file():
+        content = path.read_bytes()
+    return describe_attributes(path.lstat()), content
 
 
 def describe_tree(root: Path) -> dict[Path, object]:
@@ -26,71 +50,211 @@ def describe_tree(root: Path) -> dict[Path, object]:
     return {path.relative_to(root): describe_entry(path) for path in paths}
 
 
-def apply_to_file(path: Path, flags: int, function: Callable[[int], object]) -> object:
-    descriptor = os.open(path, flags)
+@contextmanager
+def open_descriptor(path: Path, flags: int) -> Iterator[int]:
+    descriptor = os.open(path, flags | os.O_NONBLOCK)
     try:
-        return function(descriptor), os.fstat(descriptor).st_mode
+        yield descriptor
     finally:
         os.close(descriptor)
 
 
-def set_and_get_mtime(path: Path, time_ns: int) -> int:
-    os.utime(path, ns=(0, time_ns))
-    return path.stat().st_mtime_ns
-
-
-def draw_operation(generator: random.Random) -> tuple[str, Operation]:
-    """Return a description, and a function that takes the root directory."""
-
-    def draw_path() -> str:
-        return "/".join(generator.choices("abcd", k=generator.choice([1, 1, 2, 2, 3])))
-
-    def on_file(flags: int, function: Callable[[int], object]) -> Operation:
-        return lambda root: apply_to_file(root / path, flags, function)
-
-    path, other_path = draw_path(), draw_path()
-    offset, size = (int(2 ** generator.uniform(0, 18)) - 1 for _ in range(2))
-    data = generator.randbytes(size)
-    create_flag = generator.choice([0, os.O_CREAT, os.O_CREAT, os.O_CREAT | os.O_EXCL])
-    write_flags = os.O_WRONLY | create_flag | generator.choice([0, 0, os.O_APPEND, os.O_TRUNC])
-    xattr_name = generator.choice(["user.a", "user.b"])
-    operations: dict[str, tuple[int, Operation]] = {
-        "write": (8, on_file(write_flags, lambda file: os.pwrite(file, data, offset))),
-        "read": (3, on_file(os.O_RDONLY, lambda file: os.pread(file, size, offset))),
-        "ftruncate": (1, on_file(os.O_RDWR, lambda file: os.ftruncate(file, offset))),
-        "truncate": (1, lambda root: os.truncate(root / path, offset)),
-        "describe": (4, lambda root: describe_entry(root / path)),
-        "mkdir": (5, lambda root: os.mkdir(root / path)),
-        "rmdir": (2, lambda root: os.rmdir(root / path)),
-        "unlink": (3, lambda root: os.unlink(root / path)),
-        "rename": (5, lambda root: os.rename(root / path, root / other_path)),
-        "link": (3, lambda root: os.link(root / path, root / other_path)),
-        "symlink": (1, lambda root: os.symlink(other_path, root / path)),
-        "chmod": (1, lambda root: os.chmod(root / path, 0o700 | size % 0o100)),
-        "utime": (1, lambda root: set_and_get_mtime(root / path, offset * 1_000_000_007)),
-        "setxattr": (1, lambda root: os.setxattr(root / path, xattr_name, data[:100], size % 3)),
-        "getxattr": (1, lambda root: os.getxattr(root / path, xattr_name)),
-        "removexattr": (1, lambda root: os.removexattr(root / path, xattr_name)),
-    }
-    [name] = generator.choices(list(operations), [weight for weight, _ in operations.values()])
-    return f"{name} {path=} {other_path=} {offset=} {size=} {write_flags=:#o}", operations[name][1]
-
-
-def get_outcome(operation: Operation, root: Path) -> object:
+@contextmanager
+def act_as_user(user_id: int | None) -> Iterator[None]:
+    if user_id is None or os.geteuid() != 0:
+        yield
+        return
+    group_id, group_ids = os.getegid(), os.getgroups()
+    os.setgroups(USER_IDS[:1])
+    os.setegid(user_id)
+    os.seteuid(user_id)
     try:
-        return operation(root)
-    except OSError as error:
-        return errno.errorcode[error.errno]
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(group_id)
+        os.setgroups(group_ids)
+
+
+def set_range_lock(descriptor: int, lock_type: int, offset: int = 0, length: int = 0) -> None:
+    lock = struct.pack("hhqqi4x", lock_type, os.SEEK_SET, offset, length, 0)
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, lock)
+
+
+def close_descriptor(descriptor: int) -> None:
+    # On a mount, close releases these locks asynchronously.
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+    set_range_lock(descriptor, fcntl.F_UNLCK)
+    os.close(descriptor)
+
+
+@dataclass
+class Operation:
+    """The random arguments of one operation. `list_functions` defines what each name does."""
+
+    user_id: int | None
+    path: str
+    other_path: str
+    offset: int
+    size: int
+    flags: int
+    descriptor_index: int
+    data_seed: int
+    name: str = ""
+
+    def list_functions(
+        self, root: Path, descriptors: Descriptors
+    ) -> dict[str, tuple[int, Callable[[], object]]]:
+        """Return the weight and the function of each operation name."""
+        path, other_path = root / self.path, root / self.other_path
+        offset, size = self.offset, self.size
+        generator = random.Random(self.data_seed)
+        data = generator.randbytes(size)
+        xattr_name = generator.choice(["user.a", "user.b"])
+        mode = generator.choice([0o777, 0o775, 0o1777, 0o2777, 0o6777, 0o750])
+        if os.getuid() != 0:
+            mode &= 0o1777  # Only root can keep every setgid bit.
+        owner = generator.choices([-1, *USER_IDS], k=2)
+        flock_type = generator.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN])
+        range_lock_type = generator.choice([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK])
+        held = descriptors.get(self.descriptor_index, 1 << 30)  # The default gives EBADF.
+
+        def apply_to_file(flags: int, function: Callable[..., object], *arguments: Any) -> object:
+            with open_descriptor(path, flags) as file:
+                return function(file, *arguments), describe_attributes(os.fstat(file))
+
+        def reopen_descriptor() -> None:
+            descriptor = os.open(path, os.O_RDWR | self.flags)
+            if not stat.S_ISREG(os.fstat(descriptor).st_mode):  # A FIFO is local to a mount.
+                os.close(descriptor)
+                return
+            if self.descriptor_index in descriptors:
+                close_descriptor(held)
+            descriptors[self.descriptor_index] = descriptor
+
+        def copy_range(source: int) -> int:
+            with open_descriptor(other_path, os.O_WRONLY | os.O_CREAT) as target:
+                return os.copy_file_range(source, target, size, offset // 64, offset)
+
+        def store_through_mapping(file: int) -> bytes:
+            with mmap.mmap(file, max(os.fstat(file).st_size, 1)) as mapping:
+                mapping[offset % len(mapping)] = size % 256
+                mapping.flush()
+                return mapping[:]
+
+        def set_and_get_mtime() -> int:
+            os.utime(path, ns=(0, offset * 1_000_000_007))
+            return path.stat().st_mtime_ns
+
+        def rename_entry() -> None:
+            # For two links of one file, POSIX allows success as well as a permission error.
+            with suppress(OSError):
+                if os.path.samestat(path.lstat(), other_path.lstat()):
+                    os.seteuid(os.getuid())
+            os.rename(path, other_path)
+
+        def set_flock_lock() -> None:
+            # Whether a refused conversion keeps the old lock is unspecified.
+            fcntl.flock(held, fcntl.LOCK_UN)
+            fcntl.flock(held, flock_type | fcntl.LOCK_NB)
+
+        return {
+            "write": (8, lambda: apply_to_file(os.O_WRONLY | self.flags, os.pwrite, data, offset)),
+            "read": (3, lambda: apply_to_file(os.O_RDONLY, os.pread, size, offset)),
+            "copy_file_range": (3, lambda: apply_to_file(os.O_RDONLY, copy_range)),
+            "mmap": (2, lambda: apply_to_file(os.O_RDWR, store_through_mapping)),
+            "truncate": (2, lambda: os.truncate(path, offset)),
+            "open": (2, reopen_descriptor),
+            "pwrite": (3, lambda: os.pwrite(held, data, offset)),
+            "pread": (3, lambda: os.pread(held, size, offset)),
+            "fstat": (1, lambda: describe_attributes(os.fstat(held))),
+            "seek_end": (1, lambda: os.lseek(held, 0, os.SEEK_END)),
+            "ftruncate": (1, lambda: os.ftruncate(held, offset)),
+            "punch_hole": (1, lambda: punch_hole(held, offset, size)),
+            "flock": (2, set_flock_lock),
+            "range_lock": (2, lambda: set_range_lock(held, range_lock_type, offset, size)),
+            "describe": (4, lambda: describe_entry(path)),
+            "mkdir": (5, lambda: os.mkdir(path)),
+            "mkfifo": (1, lambda: os.mkfifo(path)),
+            "rmdir": (3, lambda: os.rmdir(path)),
+            "unlink": (5, lambda: os.unlink(path)),
+            "rename": (5, rename_entry),
+            "rename_noreplace": (2, lambda: renameat2(path, other_path, RENAME_NOREPLACE)),
+            "link": (3, lambda: os.link(path, other_path)),
+            "symlink": (1, lambda: os.symlink(self.other_path, path)),
+            "chmod": (2, lambda: os.chmod(path, mode)),
+            "chown": (1, lambda: os.chown(path, owner[0], owner[1])),
+            "utime": (1, set_and_get_mtime),
+            "setxattr": (3, lambda: os.setxattr(path, xattr_name, data[:100], size % 3)),
+            "getxattr": (2, lambda: os.getxattr(path, xattr_name)),
+            "listxattr": (1, lambda: [key for key in sorted(os.listxattr(path)) if "user." in key]),
+            "removexattr": (2, lambda: os.removexattr(path, xattr_name)),
+        }
+
+    def get_outcome(self, root: Path, descriptors: Descriptors) -> tuple[str, object]:
+        """Return the errno name, or "OK" and the result."""
+        _, function = self.list_functions(root, descriptors)[self.name]
+        try:
+            with act_as_user(self.user_id):
+                return "OK", function()
+        except OSError as error:
+            return errno.errorcode[error.errno], None
+        except ValueError:  # From mmap, for an empty file.
+            return "EINVAL", None
+
+
+def draw_operation(generator: random.Random) -> Operation:
+    def draw_path() -> str:
+        return "/".join(generator.choices(NAMES, k=generator.choice([1, 1, 1, 2, 2, 3])))
+
+    def draw_size() -> int:
+        return int(2 ** generator.uniform(0, 18)) - 1
+
+    operation = Operation(
+        user_id=generator.choice([None, None, None, *USER_IDS]),
+        path=draw_path(),
+        other_path=draw_path(),
+        offset=draw_size(),
+        size=draw_size(),
+        flags=generator.choice([0, os.O_CREAT, os.O_CREAT, os.O_CREAT | os.O_EXCL])
+        | generator.choice([0, 0, os.O_APPEND, os.O_TRUNC]),
+        descriptor_index=generator.randrange(DESCRIPTOR_COUNT),
+        data_seed=generator.getrandbits(32),
+    )
+    functions = operation.list_functions(Path(), {})
+    weights = [weight for weight, _ in functions.values()]
+    [operation.name] = generator.choices(list(functions), weights)
+    return operation
+
+
+@pytest.fixture
+def local_directory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory() as directory:  # Other users cannot reach tmp_path.
+        yield Path(directory)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("EPOCHFS_SEED_COUNT", 2))))
 def test_mounts_match_a_local_directory(
-    mounted_directories: tuple[Path, Path], tmp_path: Path, seed: int
+    mounted_directories: tuple[Path, Path], local_directory: Path, seed: int
 ) -> None:
+    for directory in (mounted_directories[0], local_directory):
+        directory.chmod(0o777)
     generator = random.Random(seed)
-    for index in range(OPERATION_COUNT):
-        description, operation = draw_operation(generator)
-        outcome = get_outcome(operation, mounted_directories[index % 2])
-        assert outcome == get_outcome(operation, tmp_path), f"operation {index}: {description}"
+    mount_descriptors: Descriptors = {}
+    local_descriptors: Descriptors = {}
+    names_by_status: dict[str, set[str]] = {}
+    try:
+        for index in range(OPERATION_COUNT):
+            operation = draw_operation(generator)
+            outcome = operation.get_outcome(mounted_directories[index % 2], mount_descriptors)
+            expected_outcome = operation.get_outcome(local_directory, local_descriptors)
+            assert outcome == expected_outcome, f"{index=} {operation}"
+            names_by_status.setdefault(outcome[0], set()).add(operation.name)
+    finally:
+        for descriptor in (*mount_descriptors.values(), *local_descriptors.values()):
+            os.close(descriptor)
     for directory in mounted_directories:
-        assert describe_tree(directory) == describe_tree(tmp_path)
+        assert describe_tree(directory) == describe_tree(local_directory)
+    # The run must not consist of trivial failures.
+    assert len(names_by_status["OK"]) >= len(operation.list_functions(Path(), {})) - 2
+    assert names_by_status.keys() >= {"ENOENT", "EEXIST", "ENOTDIR", "EISDIR", "ENODATA"}

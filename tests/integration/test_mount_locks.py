@@ -1,5 +1,6 @@
 """flock and fcntl locks. One process is a different lock owner on each mount."""
 
+import errno
 import fcntl
 import os
 import struct
@@ -12,11 +13,14 @@ from typing import BinaryIO
 
 import pytest
 
+from harness import Cluster
+
 Directories = tuple[Path, Path]
 LockFunction = Callable[[BinaryIO, int], None]
 FLOCK_STRUCT = struct.Struct("hhqqi4x")
+LOCK_FUNCTIONS: list[LockFunction] = [fcntl.flock, fcntl.lockf]
 
-each_lock_function = pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+each_lock_function = pytest.mark.parametrize("set_lock", LOCK_FUNCTIONS)
 
 
 def open_lock_file(directory: Path) -> BinaryIO:
@@ -77,3 +81,19 @@ def test_open_file_description_lock_ends_at_last_close(mounted_directories: Dire
             with pytest.raises(BlockingIOError):
                 fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
         fcntl.lockf(other, fcntl.LOCK_EX)
+
+
+def test_locks_survive_a_failover_and_end_with_an_eviction(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    with open_lock_file(first.path) as holder, open_lock_file(second.path) as other:
+        for set_lock in LOCK_FUNCTIONS:
+            set_lock(holder, fcntl.LOCK_EX)
+        cluster.restart_nodes(*cluster.list_node_names("metadata"))
+        for set_lock in LOCK_FUNCTIONS:
+            with pytest.raises(BlockingIOError):
+                set_lock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        cluster.run("client", "evict", *cluster.list_instance_ids(first.path))
+        for set_lock in LOCK_FUNCTIONS:
+            set_lock(other, fcntl.LOCK_EX)
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            os.write(holder.fileno(), b"unprotected")

@@ -56,7 +56,16 @@ def test_execution_needs_no_read_permission(mounted_directories: Directories) ->
     assert not succeeds_as_user("cat program", second)
 
 
-@pytest.mark.parametrize("command", ["echo x >> file", ": > file", "truncate -s 1 file"])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "echo x >> file",
+        ": > file",
+        "truncate -s 1 file",
+        "fallocate --punch-hole --length 1 file",
+        "/usr/bin/python3 -c 'import os; os.copy_file_range(0, 1, 1, 0, 1)' <file 1<>file",
+    ],
+)
 def test_content_change_clears_set_id_bits(mounted_directories: Directories, command: str) -> None:
     first, second = mounted_directories
     (first / "file").write_text("content")

@@ -147,6 +147,10 @@ class Cluster:
     def get_status(self) -> Any:
         return self.run_json("status")
 
+    def list_instance_ids(self, mount_point: Path) -> list[int]:
+        clients = self.run_json("client", "list")
+        return [row["instance_id"] for row in clients if row["mount_point"] == str(mount_point)]
+
     def wait_until_healthy(self) -> None:
         def is_healthy() -> bool:
             output = self.run("status", "--json", check=False).stdout
