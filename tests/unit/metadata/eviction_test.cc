@@ -174,6 +174,86 @@ TEST_F(EvictionTest, NoSpaceIsReturnedOnlyAfterTheCancelCommits) {
   EXPECT_EQ(RunTask(ReadFile(cluster.AddClient(), "/a")), "first");
 }
 
+TEST_F(EvictionTest, RecoveryOmitsACancelledWriteAndKeepsTheNextOne) {
+  Client& writer = cluster.AddClient();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+  ASSERT_OK_AND_ASSIGN(const auto extents, RunTask(writer.ListExtents(file)));
+  const auto members = cluster.GetMembers(GroupId{extents.at(0).group_id()});
+  simulator.RunFor(2s);  // The nodes report their usage.
+  const auto applied_count = std::make_shared<int>(0);
+  simulator.AddAuditObserver([=](const SimulatedProcess&, const AuditEvent& event) {
+    if (event.type == AuditEventType::kAppendApplied &&
+        event.object_id == extents[0].segment_id()) {
+      ++*applied_count;
+    }
+  });
+  // One replica misses the full flag, and stores the write that the others refuse.
+  for (const SimulatedProcess* map_server : cluster.processes()) {
+    simulator.network().Block(*map_server, *members[0]);
+  }
+  writer.map_follower().SetSuspended(true);
+  SetDataQuota(1);
+  simulator.RunFor(100ms);
+  const auto write = StartTask(writer.Write(file, 0, Bytes::Copy("wrong")));
+  writer.map_follower().SetSuspended(false);
+  EXPECT_ERROR(WaitForResult(write), ErrorCode::kNoSpace);
+  ASSERT_EQ(*applied_count, 1);
+
+  simulator.network().Heal();
+  SetDataQuota(0);
+  simulator.RunFor(100ms);
+  ASSERT_OK(RunTask(writer.Write(file, std::nullopt, Bytes::Copy(" and later"))));
+  cluster.CrashClient(writer);
+  members[1]->Crash();
+  members[2]->Crash();
+  EXPECT_EQ(RunTask(ReadFile(cluster.AddClient(), "/a")), "first and later");
+}
+
+TEST_F(EvictionTest, DeadWritersFileIsNotRegrantedUntilTheBlocklistEntryCommits) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  ASSERT_OK(WriteWithoutClosing(writer, "a", "acknowledged"));
+  cluster.etcd().SetAvailable(false);
+  cluster.CrashClient(writer);
+  const auto read = StartTask(ReadFile(reader, "/a"));
+  simulator.RunFor(1min);
+  EXPECT_FALSE(read->has_value());
+  cluster.etcd().SetAvailable(true);
+  EXPECT_EQ(WaitForResult(read), "acknowledged");
+}
+
+TEST_F(EvictionTest, BlocklistEntrySurvivesRestartsAndAYearOfWallTime) {
+  RawSession& session = AddRawSession();
+  ASSERT_OK(RunTask(cluster.client().Blocklist({session.instance_id()})));
+  for (SimulatedProcess* map_server : cluster.processes()) {
+    map_server->SetWallClockSkew(366 * 24h);
+    map_server->Restart();
+  }
+  simulator.RunFor(2min);
+  FailOver();
+  EXPECT_ERROR(session.Open(), ErrorCode::kBlocklisted);
+}
+
+TEST_F(EvictionTest, EvictedWriterMayAnswerARevocationBeforeItsShardHasTheEpoch) {
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+  // The shard learns epochs only from the map service, and the clients only from the shard.
+  for (const SimulatedProcess* server : cluster.metadata_servers()) {
+    for (const SimulatedProcess* map_server : cluster.processes()) {
+      simulator.network().Block(*map_server, *server);
+    }
+  }
+  ASSERT_OK(RunTask(cluster.client().Blocklist({writer.instance_id()})));
+  EXPECT_EQ(RunTask(ReadFile(reader, "/a")), "first");
+  EXPECT_EQ(simulator.GetTracePointCount("eviction.started"), 0U);
+  EXPECT_ERROR(RunTask(writer.Write(file, 0, Bytes::Copy("later"))), ErrorCode::kIo);
+  EXPECT_GT(simulator.GetTracePointCount("storage.blocklisted_append_rejected"), 0U);
+
+  simulator.network().Heal();
+  EXPECT_EQ(RunTask(ReadFile(reader, "/a")), "first");
+}
+
 TEST_F(EvictionTest, DeadReaderStopsBlockingWithoutTheMapService) {
   Client& client = cluster.AddClient();
   ASSERT_OK(RunTask(WriteFile(client, "/other", "x")));

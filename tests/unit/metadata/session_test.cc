@@ -38,6 +38,23 @@ TEST_F(SessionTest, DuplicateGetsTheJournaledResultWithoutCacheGrants) {
   }
 }
 
+TEST_F(SessionTest, RetryOfACommittedRequestSucceedsOnAFullPool) {
+  RawSession& session = AddPollingSession();
+  pb::CreateRequest create = MakeCreateRequest("a", /*should_open_stream=*/false);
+  ASSERT_OK_AND_ASSIGN(const auto file, session.Mutate(methods::kCreate, create));
+  ASSERT_OK(RunTask(WriteFile(cluster.AddClient(), "/b", "x")));
+  pb::OpenStreamRequest request;
+  request.set_inode(file.entry().inode());
+  request.mutable_header()->add_exempt_inodes(file.entry().inode());
+  ASSERT_OK_AND_ASSIGN(const auto original, session.Mutate(methods::kOpenStream, request));
+  SetDataQuota(1);
+  simulator.RunFor(1s);
+
+  ASSERT_OK_AND_ASSIGN(const auto duplicate, session.Call(methods::kOpenStream, request));
+  EXPECT_EQ(duplicate.stream().stream_id(), original.stream().stream_id());
+  EXPECT_ERROR(session.Mutate(methods::kOpenStream, request), ErrorCode::kNoSpace);
+}
+
 TEST_F(SessionTest, LateDuplicateOfAFailedRequestHasNoEffect) {
   Client& client = cluster.AddClient();
   RawSession& session = AddRawSession();

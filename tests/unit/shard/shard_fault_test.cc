@@ -166,6 +166,26 @@ TEST(ShardFaultTest, ReplacesADatabaseThatCannotBeOpened) {
   ASSERT_TRUE(test.RunUntilVerified());
 }
 
+TEST(ShardFaultTest, BlocklistedServerRejoinsAndServes) {
+  ModelCluster test(1, /*server_count=*/2);
+  SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+  const InstanceId instance_id{test.cluster.map().FindShard(kShard)->active().instance_id()};
+  server.Pause();
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.serving"));
+  pb::ChangeNodeRequest request;
+  request.set_name(server.name());
+  request.set_action(pb::ChangeNodeRequest::REMOVE);
+  ASSERT_OK(test.simulator.Run(test.cluster.client().Call(kChangeNode, request)));
+  ASSERT_TRUE(
+      test.simulator.RunUntil([&] { return test.cluster.map().IsBlocklisted(instance_id); }));
+
+  server.Resume();
+  ASSERT_TRUE(test.RunUntilTracePoint("shard.server_rejoining"));
+  test.cluster.GetActiveServer(kShard).Crash();
+  ASSERT_TRUE(test.RunUntilVerified());
+  EXPECT_EQ(&test.cluster.GetActiveServer(kShard), &server);
+}
+
 TEST(ShardFaultTest, NeverCommitsADamagedCheckpoint) {
   ModelCluster test(1, /*server_count=*/1);
   SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
