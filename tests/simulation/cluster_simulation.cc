@@ -14,6 +14,7 @@ SimulatedClusterOptions MakeClusterOptions(uint64_t seed) {
                                   .metadata_server_count = shard_count + 1};
   if (seed % 2 == 0) options.metadata.max_checkpoint_interval_bytes = 64 * kKiB;
   if (seed % 4 == 0) options.metadata.memory_budget_bytes = 1 * kMiB;
+  if (seed % 7 == 0) options.storage.quota_bytes = FaultInjector::kFillableQuota;
   return options;
 }
 
@@ -41,6 +42,7 @@ Simulator::TracePointCounts ClusterSimulation::RunScenario() {
   }
   for (int round = 0; round < kRoundCount; ++round) {
     simulator_.Run(RunRound(cluster_.AddClient(client_options_)));
+    if (testing::Test::HasFailure()) return {};
   }
   ExpectLiveness();
   fixture_.ExpectConsistency(feed_.VerifyFeeds());
@@ -68,14 +70,11 @@ Task<> ClusterSimulation::RunRound(Client& crashing_client) {
     for (int index = 0; index < kTasksPerClient; ++index) tasks.Spawn(RunSteps(*client));
   }
   tasks.Spawn(RunStepsUntilCrash(crashing_client));
-  if (random_.DrawInteger(4) == 0) {
-    tasks.Spawn(faults_.InjectStorageLoss());
-  } else {
-    for (uint64_t fault_count = 1 + random_.DrawInteger(3); fault_count > 0; --fault_count) {
-      const Duration max_delay = random_.DrawInteger(4) == 0 ? 3s : Duration(20ms);
-      co_await simulator_.driver().Sleep(random_.DrawDuration({0s, max_delay}));
-      tasks.Spawn(faults_.InjectTransientFault());
-    }
+  if (random_.DrawInteger(4) == 0) tasks.Spawn(faults_.InjectStorageLoss());
+  for (uint64_t fault_count = random_.DrawInteger(6); fault_count > 0; --fault_count) {
+    const Duration max_delay = random_.DrawInteger(4) == 0 ? 3s : Duration(20ms);
+    co_await simulator_.driver().Sleep(random_.DrawDuration({0s, max_delay}));
+    tasks.Spawn(faults_.InjectTransientFault());
   }
   co_await tasks.Join();
 }
@@ -83,7 +82,13 @@ Task<> ClusterSimulation::RunRound(Client& crashing_client) {
 Task<> ClusterSimulation::RunSteps(Client& client) {
   for (int step = 0; step < kStepsPerTask; ++step) {
     Workload& workload = *workloads_[random_.DrawInteger(workloads_.size())];
-    co_await CheckOutcome(client, workload.RunStep(client));
+    Task<> task = CheckOutcome(client, workload.RunStep(client));
+    if (!workload.is_cancellable() || random_.DrawInteger(16) != 0) {
+      co_await task;
+    } else if (!co_await RunUntil(std::move(task),
+                                  simulator_.driver().Sleep(random_.DrawDuration({0s, 10ms})))) {
+      simulator_.driver().ReachTracePoint("fault.cancellation");
+    }
     // Spreads the steps over the recovery as well as the start of a fault.
     if (random_.DrawInteger(8) == 0) {
       co_await simulator_.driver().Sleep(random_.DrawDuration({0s, 2s}));
@@ -119,6 +124,11 @@ Task<> ClusterSimulation::CheckOutcome(Client& client, Task<Status> operation) {
 void ClusterSimulation::ExpectLiveness() {
   EXPECT_TRUE(cluster_.RunUntilHealthy());
   EXPECT_TRUE(simulator_.Run(cluster_.WaitUntilShardsServe()));
+  EXPECT_TRUE(simulator_.RunUntil([&] {
+    return std::ranges::none_of(
+        kAllPools, [&](PoolId pool_id) { return cluster_.map().pool(pool_id).is_full(); });
+  }));
+  simulator_.RunFor(1s);  // The shards receive that map.
   is_healed_ = true;
   for (const auto& workload : workloads_) {
     Client& writer = fixture_.DrawClient();

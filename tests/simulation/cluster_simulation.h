@@ -20,8 +20,10 @@ class ClusterSimulation {
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
   Task<> RunRound(Client& crashing_client);
   Task<> RunSteps(Client& client);
+
   Task<> RunStepsUntilCrash(Client& client);
   Task<> CheckOutcome(Client& client, Task<Status> operation);
+
   void ExpectLiveness();
   void ExpectSpaceReclamation();
 

@@ -15,6 +15,7 @@ constexpr std::array kExpectedTracePoints = {
     "compaction.file_completed",
     "eviction.stream_recovered",
     "fault.client_crash",
+    "fault.stop_at_trace_point",
 
     "feed.archive_read",
     "feed.segments_deregistered",

@@ -194,9 +194,9 @@ class AppendWorkload final : public Workload {
     if (random_.DrawInteger(3) == 0) co_return co_await VerifyState(client);
     const uint64_t value = ++last_value_;
     CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path_, O_WRONLY));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
     const auto offset =
         co_await client.Write(file, std::nullopt, Bytes::FromString(EncodeRecord(value)));
-    EXPECT_OK(client.Close(file));
     if (HasErrorCode(offset, ErrorCode::kNoSpace)) refused_values_.insert(value);
     CO_RETURN_IF_ERROR(offset);
     ObserveRecord(*offset, value);
@@ -228,6 +228,77 @@ class AppendWorkload final : public Workload {
   std::set<uint64_t> refused_values_;  // Their writes returned kNoSpace.
 };
 
+// Unaligned writes, appends, truncations and holes by one client at a time, against a model.
+// A mutation with an unknown outcome moves the workload to a new file.
+class FileModelWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+  Task<Status> RunStep(Client& client) override {
+    std::optional<File> file = std::exchange(idle_file_, std::nullopt);
+    if (!file) file = {.path = fmt::format("{}/model-{}", DrawDirectory(), ++file_count_)};
+    CO_ASSIGN_OR_RETURN(const FileHandle handle,
+                        co_await OpenFileHandle(client, file->path, O_RDWR | O_CREAT));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(handle)); };
+    for (uint64_t count = 1 + random_.DrawInteger(6); count > 0; --count) {
+      const Status status = co_await MutateFile(client, handle, file->content);
+      if (!HasErrorCode(status, ErrorCode::kNoSpace)) CO_RETURN_IF_ERROR(status);
+      co_await SleepOccasionally();
+      if (random_.DrawInteger(2) == 0) continue;
+      CO_ASSIGN_OR_RETURN(const std::string content, co_await ReadFile(client, handle));
+      EXPECT_EQ(content, file->content) << "path=" << file->path;
+    }
+    idle_file_ = std::move(file);
+    co_return {};
+  }
+
+  Task<Status> VerifyState(Client& client) override {
+    if (!idle_file_) co_return {};
+    CO_ASSIGN_OR_RETURN(const std::string content, co_await ReadFile(client, idle_file_->path));
+    EXPECT_EQ(content, idle_file_->content) << "path=" << idle_file_->path;
+    co_return {};
+  }
+
+ private:
+  struct File {
+    std::string path;
+    std::string content;
+  };
+
+  Task<Status> MutateFile(Client& client, FileHandle handle, std::string& content) {
+    const uint64_t offset = random_.DrawInteger(content.size() + 100);
+    const uint64_t length = 1 + random_.DrawInteger(100);
+    if (random_.DrawInteger(3) == 0) {
+      pb::AttributeChanges changes;
+      if (random_.DrawInteger(2) == 0) {
+        changes.set_size(offset);
+      } else {
+        changes.set_hole_offset(offset);
+        changes.set_hole_length(length);
+      }
+      CO_ASSIGN_OR_RETURN(const InodeId inode_id, client.GetInodeId(handle));
+      CO_RETURN_IF_ERROR(co_await client.SetAttributes(GetSuperuser(), inode_id, changes, handle));
+      if (changes.has_size()) content.resize(offset);
+      const uint64_t hole_end = std::min(offset + changes.hole_length(), content.size());
+      for (uint64_t index = offset; index < hole_end; ++index) content[index] = '\0';
+      co_return {};
+    }
+    const std::string data = simulator_.driver().GetSecureRandomBytes(length);
+    const bool is_append = random_.DrawInteger(2) == 0;
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t written_offset,
+        co_await client.Write(handle, is_append ? std::nullopt : std::optional(offset),
+                              Bytes::FromString(data)));
+    EXPECT_EQ(written_offset, is_append ? content.size() : offset);
+    content.resize(std::max(content.size(), written_offset + data.size()));
+    content.replace(written_offset, data.size(), data);
+    co_return {};
+  }
+
+  std::optional<File> idle_file_;  // Absent while a step uses it.
+  uint64_t file_count_ = 0;
+};
+
 }  // namespace
 
 void AddContentWorkloads(Workload::Context context, Workloads& workloads) {
@@ -236,6 +307,7 @@ void AddContentWorkloads(Workload::Context context, Workloads& workloads) {
     workloads.push_back(std::make_unique<RegisterWorkload>(context, mutation));
   }
   workloads.push_back(std::make_unique<AppendWorkload>(context));
+  workloads.push_back(std::make_unique<FileModelWorkload>(context));
   const auto add_overwrites = [&](std::string_view name, OverwriteWorkload::Shape shape) {
     workloads.push_back(std::make_unique<OverwriteWorkload>(context, name, shape));
   };

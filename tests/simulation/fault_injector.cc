@@ -1,10 +1,12 @@
 #include "simulation/fault_injector.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 
 #include <array>
 
 #include "support/assertions.h"
+#include "support/client_files.h"
 
 namespace epochfs {
 namespace {
@@ -30,7 +32,18 @@ constexpr std::array kTriggerPoints = {"transaction.preparing",
                                        "compaction.window_copied",
                                        "map.epoch_committed",
                                        "storage.records_copied",
-                                       "storage.start_committed"};
+                                       "storage.start_committed",
+                                       "storage.appends_draining",
+                                       "storage.group_caught_up",
+                                       "storage.container_compacted",
+                                       "stream.segment_abandoned",
+                                       "stream.recovery_fenced",
+                                       "stream.tail_rewritten",
+                                       "client.cancelling_write",
+                                       "feed.run_indexed",
+                                       "feed.segments_deregistered",
+                                       "map.member_replaced",
+                                       "map.manifest_swapped"};
 
 }  // namespace
 
@@ -48,9 +61,13 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const std::vector<Client
   for (const Client* client : clients) processes_.push_back(&cluster.GetClientProcess(*client));
   simulator_.AddTracePointObserver([this](SimulatedProcess& process, std::string_view name) {
     for (Trigger* trigger : triggers_) {
-      if (trigger->victim != nullptr || trigger->trace_point != name) continue;
-      trigger->victim = &process;
-      (process.*trigger->action)();
+      if (trigger->has_fired || trigger->trace_point != name) continue;
+      trigger->has_fired = true;
+      if (trigger->victim == nullptr) {
+        const bool is_server = std::ranges::find(servers_, &process) != servers_.end();
+        trigger->victim = is_server ? &process : &DrawElement(servers_);
+      }
+      if (trigger->victim->is_running()) (trigger->victim->*trigger->action)();
     }
   });
 }
@@ -58,7 +75,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const std::vector<Client
 Task<> FaultInjector::InjectTransientFault() {
   static constexpr auto kFaults = std::to_array<Fault>({
       {"fault.crash", &FaultInjector::CrashServer},
-      {"fault.stop_at_trace_point", &FaultInjector::StopServerAtTracePoint},
+
       {"fault.power_loss", &FaultInjector::CutServerPower},
       {"fault.cluster_power_loss", &FaultInjector::CutClusterPower},
       {"fault.empty_metadata_disk", &FaultInjector::EraseMetadataDisks},
@@ -68,19 +85,24 @@ Task<> FaultInjector::InjectTransientFault() {
       {"fault.slow_disk", &FaultInjector::SlowDisk},
       {"fault.full_disk", &FaultInjector::FillDisk},
       {"fault.full_pool", &FaultInjector::FillPool},
+      {"fault.full_nodes", &FaultInjector::FillNodes},
       {"fault.pause", &FaultInjector::PauseProcess},
       {"fault.isolation", &FaultInjector::IsolateProcess},
       {"fault.one_way_partition", &FaultInjector::BlockOneDirection},
+      {"fault.many_partitions", &FaultInjector::BlockManyDirections},
       {"fault.connection_reset", &FaultInjector::ResetConnections},
       {"fault.slow_network", &FaultInjector::SlowNetwork},
       {"fault.clock_skew", &FaultInjector::SkewClock},
       {"fault.etcd_outage", &FaultInjector::StopEtcd},
       {"fault.etcd_timeouts", &FaultInjector::LoseEtcdReplies},
-      {"fault.delayed_client_map", &FaultInjector::DelayClientMap},
+
       {"fault.delayed_server_map", &FaultInjector::DelayServerMap},
       {"fault.eviction", &FaultInjector::EvictRunningClient},
       {"fault.eviction_during_pause", &FaultInjector::EvictPausedClient},
   });
+  // These two often miss their race, so they are drawn more often.
+  if (random_.DrawInteger(4) == 0) return StopServerAtTracePoint();
+  if (random_.DrawInteger(8) == 0) return DelayClientMap();
   return InjectRandomFault(kFaults);
 }
 
@@ -112,12 +134,13 @@ Task<> FaultInjector::StopServerAtTracePoint() {
                                    &SimulatedProcess::Pause};
   Trigger trigger{.trace_point = kTriggerPoints[random_.DrawInteger(kTriggerPoints.size())],
                   .action = kActions[random_.DrawInteger(kActions.size())]};
+  if (random_.DrawInteger(3) == 0) trigger.victim = &DrawElement(servers_);
   {
     triggers_.push_back(&trigger);
     const absl::Cleanup remove_trigger = [&] { std::erase(triggers_, &trigger); };
-    if (!co_await simulator_.WaitUntil([&] { return trigger.victim != nullptr; }, 15s)) co_return;
+    if (!co_await simulator_.WaitUntil([&] { return trigger.has_fired; }, 15s)) co_return;
   }
-  simulator_.driver().ReachTracePoint("fault.trace_point_reached");
+  simulator_.driver().ReachTracePoint("fault.stop_at_trace_point");
   co_await RestartServersAfterDelay();
   trigger.victim->Resume();
 }
@@ -164,7 +187,7 @@ Task<> FaultInjector::FailDiskOperations() {
   server.disk().SetFaults({.read_error_probability = 0.1, .write_error_probability = 0.02});
   co_await SleepRandomDuration();
   server.disk().SetFaults({});
-  server.Restart();  // It may be exiting because of an error.
+  RestartUnlessRemoved(server);  // It may be exiting because of an error.
 }
 
 Task<> FaultInjector::SlowDisk() {
@@ -180,14 +203,37 @@ Task<> FaultInjector::FillDisk() {
   node.disk().SetFaults({.is_full = true});
   co_await SleepRandomDuration();
   node.disk().SetFaults({});
-  node.Restart();  // A node exits if its index cannot grow.
+  RestartUnlessRemoved(node);  // A node exits if its index cannot grow.
 }
 
 Task<> FaultInjector::FillPool() {
   has_limited_space_ = true;
-  co_await SetDataQuota(1);
+  const PoolId pool_id = random_.DrawInteger(3) == 0 ? PoolId::kFeed : PoolId::kData;
+  co_await SetPoolQuota(pool_id, 1);
   co_await SleepRandomDuration();
-  co_await SetDataQuota(0);
+  co_await SetPoolQuota(pool_id, 0);
+}
+
+Task<> FaultInjector::FillNodes() {
+  if (GetNodeQuota() > kFillableQuota) {
+    co_return co_await FillPool();
+  }
+  has_limited_space_ = true;
+  Client& client = DrawElement(clients_);
+  const std::string path = fmt::format("/filler-{}", random_.DrawInteger(UINT64_MAX));
+  if (const auto file = co_await OpenFileHandle(client, path, O_WRONLY | O_CREAT)) {
+    const Bytes data = Bytes::FromString(std::string(3 * kMiB, 'x'));
+    uint64_t size = 0;
+    while (co_await client.Write(*file, size, data)) size += data.size();
+    EXPECT_OK(client.Close(*file));
+    if (const auto attributes = co_await StatPath(client, path)) {
+      EXPECT_EQ(attributes->size() % data.size(), 0) << "partial write to path=" << path;
+      EXPECT_GE(attributes->size(), size) << "lost write to path=" << path;
+    }
+  }
+  co_await SleepRandomDuration();
+  while (HasErrorCode(co_await UnlinkPath(client, path), ErrorCode::kIo)) {
+  }
 }
 
 Task<> FaultInjector::PauseProcess() {
@@ -210,6 +256,17 @@ Task<> FaultInjector::BlockOneDirection() {
   network_.Block(sender, receiver);
   co_await SleepRandomDuration();
   network_.Unblock(sender, receiver);
+}
+
+Task<> FaultInjector::BlockManyDirections() {
+  std::vector<std::pair<const SimulatedProcess*, const SimulatedProcess*>> directions(20);
+  for (auto& [sender, receiver] : directions) {
+    sender = &DrawElement(processes_);
+    receiver = &DrawElement(processes_);
+    network_.Block(*sender, *receiver);
+  }
+  co_await SleepRandomDuration();
+  for (const auto& [sender, receiver] : directions) network_.Unblock(*sender, *receiver);
 }
 
 Task<> FaultInjector::ResetConnections() {
@@ -241,6 +298,7 @@ Task<> FaultInjector::LoseEtcdReplies() {
 }
 
 Task<> FaultInjector::DelayClientMap() {
+  simulator_.driver().ReachTracePoint("fault.delayed_client_map");
   const Client& client = DrawElement(clients_);
   client.map_follower().SetSuspended(true);
   co_await EvictRunningClient();  // Raises the barriers of the files that it was writing.
@@ -295,25 +353,43 @@ Task<> FaultInjector::EraseTwoStorageDisks() {
 }
 
 Task<> FaultInjector::RepairTwoStoppedNodes() {
-  for (SimulatedProcess* node : DrawTwoNodes()) node->CutPower();
-  CO_ASSERT_TRUE(co_await cluster_.WaitUntilHealthy());
+  const auto nodes = DrawTwoNodes();
+  std::ranges::for_each(nodes, &SimulatedProcess::CutPower);
+  co_await SleepRandomDuration();
+  // It is refused while the map shows the node as up, and proves wrong when the node returns.
+  std::ignore = co_await ChangeNode(*nodes[0], pb::ChangeNodeRequest::DECLARE_LOST);
+  if (!co_await cluster_.WaitUntilHealthy(90s)) {
+    // If another fault has restarted the third member of a group, only an operator can go on.
+    for (const SimulatedProcess* node : nodes) {
+      std::ignore = co_await ChangeNode(*node, pb::ChangeNodeRequest::DECLARE_LOST);
+    }
+    CO_ASSERT_TRUE(co_await cluster_.WaitUntilHealthy());
+  }
   co_await RestartServersAfterDelay();
 }
 
 Task<> FaultInjector::ReplaceStorageNode() {
   SimulatedProcess& old_node = DrawElement(nodes_);
-  SimulatedProcess& new_node = cluster_.AddNode();
-  for (auto* list : {&nodes_, &servers_, &processes_})
-    std::ranges::replace(*list, &old_node, &new_node);
-  pb::ChangeNodeRequest request;
-  request.set_name(old_node.name());
-  request.set_action(pb::ChangeNodeRequest::DRAIN);
-  CO_ASSERT_OK(co_await cluster_.client().Call(kChangeNode, request));
-  request.set_action(pb::ChangeNodeRequest::REMOVE);
-  while (!co_await cluster_.client().Call(kChangeNode, request)) {
-    co_await simulator_.driver().Sleep(1s);
-  }
+  SimulatedProcess& new_node = cluster_.AddNode({.quota_bytes = GetNodeQuota()});
+  for (auto* list : {&nodes_, &servers_, &processes_}) list->push_back(&new_node);
+  CO_ASSERT_OK(co_await ChangeNode(old_node, pb::ChangeNodeRequest::DRAIN));
+  const NodeId node_id{cluster_.map().FindNodeByName(old_node.name())->node_id()};
+  CO_ASSERT_TRUE(co_await simulator_.WaitUntil(
+      [&] { return cluster_.map().CountGroupsNeedingNode(node_id) == 0; }, kAdministrationTimeout));
+  // A start after the removal would add the node again.
+  for (auto* list : {&nodes_, &servers_, &processes_}) std::erase(*list, &old_node);
   old_node.Crash();
+  const Status status = co_await ChangeNode(old_node, pb::ChangeNodeRequest::REMOVE);
+  if (!HasErrorCode(status, ErrorCode::kNotFound)) EXPECT_OK(status);  // kNotFound answers a retry.
+}
+
+Task<Status> FaultInjector::ChangeNode(const SimulatedProcess& node,
+                                       pb::ChangeNodeRequest::Action action) {
+  pb::ChangeNodeRequest request;
+  request.set_name(node.name());
+  request.set_action(action);
+  CO_RETURN_IF_ERROR(co_await cluster_.client().Call(kChangeNode, request, kAdministrationTimeout));
+  co_return {};
 }
 
 Task<> FaultInjector::EvictClient(const Client& client) {
@@ -322,11 +398,15 @@ Task<> FaultInjector::EvictClient(const Client& client) {
   EXPECT_OK(co_await cluster_.client().Call(kBlocklist, request, kAdministrationTimeout));
 }
 
-Task<> FaultInjector::SetDataQuota(uint64_t quota_bytes) {
+Task<> FaultInjector::SetPoolQuota(PoolId pool_id, uint64_t quota_bytes) {
   pb::SetPoolQuotaRequest request;
-  request.set_pool_id(ToInteger(PoolId::kData));
+  request.set_pool_id(ToInteger(pool_id));
   request.set_quota_bytes(quota_bytes);
   EXPECT_OK(co_await cluster_.client().Call(kSetPoolQuota, request, kAdministrationTimeout));
+}
+
+void FaultInjector::RestartUnlessRemoved(SimulatedProcess& server) {
+  if (std::ranges::find(servers_, &server) != servers_.end()) server.Restart();
 }
 
 std::array<SimulatedProcess*, 2> FaultInjector::DrawTwoNodes() {

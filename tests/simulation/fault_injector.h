@@ -11,6 +11,8 @@ namespace epochfs {
 // fault as the trace point "fault.<name>".
 class FaultInjector {
  public:
+  static constexpr uint64_t kFillableQuota = 64 * kMiB;  // Only such nodes are filled with data.
+
   // `consumer` is crashed and restarted like a server. The processes of `clients` never crash.
   FaultInjector(SimulatedCluster& cluster, const std::vector<Client*>& clients,
                 SimulatedProcess& consumer);
@@ -18,7 +20,7 @@ class FaultInjector {
   // A fault that destroys no synced data of a storage node. Calls may overlap.
   Task<> InjectTransientFault();
   // Destroys the data of up to two storage nodes of a healthy cluster, or replaces one, and waits
-  // for the repair. Must not overlap with another fault.
+  // for the repair. Only transient faults may overlap with it.
   Task<> InjectStorageLoss();
 
   // True once a pool or a disk has been full.
@@ -29,11 +31,13 @@ class FaultInjector {
     std::string_view trace_point;
     Task<> (FaultInjector::*inject)();
   };
-  // What happens to the next server that reaches `trace_point`.
+  // What happens to `victim` when a process next reaches `trace_point`. Without a `victim`, it
+  // happens to that process if it is a server.
   struct Trigger {
     std::string_view trace_point;
     void (SimulatedProcess::*action)() = nullptr;
     SimulatedProcess* victim = nullptr;
+    bool has_fired = false;
   };
 
   Task<> InjectRandomFault(std::span<const Fault> faults);
@@ -49,9 +53,11 @@ class FaultInjector {
   Task<> SlowDisk();
   Task<> FillDisk();
   Task<> FillPool();
+  Task<> FillNodes();
   Task<> PauseProcess();
   Task<> IsolateProcess();
   Task<> BlockOneDirection();
+  Task<> BlockManyDirections();
   Task<> ResetConnections();
   Task<> SlowNetwork();
   Task<> SkewClock();
@@ -68,12 +74,15 @@ class FaultInjector {
   Task<> ReplaceStorageNode();
 
   Task<> EvictClient(const Client& client);
-  Task<> SetDataQuota(uint64_t quota_bytes);
+  Task<> SetPoolQuota(PoolId pool_id, uint64_t quota_bytes);
+  Task<Status> ChangeNode(const SimulatedProcess& node, pb::ChangeNodeRequest::Action action);
   template <typename Range>
   auto& DrawElement(const Range& pointers) {
     return *pointers[random_.DrawInteger(pointers.size())];
   }
   std::array<SimulatedProcess*, 2> DrawTwoNodes();
+  uint64_t GetNodeQuota() const { return cluster_.map().nodes().begin()->second.quota_bytes(); }
+  void RestartUnlessRemoved(SimulatedProcess& server);
   Task<> SleepRandomDuration();
   Task<> RestartServersAfterDelay();
 

@@ -99,6 +99,7 @@ class LockWorkload final : public Workload {
   explicit LockWorkload(Context context) : Workload(context), path_(DrawDirectory() + "/lock") {}
 
   Task<Status> CreateFiles(Client& client) override { return WriteFile(client, path_, ""); }
+  bool is_cancellable() const override { return false; }  // The lock would remain.
 
   Task<Status> RunStep(Client& client) override {
     CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path_, O_RDWR));

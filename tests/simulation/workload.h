@@ -27,6 +27,8 @@ class Workload {
   // Executes a few operations, and fails the test if a result is wrong. Steps run concurrently, and
   // are cancelled if their client crashes. An operation that returns kIo may have taken effect.
   virtual Task<Status> RunStep(Client& client) = 0;
+  // Whether a step may also be cancelled while its client continues.
+  virtual bool is_cancellable() const { return true; }
   // Fails the test unless `client` observes every mutation that was acknowledged before the call.
   virtual Task<Status> VerifyState(Client& /*client*/) { co_return {}; }
 

@@ -1,9 +1,12 @@
 #include "support/client_files.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+
+#include "support/assertions.h"
 
 namespace epochfs {
 
@@ -12,17 +15,15 @@ const Credentials& GetSuperuser() { return Credentials::default_instance(); }
 Task<Status> WriteFile(Client& client, std::string path, std::string content) {
   CO_ASSIGN_OR_RETURN(const FileHandle file,
                       co_await OpenFileHandle(client, path, O_WRONLY | O_CREAT | O_TRUNC));
-  const auto written = co_await client.Write(file, 0, Bytes::FromString(std::move(content)));
-  const Status closed = client.Close(file);
-  CO_RETURN_IF_ERROR(written);
-  co_return closed;
+  const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+  CO_RETURN_IF_ERROR(co_await client.Write(file, 0, Bytes::FromString(std::move(content))));
+  co_return {};
 }
 
 Task<Result<std::string>> ReadFile(Client& client, std::string path) {
   CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path, O_RDONLY));
-  const auto content = co_await ReadFile(client, file);
-  CO_RETURN_IF_ERROR(client.Close(file));
-  co_return content;
+  const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+  co_return co_await ReadFile(client, file);
 }
 
 Task<Result<std::string>> ReadFile(Client& client, FileHandle file, uint64_t offset,
