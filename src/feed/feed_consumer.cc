@@ -50,6 +50,8 @@ Task<Result<Bytes>> FeedConsumer::FetchRecords(Duration max_wait) {
 }
 
 Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
+  CO_RETURN_IF_ERROR(co_await client_.map_follower_.WaitForEpoch(Epoch{response.barrier_epoch()},
+                                                                 client_.retry_timeout_));
   std::vector<Task<Result<Bytes>>> reads;
   for (const pb::FeedBlock& block : response.blocks()) {
     reads.push_back(ReadFeedBlock(client_.storage_, block));

@@ -159,6 +159,7 @@ Status FeedService::SelectRecords(Transaction& transaction, const pb::ReadFeedRe
     return {};
   }
   ASSIGN_OR_RETURN(pb::FeedArchiveRun run, FeedArchiveIndex(transaction).FindRun(start_record));
+  response.set_barrier_epoch(ToInteger(shard_.map().epoch()));
   for (pb::FeedBlock& block : *run.mutable_blocks()) {
     if (block.last_record() >= start_record) *response.add_blocks() = std::move(block);
   }

@@ -151,6 +151,28 @@ TEST_F(FeedServiceTest, FullFeedPoolRefusesGrowthUntilConsumerAcknowledges) {
   EXPECT_OK(Produce(100010));
 }
 
+TEST_F(FeedServiceTest, ConsumerWithALaggingRelayReadsTheArchiveFromNewGroups) {
+  ASSERT_OK(Register("indexer"));
+  std::vector<std::unique_ptr<FeedClient>> clients(8);  // Each polls a random relay.
+  for (auto& connected : clients) {
+    connected = simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value();
+  }
+  for (const SimulatedProcess* server : cluster.metadata_servers()) {
+    if (server == &cluster.GetActiveServer(kShard)) continue;
+    for (const SimulatedProcess* map_server : cluster.processes()) {
+      simulator.network().Block(*map_server, *server);
+    }
+  }
+  for (int count = 0; count < 12; ++count) cluster.AddNode();
+  ASSERT_TRUE(cluster.RunUntilHealthy());
+  ASSERT_OK(Produce(20000));
+  ASSERT_GT(GetFeedPoolBytes(), 0U);
+  for (auto& connected : clients) {
+    client = std::move(connected);
+    ExpectRead("indexer", /*start_record=*/0, 1, 20000);
+  }
+}
+
 TEST_F(FeedServiceTest, SurvivesErasureOfEveryMetadataServer) {
   ASSERT_OK(Register("indexer"));
   ASSERT_OK(Produce(70000));
