@@ -11,4 +11,6 @@ scripts/build.sh all
 ctest --test-dir "$EPOCHFS_BUILD_DIRECTORY" --parallel "$(nproc)" --output-on-failure \
   --no-tests=error
 # Debian's packages install for this interpreter, which may not be the first python3 on PATH.
-/usr/bin/python3 -m pytest --numprocesses=auto "$@"
+python=/usr/bin/python3
+[[ ${EPOCHFS_PRESET:-release} == release ]] || python=$EPOCHFS_BUILD_DIRECTORY/bin/sanitized_python
+"$python" -m pytest --numprocesses=auto "$@"

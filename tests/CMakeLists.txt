@@ -21,6 +21,13 @@ endforeach()
 add_executable(authorization_test integration/authorization_test.cc)
 target_link_libraries(authorization_test PRIVATE epochfs_test_support GTest::gmock_main)
 
+if(EPOCHFS_SANITIZERS)
+  pkg_check_modules(python REQUIRED IMPORTED_TARGET python3-embed)
+  add_executable(sanitized_python integration/sanitized_python.c)
+  target_link_libraries(sanitized_python PRIVATE PkgConfig::python)
+  set_target_properties(sanitized_python PROPERTIES LINKER_LANGUAGE CXX ENABLE_EXPORTS ON)
+endif()
+
 # libFuzzer programs: tests/fuzz/<name>.cc becomes bin/<name>, built only by scripts/fuzz.sh.
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*.cc)
 foreach(source ${fuzzer_sources})

@@ -30,9 +30,13 @@ def client(shared_cluster: Cluster) -> Iterator[Client]:
 def run_c_program(source_path: str, cluster: Cluster, output_directory: Path) -> str:
     program = output_directory / "program"
     library_directory = BUILD_DIRECTORY / "lib"
+    cache = (BUILD_DIRECTORY / "CMakeCache.txt").read_text()
+    sanitizers = cache.partition("EPOCHFS_SANITIZERS:STRING=")[2].partition("\n")[0]
+    sanitizer_flags = [f"-fsanitize={sanitizers}", "-fsanitize-link-c++-runtime", "-lstdc++"]
     subprocess.run(
         ["clang-19", "-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source_path]
         + [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}", "-lepochfs"]
+        + (sanitizer_flags if sanitizers else [])
         + ["-o", str(program)],
         cwd=REPOSITORY_DIRECTORY,
         check=True,

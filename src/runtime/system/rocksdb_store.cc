@@ -221,3 +221,11 @@ Task<Result<std::unique_ptr<KeyValueStore>>> OpenRocksDbStore(WorkerPool& worker
 }
 
 }  // namespace epochfs
+
+#if __has_feature(thread_sanitizer)
+// The RocksDB library is not instrumented, so ThreadSanitizer misses its atomic operations and
+// reports false races on the memory that they protect.
+extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppressions() {
+  return "race:librocksdb.so\n";
+}
+#endif
