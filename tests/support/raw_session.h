@@ -35,6 +35,7 @@ class RawSession {
   }
   uint64_t AllocateRequestId() { return ++last_request_id_; }
 
+  const RpcClient& rpc() const { return rpc_; }
   InstanceId instance_id() const { return rpc_.instance_id(); }
   uint64_t session_id() const { return session_id_; }
   const std::vector<pb::Revocation>& revocations() const { return revocations_; }
