@@ -84,14 +84,14 @@ PYTHON
   tar -C "$source_tree" -cf tree.tar .
 }
 
-# Sets `digest`. A failed workload keeps its directory.
+# Writes the workload's result to the file $4. A failed workload keeps its directory.
 measure_workload() {
-  local workload=$1 directory start_time_ms
+  local workload=$1 result_path=$4 directory start_time_ms
   directory=$(mktemp -d -p "$(realpath "$2")")
   local -r second_directory=$(realpath "$3")/${directory##*/}
   start_time_ms=$(date +%s%3N)
-  digest=$(cd "$directory" && "run_$workload" "$second_directory" 2>"$log_path" | sha256sum)
-  printf '%-10s %8d ms  %.12s  %s\n' "$workload" $(($(date +%s%3N) - start_time_ms)) "$digest" "$2"
+  (cd "$directory" && "run_$workload" "$second_directory") >"$result_path" 2>"$log_path"
+  printf '%-10s %8d ms  %s\n' "$workload" $(($(date +%s%3N) - start_time_ms)) "$2"
   rm -rf "$directory" "$log_path"
 }
 
@@ -102,15 +102,18 @@ log_path=$input_directory/workload.log
 trap '[[ ! -e $log_path ]] || tail -n 40 "$log_path" >&2; rm -rf "$input_directory"' EXIT
 (cd "$input_directory" && generate_inputs)
 
+mismatch_count=0
 for ((run_index = 0; run_index < ${RUN_COUNT:-3}; run_index++)); do
   for workload in ${WORKLOADS:-snakemake git tar rsync compile sqlite}; do
-    expected_digest=
+    rm -f "$input_directory/expected"
     for directories in "$@"; do
-      measure_workload "$workload" "${directories%,*}" "${directories#*,}"
-      if [[ $digest != "${expected_digest:=$digest}" ]]; then
+      measure_workload "$workload" "${directories%,*}" "${directories#*,}" "$input_directory/result"
+      [[ -e $input_directory/expected ]] || cp "$input_directory"/{result,expected}
+      if ! diff "$input_directory"/{expected,result} | head -n 4 >&2; then
         echo "the result of workload=$workload on $directories differs from that on $1" >&2
-        exit 1
+        ((++mismatch_count))
       fi
     done
   done
 done
+((mismatch_count == 0))
