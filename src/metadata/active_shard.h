@@ -25,7 +25,8 @@ class ActiveShard : public ShardServices {
  private:
   const ShardContext& shard_;
   InodeTable inodes_;
-  CapabilityTable capabilities_{shard_.runtime, shard_.map(), shard_.takeover_epoch};
+  CapabilityTable capabilities_{shard_.runtime, shard_.map(), shard_.takeover_epoch,
+                                shard_.grant_budget_bytes};
   SessionTable sessions_{shard_, capabilities_};
   RequestExecutor executor_{shard_, sessions_, capabilities_};
 

@@ -25,6 +25,7 @@ struct ShardContext {
   HybridClock& clock;  // Ahead of every timestamp that an earlier activation journaled.
   ShardStore& store;
   FeedBuffer& feed_buffer;
+  uint64_t grant_budget_bytes;  // For the cache grants of all sessions.
 
   const ClusterMap& map() const { return map_follower.map(); }
 };

@@ -7,8 +7,8 @@
 namespace epochfs {
 namespace {
 
-// A grant takes about 250 bytes.
-constexpr size_t kShardGrantBudget = 1'000'000;
+constexpr size_t kBytesPerGrant = 250;
+constexpr size_t kMaxShardGrantLimit = 1'000'000;
 constexpr size_t kMinHolderGrantLimit = 256;
 constexpr size_t kMaxHolderGrantLimit = 65'536;
 
@@ -18,8 +18,13 @@ const Gauge kHeldCount("epochfs_metadata_grants", "Grants that clients hold.");
 
 }  // namespace
 
-CapabilityTable::CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch)
-    : runtime_(runtime), map_(map), takeover_epoch_(takeover_epoch), contention_(runtime) {
+CapabilityTable::CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch,
+                                 uint64_t budget_bytes)
+    : runtime_(runtime),
+      map_(map),
+      takeover_epoch_(takeover_epoch),
+      contention_(runtime),
+      shard_grant_limit_(std::min(budget_bytes / kBytesPerGrant, kMaxShardGrantLimit)) {
   SetHolderCount(0);
 }
 
@@ -209,7 +214,7 @@ void CapabilityTable::ResetHolder(GrantHolder& holder) {
 }
 
 void CapabilityTable::SetHolderCount(size_t holder_count) {
-  holder_grant_limit_ = std::clamp(kShardGrantBudget / (holder_count + 1), kMinHolderGrantLimit,
+  holder_grant_limit_ = std::clamp(shard_grant_limit_ / (holder_count + 1), kMinHolderGrantLimit,
                                    kMaxHolderGrantLimit);
 }
 

@@ -18,7 +18,8 @@ class CapabilityTable {
  public:
   using Holders = std::map<InstanceId, HeldGrant>;
 
-  CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch);
+  CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch,
+                  uint64_t budget_bytes);
   ~CapabilityTable();
 
   // Granting. A grant takes effect if `transaction` commits. Any but CAPABILITY_OPEN is omitted
@@ -52,7 +53,7 @@ class CapabilityTable {
   void RecallGrants(GrantHolder& holder);
   // Removes all but the write grants, and restarts the holder's sequences and revocation queue.
   void ResetHolder(GrantHolder& holder);
-  // The sessions share a fixed number of grants.
+  // The sessions share the grants that fit budget_bytes.
   void SetHolderCount(size_t holder_count);
 
   // Record audit events. The methods above that build a Grant or apply a Release call them.
@@ -101,6 +102,7 @@ class CapabilityTable {
   Epoch takeover_epoch_;
   absl::node_hash_map<GrantKey, Resource> resources_;
   ContentionTracker contention_;
+  size_t shard_grant_limit_;
   size_t holder_grant_limit_ = 0;
   size_t unknown_holder_count_ = 0;
   Condition reconnect_window_closed_;

@@ -7,7 +7,9 @@ namespace epochfs {
 
 struct ShardMemoryBudget {
   ReplicaMemoryBudget replica;
-  uint64_t cache_bytes = 0;  // Used only while the shard is active.
+  // Used only while the shard is active, so they may include a standby's share.
+  uint64_t cache_bytes = 0;
+  uint64_t grant_bytes = 0;
 };
 
 // Returns one shard's share of a server's memory. A server normally holds two shards, one active
@@ -21,7 +23,8 @@ inline ShardMemoryBudget DivideMemoryBudget(uint64_t server_budget_bytes, const 
   const uint64_t share = server_budget_bytes / std::min(share_count, kMaxShareCount);
   return {.replica = {.database_bytes = share / 2,
                       .write_buffer_bytes = std::min(share / 32, kMaxWriteBufferBytes)},
-          .cache_bytes = share / 4};
+          .cache_bytes = share / 4,
+          .grant_bytes = share / 2};
 }
 
 }  // namespace epochfs

@@ -164,7 +164,7 @@ TEST_F(CapabilityTest, WritingNeedsPermissionOrTheRequestersOwnToken) {
 TEST(CapabilityTableTest, RecallsTheOldestGrantsAboveTheHoldersShare) {
   Simulator simulator;
   const ClusterMap map;
-  CapabilityTable table(simulator.driver(), map, Epoch{1});
+  CapabilityTable table(simulator.driver(), map, Epoch{1}, /*budget_bytes=*/kGiB);
   table.SetHolderCount(999);  // 1,000 grants each.
   GrantHolder holder{.instance_id = InstanceId{1}};
   for (uint64_t index = 1; index <= 1010; ++index) {
