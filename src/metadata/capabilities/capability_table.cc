@@ -185,7 +185,11 @@ void CapabilityTable::RecallGrants(GrantHolder& holder) {
   }
   if (holder.cache_grant_count <= holder_grant_limit_) return;
   runtime_.ReachTracePoint("capability.recalled");
-  for (size_t count = holder.cache_grants.size(); count > holder_grant_limit_; --count) {
+  // cache_grants.size() would traverse the longer list.
+  size_t count = holder.cache_grant_count;
+  for (const HeldGrant& grant : holder.revoked_grants)
+    count -= IsCacheCapability(grant.capability) ? 1 : 0;
+  for (; count > holder_grant_limit_; --count) {
     RevokeGrant(holder.cache_grants.front());
   }
 }
