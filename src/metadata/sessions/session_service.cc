@@ -69,6 +69,9 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   CO_RETURN_IF_ERROR(ConfirmRevocations(grants, request.received_revocation_count()));
   const uint64_t poll_number = ++session->poll_count;
   grants.poll_wakeup.NotifyAll();
+  // The client gets the epochs that follow the poll's arrival from its relay, not from each shard.
+  pb::PollSessionResponse response;
+  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
   CO_RETURN_IF_ERROR(co_await RenewLeaseIfDue(*session, session_id));
 
   if (!request.is_immediate() && grants.revocations.empty() && poll_number == session->poll_count) {
@@ -77,7 +80,6 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   }
   CO_RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), session_id));
 
-  pb::PollSessionResponse response;
   response.set_lease_ns(
       std::min(session->confirmed_lease_expiry - arrival_time, kSessionLease).count());
   // Otherwise a later poll has overtaken this one.
@@ -87,7 +89,7 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
       if (response.revocations_size() == kMaxRevocationsPerPoll) break;
     }
   }
-  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  response.mutable_header()->set_clock_ns(shard_.clock.latest_ns());
   co_return response;
 }
 
