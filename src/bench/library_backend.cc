@@ -6,12 +6,15 @@
 #include "base/host_name.h"
 #include "bench/event_loop_thread.h"
 #include "bench/library_file_system.h"
+#include "runtime/for_each.h"
 
 namespace epochfs::bench {
 namespace {
 
 constexpr uint64_t kTotalDataCacheBytes = 4 * kGiB;
 constexpr uint64_t kMinDataCacheBytes = 4 * kMiB;
+// Each start fetches a map snapshot. Thousands at once overflow one host's network queues.
+constexpr size_t kMaxConcurrentStartCount = 4;
 
 Task<Status> WaitForAllToSucceed(std::vector<Task<Status>> tasks) {
   for (const Status& status : co_await WaitForAll(std::move(tasks))) CO_RETURN_IF_ERROR(status);
@@ -24,15 +27,13 @@ class ClientGroup {
   explicit ClientGroup(SystemRuntime& coordinator) : loop_(coordinator) {}
 
   Task<Status> Start(Keyring keyring, ClientOptions options, uint32_t client_count) {
-    return loop_.Run([=, this] {
+    return loop_.Run([=, this]() -> Task<Status> {
       pool_.emplace(loop_.runtime(), keyring);
-      std::vector<Task<Status>> starts;
-      for (uint32_t index = 0; index < client_count; ++index) {
-        Client& client = clients_.emplace_back(*pool_, options);
-        file_systems_.push_back(CreateLibraryFileSystem(client));
-        starts.push_back(client.Start());
+      while (clients_.size() < client_count) {
+        file_systems_.push_back(CreateLibraryFileSystem(clients_.emplace_back(*pool_, options)));
       }
-      return WaitForAllToSucceed(std::move(starts));
+      co_return co_await ForEachConcurrently(clients_, kMaxConcurrentStartCount,
+                                             [](Client& client) { return client.Start(); });
     });
   }
 
