@@ -23,7 +23,7 @@ def test_eviction_storm_evicts_only_the_chosen_writers(cluster: Cluster, tmp_pat
     options = ("--clients", 40, "--count", 10, "--seconds", 15)
     summary = run_scenario(cluster, tmp_path / "storm", "eviction-storm", *options)
     assert summary["writers"]["eviction_count"] == 10
-    assert summary["checker"]["operation_count"] > 0
+    assert summary["histories"][0]["operation_count"] > 0
 
 
 def test_writes_in_flight_at_the_full_mark_match_the_data(cluster: Cluster, tmp_path: Path) -> None:

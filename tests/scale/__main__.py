@@ -9,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from scale.host import Host
+from scale.promises import check_promises, judge_audit_traces
 from scale.sampling import sample_processes
 from scale.scenarios import SCENARIOS
 
@@ -52,11 +53,11 @@ def main() -> int:
     sampler = threading.Thread(target=sample_processes, args=(host, stop_event))
     sampler.start()
     try:
-        with closing(host.cluster), host.check_promises():
+        with closing(host), check_promises(host):
             SCENARIOS[options.scenario](host)
             host.join_threads()
         if options.node_audit:
-            host.check_node_traces(options.node_audit)
+            judge_audit_traces(host, "node_audit", options.node_audit)
     except Exception as error:
         host.failures.append(repr(error))
         raise

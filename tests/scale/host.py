@@ -4,21 +4,15 @@ import argparse
 import json
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import asdict
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-from checker.audit_checks import AuditChecker
 from checker.history import JsonObject
-from checker.judge import judge_history
-from checker.recorder import Recorder
-from harness import BUILD_DIRECTORY, Cluster, Node
-from harness.program import Argument, make_environment
-
-CHECKER_MOUNT_COUNT = 3
+from harness import BUILD_DIRECTORY, Cluster, Mount, Node
+from harness.program import Argument, Environment, make_environment
 
 
 class Host:
@@ -32,8 +26,6 @@ class Host:
         self.output_directory: Path = options.output / (options.host or "localhost")
         self.cluster = Cluster(options.directory, self.output_directory)
         self.cluster.log_directory.mkdir(parents=True)
-        self.audit_directory = self.output_directory / "audit"
-        self.audit_directory.mkdir()
         self.all_nodes = self.cluster.list_nodes()
         self.part_count = len(options.client_hosts)
         self.is_client = options.host in options.client_hosts
@@ -42,6 +34,7 @@ class Host:
         self.report: JsonObject = {}
         self.failures: list[str] = []
         self._executor = ThreadPoolExecutor(max_workers=16)
+        self._mounts: list[Mount] = []
         self._futures: list[Future[Any]] = []
 
     @property
@@ -91,26 +84,12 @@ class Host:
         options += ["--threads", self.options.threads, *arguments]
         return self.run_program(key, "scale_benchmark", command, *options)
 
-    @contextmanager
-    def check_promises(self) -> Iterator[None]:
-        """On the coordinator, record a history around the body and judge it."""
-        if not self.is_coordinator or self.options.no_checker:
-            yield
-            return
-        environment = {"EPOCHFS_AUDIT_DIRECTORY": str(self.audit_directory)}
-        paths = [
-            self.cluster.mount(environment=environment).path for _ in range(CHECKER_MOUNT_COUNT)
-        ]
-        history_directory = self.output_directory / "history"
-        with Recorder(self.cluster.config_path, paths, history_directory) as recorder:
-            yield
-            recorder.finish_recording(self.cluster.mount().path)
-        report = judge_history(history_directory, sorted(self.audit_directory.iterdir()))
-        self.report["checker"] = asdict(report)
-        self.failures += report.violations
+    def mount(self, environment: Environment | None = None) -> Path:
+        """Return a new mount point, which `close` unmounts."""
+        self._mounts.append(self.cluster.mount(environment=environment))
+        return self._mounts[-1].path
 
-    def check_node_traces(self, directory: Path) -> None:
-        """Judge the audit traces that this host's nodes have written to `directory`."""
-        checker = AuditChecker.from_files(directory.iterdir())
-        self.failures += checker.check_traces()
-        self.report["node_audit"] = {f"{key}_count": n for key, n in checker.event_counts.items()}
+    def close(self) -> None:
+        with closing(self.cluster):
+            for mount in self._mounts:
+                mount.unmount()

@@ -49,7 +49,7 @@ def run_main_job(host: Host) -> None:
         return
     if options.mounts > 0:
         mount_count = max(2, -(-options.mounts // host.part_count))
-        paths = ",".join(str(host.cluster.mount().path) for _ in range(mount_count))
+        paths = ",".join(str(host.mount()) for _ in range(mount_count))
         rate = MOUNT_FILES_PER_S * mount_count * host.part_count
         load = ["--mounts", paths, "--rate", rate, "--consumers", 0]
         host.start_thread(run_bench, host, "mounts", *load)

@@ -1,0 +1,73 @@
+"""Runs the promise checker beside a scenario."""
+
+import json
+import shutil
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+
+from checker.audit_checks import AuditChecker
+from checker.history import SUMMARY_FILE
+from checker.judge import judge_history
+from checker.recorder import Recorder
+from scale.host import Host
+
+MOUNT_COUNT = 3
+# Each history's files are deleted once it is judged, so that a long run holds steady data.
+MAX_HISTORY_DURATION_S = 120
+
+
+def judge_audit_traces(host: Host, key: str, directory: Path) -> None:
+    checker = AuditChecker.from_files(directory.iterdir())
+    host.failures += checker.check_traces()
+    host.report[key] = {f"{name}_count": count for name, count in checker.event_counts.items()}
+
+
+def judge_and_delete(host: Host, history_directory: Path, mount_path: Path) -> None:
+    report = judge_history(history_directory, [])
+    host.report.setdefault("histories", []).append(asdict(report))
+    host.failures += report.violations
+    if not report.violations:
+        prefix = json.loads((history_directory / SUMMARY_FILE).read_text())["prefix"]
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(shutil.rmtree, mount_path.glob(f"{prefix}.*")))
+
+
+def record_histories(host: Host, paths: Sequence[Path], stop_event: threading.Event) -> None:
+    """The last of `paths` only verifies."""
+    with ThreadPoolExecutor(max_workers=1) as executor:
+        judgements: list[Future[None]] = []
+        while True:
+            directory = host.output_directory / f"history-{len(judgements)}"
+            with Recorder(host.cluster.config_path, paths[:-1], directory) as recorder:
+                stop_event.wait(MAX_HISTORY_DURATION_S)
+                recorder.finish_recording(paths[-1])
+            judgements.append(executor.submit(judge_and_delete, host, directory, paths[-1]))
+            if stop_event.is_set():
+                break
+    for judgement in judgements:
+        judgement.result()
+
+
+@contextmanager
+def check_promises(host: Host) -> Iterator[None]:
+    """On the coordinator, record histories during the body and judge them."""
+    if not host.is_coordinator or host.options.no_checker:
+        yield
+        return
+    audit_directory = host.output_directory / "audit"
+    audit_directory.mkdir()
+    environment = {"EPOCHFS_AUDIT_DIRECTORY": str(audit_directory)}
+    paths = [host.mount(environment) for _ in range(MOUNT_COUNT + 1)]
+    stop_event = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        recording = executor.submit(record_histories, host, paths, stop_event)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    recording.result()
+    judge_audit_traces(host, "mount_audit", audit_directory)
