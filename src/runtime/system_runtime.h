@@ -1,4 +1,4 @@
-// The runtime of real processes: an Asio event loop, with worker threads for disk operations.
+// The runtime of real processes: an epoll event loop, with worker threads for disk operations.
 #pragma once
 
 #include <functional>

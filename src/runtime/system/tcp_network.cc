@@ -1,77 +1,108 @@
 #include "runtime/system/tcp_network.h"
 
 #include <absl/strings/numbers.h>
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/container/static_vector.hpp>
+#include <system_error>
 #include <utility>
-
-#include "runtime/system/completion.h"
 
 namespace epochfs {
 namespace {
 
-namespace asio = boost::asio;
-using asio::ip::tcp;
-using boost::system::error_code;
-using Socket = asio::basic_stream_socket<tcp, asio::io_context::executor_type>;
+constexpr size_t kMaxGatheredBufferCount = 256;
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
-constexpr size_t kMaxGatheredBufferCount = 64;  // Asio's limit for one system call.
+struct Endpoint {
+  sockaddr* data() { return reinterpret_cast<sockaddr*>(&address); }
+  Address Format() const {
+    std::array<char, INET_ADDRSTRLEN> host{};
+    return fmt::format("{}:{}", inet_ntop(AF_INET, &address.sin_addr, host.data(), host.size()),
+                       ntohs(address.sin_port));
+  }
 
-Address FormatEndpoint(const tcp::endpoint& endpoint) {
-  return fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port());
-}
-
-std::unexpected<Error> MakeNetworkError(error_code error, std::string_view operation,
-                                        const Address& address) {
-  return MakeError(error == asio::error::connection_refused ? ErrorCode::kConnectionRefused
-                                                            : ErrorCode::kUnavailable,
-                   "{} {}: {}", operation, address, error.message());
-}
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port;
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
 };
 
-Result<HostAndPort> ParseAddress(const Address& address) {
+std::unexpected<Error> MakeNetworkError(int error_number, std::string_view operation,
+                                        const Address& address) {
+  return MakeError(
+      error_number == ECONNREFUSED ? ErrorCode::kConnectionRefused : ErrorCode::kUnavailable,
+      "{} {}: {}", operation, address, std::system_category().message(error_number));
+}
+
+// Blocks, unless `flags` has AI_NUMERICHOST.
+Result<Endpoint> ResolveAddress(const Address& address, int flags) {
   const size_t separator = address.rfind(':');
   uint32_t port = 0;
   if (separator == 0 || separator == std::string::npos ||
       !absl::SimpleAtoi(address.substr(separator + 1), &port) || !std::in_range<uint16_t>(port)) {
     return MakeError(ErrorCode::kInvalidArgument, "address=\"{}\" is not host:port", address);
   }
-  return HostAndPort{.host = address.substr(0, separator), .port = static_cast<uint16_t>(port)};
+  const addrinfo hints{.ai_flags = flags, .ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  if (const int error =
+          getaddrinfo(address.substr(0, separator).c_str(), nullptr, &hints, &entries)) {
+    return MakeError(ErrorCode::kUnavailable, "resolve {}: {}", address, gai_strerror(error));
+  }
+  Endpoint endpoint{.address = *reinterpret_cast<const sockaddr_in*>(entries->ai_addr)};
+  freeaddrinfo(entries);
+  endpoint.address.sin_port = htons(port);
+  return endpoint;
+}
+
+void EnableOption(const FileDescriptor& socket, int level, int option) {
+  const int value = 1;
+  setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
 
 class TcpConnection final : public Connection {
  public:
-  TcpConnection(Socket socket, tcp::endpoint peer)
-      : socket_(std::move(socket)), peer_(std::move(peer)) {
-    socket_.non_blocking(true);
-    socket_.set_option(tcp::no_delay(true));
-    socket_.set_option(Socket::keep_alive(true));  // Frees the sockets of machines that vanished.
+  TcpConnection(Poller& poller, FileDescriptor socket, Endpoint peer)
+      : socket_(std::move(socket)), peer_(peer), watcher_(poller, socket_.get()) {
+    EnableOption(socket_, IPPROTO_TCP, TCP_NODELAY);
+    EnableOption(socket_, SOL_SOCKET, SO_KEEPALIVE);  // Frees the sockets of vanished machines.
   }
 
-  Task<> WaitUntilReadable() override { return WaitUntilReady(Socket::wait_read); }
+  // Returns the errno value, or 0.
+  Task<int> Connect() {
+    if (connect(socket_.get(), peer_.data(), peer_.size) != 0 && errno != EINPROGRESS) {
+      co_return errno;
+    }
+    co_await watcher_.WaitUntilWritable();
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    co_return error_number;
+  }
+
+  Task<> WaitUntilReadable() override { return watcher_.WaitUntilReadable(); }
 
   Result<size_t> Read(std::span<char> buffer) override {
-    error_code error;
-    const size_t size = socket_.read_some(asio::buffer(buffer.data(), buffer.size()), error);
-    if (!error || error == asio::error::would_block) return size;
-    return MakeNetworkError(error, "read from", GetPeerAddress());
+    if (buffer.empty()) return 0;
+    const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    if (size > 0) return size;
+    const int error_number = errno;
+    if (size == 0) {
+      return MakeError(ErrorCode::kUnavailable, "read from {}: End of file", GetPeerAddress());
+    }
+    if (error_number == EAGAIN) return 0;
+    return MakeNetworkError(error_number, "read from", GetPeerAddress());
   }
 
   Task<Status> Write(std::span<const Bytes> buffers) override {
     size_t sent_size = 0;  // Counted from the start of `buffers`.
     while (!buffers.empty()) {
-      error_code error;
-      sent_size += WriteSome(buffers, sent_size, error);
-      if (error == asio::error::would_block) {
-        co_await WaitUntilReady(Socket::wait_write);
-      } else if (error) {
-        co_return MakeNetworkError(error, "write to", GetPeerAddress());
+      if (const ssize_t size = WriteSome(buffers, sent_size); size >= 0) {
+        sent_size += size;
+      } else if (const int error_number = errno; error_number != EAGAIN) {
+        co_return MakeNetworkError(error_number, "write to", GetPeerAddress());
+      } else {
+        co_await watcher_.WaitUntilWritable();
       }
       for (; !buffers.empty() && sent_size >= buffers[0].size(); buffers = buffers.subspan(1)) {
         sent_size -= buffers[0].size();
@@ -80,107 +111,97 @@ class TcpConnection final : public Connection {
     co_return {};
   }
 
-  Address GetPeerAddress() const override { return FormatEndpoint(peer_); }
+  Address GetPeerAddress() const override { return peer_.Format(); }
 
  private:
-  Task<> WaitUntilReady(Socket::wait_type type) {
-    const Completion<error_code> ready;
-    socket_.async_wait(type, ready.GetHandler());
-    co_await ready.Wait();
-  }
-
-  size_t WriteSome(std::span<const Bytes> buffers, size_t first_offset, error_code& error) {
-    boost::container::static_vector<asio::const_buffer, kMaxGatheredBufferCount> gathered;
+  // Inlining it into a coroutine could move `vectors` from the stack into the frame.
+  [[gnu::noinline]] ssize_t WriteSome(std::span<const Bytes> buffers, size_t first_offset) {
+    boost::container::static_vector<iovec, kMaxGatheredBufferCount> vectors;
     for (const Bytes& buffer : buffers.first(std::min(buffers.size(), kMaxGatheredBufferCount))) {
-      gathered.emplace_back(buffer.data(), buffer.size());
+      const std::string_view data = buffer.view().substr(std::exchange(first_offset, 0));
+      vectors.push_back({.iov_base = const_cast<char*>(data.data()), .iov_len = data.size()});
     }
-    gathered.front() += first_offset;
-    return socket_.write_some(gathered, error);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    return sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   }
 
-  Socket socket_;
-  tcp::endpoint peer_;
+  FileDescriptor socket_;
+  Endpoint peer_;
+  Poller::Watcher watcher_;
 };
 
 class TcpListener final : public Listener {
  public:
-  // Throws if `endpoint` cannot be bound.
-  TcpListener(asio::io_context& context, const tcp::endpoint& endpoint)
-      : acceptor_(context, endpoint, /*reuse_addr=*/true) {
-    acceptor_.non_blocking(true);
-  }
+  TcpListener(Poller& poller, FileDescriptor socket, Endpoint endpoint)
+      : poller_(poller),
+        socket_(std::move(socket)),
+        endpoint_(endpoint),
+        watcher_(poller, socket_.get()) {}
 
   Task<Result<std::unique_ptr<Connection>>> Accept() override {
     while (true) {
-      error_code error;
-      tcp::endpoint peer;
-      Socket socket = acceptor_.accept(peer, error);
-      if (!error) co_return std::make_unique<TcpConnection>(std::move(socket), peer);
-      if (error != asio::error::would_block)
-        co_return MakeNetworkError(error, "accept at", GetAddress());
-      const Completion<error_code> readable;
-      acceptor_.async_wait(Socket::wait_read, readable.GetHandler());
-      co_await readable.Wait();
+      Endpoint peer;
+      FileDescriptor socket(accept4(socket_.get(), peer.data(), &peer.size, kSocketFlags));
+      if (socket.is_valid()) {
+        co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer);
+      }
+      if (const int error_number = errno; error_number != EAGAIN && error_number != ECONNABORTED) {
+        co_return MakeNetworkError(error_number, "accept at", GetAddress());
+      }
+      co_await watcher_.WaitUntilReadable();
     }
   }
 
-  Address GetAddress() const override { return FormatEndpoint(acceptor_.local_endpoint()); }
+  Address GetAddress() const override { return endpoint_.Format(); }
 
  private:
-  asio::basic_socket_acceptor<tcp, asio::io_context::executor_type> acceptor_;
+  Poller& poller_;
+  FileDescriptor socket_;
+  Endpoint endpoint_;
+  Poller::Watcher watcher_;
 };
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(asio::io_context& context) : context_(context) {}
+  TcpNetwork(Poller& poller, WorkerPool& workers) : poller_(poller), workers_(workers) {}
 
   Result<std::unique_ptr<Listener>> Listen(const Address& address) override {
-    ASSIGN_OR_RETURN(const HostAndPort parsed, ParseAddress(address));
-    try {
-      const auto entries = tcp::resolver(context_).resolve(tcp::v4(), parsed.host, "");
-      return std::make_unique<TcpListener>(
-          context_, tcp::endpoint(entries->endpoint().address(), parsed.port));
-    } catch (const boost::system::system_error& exception) {
-      return MakeNetworkError(exception.code(), "listen at", address);
+    ASSIGN_OR_RETURN(Endpoint endpoint, ResolveAddress(address, /*flags=*/0));
+    FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
+    if (!socket.is_valid()) return MakeNetworkError(errno, "listen at", address);
+    EnableOption(socket, SOL_SOCKET, SO_REUSEADDR);
+    if (bind(socket.get(), endpoint.data(), endpoint.size) != 0 ||
+        listen(socket.get(), SOMAXCONN) != 0 ||
+        getsockname(socket.get(), endpoint.data(), &endpoint.size) != 0) {
+      return MakeNetworkError(errno, "listen at", address);
     }
+    return std::make_unique<TcpListener>(poller_, std::move(socket), endpoint);
   }
 
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
-    CO_ASSIGN_OR_RETURN(const tcp::endpoint endpoint, co_await ResolveAddress(address));
-    Socket socket(context_);
-    const Completion<error_code> connected;
-    socket.async_connect(endpoint, connected.GetHandler());
-    co_await connected.Wait();
-    if (const auto& [error] = connected.arguments(); error) {
-      co_return MakeNetworkError(error, "connect to", address);
+    Result<Endpoint> endpoint = ResolveAddress(address, AI_NUMERICHOST);
+    if (HasErrorCode(endpoint, ErrorCode::kUnavailable)) {
+      endpoint = co_await workers_.Evaluate(std::bind_front(ResolveAddress, address, /*flags=*/0));
     }
-    co_return std::make_unique<TcpConnection>(std::move(socket), endpoint);
+    CO_RETURN_IF_ERROR(endpoint);
+    FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
+    if (!socket.is_valid()) co_return MakeNetworkError(errno, "connect to", address);
+    auto connection = std::make_unique<TcpConnection>(poller_, std::move(socket), *endpoint);
+    if (const int error_number = co_await connection->Connect()) {
+      co_return MakeNetworkError(error_number, "connect to", address);
+    }
+    co_return connection;
   }
 
  private:
-  Task<Result<tcp::endpoint>> ResolveAddress(const Address& address) {
-    CO_ASSIGN_OR_RETURN(const HostAndPort parsed, ParseAddress(address));
-    // A numeric host does not need the thread that Asio's resolver starts.
-    error_code parse_error;
-    const auto numeric_host = asio::ip::make_address_v4(parsed.host, parse_error);
-    if (!parse_error) co_return tcp::endpoint(numeric_host, parsed.port);
-
-    tcp::resolver resolver(context_);
-    const Completion<error_code, tcp::resolver::results_type> resolved;
-    resolver.async_resolve(tcp::v4(), parsed.host, "", resolved.GetHandler());
-    co_await resolved.Wait();
-    const auto& [error, entries] = resolved.arguments();
-    if (error) co_return MakeNetworkError(error, "resolve", address);
-    co_return tcp::endpoint(entries->endpoint().address(), parsed.port);
-  }
-
-  asio::io_context& context_;
+  Poller& poller_;
+  WorkerPool& workers_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(asio::io_context& context) {
-  return std::make_unique<TcpNetwork>(context);
+std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers) {
+  return std::make_unique<TcpNetwork>(poller, workers);
 }
 
 }  // namespace epochfs

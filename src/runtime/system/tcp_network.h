@@ -3,14 +3,13 @@
 #include <memory>
 
 #include "runtime/network.h"
-
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}  // namespace boost::asio
+#include "runtime/system/poller.h"
+#include "runtime/system/worker_pool.h"
 
 namespace epochfs {
 
-// Returns TCP over IPv4. Its connections and listeners must be destroyed before `context`.
-std::unique_ptr<Network> CreateTcpNetwork(boost::asio::io_context& context);
+// Returns TCP over IPv4. Its connections and listeners must be destroyed before `poller`.
+// `workers` resolve host names.
+std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers);
 
 }  // namespace epochfs

@@ -55,6 +55,14 @@ TEST_F(SystemRuntimeTest, DescriptorStaysReadableUntilItIsRead) {
   EXPECT_EQ(value, 7);
 }
 
+TEST_F(SystemRuntimeTest, ReadableDescriptorWithoutWaiterIsReportedToALaterWaiter) {
+  const FileDescriptor descriptor(eventfd(1, EFD_NONBLOCK));
+  const auto watcher = runtime_->WatchDescriptor(descriptor.get());
+  runtime_->Run(watcher->WaitUntilReadable());
+  runtime_->Run(runtime_->Sleep(1ms));  // The loop deregisters the descriptor.
+  EXPECT_TRUE(runtime_->Run(RunUntil(watcher->WaitUntilReadable(), runtime_->Sleep(1min))));
+}
+
 TEST_F(SystemRuntimeTest, ReceivesTerminationSignal) {
   runtime_->Post([] { EXPECT_EQ(std::raise(SIGTERM), 0); });
   runtime_->Run(runtime_->WaitForTerminationSignal());
