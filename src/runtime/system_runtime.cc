@@ -1,5 +1,6 @@
 #include "runtime/system_runtime.h"
 
+#include <absl/strings/numbers.h>
 #include <openssl/rand.h>
 #include <sys/resource.h>
 
@@ -31,13 +32,21 @@ void RaiseFileDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+Duration GetBusyPollDuration() {
+  const char* text = std::getenv("EPOCHFS_BUSY_POLL_MICROSECONDS");
+  uint32_t count = 0;
+  CHECK(text == nullptr || absl::SimpleAtoi(text, &count),
+        "EPOCHFS_BUSY_POLL_MICROSECONDS={} is not a non-negative integer", text);
+  return std::chrono::microseconds(count);
+}
+
 class LinuxRuntime final : public SystemRuntime {
  public:
   void Run(Task<> task) override {
     TaskScope scope;
     scope.Spawn(std::move(task));
     for (auto deadline = RunUntilIdle(); !scope.empty(); deadline = RunUntilIdle()) {
-      poller_.Poll(GetTime(), deadline.value_or(TimePoint::max()));
+      PollInput(deadline.value_or(TimePoint::max()));
     }
   }
 
@@ -74,6 +83,16 @@ class LinuxRuntime final : public SystemRuntime {
   void RecordAuditEvent(const AuditEvent& event) override { AppendToAuditTrace(event); }
 
  private:
+  void PollInput(TimePoint deadline) {
+    TimePoint now = GetTime();
+    for (const TimePoint end = std::min(deadline, now + busy_poll_duration_); now < end;
+         now = GetTime()) {
+      if (poller_.Poll(now, now)) return;
+    }
+    poller_.Poll(now, deadline);
+  }
+
+  Duration busy_poll_duration_ = GetBusyPollDuration();
   Poller poller_;
   std::mt19937_64 generator_{std::hash<std::string>()(GetSecureRandomBytes(sizeof(uint64_t)))};
   WorkerPool workers_{*this, kMaxThreadCountPerPool};
