@@ -175,11 +175,12 @@ class NodeInstance {
   OrphanCollector collector_{rpc_, map_client_, follower_.map(), store_};
   ReplicaCopier copier_{rpc_, node_epoch_, store_, buffer_bytes_};
   Scrubber scrubber_{runtime_, store_, copier_, collector_};
-  GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_};
+  RepairThrottle repair_throttle_{runtime_};
+  GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_, repair_throttle_};
   GroupTracker group_tracker_{follower_, node_epoch_, store_, catch_up_, heartbeats_};
 
-  AppendHandler append_handler_{runtime_, server_options_.keyring, node_epoch_, store_,
-                                heartbeats_};
+  AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
+                                heartbeats_, repair_throttle_};
   StorageService service_{runtime_, node_epoch_, store_, append_handler_, buffer_bytes_};
   RpcServer server_{runtime_, server_options_.keyring};
 };

@@ -21,6 +21,13 @@ pb::SpaceClass ChooseSpaceClass(const ReplicaGroup& group, NodeId node_id) {
                                            : pb::SPACE_CLASS_NAMESPACE_GROWTH;
 }
 
+// A restarted member lacks little, and a group with one trusted member is at risk.
+bool CanCopySlowly(const ReplicaGroup& group, NodeId node_id) {
+  const auto is_trusted = [&](NodeId member_id) { return group.HasTrustedMember(member_id); };
+  return GetPool(group.group_id) == PoolId::kData && !IsRestartedMember(group, node_id) &&
+         std::ranges::count_if(group.node_ids, is_trusted) == kReplicaCount - 1;
+}
+
 }  // namespace
 
 Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
@@ -76,6 +83,8 @@ Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId sour
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       difference.longer_segments, kSegmentConcurrency,
       [&](const SegmentSummary& segment) -> Task<Status> {
+        if (CanCopySlowly(group, node_epoch_.node_id()))
+          co_await throttle_.WaitForBudget(segment.length);
         Status status = co_await copier_.CopySegment(group.group_id, segment, source, space_class);
         const bool has_single_copy = HasErrorCode(status, ErrorCode::kNotFound);
         // A record that this intact disk and the third member both lack was never acknowledged.

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "storage/repair/orphan_collector.h"
+#include "storage/repair/repair_throttle.h"
 #include "storage/repair/replica_copier.h"
 
 namespace epochfs {
@@ -17,8 +18,12 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
 class GroupCatchUp {
  public:
   GroupCatchUp(Runtime& runtime, const NodeEpoch& node_epoch, ReplicaCopier& copier,
-               OrphanCollector& collector)
-      : runtime_(runtime), node_epoch_(node_epoch), copier_(copier), collector_(collector) {}
+               OrphanCollector& collector, RepairThrottle& throttle)
+      : runtime_(runtime),
+        node_epoch_(node_epoch),
+        copier_(copier),
+        collector_(collector),
+        throttle_(throttle) {}
 
   // Retries until it succeeds. Cancel it when the group's version changes: a source that restarts
   // meanwhile may have lost its disk, and its start changes the version.
@@ -34,6 +39,7 @@ class GroupCatchUp {
   const NodeEpoch& node_epoch_;
   ReplicaCopier& copier_;
   OrphanCollector& collector_;
+  RepairThrottle& throttle_;
   // Each pool has its own limit, so that journal groups do not wait for the copy of file data.
   std::array<Semaphore, kPoolCount> permits_{
       Semaphore(kGroupConcurrency), Semaphore(kGroupConcurrency), Semaphore(kGroupConcurrency)};

@@ -62,6 +62,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
     co_return MakeError(is_disk_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                         "cannot write segment_id={}: {}", segment_id, status.error().message);
   }
+  if (context.role == Role::kClient) repair_throttle_.RecordClientWrite();
   heartbeats_.AddWrittenBytes(payload_size);
   kAppendedBytes.Increment(static_cast<double>(payload_size));
   kAppendLatency.Observe(runtime_.GetTime() - start_time);

@@ -5,6 +5,7 @@
 #include "map/heartbeat_sender.h"
 #include "rpc/rpc_server.h"
 #include "storage/node_epoch.h"
+#include "storage/repair/repair_throttle.h"
 #include "storage/store/local_store.h"
 
 namespace epochfs {
@@ -16,12 +17,13 @@ inline constexpr Duration kParkTimeout = 4s;
 class AppendHandler {
  public:
   AppendHandler(Runtime& runtime, const Keyring& keyring, NodeEpoch& node_epoch, LocalStore& store,
-                HeartbeatSender& heartbeats)
+                HeartbeatSender& heartbeats, RepairThrottle& repair_throttle)
       : runtime_(runtime),
         keyring_(keyring),
         node_epoch_(node_epoch),
         store_(store),
-        heartbeats_(heartbeats) {}
+        heartbeats_(heartbeats),
+        repair_throttle_(repair_throttle) {}
 
   Task<Result<pb::AppendResponse>> Append(CallContext& context, const pb::AppendRequest& request);
 
@@ -42,6 +44,7 @@ class AppendHandler {
   NodeEpoch& node_epoch_;
   LocalStore& store_;
   HeartbeatSender& heartbeats_;
+  RepairThrottle& repair_throttle_;
   // Each is held from an append's arrival to its admission, and exists only while it is in use.
   absl::node_hash_map<SegmentId, Semaphore> admission_mutexes_;
 };

@@ -135,6 +135,28 @@ TEST_F(RepairTest, DamagedRecordBlocksCatchUpWhileTheThirdMemberIsDown) {
   });
 }
 
+TEST_F(RepairTest, CopyOfAGroupIsThrottledOnlyWhileClientsWrite) {
+  simulator().Run([&]() -> Task<> {
+    for (int count = 0; count < 128; ++count) {
+      EXPECT_OK(co_await AppendToAllMembers(GrantSegment(group_.group_id), 0, 64 * kKiB));
+    }
+    co_await RestartWithEmptyDisk(node_a_);
+    EXPECT_TRUE(co_await cluster().WaitUntilHealthy());
+    EXPECT_EQ(simulator().GetTracePointCount("storage.repair_throttled"), 0U);
+
+    co_await RestartWithEmptyDisk(node_a_);
+    TaskScope writes;
+    writes.Spawn([&]() -> Task<> {
+      const pb::SegmentGrant grant = GrantSegment(group_.group_id);
+      for (uint64_t offset = 0; co_await Append(node_a_, grant, offset, 1); ++offset) {
+      }
+    });
+    EXPECT_TRUE(co_await cluster().WaitUntilHealthy());
+    EXPECT_GT(simulator().GetTracePointCount("storage.repair_throttled"), 0U);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
 TEST_F(RepairTest, DamagedIndexIsRebuiltWithoutOtherNodes) {
   simulator().Run([&]() -> Task<> {
     co_await Sleep(1min);
