@@ -2,7 +2,7 @@
 # dependencies, so the calls below are the layering of the project.
 function(add_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "[/_]main\\.cc$")
   if(NOT sources)
     file(CONFIGURE OUTPUT empty.cc CONTENT "")
     set(sources ${CMAKE_CURRENT_BINARY_DIR}/empty.cc)
@@ -52,6 +52,7 @@ add_executable(epochfs cli/main.cc)
 target_link_libraries(epochfs PRIVATE epochfs_cli)
 if(NOT EPOCHFS_SANITIZERS)  # Sanitizers replace the allocator themselves.
   target_link_libraries(epochfs PRIVATE mimalloc)
+  target_sources(epochfs PRIVATE cli/allocator_main.cc)
 endif()
 
 # libepochfs.so exports only the functions of include/epochfs/epochfs.h.
