@@ -179,7 +179,7 @@ class NodeInstance {
   GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_, repair_throttle_};
   GroupTracker group_tracker_{follower_, node_epoch_, store_, catch_up_, heartbeats_};
 
-  AppendHandler append_handler_{rpc_,        server_options_.keyring, node_epoch_, store_,
+  AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
                                 heartbeats_, repair_throttle_};
   StorageService service_{runtime_, node_epoch_, store_, append_handler_, buffer_bytes_};
   RpcServer server_{runtime_, server_options_.keyring};

@@ -10,11 +10,6 @@ namespace {
 // Only detects a dead connection: the writer leaves a slow segment much earlier if it can.
 constexpr Duration kAppendTimeout = 10s;
 
-// EPOCHFS_CHAIN_FORWARDING sends a segment that starts with a large record through its first
-// replica. See journal/chain-forwarding.md.
-const bool kIsChainEnabled = std::getenv("EPOCHFS_CHAIN_FORWARDING") != nullptr;
-constexpr size_t kMinChainedRecordSize = 128 * kKiB;
-
 }  // namespace
 
 SegmentAppender::SegmentAppender(StorageClient& storage, pb::SegmentGrant grant,
@@ -32,12 +27,6 @@ void SegmentAppender::AppendFirst(PendingRecordList& records) {
   if (records_.empty()) progress_time_ = storage_.runtime().GetTime();
   records_.splice(records_.end(), records, records.begin());
   PendingRecord& record = records_.back();
-  if (length_ == 0 && kIsChainEnabled && record.payload.size() >= kMinChainedRecordSize &&
-      record.header.attempt() == 0) {
-    for (size_t index = 1; index < replicas_.size(); ++index) {
-      request_.add_forward_node_ids(ToInteger(replicas_[index]));
-    }
-  }
   record.segment_offset = length_;
   record.synced_replicas.reset();
   length_ += record.payload.size();
@@ -88,7 +77,7 @@ void SegmentAppender::SendRecord(PendingRecord& record) {
   request_.set_space_class(record.space_class);
   request_.set_checksum(record.checksum);
   *request_.mutable_header() = record.header;
-  for (size_t index = 0; index < replicas_.size() - request_.forward_node_ids_size(); ++index) {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
     if (!record.synced_replicas[index]) calls_.Spawn(SendToReplica(record, index));
   }
 }
@@ -100,7 +89,6 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
   if (response) {
     storage_.suspect_nodes().Remove(node_id);
-    if (!request_.forward_node_ids().empty()) record.synced_replicas.set();
     if (record.synced_replicas.set(replica_index).all()) changed_.NotifyAll();
   } else if (record.status) {
     record.status = std::unexpected(std::move(response).error());

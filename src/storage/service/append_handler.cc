@@ -36,15 +36,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   const TimePoint start_time = runtime_.GetTime();
   const size_t payload_size = context.payload.size();
   const SegmentId segment_id{request.grant().segment_id()};
-  if (context.role == Role::kServer && request.writer_instance_id() != 0) {
-    context.instance_id = InstanceId{request.writer_instance_id()};
-  }
   CO_ASSIGN_OR_RETURN(Record record, ValidateRequest(context, request));
-  Status forward_status;
-  TaskScope forwarding;
-  if (!request.forward_node_ids().empty()) {
-    forwarding.Spawn(Forward(request, context.instance_id, record.payload, forward_status));
-  }
 
   Semaphore& mutex = admission_mutexes_.try_emplace(segment_id, 1).first->second;
   Semaphore::Permit permit = co_await mutex.Acquire();
@@ -74,24 +66,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   heartbeats_.AddWrittenBytes(payload_size);
   kAppendedBytes.Increment(static_cast<double>(payload_size));
   kAppendLatency.Observe(runtime_.GetTime() - start_time);
-  co_await forwarding.Join();
-  CO_RETURN_IF_ERROR(forward_status);
   co_return pb::AppendResponse();
-}
-
-Task<> AppendHandler::Forward(pb::AppendRequest request, InstanceId writer, Bytes payload,
-                              Status& status) {
-  const NodeId node_id{request.forward_node_ids(0)};
-  const pb::NodeInfo* node = node_epoch_.map().FindNode(node_id);
-  if (node == nullptr) {
-    status = MakeError(ErrorCode::kUnavailable, "node_id={} is not in the map", node_id);
-    co_return;
-  }
-  request.mutable_forward_node_ids()->erase(request.forward_node_ids().begin());
-  request.set_writer_instance_id(ToInteger(writer));
-  const auto response = co_await rpc_.Call(kAppend, node->address(), request,
-                                           {.lane = Lane::kData, .payload = {std::move(payload)}});
-  if (!response) status = std::unexpected(response.error());
 }
 
 Result<Record> AppendHandler::ValidateRequest(CallContext& context,

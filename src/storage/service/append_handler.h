@@ -16,10 +16,9 @@ inline constexpr Duration kParkTimeout = 4s;
 // Serves kAppend.
 class AppendHandler {
  public:
-  AppendHandler(const RpcClient& rpc, const Keyring& keyring, NodeEpoch& node_epoch,
-                LocalStore& store, HeartbeatSender& heartbeats, RepairThrottle& repair_throttle)
-      : rpc_(rpc),
-        runtime_(rpc.runtime()),
+  AppendHandler(Runtime& runtime, const Keyring& keyring, NodeEpoch& node_epoch, LocalStore& store,
+                HeartbeatSender& heartbeats, RepairThrottle& repair_throttle)
+      : runtime_(runtime),
         keyring_(keyring),
         node_epoch_(node_epoch),
         store_(store),
@@ -34,14 +33,12 @@ class AppendHandler {
     Epoch epoch;
   };
 
-  Task<> Forward(pb::AppendRequest request, InstanceId writer, Bytes payload, Status& status);
   Result<Record> ValidateRequest(CallContext& context, const pb::AppendRequest& request) const;
   Task<Result<Admission>> Admit(InstanceId writer, const pb::AppendRequest& request, Record record,
                                 TimePoint deadline);
   Result<Admission> TryAdmit(InstanceId writer, const pb::AppendRequest& request,
                              const Record& record, Segment& segment);
 
-  const RpcClient& rpc_;
   Runtime& runtime_;
   const Keyring& keyring_;
   NodeEpoch& node_epoch_;
