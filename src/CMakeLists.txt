@@ -15,7 +15,7 @@ endfunction()
 add_module(base fmt::fmt spdlog::spdlog prometheus-cpp::core PkgConfig::isal Boost::headers
            absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings)
 
-add_module(runtime epochfs_base PkgConfig::liburing RocksDB::rocksdb-shared OpenSSL::SSL Threads::Threads)
+add_module(runtime epochfs_base RocksDB::rocksdb-shared OpenSSL::SSL Threads::Threads)
 
 add_module(rpc epochfs_runtime epochfs_proto)
 

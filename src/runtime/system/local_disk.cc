@@ -12,7 +12,6 @@
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "runtime/system/rocksdb_store.h"
-#include "runtime/system/write_ring.h"
 
 namespace epochfs {
 namespace {
@@ -20,13 +19,6 @@ namespace {
 constexpr mode_t kFileMode = 0600;
 // A read up to this size is served on the event loop if the page cache has all of it.
 constexpr size_t kMaxInlineReadSize = 256 * kKiB;
-
-// EPOCHFS_DISK_IO selects another way to make a synced write than direct I/O on a worker thread:
-// "buffered", "io_uring", or "inline" (on the event loop). See journal/disk-io.md.
-std::string_view GetIoMode() {
-  static const char* const kMode = std::getenv("EPOCHFS_DISK_IO");
-  return kMode != nullptr ? kMode : "";
-}
 
 // The blocking operations on one file. Pending worker functions share it.
 struct BlockingFile {
@@ -81,7 +73,6 @@ struct BlockingFile {
 };
 
 Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions options) {
-  if (GetIoMode() == "buffered") options.is_direct = false;
   const int flags = (options.should_create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0);
   FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | flags, kFileMode));
   if (!descriptor.is_valid()) return MakeSystemError(errno, "open " + path);
@@ -92,9 +83,8 @@ Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions o
 
 class LocalFile final : public DiskFile {
  public:
-  LocalFile(WorkerPool& read_workers, WorkerPool& write_workers, WriteRing* ring, BlockingFile file)
-      : ring_(ring),
-        read_workers_(read_workers),
+  LocalFile(WorkerPool& read_workers, WorkerPool& write_workers, BlockingFile file)
+      : read_workers_(read_workers),
         write_workers_(write_workers),
         file_(std::make_shared<const BlockingFile>(std::move(file))) {}
 
@@ -115,14 +105,7 @@ class LocalFile final : public DiskFile {
   }
 
   Task<Status> WriteAndSync(uint64_t offset, BytesList data) override {
-    if (GetIoMode() == "inline") co_return file_->Write(offset, std::move(data), RWF_DSYNC);
-    if (ring_ != nullptr) {
-      const int size = co_await ring_->WriteAndSync(file_->descriptor.get(), file_, offset, data);
-      if (size < 0)
-        co_return MakeSystemError(-size, fmt::format("write {} at offset={}", file_->path, offset));
-      if (std::cmp_equal(size, GetTotalSize(data))) co_return {};
-    }
-    co_return co_await write_workers_.Evaluate(
+    return write_workers_.Evaluate(
         std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), RWF_DSYNC));
   }
 
@@ -135,7 +118,6 @@ class LocalFile final : public DiskFile {
   }
 
  private:
-  WriteRing* ring_;
   WorkerPool& read_workers_;
   WorkerPool& write_workers_;
   std::shared_ptr<const BlockingFile> file_;
@@ -143,17 +125,14 @@ class LocalFile final : public DiskFile {
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(SystemRuntime& runtime, WorkerPool& workers, WorkerPool& file_write_workers)
-      : workers_(workers), file_write_workers_(file_write_workers) {
-    if (GetIoMode() == "io_uring") ring_ = std::make_unique<WriteRing>(runtime);
-  }
+  LocalDisk(WorkerPool& workers, WorkerPool& file_write_workers)
+      : workers_(workers), file_write_workers_(file_write_workers) {}
 
   Task<Result<std::unique_ptr<DiskFile>>> OpenFile(std::string path,
                                                    DiskFileOptions options) override {
     CO_ASSIGN_OR_RETURN(BlockingFile file, co_await workers_.Evaluate(
                                                std::bind_front(OpenBlockingFile, path, options)));
-    co_return std::make_unique<LocalFile>(workers_, file_write_workers_, ring_.get(),
-                                          std::move(file));
+    co_return std::make_unique<LocalFile>(workers_, file_write_workers_, std::move(file));
   }
 
   Task<Result<std::string>> ReadFile(std::string path) override {
@@ -211,14 +190,12 @@ class LocalDisk final : public Disk {
  private:
   WorkerPool& workers_;
   WorkerPool& file_write_workers_;
-  std::unique_ptr<WriteRing> ring_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> CreateLocalDisk(SystemRuntime& runtime, WorkerPool& workers,
-                                      WorkerPool& file_write_workers) {
-  return std::make_unique<LocalDisk>(runtime, workers, file_write_workers);
+std::unique_ptr<Disk> CreateLocalDisk(WorkerPool& workers, WorkerPool& file_write_workers) {
+  return std::make_unique<LocalDisk>(workers, file_write_workers);
 }
 
 }  // namespace epochfs
