@@ -101,8 +101,10 @@ Task<Status> SpareSegments::Allocate(bool should_avoid_suspects) {
     avoided_nodes = storage_.suspect_nodes().GetNodes(storage_.runtime().GetTime());
   }
   avoided_nodes.insert(avoided_nodes.end(), full_nodes_.begin(), full_nodes_.end());
-  CO_ASSIGN_OR_RETURN(auto grants, co_await allocator_.AllocateSegments(target_count_ + 1,
-                                                                        std::move(avoided_nodes)));
+  auto allocation =
+      co_await allocator_.AllocateSegments(target_count_ + 1, std::move(avoided_nodes));
+  is_pool_full_ = HasErrorCode(allocation, ErrorCode::kNoSpace);
+  CO_ASSIGN_OR_RETURN(auto grants, std::move(allocation));
   if (grants.empty()) co_return MakeError(ErrorCode::kUnavailable, "no segment was granted");
   std::ranges::move(grants, std::back_inserter(grants_));
   co_await WaitForGrantEpochs();

@@ -27,6 +27,8 @@ class SpareSegments {
 
   SegmentHealth GetHealth(const pb::SegmentGrant& grant) const;
   bool HasHealthySpare() const;
+  // True if the authority answered the latest request with kNoSpace.
+  bool is_pool_full() const { return is_pool_full_; }
   // Removes and returns the healthiest spare that may accept appends.
   std::optional<pb::SegmentGrant> TakeBest();
 
@@ -66,6 +68,7 @@ class SpareSegments {
   std::vector<NodeId> full_nodes_;
   std::vector<SegmentId> discarded_segments_;
   Status required_status_;
+  bool is_pool_full_ = false;
   Backoff optional_backoff_;
   TimePoint next_optional_time_;
   TaskScope request_;

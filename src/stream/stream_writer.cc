@@ -220,7 +220,9 @@ class StreamWriter::Impl {
   }
 
   // Abandons `segment` if it can never accept its records, or if it is stalled and a healthy spare
-  // exists. A stalled segment without an alternative is kept and retried.
+  // exists. A stalled segment without an alternative is kept and retried, except in a full pool:
+  // there the repair of its group needs space, and the pending write would block the deletion of
+  // its file.
   Status HandleStall(OpenSegment& segment) {
     SegmentAppender& appender = segment.appender;
     const Status& status = appender.status();
@@ -236,7 +238,8 @@ class StreamWriter::Impl {
     const bool is_unusable =
         health == SegmentHealth::kUnusable || (!status && !IsTransientError(status.error().code));
     const bool is_only_slow = status && health < SegmentHealth::kDown;
-    if (!is_unusable && !spares_.HasHealthySpare()) {
+    const bool should_fail = spares_.is_pool_full() && !options_.should_wait_for_space;
+    if (!is_unusable && !should_fail && !spares_.HasHealthySpare()) {
       spares_.RequestReplacement();
       if (!status && now >= appender.resend_time()) appender.Resend();
     } else if (is_only_slow && !storage_.retry_budget().TryConsume(now)) {

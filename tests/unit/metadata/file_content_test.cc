@@ -231,6 +231,23 @@ TEST_F(FileSpaceTest, EvictionDeletesTheClientsOrphans) {
   EXPECT_EQ(GetUsedBytes(), 0U);
 }
 
+TEST_F(FileSpaceTest, WriteThatWaitsForItsReplicasFailsOnceThePoolIsFull) {
+  Client& writer = cluster.AddClient();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+  // No node refuses the write, and the shard refuses a segment to resend it to.
+  for (const SimulatedProcess* node : cluster.nodes()) {
+    simulator.network().Block(cluster.GetClientProcess(writer), *node);
+  }
+  const auto write = StartTask(writer.Write(file, 0, Bytes::Copy("later")));
+  simulator.RunFor(2s);
+  SetDataQuota(1);
+
+  simulator.RunFor(20s);
+  ASSERT_TRUE(write->has_value());
+  EXPECT_ERROR(**write, ErrorCode::kNoSpace);
+  EXPECT_EQ(RunTask(ReadFile(cluster.AddClient(), "/a")), "first");
+}
+
 TEST_F(FileSpaceTest, FullPoolRefusesOnlyNewSpace) {
   Client& writer = cluster.AddClient();
   const std::string content(2 * kMiB, 'x');
