@@ -17,7 +17,7 @@ namespace epochfs::bench {
 namespace {
 
 constexpr uint64_t kMaxMessageCountPerKind = 5;
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 1;
 
 }  // namespace
 
