@@ -26,6 +26,8 @@ constexpr std::array kExpectedTracePoints = {
     "request.replayed",
     "session.lease_expired",
     "shard.checkpoint_restored",
+    "shard.damaged_replica_replaced",
+    "shard.lease_released",
     "storage.appends_draining",
     "storage.blocklisted_append_rejected",
     "storage.disk_check_failed",
@@ -35,6 +37,7 @@ constexpr std::array kExpectedTracePoints = {
     "stream.tail_rewritten",
     "transaction.aborting",
 
+    "transaction.decision_restored",
     "transaction.locks_restored",
 };
 
