@@ -57,6 +57,21 @@ LatencyHistogram::LatencyHistogram(const char* name, const char* help, const Met
 
 void LatencyHistogram::Observe(Duration latency) const { histogram_->Observe(ToSeconds(latency)); }
 
+std::map<std::string, double> GetMetricTotals() {
+  std::map<std::string, double> totals;
+  for (const prometheus::MetricFamily& family : GetRegistry().Collect()) {
+    for (const prometheus::ClientMetric& metric : family.metric) {
+      if (family.type == prometheus::MetricType::Histogram) {
+        totals[family.name + "_count"] += static_cast<double>(metric.histogram.sample_count);
+        totals[family.name + "_sum"] += metric.histogram.sample_sum;
+      } else {
+        totals[family.name] += metric.counter.value + metric.gauge.value;
+      }
+    }
+  }
+  return totals;
+}
+
 std::string SerializeMetrics() {
   return prometheus::TextSerializer().Serialize(GetRegistry().Collect());
 }

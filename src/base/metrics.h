@@ -1,9 +1,10 @@
 // Process-wide Prometheus metrics. Thread-safe. Keeps prometheus-cpp out of other headers.
 // Define each metric once, at namespace scope in the source file that updates it:
-//   const Counter kAppendCount("epochfs_storage_appends_total", "Appends accepted.");
+//   const Counter kRequestCount("epochfs_rpc_requests_total", "Requests received.");
 // Protocol logic never reads a metric: simulated processes share them.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "base/units.h"
@@ -53,5 +54,8 @@ class LatencyHistogram {
 
 // Returns every metric in the Prometheus text format.
 std::string SerializeMetrics();
+
+// Returns every metric by name, summed over its labels. A histogram is NAME_count and NAME_sum.
+std::map<std::string, double> GetMetricTotals();
 
 }  // namespace epochfs

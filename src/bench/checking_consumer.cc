@@ -62,7 +62,7 @@ Task<ConsumerResult> CheckingConsumer::Finish(std::span<const TaskHistory> histo
 Task<Status> CheckingConsumer::Register(const ClusterAccess& access) {
   pool_.emplace(loop_.runtime(), access.keyring);
   CO_ASSIGN_OR_RETURN(client_, co_await FeedClient::Connect(*pool_, access.map_addresses));
-  CO_RETURN_IF_ERROR(co_await client_->RegisterConsumer(name_));
+  CO_RETURN_IF_ERROR(co_await client_->RegisterConsumer(name_, /*is_temporary=*/true));
   CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_->GetStatus());
   for (const pb::FeedStatus& shard : shards) {
     delivered_record_numbers_.push_back(shard.last_record());

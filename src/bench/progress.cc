@@ -9,9 +9,7 @@ constexpr Duration kProgressInterval = 2s;
 constexpr Duration kStallTimeout = 5min;
 
 [[noreturn]] void ExitWithoutCleanup(const RunContext& context, std::string_view cause) {
-  fmt::print(stderr,
-             "epochfs: {}; the directory {:?} and any feed consumers named bench-* remain\n", cause,
-             context.options.directory);
+  fmt::print(stderr, "epochfs: {}; the directory {:?} remains\n", cause, context.options.directory);
   std::_Exit(EXIT_FAILURE);
 }
 

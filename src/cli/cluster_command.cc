@@ -98,6 +98,13 @@ Task<Status> RunReplaceKeys(SystemRuntime& runtime, const ClusterArguments& argu
   co_return {};
 }
 
+// Replaces a wildcard host, to which no other machine can connect.
+Address GetReachableMetricsAddress(const NodeConfig& node) {
+  const Address& address = node.metrics_address;
+  if (!address.starts_with("0.0.0.0:")) return address;
+  return node.address.substr(0, node.address.rfind(':')) + address.substr(address.rfind(':'));
+}
+
 Status RunPs(const ClusterArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(arguments.directory));
   Table table = {{"NAME", "ROLE", "PID", "ADDRESS", "DATA DIRECTORY"}};
@@ -114,7 +121,7 @@ Status RunPs(const ClusterArguments& arguments) {
                     {"data_directory", data_directory},
                     {"host", node.host},
                     {"address", node.address},
-                    {"metrics_address", node.metrics_address}});
+                    {"metrics_address", GetReachableMetricsAddress(node)}});
   }
   arguments.is_json ? PrintJson(rows) : PrintTable(table);
   return {};

@@ -13,6 +13,7 @@ void AddMapCommand(Command root);
 void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);
 void AddStatusCommand(Command root);
+void AddTopCommand(Command root);
 void AddClusterCommand(Command root);
 void AddFeedCommand(Command root);
 void AddServeCommand(Command root);

@@ -10,6 +10,7 @@ void AddCommands(Command root) {
   AddClusterCommand(root);
   AddServeCommand(root);
   AddStatusCommand(root);
+  AddTopCommand(root);
   AddInfoCommand(root);
   AddFsckCommand(root);
   AddClientCommand(root);

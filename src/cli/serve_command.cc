@@ -16,6 +16,7 @@
 #include "config/key_files.h"
 #include "map/server/etcd_store.h"
 #include "map/server/map_server.h"
+#include "map/server/peer_monitor.h"
 #include "metadata/metadata_server.h"
 #include "runtime/metrics_server.h"
 #include "storage/storage_node.h"
@@ -70,6 +71,30 @@ Task<Result<FileDescriptor>> LockDataDirectory(Runtime& runtime,
   co_return lock;
 }
 
+// A linearizable read succeeds only on a member that has caught up with its leader.
+Task<Status> ProbeEtcdMember(std::shared_ptr<ConsensusStore> member) {
+  CO_RETURN_IF_ERROR(co_await member->ReadRange({"probe", "probe0"}, MonitoredPeer::kProbeTimeout));
+  co_return {};
+}
+
+std::vector<MonitoredPeer> ListPeers(Runtime& runtime, Network& etcd_network,
+                                     const ClusterConfig& config, const std::string& own_name) {
+  std::vector<MonitoredPeer> peers;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == NodeRole::kEtcd) {
+      const std::shared_ptr member = CreateEtcdStore(runtime, etcd_network, {node.address});
+      peers.push_back({.name = node.name,
+                       .is_etcd_member = true,
+                       .probe = [member](const RpcClient&) { return ProbeEtcdMember(member); }});
+    } else if (node.role == NodeRole::kMap && node.name != own_name) {
+      peers.push_back({.name = node.name, .probe = [address = node.address](RpcClient rpc) {
+                         return ProbeMapServer(std::move(rpc), address);
+                       }});
+    }
+  }
+  return peers;
+}
+
 Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
                           const ServerOptions& server_options) {
   const std::vector<Address> etcd_addresses = config.GetAddresses(NodeRole::kEtcd);
@@ -80,6 +105,7 @@ Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
   if (config.repair_delay_seconds != 0) options.repair_delay = config.repair_delay_seconds * 1s;
   const TlsFiles tls_files = GetEtcdTlsFiles(config.ResolvePath(config.key_directory));
   CO_ASSIGN_OR_RETURN(const auto etcd_network, CreateTlsNetwork(runtime.network(), tls_files));
+  options.peers = ListPeers(runtime, *etcd_network, config, server_options.name);
   MapServer server(runtime, server_options, options,
                    CreateEtcdStore(runtime, *etcd_network, etcd_addresses));
   co_return co_await server.Run();

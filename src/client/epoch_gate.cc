@@ -29,11 +29,20 @@ Task<> EpochGate::Pass(InodeId inode_id, Epoch barrier_epoch) {
   while (!TryPass(inode_id, barrier_epoch)) {
     const TimePoint start_time = map_follower_.runtime().GetTime();
     kHeldOperationCount.Add(1);
-    const absl::Cleanup decrement_gauge = [] { kHeldOperationCount.Add(-1); };
+    const auto position = wait_start_times_.insert(wait_start_times_.end(), start_time);
+    const absl::Cleanup end_wait = [&] {
+      kHeldOperationCount.Add(-1);
+      wait_start_times_.erase(position);
+    };
     map_follower_.runtime().ReachTracePoint("client.held_at_barrier");
     co_await map_follower_.WaitForEpoch(barrier_epoch);
     kBarrierWait.Observe(map_follower_.runtime().GetTime() - start_time);
   }
+}
+
+uint32_t EpochGate::CountLongHeldOperations() const {
+  const TimePoint now = map_follower_.runtime().GetTime();
+  return std::ranges::count_if(wait_start_times_, [&](TimePoint time) { return now - time > 1s; });
 }
 
 }  // namespace epochfs

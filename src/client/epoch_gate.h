@@ -1,6 +1,9 @@
 #pragma once
 
+#include <list>
+
 #include "base/ids.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace epochfs {
@@ -18,10 +21,13 @@ class EpochGate {
   bool TryPass(InodeId inode_id, Epoch barrier_epoch);
   // Waits until TryPass succeeds.
   Task<> Pass(InodeId inode_id, Epoch barrier_epoch);
+  // Returns how many calls of Pass have waited for over a second.
+  uint32_t CountLongHeldOperations() const;
 
  private:
   MapFollower& map_follower_;
   InstanceId instance_id_;
+  std::list<TimePoint> wait_start_times_;
 };
 
 }  // namespace epochfs

@@ -227,6 +227,7 @@ Task<> ShardSession::PollWhileNeeded() {
     // Above the time for which the shard holds a poll, and short enough to retry within the lease.
     const Duration timeout = lease_duration_ * 2 / 5;
     request.set_is_immediate(lease_expiry_ < send_time + timeout);
+    request.set_held_operation_count(context_.gate.CountLongHeldOperations());
     pb::PollSessionResponse response;
     if (!co_await CallWithQueuedReleases(metadata_methods::kPollSession, request,
                                          *request.mutable_header(), response, timeout)) {

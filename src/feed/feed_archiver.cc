@@ -59,6 +59,9 @@ Task<> FeedArchiver::RunPasses() {
 }
 
 Task<Status> FeedArchiver::RunPass() {
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
+    return FeedCursorTable(transaction).DeleteAbandonedCursors(shard_.map());
+  }));
   CO_RETURN_IF_ERROR(co_await DeleteObsoleteSegments());
   if (!shard_.feed_buffer.is_release_needed()) co_return Status{};
   CO_RETURN_IF_ERROR(co_await ReleaseAcknowledgedRecords());

@@ -57,9 +57,10 @@ Task<Result<std::vector<Response>>> FeedClient::CallEveryShard(
   co_return responses;
 }
 
-Task<Status> FeedClient::RegisterConsumer(std::string name) {
-  CO_RETURN_IF_ERROR(
-      co_await CallEveryShard(kRegisterConsumer, MakeConsumerRequest(std::move(name))));
+Task<Status> FeedClient::RegisterConsumer(std::string name, bool is_temporary) {
+  pb::FeedConsumerRequest request = MakeConsumerRequest(std::move(name));
+  request.set_is_temporary(is_temporary);
+  CO_RETURN_IF_ERROR(co_await CallEveryShard(kRegisterConsumer, std::move(request)));
   co_return Status{};
 }
 

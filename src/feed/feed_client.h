@@ -33,8 +33,9 @@ class FeedClient {
   MapFollower& map_follower() { return map_follower_; }
 
   // Registers `name` on every shard that lacks it, starting at that shard's next record.
-  // A name has 1 to 64 letters, digits, '.', '_' and '-'.
-  Task<Status> RegisterConsumer(std::string name);
+  // A name has 1 to 64 letters, digits, '.', '_' and '-'. A temporary consumer is deregistered once
+  // this instance is blocklisted, at most 20 minutes after its process has died.
+  Task<Status> RegisterConsumer(std::string name, bool is_temporary = false);
   // Fails with kNotFound if no shard has `name`.
   Task<Status> DeregisterConsumer(std::string name);
   // Cumulative and durable. Fails with kOutOfRange for a record beyond the end.

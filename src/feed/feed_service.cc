@@ -49,7 +49,7 @@ void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
-    CallContext& /*context*/, pb::FeedConsumerRequest& request) {
+    CallContext& context, pb::FeedConsumerRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     FeedCursorTable table(transaction);
@@ -60,7 +60,11 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
       return MakeError(ErrorCode::kTooLarge, "the limit of {} consumers is reached",
                        kMaxConsumerCount);
     }
-    table.PutCursor(request.consumer_name(), shard_.feed_buffer.last_record());
+    pb::FeedCursor cursor;
+    cursor.set_consumer_name(request.consumer_name());
+    cursor.set_acknowledged_record(shard_.feed_buffer.last_record());
+    if (request.is_temporary()) cursor.set_owner_instance_id(ToInteger(context.instance_id));
+    table.PutCursor(cursor);
     return {};
   }));
   co_return pb::FeedConsumerResponse();
@@ -82,13 +86,14 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     FeedCursorTable table(transaction);
-    ASSIGN_OR_RETURN(const pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
+    ASSIGN_OR_RETURN(pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
     if (request.through_record() > shard_.feed_buffer.last_record()) {
       return MakeError(ErrorCode::kOutOfRange, "record={} is beyond last_record={} of shard={}",
                        request.through_record(), shard_.feed_buffer.last_record(), shard_.shard_id);
     }
     if (request.through_record() > cursor.acknowledged_record()) {
-      table.PutCursor(request.consumer_name(), request.through_record());
+      cursor.set_acknowledged_record(request.through_record());
+      table.PutCursor(cursor);
     }
     return {};
   }));

@@ -8,7 +8,7 @@ namespace epochfs {
 namespace {
 
 // Each comment names the key and the value. Integers are 8 bytes, big-endian.
-constexpr Partition kCursors{Table::kFeedConsumer};          // Name: acknowledged record.
+constexpr Partition kCursors{Table::kFeedConsumer};          // Name: acknowledged record, owner.
 constexpr Partition kRuns{Table::kFeedBlock};                // Last record: pb::FeedArchiveRun.
 constexpr Partition kSegments{Table::kFeedState, 0};         // Segment id: nothing.
 constexpr Partition kPendingSegments{Table::kFeedState, 1};  // Segment id: group id.
@@ -21,6 +21,7 @@ pb::FeedCursor DecodeCursor(std::string_view key, std::string_view value) {
   pb::FeedCursor cursor;
   cursor.set_consumer_name(std::string(key));
   cursor.set_acknowledged_record(DecodeKey(value));
+  cursor.set_owner_instance_id(DecodeKey(value, 1));
   return cursor;
 }
 
@@ -76,12 +77,23 @@ Result<pb::FeedCursor> FeedCursorTable::FindLowest(uint64_t last_record) {
   return lowest;
 }
 
-void FeedCursorTable::PutCursor(std::string_view consumer_name, uint64_t acknowledged_record) {
-  transaction_.Put(kCursors, consumer_name, EncodeKey(acknowledged_record));
+void FeedCursorTable::PutCursor(const pb::FeedCursor& cursor) {
+  transaction_.Put(kCursors, cursor.consumer_name(),
+                   EncodeKey(cursor.acknowledged_record()) + EncodeKey(cursor.owner_instance_id()));
 }
 
 void FeedCursorTable::DeleteCursor(std::string_view consumer_name) {
   transaction_.Delete(kCursors, consumer_name);
+}
+
+Status FeedCursorTable::DeleteAbandonedCursors(const ClusterMap& map) {
+  ASSIGN_OR_RETURN(const std::vector<pb::FeedCursor> cursors, ListCursors());
+  for (const pb::FeedCursor& cursor : cursors) {
+    const InstanceId owner_id{cursor.owner_instance_id()};
+    if (owner_id != InstanceId{} && map.IsBlocklisted(owner_id))
+      DeleteCursor(cursor.consumer_name());
+  }
+  return {};
 }
 
 void FeedArchiveIndex::RegisterSegment(SegmentLocation segment) {

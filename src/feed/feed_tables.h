@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "map/cluster_map.h"
 #include "proto/feed.pb.h"
 #include "shard/shard_store.h"
 #include "stream/storage_client.h"
@@ -21,8 +22,10 @@ class FeedCursorTable {
   Result<std::vector<pb::FeedCursor>> ListCursors();
   // Returns the slowest consumer's cursor or, if none is below it, an unnamed one at `last_record`.
   Result<pb::FeedCursor> FindLowest(uint64_t last_record);
-  void PutCursor(std::string_view consumer_name, uint64_t acknowledged_record);
+  void PutCursor(const pb::FeedCursor& cursor);
   void DeleteCursor(std::string_view consumer_name);
+  // Deletes the cursors of the temporary consumers whose instances `map` blocklists.
+  Status DeleteAbandonedCursors(const ClusterMap& map);
 
  private:
   Transaction& transaction_;

@@ -27,6 +27,7 @@ Task<Status> ActiveShard::Start() {
 }
 
 void ActiveShard::ReportProblems(pb::ShardReport& report) {
+  monitor_.AddProblems(report);
   evictor_.AddProblems(report);
   feed_service_.AddProblems(report);
 }

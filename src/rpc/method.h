@@ -12,8 +12,8 @@ namespace epochfs {
 inline constexpr size_t kMaxFrameSize = 32 * kMiB;
 
 struct MethodInfo {
-  // Part of the wire format. Map service 100-199, storage 200-299, metadata 300-399,
-  // between shards 400-499, feed 500-599.
+  // Part of the wire format. Every server 99, map service 100-199, storage 200-299, metadata
+  // 300-399, between shards 400-499, feed 500-599.
   uint16_t id;
   std::string_view name;
   Role allowed_roles;  // Any other caller gets kNotPermitted.

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
+#include "rpc/metrics_method.h"
 #include "runtime/accept_loop.h"
 
 namespace epochfs {
@@ -190,7 +191,13 @@ class RpcServer::Impl {
 };
 
 RpcServer::RpcServer(Runtime& runtime, Keyring keyring)
-    : impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {}
+    : impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {
+  Register(kGetMetrics, [](CallContext&, pb::GetMetricsRequest&) -> Task<Result<pb::MetricTotals>> {
+    pb::MetricTotals response;
+    for (const auto& [name, total] : GetMetricTotals()) (*response.mutable_totals())[name] = total;
+    co_return response;
+  });
+}
 
 RpcServer::~RpcServer() = default;
 

@@ -14,15 +14,22 @@ constexpr Duration kMetricsInterval = 2s;
 
 Task<> AdminService::ExportMetrics() {
   const absl::Cleanup reset_gauges = [] { ExportClusterMetrics({}, {}, {}); };
+  TaskScope probes;
+  probes.Spawn(peers_.Run());
   while (true) {
-    ExportClusterMetrics(committer_.committed_map(), monitor_.usage(), FindProblems());
+    ExportClusterMetrics(committer_.committed_map(), monitor_.usage(),
+                         FindProblems(peers_.FindProblems()));
     co_await rpc_.runtime().Sleep(kMetricsInterval);
   }
 }
 
 Task<Result<pb::ClusterStatus>> AdminService::GetStatus(
-    const CallContext& /*context*/, const pb::GetClusterStatusRequest& /*request*/) {
-  co_await monitor_.ProbeAllServers();
+    const CallContext& /*context*/, const pb::GetClusterStatusRequest& request) {
+  TaskScope probes;
+  probes.Spawn(monitor_.ProbeAllServers());
+  std::vector<pb::HealthProblem> peer_problems = co_await peers_.ProbeAllPeers();
+  if (!request.should_require_answers()) peer_problems = peers_.FindProblems();
+  co_await probes.Join();
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   const ClusterMap& map = committer_.committed_map();
   const UsageTracker& usage = monitor_.usage();
@@ -33,7 +40,9 @@ Task<Result<pb::ClusterStatus>> AdminService::GetStatus(
   for (const auto& [node_id, node] : map.nodes()) {
     (*status.mutable_node_used_bytes())[ToInteger(node_id)] = usage.GetReport(node_id).used_bytes();
   }
-  for (pb::HealthProblem& problem : FindProblems()) *status.add_problems() = std::move(problem);
+  for (pb::HealthProblem& problem : FindProblems(std::move(peer_problems))) {
+    *status.add_problems() = std::move(problem);
+  }
   for (const pb::Eviction& eviction : registry_.recent_evictions()) {
     if (Epoch{eviction.epoch()} <= map.epoch()) *status.add_recent_evictions() = eviction;
   }
@@ -79,9 +88,12 @@ Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*
   co_return response;
 }
 
-std::vector<pb::HealthProblem> AdminService::FindProblems() {
-  return FindHealthProblems(committer_.committed_map(), committer_.state().halt_reason,
-                            monitor_.usage(), monitor_.shard_assigner());
+std::vector<pb::HealthProblem> AdminService::FindProblems(
+    std::vector<pb::HealthProblem> peer_problems) {
+  auto problems = FindHealthProblems(committer_.committed_map(), committer_.state().halt_reason,
+                                     monitor_.usage(), monitor_.shard_assigner());
+  std::ranges::move(peer_problems, std::back_inserter(problems));
+  return problems;
 }
 
 }  // namespace epochfs

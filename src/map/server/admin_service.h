@@ -2,6 +2,7 @@
 
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
+#include "map/server/peer_monitor.h"
 #include "map/server/server_monitor.h"
 
 namespace epochfs {
@@ -10,12 +11,13 @@ namespace epochfs {
 class AdminService {
  public:
   AdminService(RpcClient rpc, std::string leader_name, Committer& committer, ServerMonitor& monitor,
-               const InstanceRegistry& registry)
+               const InstanceRegistry& registry, const std::vector<MonitoredPeer>& peers)
       : rpc_(std::move(rpc)),
         leader_name_(std::move(leader_name)),
         committer_(committer),
         monitor_(monitor),
-        registry_(registry) {}
+        registry_(registry),
+        peers_(rpc_, peers) {}
 
   // Updates the cluster's gauges until it is cancelled.
   Task<> ExportMetrics();
@@ -32,13 +34,14 @@ class AdminService {
                                                const pb::RestoreRequest& request);
 
  private:
-  std::vector<pb::HealthProblem> FindProblems();
+  std::vector<pb::HealthProblem> FindProblems(std::vector<pb::HealthProblem> peer_problems);
 
   RpcClient rpc_;
   std::string leader_name_;
   Committer& committer_;
   ServerMonitor& monitor_;
   const InstanceRegistry& registry_;
+  PeerMonitor peers_;
 };
 
 }  // namespace epochfs

@@ -33,10 +33,6 @@ bool IsNearlyFull(uint64_t used_bytes, uint64_t quota_bytes) {
          static_cast<double>(used_bytes) >= kNearlyFullRatio * static_cast<double>(quota_bytes);
 }
 
-std::string DescribeStart(std::string_view name) {
-  return fmt::format("start it: `epochfs cluster start DIR {}`", name);
-}
-
 void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
   if (!usage.HasAllReports(map)) {
     problems.AddWarning("reports_missing",
@@ -159,6 +155,11 @@ void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemLi
 }
 
 }  // namespace
+
+std::string DescribeStart(std::string_view name) {
+  return fmt::format("start it: `epochfs cluster start DIR {0}` or `systemctl start epochfs@{0}`",
+                     name);
+}
 
 std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
                                                   const std::string& halt_reason,

@@ -20,7 +20,7 @@ struct Term {
         registry(rpc, committer),
         monitor(rpc, committer, options),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
-        admin(rpc, name, committer, monitor, registry) {}
+        admin(rpc, name, committer, monitor, registry, options.peers) {}
 
   Committer committer;
   InstanceRegistry registry;

@@ -1,10 +1,22 @@
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
+#include "rpc/rpc_client.h"
 
 namespace epochfs {
+
+// An etcd member or map server whose liveness is part of the cluster's health.
+struct MonitoredPeer {
+  static constexpr Duration kProbeTimeout = 8s;
+
+  std::string name;
+  bool is_etcd_member = false;
+  std::function<Task<Status>(RpcClient)> probe;
+};
 
 struct MapServerOptions {
   uint32_t shard_count = 1;  // Used only to create the first map.
@@ -13,6 +25,7 @@ struct MapServerOptions {
   // The metadata and feed pools use only nodes of this device class, if those span at least five
   // failure domains.
   std::string metadata_device_class = "ssd";
+  std::vector<MonitoredPeer> peers;
 };
 
 }  // namespace epochfs

@@ -36,6 +36,7 @@ struct Session {
   bool is_established = false;
   bool is_evicted = false;
   uint64_t poll_count = 0;
+  uint32_t held_operation_count = 0;  // From the latest poll.
 
   GrantHolder grants;
   RequestResults results;

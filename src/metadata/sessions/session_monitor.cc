@@ -7,6 +7,14 @@ constexpr Duration kTickInterval = 500ms;
 constexpr Duration kEvictionTimeout = kSessionLease + 2s;
 // For a writer that keeps asking for segments, because its last writes do not finish.
 constexpr Duration kActiveWriterTimeout = 60s;
+constexpr Duration kOverdueRevocationAge = 3s;
+
+bool HasHeldGrants(const Session& session) { return session.held_operation_count > 0; }
+
+bool HasOverdueRevocation(const Session& session) {
+  const GrantList& grants = session.grants.revoked_grants;
+  return !grants.empty() && grants.front().revocation_age >= kOverdueRevocationAge;
+}
 
 }  // namespace
 
@@ -34,6 +42,31 @@ Task<> SessionMonitor::Run() {
       blocklist_request.Spawn(BlocklistInstances(std::move(overdue_ids)));
     }
   }
+}
+
+void SessionMonitor::AddProblems(pb::ShardReport& report) const {
+  const auto add_problem = [&](bool (*is_affected)(const Session&), const char* code,
+                               const char* description, const char* advice) {
+    std::vector<InstanceId> instance_ids;
+    for (const auto& [instance_id, session] : sessions_.sessions()) {
+      if (!session->is_evicted && is_affected(*session)) instance_ids.push_back(instance_id);
+    }
+    if (instance_ids.empty()) return;
+    pb::HealthProblem& problem = *report.add_problems();
+    problem.set_code(code);
+    problem.set_message(fmt::format(
+        "shard {}: client {}{} {}", shard_.shard_id, instance_ids.front(),
+        instance_ids.size() > 1 ? fmt::format(" (and {} more)", instance_ids.size() - 1) : "",
+        description));
+    problem.set_resolution(
+        fmt::format("{}, or run `epochfs client evict {}`", advice, instance_ids.front()));
+  };
+  add_problem(HasHeldGrants, "grants_held",
+              "holds back grants until it receives the map of their barrier epoch",
+              "check the network of its host, which `epochfs client list` shows");
+  add_problem(HasOverdueRevocation, "revocation_overdue",
+              "has not released a revoked grant, for which other clients wait",
+              "wait for its automatic eviction");
 }
 
 bool SessionMonitor::AdvanceLeaseTimer(Session& session) {

@@ -15,6 +15,8 @@ class SessionMonitor {
 
   // Runs until it is cancelled.
   Task<> Run();
+  // Adds a warning for a client that holds back grants, and for one that delays a revocation.
+  void AddProblems(pb::ShardReport& report) const;
 
  private:
   // Each advances the timers of `session` by one tick, and returns whether it must be evicted.

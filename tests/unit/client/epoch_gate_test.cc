@@ -44,6 +44,13 @@ TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
     EXPECT_EQ(simulator_.GetTracePointCount("client.held_at_barrier"), 2);
     EXPECT_FALSE(read_result.has_value());
     EXPECT_FALSE(write_result.has_value());
+    co_await Sleep(5s);  // A poll and a heartbeat report the held operations.
+    CO_ASSERT_OK_AND_ASSIGN(const pb::ClusterStatus status,
+                            co_await cluster_.client().Call(kGetClusterStatus, {}));
+    CO_ASSERT_TRUE(!status.problems().empty());
+    EXPECT_EQ(status.problems(0).code(), "grants_held");
+    EXPECT_TRUE(status.problems(0).resolution().contains(
+        fmt::format("`epochfs client evict {}`", second_.instance_id())));
 
     second_.map_follower().SetSuspended(false);
     co_await held_work.Join();

@@ -102,6 +102,20 @@ TEST_F(FeedServiceTest, RejectsInvalidNamesAndRecordNumbers) {
   EXPECT_ERROR(ReadBatch("indexer", 12), ErrorCode::kOutOfRange);
 }
 
+TEST_F(FeedServiceTest, TemporaryConsumerEndsWithItsInstance) {
+  auto owner = simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value();
+  ASSERT_OK(simulator.Run(owner->RegisterConsumer("temporary", /*is_temporary=*/true)));
+  ASSERT_OK(simulator.Run(owner->RegisterConsumer("permanent")));
+  ASSERT_OK(Produce(10));
+  ASSERT_OK(Acknowledge("temporary", 5));
+  simulator.RunFor(25min);
+  ExpectRead("temporary", /*start_record=*/0, 6, 10);
+  owner.reset();
+  simulator.RunFor(22min);
+  EXPECT_ERROR(ReadBatch("temporary", 0), ErrorCode::kNotFound);
+  ExpectRead("permanent", /*start_record=*/0, 1, 10);
+}
+
 TEST_F(FeedServiceTest, LongPollEndsAtCommit) {
   ASSERT_OK(Register("indexer"));
   simulator.driver().Spawn([&]() -> Task<> {

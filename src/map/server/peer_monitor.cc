@@ -1,0 +1,75 @@
+#include "map/server/peer_monitor.h"
+
+#include "map/map_methods.h"
+#include "map/server/health.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+constexpr Duration kShortProbeTimeout = 500ms;
+
+pb::HealthProblem DescribeDownPeer(const MonitoredPeer& peer) {
+  pb::HealthProblem problem;
+  problem.set_code(peer.is_etcd_member ? "etcd_member_down" : "map_server_down");
+  problem.set_message(
+      fmt::format("{} {} is down", peer.is_etcd_member ? "etcd member" : "map server", peer.name));
+  problem.set_resolution(DescribeStart(peer.name));
+  return problem;
+}
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(RpcClient rpc, const std::vector<MonitoredPeer>& peers)
+    : rpc_(std::move(rpc)) {
+  for (const MonitoredPeer& peer : peers) states_.push_back({.peer = peer});
+}
+
+Task<> PeerMonitor::Run() {
+  TaskScope probes;
+  for (PeerState& state : states_) {
+    probes.Spawn([this, &state]() -> Task<> {
+      while (true) {
+        co_await rpc_.runtime().Sleep(kProbeInterval);
+        state.is_down = !co_await ProbePeer(state, MonitoredPeer::kProbeTimeout);
+      }
+    });
+  }
+  co_await probes.Join();
+}
+
+Task<std::vector<pb::HealthProblem>> PeerMonitor::ProbeAllPeers() {
+  std::vector<Task<bool>> probes;
+  probes.reserve(states_.size());
+  for (PeerState& state : states_) probes.push_back(ProbePeer(state, kShortProbeTimeout));
+  const std::vector<bool> has_answered = co_await WaitForAll(std::move(probes));
+  std::vector<pb::HealthProblem> problems;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (!has_answered[index]) problems.push_back(DescribeDownPeer(states_[index].peer));
+  }
+  co_return problems;
+}
+
+std::vector<pb::HealthProblem> PeerMonitor::FindProblems() const {
+  std::vector<pb::HealthProblem> problems;
+  for (const PeerState& state : states_) {
+    if (state.is_down) problems.push_back(DescribeDownPeer(state.peer));
+  }
+  return problems;
+}
+
+Task<bool> PeerMonitor::ProbePeer(PeerState& state, Duration timeout) {
+  const std::optional<Status> status =
+      co_await rpc_.runtime().RunWithTimeout(state.peer.probe(rpc_), timeout);
+  if (status) state.is_down = !status->has_value();
+  co_return status && status->has_value();
+}
+
+Task<Status> ProbeMapServer(RpcClient rpc, Address address) {
+  const auto response = co_await rpc.Call(kGetSpaceUsage, address, pb::GetSpaceUsageRequest(),
+                                          {.timeout = MonitoredPeer::kProbeTimeout});
+  if (!HasErrorCode(response, ErrorCode::kWrongServer)) CO_RETURN_IF_ERROR(response);
+  co_return {};
+}
+
+}  // namespace epochfs
