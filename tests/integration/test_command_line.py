@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import run_epochfs
+from harness.program import REPOSITORY_DIRECTORY
 
 INVENTORY = """\
 [[host]]
@@ -30,6 +31,12 @@ def test_every_help_text_has_an_example_of_its_command() -> None:
     assert ("cluster", "up") in help_texts
     for command, text in help_texts.items():
         assert " ".join(("epochfs", *command)) in text.partition("Example:")[2]
+
+
+def test_command_reference_lists_every_command() -> None:
+    reference = (REPOSITORY_DIRECTORY / "docs" / "cli.md").read_text()
+    for command, _ in read_help_texts():
+        assert f"`{' '.join(command)}" in reference
 
 
 def test_version() -> None:

@@ -116,7 +116,7 @@ class Sampler {
  private:
   Task<Json> SampleServer(const Server& server, std::span<const Column> columns) {
     const auto metrics = co_await rpc_.Call(kGetMetrics, server.address, pb::GetMetricsRequest(),
-                                      {.timeout = kMetricsTimeout});
+                                            {.timeout = kMetricsTimeout});
     Sample current;
     if (metrics) current = {server.instance_id, rpc_.runtime().GetTime(), *metrics};
     const Sample previous = std::exchange(samples_[server.name], current);
