@@ -125,6 +125,17 @@ void InodeCache::ReleaseCompleteGrant(CachedInode& directory, uint64_t revoked_s
                    revoked_sequence);
 }
 
+// Without its entry, a file is reachable only through a lookup at the shard, which grants it again.
+// If the other client is emptying the directory, this saves one revocation per file.
+void InodeCache::ReleaseListedFiles(const CachedInode& directory) {
+  for (const auto& [name, entry] : directory.entries) {
+    if (entry.lookup_grant || !inodes_.contains(entry.inode_id)) continue;
+    const InodeReference file = GetInode(entry.inode_id);
+    if (file->attributes_grant && !file->is_directory() && file->open_count == 0)
+      ReleaseGrants(*file);
+  }
+}
+
 void InodeCache::ReleaseGrants(CachedInode& inode) {
   if (inode.is_directory()) ReleaseCompleteGrant(inode);
   ReleaseAttributesGrant(inode,
@@ -153,6 +164,7 @@ void InodeCache::HandleRevocation(const pb::Revocation& revocation) {
   if (revocation.capability() == pb::CAPABILITY_LOOKUP) {
     ReleaseLookupGrant(*inode, revocation.name(), revocation.sequence());
   } else if (revocation.capability() == pb::CAPABILITY_COMPLETE) {
+    ReleaseListedFiles(*inode);
     ReleaseCompleteGrant(*inode, revocation.sequence());
   } else {
     ReleaseAttributesGrant(*inode, revocation.capability(), revocation.sequence());

@@ -56,6 +56,8 @@ class InodeCache {
   // Renews `held`, acquires `grant` or releases it. Returns whether it is newly acquired.
   bool AcceptGrant(CachedInode& inode, const GrantKey& key, HeldGrant& held, const pb::Grant& grant,
                    CallStamp stamp, bool can_acquire);
+  // Releases the closed files whose entries only the complete_grant of `directory` covers.
+  void ReleaseListedFiles(const CachedInode& directory);
   // Keeps `entry` only if a grant covers it.
   void StoreEntry(CachedInode& directory, std::string_view name, const CachedEntry& entry);
   void ReleaseAttributesGrant(CachedInode& inode, pb::Capability capability,

@@ -36,6 +36,49 @@ TEST_F(CacheTest, ListingCachesASmallDirectoryUntilAnotherClientChangesIt) {
   });
 }
 
+TEST_F(CacheTest, EmptyingAListedDirectoryNeedsTheOtherClientOnlyOnce) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await MakeDirectory(first_, "task"));
+    for (const char* path : {"task/a", "task/b"})
+      CO_ASSERT_OK(co_await WriteFile(first_, path, "1"));
+    co_await Sleep(100ms);
+    CO_ASSERT_OK(co_await ListNames(second_, "task"));
+    CO_ASSERT_OK(co_await UnlinkPath(first_, "task/a"));
+    simulator_.network().Isolate(cluster_.GetClientProcess(second_));
+    const Duration start_time = simulator_.elapsed();
+    CO_ASSERT_OK(co_await UnlinkPath(first_, "task/b"));
+    EXPECT_LT(simulator_.elapsed() - start_time, 1s);
+  });
+}
+
+TEST_F(CacheTest, LookupWaitsForAnUnacknowledgedChmodButNotForASibling) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const InodeId directory, co_await MakeDirectory(first_, "task"));
+    const auto is_lookup_answered = [&](std::string name) -> Task<bool> {
+      co_await Sleep(20ms);
+      co_return (
+          co_await simulator_.driver().RunWithTimeout(second_.Lookup({}, directory, name), 50ms))
+          .has_value();
+    };
+    EXPECT_TRUE(co_await is_lookup_answered("first"));
+    for (SimulatedProcess* node : cluster_.nodes()) node->Pause();
+    TaskScope mutations;
+    mutations.Spawn([&]() -> Task<> {
+      CO_ASSERT_OK(co_await first_.MakeNode({}, directory, "sibling", S_IFIFO));
+    });
+    EXPECT_TRUE(co_await is_lookup_answered("second"));
+    EXPECT_FALSE(co_await is_lookup_answered("sibling"));
+    mutations.Spawn([&]() -> Task<> {
+      pb::AttributeChanges changes;
+      changes.set_mode(ACCESSPERMS);
+      CO_ASSERT_OK(co_await first_.SetAttributes({}, directory, changes));
+    });
+    EXPECT_FALSE(co_await is_lookup_answered("third"));
+    for (SimulatedProcess* node : cluster_.nodes()) node->Resume();
+    co_await mutations.Join();
+  });
+}
+
 TEST_F(CacheTest, PartitionedClientStopsAnsweringBeforeAnotherClientWrites) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await WriteFile(first_, "file", "old"));
