@@ -63,6 +63,14 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
   co_return stream_offset;
 }
 
+std::optional<pb::StreamPosition> FileStream::GetNextCommitPosition() const {
+  if (use_count_ > 0 || inode_->layout.uncommitted_extent_count() == 0) return std::nullopt;
+  pb::StreamPosition position;
+  position.set_stream_id(ToInteger(id_));
+  position.set_sequence(completed_sequence_);
+  return position;
+}
+
 Task<> FileStream::CommitWrites() {
   while (use_count_ > 0) co_await became_unused_.Wait();
   co_await CommitAcknowledgedWrites(/*should_close=*/false);

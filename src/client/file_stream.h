@@ -30,6 +30,8 @@ class FileStream final : private SegmentAllocator {
   // caller must close the stream before it reports the error, which cancels the write.
   Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, Bytes data,
                                Semaphore::Permit write_permit);
+  // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
+  std::optional<pb::StreamPosition> GetNextCommitPosition() const;
   // Waits for the writes in flight and commits all writes.
   Task<> CommitWrites();
   // The same, and releases the grant. Call it once.

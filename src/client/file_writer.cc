@@ -76,6 +76,11 @@ Task<> FileWriter::CommitWrites(InodeId inode_id) {
     co_await stream->CommitWrites();
 }
 
+std::optional<pb::StreamPosition> FileWriter::GetNextCommitPosition(InodeId inode_id) const {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  return stream ? stream->GetNextCommitPosition() : std::nullopt;
+}
+
 void FileWriter::CloseStream(InodeId inode_id) {
   if (context_.evicted.is_set()) return;
   std::shared_ptr<FileStream> stream = FindStream(inode_id);

@@ -29,6 +29,8 @@ class FileWriter {
   UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp);
   // Commits every write that has started. The caller holds the file's write_mutex.
   Task<> CommitWrites(InodeId inode_id);
+  // See FileStream.
+  std::optional<pb::StreamPosition> GetNextCommitPosition(InodeId inode_id) const;
 
   // Starts to close the file's stream, if it has one.
   void CloseStream(InodeId inode_id);

@@ -92,8 +92,26 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
   const Semaphore::Permit permit = co_await inode->write_mutex.Acquire();
   const pb::AttributeChanges& changes = request.changes();
-  if (HasContentChange(changes) || changes.has_mtime_ns() || changes.is_mtime_now())
-    co_await file_writer_.CommitWrites(inode->id);
+  if (HasContentChange(changes) || changes.has_mtime_ns() || changes.is_mtime_now()) {
+    const auto position = file_writer_.GetNextCommitPosition(inode->id);
+    TaskScope commit;
+    commit.Spawn(file_writer_.CommitWrites(inode->id));
+    if (position) {
+      // Both requests then share one journal write, as when tar or cp set a new file's times.
+      pb::SetAttributesRequest pipelined_request = request;
+      *pipelined_request.mutable_required_commit() = *position;
+      auto attributes = co_await SendAttributes(inode, std::move(pipelined_request));
+      co_await commit.Join();
+      if (!HasErrorCode(attributes, ErrorCode::kVersionMismatch)) co_return attributes;
+      runtime_.ReachTracePoint("client.setattr_overtook_commit");
+    }
+    co_await commit.Join();
+  }
+  co_return co_await SendAttributes(inode, std::move(request));
+}
+
+Task<Result<pb::Attributes>> NamespaceWriter::SendAttributes(InodeReference inode,
+                                                             pb::SetAttributesRequest request) {
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);
   CO_RETURN_IF_ERROR(co_await mutation.Send(metadata_methods::kSetAttributes, request));

@@ -33,6 +33,8 @@ class NamespaceWriter {
   Task<Status> SetXattr(pb::SetXattrRequest request);
 
  private:
+  Task<Result<pb::Attributes>> SendAttributes(InodeReference inode,
+                                              pb::SetAttributesRequest request);
   Task<Result<pb::Attributes>> GetNewAttributes(CachedInode& inode,
                                                 const pb::EntryResponse& response);
   Result<EntryName> MakeEntryName(uint64_t parent, const std::string& name);

@@ -4,6 +4,7 @@
 
 #include "metadata/files/file_operations.h"
 #include "metadata/files/inode_describer.h"
+#include "metadata/files/stream_table.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/xattr_table.h"
 
@@ -18,6 +19,14 @@ void RevokeCachedAttributes(RevocationSet& revocations, const pb::Attributes& at
   }
 }
 
+Status CheckCommitted(Transaction& transaction, const pb::StreamPosition& position) {
+  ASSIGN_OR_RETURN(const auto stream,
+                   StreamTable::FindStream(transaction, StreamId{position.stream_id()}));
+  if (!stream || stream->committed_sequence() >= position.sequence()) return {};
+  return MakeError(ErrorCode::kVersionMismatch, "stream_id={} is not committed through sequence={}",
+                   position.stream_id(), position.sequence());
+}
+
 }  // namespace
 
 Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(CallContext& call,
@@ -28,6 +37,8 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(CallContext& cal
     const pb::AttributeChanges& changes = request.changes();
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
     pb::Attributes& attributes = *inode.mutable_attributes();
+    if (request.has_required_commit())
+      RETURN_IF_ERROR(CheckCommitted(transaction, request.required_commit()));
     const bool is_open_for_writing = !request.write_token().empty();
     if (is_open_for_writing) {
       RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));

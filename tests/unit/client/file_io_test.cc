@@ -7,6 +7,30 @@ namespace {
 
 using FileIoTest = ClientTest;
 
+TEST_F(FileIoTest, TruncationThatOvertakesItsCommitStillFollowsTheWrite) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(first_, "file", O_CREAT | O_RDWR));
+    CO_ASSERT_OK(co_await first_.Write(file, 0, Bytes::FromString("abc")));
+    // The periodic commit of the first write stays in flight, and holds back that of the second.
+    for (const SimulatedProcess* server : cluster_.metadata_servers())
+      simulator_.network().Block(cluster_.GetClientProcess(first_), *server);
+    co_await Sleep(3500ms);
+    CO_ASSERT_OK(co_await first_.Write(file, 3, Bytes::FromString("def")));
+    TaskScope healing;
+    healing.Spawn([&]() -> Task<> {
+      co_await Sleep(10ms);
+      simulator_.network().Heal();
+    });
+    pb::AttributeChanges changes;
+    changes.set_size(4);
+    CO_ASSERT_OK(co_await first_.SetAttributes({}, *first_.GetInodeId(file), changes));
+    EXPECT_EQ(co_await ReadFile(first_, file), "abcd");
+    EXPECT_EQ(co_await ReadFile(second_, "file"), "abcd");
+  });
+  EXPECT_EQ(simulator_.GetTracePointCount("client.setattr_overtook_commit"), 1U);
+}
+
 TEST_F(FileIoTest, ReadsHolesAndSeeksInASparseFile) {
   constexpr uint64_t kDataOffset = 1024 * kGiB;
   simulator_.Run([&]() -> Task<> {
