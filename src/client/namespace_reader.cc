@@ -116,15 +116,22 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
 
 Duration NamespaceReader::LeaseEntry(InodeId parent, std::string_view name,
                                      const pb::Attributes& attributes) {
-  if (!S_ISDIR(attributes.mode())) return 0s;
+  if (!S_ISDIR(attributes.mode()) || !HasAttributesGrant(attributes)) return 0s;
   const InodeReference directory = cache_.GetInode(parent);
   // CAPABILITY_COMPLETE is not enough: postponing its release would delay changes of siblings.
   if (cache_.TryUseEntry(*directory, name) != InodeId{attributes.inode()} ||
       !directory->entries.find(name)->second.lookup_grant)
     return 0s;
-  return LeaseGrant(
-      {.capability = pb::CAPABILITY_LOOKUP, .inode_id = parent, .name = std::string(name)},
-      context_.runtime.GetDeadline(kDirectoryCacheTimeout));
+  // Without a lookup, the kernel checks chmod and chown against expired attributes, so the owner
+  // must stay current for as long as the entry.
+  const TimePoint deadline = context_.runtime.GetDeadline(kDirectoryCacheTimeout);
+  return std::min(
+      LeaseGrant(
+          {.capability = pb::CAPABILITY_LOOKUP, .inode_id = parent, .name = std::string(name)},
+          deadline),
+      LeaseGrant(
+          {.capability = pb::CAPABILITY_PERMISSIONS, .inode_id = InodeId{attributes.inode()}},
+          deadline));
 }
 
 Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {

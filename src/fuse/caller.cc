@@ -1,5 +1,7 @@
 #include "fuse/caller.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <array>
 #include <csignal>
@@ -12,6 +14,13 @@ namespace {
 
 constexpr Duration kCacheTimeout = 1s;
 constexpr int kInitialGroupCapacity = 64;
+constexpr Duration kSleepPollInterval = 1ms;
+constexpr int kMaxSleepPollCount = 1000;
+constexpr std::array kRenameCallNumbers = {
+#ifdef SYS_rename
+    SYS_rename,
+#endif
+    SYS_renameat, SYS_renameat2};
 
 // Returns no groups for a thread outside this process's PID namespace.
 std::vector<gid_t> ReadGroups(fuse_req_t request) {
@@ -57,6 +66,17 @@ bool HasFatalSignalPending(pid_t thread_id) {
   return std::ranges::any_of(
       std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},
       [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
+}
+
+Task<bool> IsInRenameCall(Runtime& runtime, pid_t thread_id) {
+  for (int poll_count = 0; poll_count < kMaxSleepPollCount; ++poll_count) {
+    const std::string call = ReadTextFile(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
+    if (!call.starts_with("running")) {
+      co_return std::ranges::count(kRenameCallNumbers, std::strtol(call.c_str(), nullptr, 10)) > 0;
+    }
+    co_await runtime.Sleep(kSleepPollInterval);  // The thread has yet to block.
+  }
+  co_return false;
 }
 
 }  // namespace epochfs::fuse

@@ -26,4 +26,8 @@ class CredentialCache {
 // Returns whether the thread will exit as soon as its request is answered.
 bool HasFatalSignalPending(pid_t thread_id);
 
+// Returns whether the thread, which must wait for a request, is in a rename call. Returns false
+// without ptrace access to it.
+Task<bool> IsInRenameCall(Runtime& runtime, pid_t thread_id);
+
 }  // namespace epochfs::fuse

@@ -93,7 +93,10 @@ Task<Status> LookUpName(Request& request, fuse_ino_t parent, std::string name) {
     const InodeId directory{attributes->inode()};
     if (!history.TryRecordDirectory(directory) ||
         (!is_restarted && IsRenamedInParent(mount, directory, InodeId{parent}, name))) {
-      co_return MakeError(ErrorCode::kStale, "inode={} has moved to name={}", directory, name);
+      // Only a rename needs the restart, and mkdir, mknod, link and symlink would fail instead.
+      if (co_await IsInRenameCall(mount.runtime, request.thread_id())) {
+        co_return MakeError(ErrorCode::kStale, "inode={} has moved to name={}", directory, name);
+      }
     }
   }
   mount.lookup_histories.StoreHistory(request.thread_id(), history);

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import hashlib
 import mmap
 import os
 import random
@@ -76,6 +77,11 @@ def act_as_user(user_id: int | None) -> Iterator[None]:
         os.setgroups(group_ids)
 
 
+def has_set_id_bits(descriptor: int) -> bool:
+    """A mount also clears them for a mapping, and if root writes to a file that a user opened."""
+    return os.fstat(descriptor).st_mode & (stat.S_ISUID | stat.S_ISGID) != 0
+
+
 def set_range_lock(descriptor: int, lock_type: int, offset: int = 0, length: int = 0) -> None:
     lock = struct.pack("hhqqi4x", lock_type, os.SEEK_SET, offset, length, 0)
     fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, lock)
@@ -138,9 +144,13 @@ class Operation:
 
         def store_through_mapping(file: int) -> bytes:
             with mmap.mmap(file, max(os.fstat(file).st_size, 1)) as mapping:
-                mapping[offset % len(mapping)] = size % 256
+                if not has_set_id_bits(file):
+                    mapping[offset % len(mapping)] = size % 256
                 mapping.flush()
-                return mapping[:]
+                return hashlib.sha256(mapping).digest()
+
+        def write_to_held_file() -> int | None:
+            return None if has_set_id_bits(held) else os.pwrite(held, data, offset)
 
         def set_and_get_mtime() -> int:
             os.utime(path, ns=(0, offset * 1_000_000_007))
@@ -165,7 +175,7 @@ class Operation:
             "mmap": (2, lambda: apply_to_file(os.O_RDWR, store_through_mapping)),
             "truncate": (2, lambda: os.truncate(path, offset)),
             "open": (2, reopen_descriptor),
-            "pwrite": (3, lambda: os.pwrite(held, data, offset)),
+            "pwrite": (3, write_to_held_file),
             "pread": (3, lambda: os.pread(held, size, offset)),
             "fstat": (1, lambda: describe_attributes(os.fstat(held))),
             "seek_end": (1, lambda: os.lseek(held, 0, os.SEEK_END)),

@@ -72,3 +72,13 @@ def test_path_resolves_after_several_components_were_renamed(
     for source, target in [("a", "x"), ("x/b", "x/y"), ("x/y/c", "x/y/z")]:
         (first / source).rename(first / target)
     assert (second / "x/y/z/file").read_text() == "data"
+
+
+def test_mkdir_finds_a_directory_that_another_client_renamed(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    first, second = mounted_directories
+    (second / "old").mkdir()
+    (first / "old").rename(first / "new")
+    with pytest.raises(FileExistsError):
+        os.mkdir(second / "new")
