@@ -32,13 +32,29 @@ two apart, which needs ptrace access and a read for most writes. It is a documen
 
 ## What found faults
 
-pjdfstest and fsx found nothing. They use one mount, and fsx one user. Two faults came from combining features:
+pjdfstest and fsx found nothing. They use one mount, and fsx one user. These faults came from combining features:
 
 - The differential test, once it ran as three users with open descriptors, got `EPERM` from `fallocate` on
   another user's setuid file; `copy_file_range` had the same fault. The kernel first clears the bit with an
   ordinary attribute change under the writer's credentials. The adapter now recognizes that change.
 - The writeback of a dirty mapped page extended a file that another client had truncated. The adapter now
   clamps a writeback to the current size.
+- 6 of 60 seeds got `ESTALE` from `mkdir` or `symlink`. A lookup that found a directory under a new name
+  returned it on purpose, to restart a rename that the kernel would otherwise answer itself. But the kernel
+  does not restart a creation after its last lookup, and a request does not say which call it serves. A
+  negative reply would be wrong for `stat`, and a second node id would break `getcwd`. On this rare path the
+  adapter now reads the caller's system call from `/proc`.
+- 2 of 60 seeds got `EPERM` from `chmod` or `setxattr` of a directory after a change on the other mount. The
+  kernel checks the owner in expired attributes as long as the entry is valid. An entry's lease now also
+  postpones the release of the directory's permissions.
 
 The differential test also got `EACCES` for a rename between two links of one file, by a user without write
 permission, where ext4 returns success before it checks. POSIX allows both, so the test makes that call as root.
+A mount also clears the setuid bit where ext4 keeps it (a store to a mapping; root's write to a file that
+a user opened), because the shard decides when the stream opens. POSIX allows that, and it is the safe side.
+
+## Memory for a million entries
+
+With a budget of 128 MiB, the metadata server reached 160 MiB after 200,000 creates and 269 MiB after 400,000.
+Each create leaves grants, and their limit was a fixed million per shard. With the limit derived from the
+budget, the peak stays at 136 MiB from 600,000 entries on.

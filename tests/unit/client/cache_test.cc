@@ -111,6 +111,19 @@ TEST_F(CacheTest, DirectoryRenameWaitsForTheKernelTimeoutOfAnotherClient) {
   });
 }
 
+TEST_F(CacheTest, DirectoryChownWaitsForTheKernelEntryOfAnotherClient) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const InodeId directory, co_await MakeDirectory(first_, "shared"));
+    CO_ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes, co_await StatPath(second_, "shared"));
+    const Duration expiry_time =
+        simulator_.elapsed() + second_.LeaseEntry(kRootInodeId, "shared", attributes);
+    pb::AttributeChanges changes;
+    changes.set_uid(1000);
+    CO_ASSERT_OK(co_await first_.SetAttributes(GetSuperuser(), directory, changes));
+    EXPECT_GT(simulator_.elapsed(), expiry_time);
+  });
+}
+
 TEST_F(CacheTest, GrantLimitReleasesTheOldestGrantsAndKeepsOpenFiles) {
   Client& client = cluster_.AddClient({.max_grant_count = 8});
   simulator_.Run([&]() -> Task<> {
