@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Usage: check-promises.sh [PYTEST_ARGUMENT...]
-# Runs the long fault scenarios on the program that build.sh built. It needs root, because the
+# Builds the program and runs the long fault scenarios of docs/guarantees.md. It needs root: the
 # partition scenarios use packet filters in a private network namespace.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh run test partition
+scripts/build.sh epochfs epochfs_shared
 unshare --net sh -c 'ip link set lo up && exec "$@"' sh \
   /usr/bin/python3 -m pytest -m long_scenario -rA "$@"

@@ -15,9 +15,9 @@ const LatencyHistogram kBarrierWait("epochfs_client_barrier_wait_seconds",
 
 }  // namespace
 
-bool EpochGate::TryPass(InodeId inode_id, Epoch barrier_epoch) {
+bool EpochGate::TryPass(InodeId inode_id, Epoch barrier_epoch, AuditEventType use) {
   if (map_follower_.epoch() < barrier_epoch) return false;
-  map_follower_.runtime().RecordAuditEvent({.type = AuditEventType::kGrantUsed,
+  map_follower_.runtime().RecordAuditEvent({.type = use,
                                             .epoch = map_follower_.epoch(),
                                             .instance_id = instance_id_,
                                             .object_id = ToInteger(inode_id),
@@ -25,8 +25,8 @@ bool EpochGate::TryPass(InodeId inode_id, Epoch barrier_epoch) {
   return true;
 }
 
-Task<> EpochGate::Pass(InodeId inode_id, Epoch barrier_epoch) {
-  while (!TryPass(inode_id, barrier_epoch)) {
+Task<> EpochGate::Pass(InodeId inode_id, Epoch barrier_epoch, AuditEventType use) {
+  while (!TryPass(inode_id, barrier_epoch, use)) {
     const TimePoint start_time = map_follower_.runtime().GetTime();
     kHeldOperationCount.Add(1);
     const auto position = wait_start_times_.insert(wait_start_times_.end(), start_time);

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "runtime/audit.h"
 #include "runtime/task.h"
 
 namespace epochfs {
@@ -17,10 +18,12 @@ class EpochGate {
   EpochGate(MapFollower& map_follower, InstanceId instance_id)
       : map_follower_(map_follower), instance_id_(instance_id) {}
 
-  // Returns whether a grant on `inode_id` may be used now, and if so records the use.
-  bool TryPass(InodeId inode_id, Epoch barrier_epoch);
+  // Returns whether a grant on `inode_id` may be used now, and if so records `use`.
+  bool TryPass(InodeId inode_id, Epoch barrier_epoch,
+               AuditEventType use = AuditEventType::kGrantUsed);
   // Waits until TryPass succeeds.
-  Task<> Pass(InodeId inode_id, Epoch barrier_epoch);
+  Task<> Pass(InodeId inode_id, Epoch barrier_epoch,
+              AuditEventType use = AuditEventType::kGrantUsed);
   // Returns how many calls of Pass have waited for over a second.
   uint32_t CountLongHeldOperations() const;
 

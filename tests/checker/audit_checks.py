@@ -59,5 +59,7 @@ class AuditChecker:
                     sent_epoch = self.min_barrier_epochs.get((instance_id, event["object_id"]), 0)
                     if epoch < max(event["barrier_epoch"], sent_epoch):
                         yield f"grant used before its barrier epoch: {event}"
+                case "state_used" if epoch < event["barrier_epoch"]:
+                    yield f"reply used before its barrier epoch: {event}"
                 case "grant_released" if epoch == 0:
                     yield f"release without an epoch: {event}"

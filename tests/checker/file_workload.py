@@ -33,9 +33,9 @@ class KeyType:
 
 
 DATA_KEY = KeyType(
-    "file", "link append append append overwrite truncate read read read stat".split(), False
+    "file", "link append append append overwrite truncate punch read read read stat".split(), False
 )
-LOG_KEY = KeyType("file", ["append"] * 16 + ["overwrite", "truncate", "read"], False)
+LOG_KEY = KeyType("file", ["append"] * 16 + ["overwrite", "truncate", "punch", "read"], False)
 SHARED_KEY_TYPES = (
     DATA_KEY,
     KeyType("file", "link replace rename rename unlink read read".split(), True),

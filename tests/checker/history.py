@@ -35,7 +35,7 @@ class Operation:
     tokens: list[str] | None = None  # For "read": the blocks of the file.
     error: str | None = None  # An errno name.
     object_type: str = "file"  # What each name of `key` is: "file", "directory" or "xattr".
-    block_index: int = 0  # The offset of "overwrite" and the length of "truncate".
+    block_index: int = 0  # The offset of "overwrite" and "punch", and the length of "truncate".
     size: int | None = None  # For "stat".
     inode: int | None = None  # For "stat".
     held_interval_ns: list[int] | None = None  # For "lock": when the client certainly held it.

@@ -12,6 +12,7 @@ from checker.history import (
     make_block,
     parse_blocks,
 )
+from harness.system_calls import punch_hole
 
 MAX_READ_SIZE = 1_000_000  # Above every file's size, and below the limit of one FUSE request.
 
@@ -70,6 +71,8 @@ class SystemCaller:
                 os.pwrite(self.open_file(path, os.O_WRONLY), block, offset)
             case "truncate":
                 os.ftruncate(self.open_file(path, os.O_WRONLY), offset)
+            case "punch":
+                punch_hole(self.open_file(path, os.O_WRONLY), offset, BLOCK_SIZE)
             case "link" | "replace":
                 flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
                 os.write(self.open_file(temporary_path, flags), block)

@@ -35,6 +35,7 @@ VALID_HISTORIES = {
     "enospc": [replace(APPEND, error="ENOSPC"), make_read(30, "a")],
     "extension": [replace(APPEND, kind="truncate", block_index=2), make_read(30, "a0")],
     "sparse_write": [replace(APPEND, kind="overwrite", block_index=2), make_read(30, "a0b")],
+    "hole": [replace(APPEND, kind="punch"), make_read(30, "0")],
     "atomic_rename": [RENAME, make_read(11, "a"), make_read(15, "a", name_index=1)],
 }
 INVALID_HISTORIES = {
@@ -48,6 +49,7 @@ INVALID_HISTORIES = {
     "lost_truncation": [replace(APPEND, kind="truncate"), make_read(30, "a")],
     "stale_size": [APPEND, Operation("s", 1, "test-key", "stat", 30, 31, size=BLOCK_SIZE)],
     "unlink_without_space": [replace(UNLINK, error="ENOSPC")],
+    "rename_after_estale": [replace(RENAME, error="ESTALE"), make_read(30, "a", name_index=1)],
     "lost_file": [replace(APPEND, error="ENOENT")],
     "read_after_unlink": [UNLINK, make_read(30, "a")],
 }
@@ -73,6 +75,14 @@ def test_calls_must_return_and_only_evicted_clients_may_fail() -> None:
     assert list(judge.check_completion([replace(APPEND, end_ns=None)], {0}))
     assert list(judge.check_completion([replace(APPEND, error="EIO")], {1}))
     assert not list(judge.check_completion([replace(APPEND, error="EIO")], {0}))
+
+
+def test_estale_needs_a_concurrent_move_of_a_directory() -> None:
+    move = replace(RENAME, object_type="directory", client=1)
+    failed = replace(move, client=0, error="ESTALE")
+    assert not list(judge.check_stale_errors([move, failed]))
+    assert list(judge.check_stale_errors([move, replace(failed, start_ns=21, end_ns=30)]))
+    assert list(judge.check_stale_errors([move, replace(failed, object_type="file")]))
 
 
 @pytest.mark.parametrize("numbers", [[1, 2, 3], [1, 3], [1, 2, 2, 3], [2, 1, 3], [2, 3], [1, 2]])
@@ -120,6 +130,8 @@ def make_event(event_type: str, epoch: int) -> JsonObject:
         ([make_event("epoch_adopted", 5), make_event("epoch_adopted", 4)], 1),
         ([make_event("grant_used", 4)], 1),
         ([make_event("grant_issued", 5), make_event("grant_used", 4) | {"barrier_epoch": 0}], 1),
+        ([make_event("grant_issued", 5), make_event("state_used", 4) | {"barrier_epoch": 4}], 0),
+        ([make_event("state_used", 4)], 1),
         ([make_event("grant_released", 0)], 1),
     ],
 )

@@ -86,7 +86,7 @@ def test_every_metadata_disk_erased(cluster: Cluster) -> None:
 
 
 @pytest.mark.long_scenario
-@pytest.mark.parametrize("name", ["storage-0", "metadata-0"])
+@pytest.mark.parametrize("name", ["storage-0", "metadata-0", "etcd-0"])
 def test_restart_from_old_disk(cluster: Cluster, name: str, tmp_path: Path) -> None:
     data_directory = cluster.get_node(name).data_directory
     with check_promises(cluster) as scenario:

@@ -51,7 +51,7 @@ Simulator::TracePointCounts ClusterSimulation::RunScenario() {
 }
 
 void ClusterSimulation::CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event) {
-  if (event.type == AuditEventType::kGrantUsed) {
+  if (event.type == AuditEventType::kGrantUsed || event.type == AuditEventType::kStateUsed) {
     EXPECT_GE(event.epoch, event.barrier_epoch) << "process=" << process.name();
   } else if (event.type == AuditEventType::kGrantReleased) {
     EXPECT_NE(event.epoch, Epoch{}) << "instance_id=" << ToInteger(event.instance_id);

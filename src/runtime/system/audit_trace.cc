@@ -25,6 +25,8 @@ std::string_view GetTypeName(AuditEventType type) {
       return "grant_issued";
     case AuditEventType::kGrantUsed:
       return "grant_used";
+    case AuditEventType::kStateUsed:
+      return "state_used";
     case AuditEventType::kGrantReleased:
       return "grant_released";
   }

@@ -9,7 +9,8 @@ using EpochGateTest = ClientTest;
 TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
   uint64_t early_use_count = 0;
   simulator_.AddAuditObserver([&](const SimulatedProcess&, const AuditEvent& event) {
-    if (event.type == AuditEventType::kGrantUsed && event.epoch < event.barrier_epoch)
+    if ((event.type == AuditEventType::kGrantUsed || event.type == AuditEventType::kStateUsed) &&
+        event.epoch < event.barrier_epoch)
       ++early_use_count;
   });
   simulator_.Run([&]() -> Task<> {
