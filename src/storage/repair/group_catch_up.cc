@@ -6,7 +6,8 @@
 namespace epochfs {
 namespace {
 
-constexpr size_t kSegmentConcurrency = 32;
+// A small segment costs one round trip and one commit. ReplicaCopier bounds the bytes in flight.
+constexpr size_t kSegmentConcurrency = 256;
 
 bool IsRestartedMember(const ReplicaGroup& group, NodeId node_id) {
   const std::optional<size_t> index = group.FindMemberIndex(node_id);
