@@ -3,9 +3,10 @@
 import errno
 import itertools
 import os
+import random
 import threading
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -158,6 +159,24 @@ def test_pool_fills_and_empties(
             print(f"cycle={cycle}", run_fill_cycle(cluster, mount_paths, client))
             wait_until_empty(cluster)
     assert list(AuditChecker.from_files(list_audit_paths(cluster)).check_traces()) == []
+    cluster.run("fsck")
+
+
+@pytest.mark.long_scenario
+def test_pool_fills_and_empties_while_servers_crash(cluster: Cluster) -> None:
+    cluster.run("pool", "set-quota", "data", "128MiB")
+    mount_paths = [cluster.mount().path for _ in range(2)]
+    names = [node.name for node in cluster.list_nodes() if node.role != "etcd"]
+    generator = random.Random(0)
+    with epochfs.Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+        for cycle in range(10):
+            summary = executor.submit(run_fill_cycle, cluster, mount_paths, client)
+            while not wait([summary], timeout=generator.uniform(0.2, 2)).done:
+                cluster.restart_nodes(generator.choice(names))
+                cluster.run("status", "--wait")
+            print(f"cycle={cycle}", summary.result())
+            wait_until_empty(cluster)
+    cluster.wait_until_healthy()
     cluster.run("fsck")
 
 
