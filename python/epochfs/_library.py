@@ -31,6 +31,10 @@ class Attributes(ctypes.Structure):
         *((name, c_uint32) for name in ("mode", "uid", "gid", "link_count")),
     ]
 
+    def __repr__(self) -> str:
+        values = ", ".join(f"{field[0]}={getattr(self, field[0])}" for field in self._fields_)
+        return f"Attributes({values})"
+
 
 class Entry(ctypes.Structure):
     _fields_ = [("attributes", Attributes), ("name", ctypes.c_char * 256)]
@@ -113,10 +117,10 @@ def encode_string(text: PathArgument) -> bytes:
     return encoded_text
 
 
-def check_range(name: str, value: int, end: int = 2**63) -> int:
-    """Return `value` if it is in [0, end). ctypes would truncate an integer that is too large."""
-    if not 0 <= value < end:
-        raise OSError(errno.EINVAL, f"{name}={value} is not in [0, {end})")
+def check_range(name: str, value: int, end: int = 2**63, begin: int = 0) -> int:
+    """Return `value` if it is in [begin, end). ctypes would truncate a larger integer."""
+    if not begin <= value < end:
+        raise OSError(errno.EINVAL, f"{name}={value} is not in [{begin}, {end})")
     return value
 
 

@@ -6,6 +6,7 @@ import ctypes
 import io
 import os
 import weakref
+from collections.abc import Iterator
 from typing import IO, Any
 
 from ._library import (
@@ -14,6 +15,7 @@ from ._library import (
     Handle,
     HandleOwner,
     PathArgument,
+    check_range,
     connect_handle,
     encode_string,
 )
@@ -26,6 +28,15 @@ _FLAGS_BY_MODE = {
     "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
 }
 _BUFFER_SIZE = 256 * 1024
+
+
+@contextlib.contextmanager
+def _add_path_to_error(path: PathArgument) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        error.filename = os.fspath(path)
+        raise
 
 
 class Client(HandleOwner):
@@ -56,10 +67,19 @@ class Client(HandleOwner):
         self._handle.call_function("get_space_usage", ctypes.byref(total), ctypes.byref(available))
         return total.value, available.value
 
-    def open(self, path: PathArgument, mode: str = "r", encoding: str = "utf-8") -> IO[Any]:
+    def open(
+        self,
+        path: PathArgument,
+        mode: str = "r",
+        *,
+        encoding: str = "utf-8",
+        errors: str | None = None,
+        newline: str | None = None,
+    ) -> IO[Any]:
         """Open a buffered file, like the built-in `open`. Data is durable after `flush`."""
-        flags = _FLAGS_BY_MODE.get(mode[:1])
-        if flags is None or mode[1:].replace("+", "", 1) not in ("", "b", "t"):
+        access_mode = mode.replace("+", "", 1).replace("b" if "b" in mode else "t", "", 1)
+        flags = _FLAGS_BY_MODE.get(access_mode)
+        if flags is None:
             raise ValueError(f"invalid mode: {mode!r}")
         buffered_file: IO[bytes]
         if "+" in mode:
@@ -71,14 +91,14 @@ class Client(HandleOwner):
             buffered_file = io.BufferedWriter(self.open_raw(path, flags), _BUFFER_SIZE)
         file: IO[Any] = buffered_file
         if "b" not in mode:
-            file = io.TextIOWrapper(buffered_file, encoding)
+            file = io.TextIOWrapper(buffered_file, encoding, errors, newline)
         self._open_files.add(file)
         return file
 
     def open_raw(self, path: PathArgument, flags: int, mode: int = 0o644) -> RawFile:
         """Open an unbuffered file with the `flags` of `os.open`."""
         descriptor = self._call_with_path("open", path, flags & ~os.O_APPEND, mode)
-        return RawFile(self._handle, descriptor, flags)
+        return RawFile(self._handle, descriptor, flags, os.fsdecode(path))
 
     def stat(self, path: PathArgument, *, follow_symlinks: bool = True) -> Attributes:
         attributes = Attributes()
@@ -86,16 +106,18 @@ class Client(HandleOwner):
         return attributes
 
     def chmod(self, path: PathArgument, mode: int) -> None:
-        self._call_with_path("chmod", path, mode)
+        self._call_with_path("chmod", path, check_range("mode", mode, 2**32))
 
     def chown(self, path: PathArgument, uid: int, gid: int) -> None:
-        self._call_with_path("chown", path, uid, gid)
+        ids = check_range("uid", uid, 2**32, -1), check_range("gid", gid, 2**32, -1)
+        self._call_with_path("chown", path, *ids)
 
     def utime(self, path: PathArgument, *, ns: tuple[int, int]) -> None:
-        self._call_with_path("set_times", path, *ns)
+        atime_ns, mtime_ns = (check_range("ns", time_ns, begin=-(2**63)) for time_ns in ns)
+        self._call_with_path("set_times", path, atime_ns, mtime_ns)
 
     def getxattr(self, path: PathArgument, name: str) -> bytes:
-        return self._handle.collect_values("getxattr", encode_string(path), encode_string(name))[0]
+        return self._collect_with_path("getxattr", path, encode_string(name))[0]
 
     def listxattr(self, path: PathArgument) -> list[str]:
         return self._collect_strings("listxattr", path)
@@ -132,7 +154,7 @@ class Client(HandleOwner):
 
     def scandir(self, path: PathArgument) -> dict[str, Attributes]:
         """Return each name with its attributes, without following symbolic links."""
-        data = b"".join(self._handle.collect_values("scan_directory", encode_string(path)))
+        data = b"".join(self._collect_with_path("scan_directory", path))
         entries = (Entry * (len(data) // ctypes.sizeof(Entry))).from_buffer_copy(data)
         return {os.fsdecode(entry.name): entry.attributes for entry in entries}
 
@@ -141,11 +163,12 @@ class Client(HandleOwner):
             self.close()
 
     def _call_with_path(self, name: str, path: PathArgument, *arguments: object) -> int:
-        try:
+        with _add_path_to_error(path):
             return self._handle.call_function(name, encode_string(path), *arguments)
-        except OSError as error:
-            error.filename = os.fspath(path)
-            raise
+
+    def _collect_with_path(self, name: str, path: PathArgument, *arguments: object) -> list[bytes]:
+        with _add_path_to_error(path):
+            return self._handle.collect_values(name, encode_string(path), *arguments)
 
     def _collect_strings(self, name: str, path: PathArgument) -> list[str]:
-        return list(map(os.fsdecode, self._handle.collect_values(name, encode_string(path))))
+        return list(map(os.fsdecode, self._collect_with_path(name, path)))

@@ -15,10 +15,16 @@ if TYPE_CHECKING:
 _APPEND_OFFSET = 2**64 - 1
 
 
+def _convert_to_bytes(buffer: "ReadableBuffer") -> bytes:
+    return buffer if isinstance(buffer, bytes) else memoryview(buffer).tobytes()
+
+
 class RawFile(io.RawIOBase):
     """An open file. Each write is atomic, and durable when it returns."""
 
-    def __init__(self, client: Handle, descriptor: int, flags: int) -> None:
+    def __init__(self, client: Handle, descriptor: int, flags: int, name: str) -> None:
+        self.name = name
+        self.mode = {os.O_RDONLY: "rb", os.O_WRONLY: "wb"}.get(flags & os.O_ACCMODE, "rb+")
         self._client = client
         self._descriptor = descriptor
         self._flags = flags
@@ -45,11 +51,13 @@ class RawFile(io.RawIOBase):
         buffer.truncate(byte_count)
         return buffer.getvalue()
 
-    def pwrite(self, data: bytes, offset: int) -> None:
+    def pwrite(self, buffer: "ReadableBuffer", offset: int) -> None:
+        data = _convert_to_bytes(buffer)
         self._call_function("write", data, len(data), check_range("offset", offset))
 
-    def append(self, data: bytes) -> int:
+    def append(self, buffer: "ReadableBuffer") -> int:
         """Write at the end of the file, and return the offset of the first byte."""
+        data = _convert_to_bytes(buffer)
         return self._call_function("write", data, len(data), _APPEND_OFFSET)
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
@@ -63,7 +71,7 @@ class RawFile(io.RawIOBase):
         return data
 
     def write(self, buffer: "ReadableBuffer") -> int:
-        data = buffer if isinstance(buffer, bytes) else memoryview(buffer).tobytes()
+        data = _convert_to_bytes(buffer)
         if data and self._flags & os.O_APPEND:
             self._position = self.append(data)
         else:
@@ -95,7 +103,7 @@ class RawFile(io.RawIOBase):
         if not self.closed:
             super().close()
             with contextlib.suppress(ValueError):  # A disconnect has closed the descriptor.
-                self._call_function("close")
+                self._client.call_function("close", self._descriptor)
 
     def _read_into_buffer(self, buffer: "WriteableBuffer", offset: int) -> int:
         length = memoryview(buffer).nbytes
@@ -103,4 +111,6 @@ class RawFile(io.RawIOBase):
         return self._call_function("read", array, length, check_range("offset", offset))
 
     def _call_function(self, name: str, *arguments: object) -> int:
+        if self.closed:
+            raise ValueError(f"{name} on the closed file {self.name!r}")
         return self._client.call_function(name, self._descriptor, *arguments)

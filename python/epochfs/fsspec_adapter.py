@@ -5,6 +5,7 @@ import posixpath
 import shutil
 import stat
 import weakref
+from datetime import datetime, timezone
 from typing import Any
 
 from fsspec import AbstractFileSystem
@@ -64,6 +65,9 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
             for name in sorted(entries)
         ]
 
+    def modified(self, path: str) -> datetime:
+        return datetime.fromtimestamp(self.info(path)["mtime"], timezone.utc)
+
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         path = self._strip_protocol(path)
         if create_parents and not self.exists(parent := posixpath.dirname(path)):
@@ -87,7 +91,9 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
             self.client.unlink(self._strip_protocol(path))
 
     def mv(self, path1: str, path2: str, **options: Any) -> None:
-        """Rename atomically."""
+        """Rename atomically. If `path2` is a directory, move `path1` into it."""
+        if self.isdir(path2):
+            path2 = posixpath.join(path2, posixpath.basename(self._strip_protocol(path1)))
         self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:

@@ -86,8 +86,8 @@ Task<Status> RunInit(SystemRuntime& runtime, const ClusterArguments& arguments) 
   CO_ASSIGN_OR_RETURN(ClusterConfig config, ExpandInventory(arguments.inventory_path));
   CO_ASSIGN_OR_RETURN(config, CreateClusterDirectory(runtime, arguments.directory, config));
   fmt::print(
-      "Wrote {}: {}.\nCopy its directory to each host and run `epochfs cluster up DIR "
-      "--host NAME` there.\n",
+      "Wrote {}: {}.\nCopy its directory to each host. There, run `epochfs cluster up DIR --host "
+      "NAME`, or enable the systemd units of `epochfs cluster units DIR`.\n",
       config.path, DescribeNodeCounts(config));
   co_return {};
 }

@@ -132,6 +132,12 @@ def test_invalid_calls_raise_specific_errors(client: Client) -> None:
         client.unlink("/errors\0suffix")
     with client.open_raw("/errors", os.O_RDWR) as file, pytest.raises(OSError, match="offset=-1"):
         file.pwrite(b"x", -1)
+    with pytest.raises(ValueError, match="closed file '/errors'"):
+        file.read(1)
+    with pytest.raises(OSError, match="uid=4294967301"):
+        client.chown("/errors", 2**32 + 5, -1)
+    with pytest.raises(ValueError, match="mode"):
+        client.open("/errors", "rbt")
     with pytest.raises(FileNotFoundError, match="missing.toml"):
         Client("missing.toml")
     client.close()
@@ -141,7 +147,7 @@ def test_invalid_calls_raise_specific_errors(client: Client) -> None:
 
 def test_threads_append_through_one_client(client: Client) -> None:
     with client.open_raw("/threads", os.O_RDWR | os.O_CREAT) as file, ThreadPoolExecutor(8) as pool:
-        offsets = list(pool.map(lambda value: file.append(bytes([value])), range(256)))
+        offsets = list(pool.map(lambda value: file.append(bytearray([value])), range(256)))
         content = file.pread(1000, 0)
     assert [content[offset] for offset in offsets] == list(range(256))
 
@@ -164,7 +170,9 @@ def test_fsspec_file_system(shared_cluster: Cluster) -> None:
         file_system.copy("/fsspec/a/b/x.txt", "/fsspec/copy")
         with pytest.raises(OSError, match="same file"):
             file_system.copy("/fsspec/copy", "/fsspec/copy")
-        file_system.mv("/fsspec/copy", "/fsspec/y.txt")
+        file_system.mv("/fsspec/copy", "/fsspec/a/y.txt")
+        file_system.mv("/fsspec/a/y.txt", "/fsspec")
+        assert file_system.modified("/fsspec/y.txt") >= file_system.modified("/fsspec/a/b/x.txt")
         assert file_system.find("/fsspec") == ["/fsspec/a/b/x.txt", "/fsspec/y.txt"]
         client.symlink("/fsspec", "/fsspec/a/link")
         file_system.rm("/fsspec/a", recursive=True)
