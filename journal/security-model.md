@@ -32,6 +32,7 @@ client and the announcement of a member without data needed no other change.
 | Variants of the configuration files | `device_class = "SSD"` was accepted and had no effect |
 | Sanitizers on the integration tests | A cluster masks an aborted node, so the tests now collect the reports of every process. All 321 TSan reports of the first run had both accesses inside the uninstrumented RocksDB library, and are suppressed |
 | 144,000 metadata requests with random boundary values | No crash |
+| 10 minutes of each fuzzer: 22.7 million inputs for frames, 23.3 for records, 6.2 for the journal | No finding |
 
 A key per feed consumer was not built. It would need a name in the handshake and a key issued at each
 registration, to separate programs that one administrator runs.
