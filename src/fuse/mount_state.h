@@ -12,6 +12,7 @@
 #include "fuse/kernel_session.h"
 #include "fuse/lookup_history.h"
 #include "fuse/restarted_calls.h"
+#include "runtime/busy_poll_policy.h"
 
 namespace epochfs::fuse {
 
@@ -29,6 +30,7 @@ struct MountState {
   SystemRuntime& runtime;
   Client& client;
   KernelSession session{runtime, *this};
+  BusyPollPolicy busy_poll_policy{runtime};
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};

@@ -8,6 +8,7 @@ constexpr Duration kSignalCheckInterval = 100ms;
 Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
                     absl::FunctionRef<Task<Status>(Request&)> handler) {
   Request request(handle);
+  const auto operation = request.mount().busy_poll_policy.StartOperation();
   Runtime& runtime = request.mount().runtime;
   const TimePoint start_time = runtime.GetTime();
   const Status status = co_await handler(request);

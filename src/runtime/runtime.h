@@ -61,6 +61,9 @@ class Runtime {
   // Passes `event` to the simulator's invariant checks, or to the audit trace if it is enabled.
   virtual void RecordAuditEvent(const AuditEvent& event) = 0;
 
+  // A hint that input will arrive before `deadline`, and that its latency is worth a busy core.
+  virtual void BusyPollUntil(TimePoint /*deadline*/) {}
+
   // Returns GetTime() + timeout, without overflow.
   TimePoint GetDeadline(Duration timeout);
   // Arms or rearms `timer`. `callback` may destroy it.

@@ -1,10 +1,10 @@
 #include "runtime/system_runtime.h"
 
-#include <absl/strings/numbers.h>
 #include <openssl/rand.h>
 #include <sys/resource.h>
 
 #include <random>
+#include <thread>
 
 #include "runtime/system/audit_trace.h"
 #include "runtime/system/crash_point.h"
@@ -32,12 +32,11 @@ void RaiseFileDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-Duration GetBusyPollDuration() {
-  const char* text = std::getenv("EPOCHFS_BUSY_POLL_MICROSECONDS");
-  uint32_t count = 0;
-  CHECK(text == nullptr || absl::SimpleAtoi(text, &count),
-        "EPOCHFS_BUSY_POLL_MICROSECONDS={} is not a non-negative integer", text);
-  return std::chrono::microseconds(count);
+// EPOCHFS_BUSY_POLL=0 makes the loop always block, which saves CPU time and slows a sequential
+// writer by a quarter. See journal/event-loop.md.
+bool IsBusyPollEnabled() {
+  const char* value = std::getenv("EPOCHFS_BUSY_POLL");
+  return value == nullptr || std::string_view(value) != "0";
 }
 
 class LinuxRuntime final : public SystemRuntime {
@@ -77,6 +76,9 @@ class LinuxRuntime final : public SystemRuntime {
     return bytes;
   }
 
+  void BusyPollUntil(TimePoint deadline) override {
+    if (is_busy_poll_enabled_) busy_poll_deadline_ = deadline;
+  }
   Network& network() override { return *network_; }
   Disk& disk() override { return *disk_; }
   void ReachTracePoint(std::string_view name) override { CheckCrashPoint(name); }
@@ -85,14 +87,15 @@ class LinuxRuntime final : public SystemRuntime {
  private:
   void PollInput(TimePoint deadline) {
     TimePoint now = GetTime();
-    for (const TimePoint end = std::min(deadline, now + busy_poll_duration_); now < end;
-         now = GetTime()) {
+    for (; now < std::min(deadline, busy_poll_deadline_); now = GetTime()) {
       if (poller_.Poll(now, now)) return;
+      std::this_thread::yield();
     }
     poller_.Poll(now, deadline);
   }
 
-  Duration busy_poll_duration_ = GetBusyPollDuration();
+  TimePoint busy_poll_deadline_;
+  bool is_busy_poll_enabled_ = IsBusyPollEnabled();
   Poller poller_;
   std::mt19937_64 generator_{std::hash<std::string>()(GetSecureRandomBytes(sizeof(uint64_t)))};
   WorkerPool workers_{*this, kMaxThreadCountPerPool};

@@ -11,6 +11,7 @@
 #include "map/replica_group.h"
 #include "proto/segment.pb.h"
 #include "rpc/rpc_client.h"
+#include "runtime/busy_poll_policy.h"
 #include "stream/node_health.h"
 
 namespace epochfs {
@@ -82,6 +83,7 @@ class StorageClient {
   SuspectNodes& suspect_nodes() { return suspect_nodes_; }
   LatencyEstimator& append_latency() { return append_latency_; }
   LatencyEstimator& read_latency() { return read_latency_; }
+  BusyPollPolicy& busy_poll_policy() { return busy_poll_policy_; }
   RetryBudget& retry_budget() { return retry_budget_; }
 
  private:
@@ -98,6 +100,7 @@ class StorageClient {
   LatencyEstimator append_latency_;
   LatencyEstimator read_latency_;
   RetryBudget retry_budget_;
+  BusyPollPolicy busy_poll_policy_{runtime()};
 };
 
 }  // namespace epochfs

@@ -6,6 +6,7 @@
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/sessions/session.h"
 #include "rpc/rpc_server.h"
+#include "runtime/busy_poll_policy.h"
 #include "shard/shard_context.h"
 
 namespace epochfs {
@@ -63,6 +64,7 @@ class RequestExecutor {
   Task<Result<Response>> ExecuteRequest(Runner runner, const CallContext& call,
                                         const pb::RequestHeader& header, Body body) {
     CO_ASSIGN_OR_RETURN(const SessionPointer session, AdmitRequest(call, header));
+    const auto operation = busy_poll_policy_.StartOperation();
     const std::span exempt_inodes(header.exempt_inodes().data(), header.exempt_inodes().size());
     RequestContext context{header, *session,
                            RevocationSet(capabilities_, call.instance_id, exempt_inodes)};
@@ -94,6 +96,7 @@ class RequestExecutor {
   const ShardContext& shard_;
   SessionTable& sessions_;
   CapabilityTable& capabilities_;
+  BusyPollPolicy busy_poll_policy_{shard_.runtime};
 };
 
 }  // namespace epochfs

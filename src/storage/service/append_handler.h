@@ -4,6 +4,7 @@
 
 #include "map/heartbeat_sender.h"
 #include "rpc/rpc_server.h"
+#include "runtime/busy_poll_policy.h"
 #include "storage/node_epoch.h"
 #include "storage/repair/repair_throttle.h"
 #include "storage/store/local_store.h"
@@ -45,6 +46,7 @@ class AppendHandler {
   LocalStore& store_;
   HeartbeatSender& heartbeats_;
   RepairThrottle& repair_throttle_;
+  BusyPollPolicy busy_poll_policy_{runtime_};
   // Each is held from an append's arrival to its admission, and exists only while it is in use.
   absl::node_hash_map<SegmentId, Semaphore> admission_mutexes_;
 };
