@@ -7,9 +7,8 @@
 namespace epochfs {
 namespace {
 
-// One batch is being synced while the next waits for the storage node's next group commit. Further
-// batches would share that commit, so they are sent only if they are large.
-constexpr size_t kMaxSentBatchCount = 2;
+// A batch waits for the acknowledgement of the previous one, unless it is large. A second small one
+// in flight would queue at the storage nodes and cost another sync (journal/server-speed.md).
 constexpr size_t kLargeBatchSize = 512 * kKiB;
 
 // The spares keep the journal writable during an outage of the map service.
@@ -53,8 +52,7 @@ Task<Status> JournalWriter::Run(Listener& listener) {
 }
 
 bool JournalWriter::ShouldSendBatch() const {
-  return is_write_requested() &&
-         (sent_batch_count_ < kMaxSentBatchCount || open_batch_.size() >= kLargeBatchSize);
+  return is_write_requested() && (sent_batch_count_ == 0 || open_batch_.size() >= kLargeBatchSize);
 }
 
 Task<> JournalWriter::WriteBatch(Listener& listener) {
