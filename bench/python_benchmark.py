@@ -17,9 +17,11 @@ ROOT = f"/python-benchmark-{os.getpid()}"
 
 @contextmanager
 def report_rate(label: str, count: int, unit: str) -> Iterator[None]:
-    start_time = time.monotonic()
+    start_time, start_cpu_time = time.monotonic(), time.process_time()
     yield
-    print(f"{label:<44}{count / (time.monotonic() - start_time):>10,.0f} {unit}/s", flush=True)
+    rate = count / (time.monotonic() - start_time)
+    cpu_rate = count / (time.process_time() - start_cpu_time)
+    print(f"{label:<40}{rate:>10,.0f} {unit}/s ({cpu_rate:,.0f} per CPU second)", flush=True)
 
 
 def time_small_files(writer: Client) -> None:
@@ -69,13 +71,13 @@ def time_feed_iterator(feed: Feed) -> None:
     subprocess.run(command, check=True, capture_output=True)
     remaining_count = sum(feed.get_last_records()) - sum(cursors)
     with report_rate(f"Iterate over {remaining_count:,} feed records", remaining_count, "records"):
-        with feed.open_reader(consumer) as reader:
+        with feed.open_reader(consumer, cursors) as reader:
             for batch in reader:
-                for record in batch.records:
+                for record in batch:
                     cursors[batch.shard] += 1
-                    assert record["record"] == cursors[batch.shard]
+                    assert record["record"] == cursors[batch.shard], (record, cursors)
                 reader.acknowledge_batch(batch)
-                remaining_count -= len(batch.records)
+                remaining_count -= len(batch)
                 if remaining_count <= 0:
                     break
     feed.deregister_consumer(consumer)

@@ -3,19 +3,38 @@
 import ctypes
 import json
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 from ._library import Handle, HandleOwner, PathArgument, check_range, connect_handle, encode_string
 
+# Decoding this much JSON at a time keeps the records in the CPU cache.
+_CHUNK_SIZE = 32 * 1024
 
-@dataclass(frozen=True)
+
 class FeedBatch:
     """Consecutive records of one shard, with the fields that `epochfs feed read` prints."""
 
-    shard: int
-    last_record: int
-    records: list[dict[str, Any]]
+    def __init__(self, json_lines: bytes) -> None:
+        self._text = json_lines
+        record = json.loads(json_lines[json_lines.rfind(b"\n", 0, -1) + 1:])
+        self.shard: int = record["shard"]
+        self.last_record: int = record["record"]
+
+    def __len__(self) -> int:
+        return self._text.count(b"\n")
+
+    def __iter__(self) -> Iterator[dict[str, Any]]:
+        begin = 0
+        while begin < len(self._text):
+            end = self._text.index(b"\n", min(begin + _CHUNK_SIZE, len(self._text) - 1))
+            yield from json.loads(b"[%b]" % self._text[begin:end].replace(b"\n", b","))
+            begin = end + 1
+
+    @cached_property
+    def records(self) -> list[dict[str, Any]]:
+        """All records at once. Iterating over the batch is faster."""
+        return list(self)
 
 
 class Feed(HandleOwner):
@@ -98,8 +117,7 @@ class FeedReader(HandleOwner):
             texts = self._handle.collect_values("feed_read_batch", timeout_ms)
             if not texts:
                 return None
-            records = json.loads(b"[" + texts[0].rstrip().replace(b"\n", b",") + b"]")
-            batch = FeedBatch(records[-1]["shard"], records[-1]["record"], records)
+            batch = FeedBatch(texts[0])
         except BaseException:
             # A signal handler's exception can discard a batch that the library has consumed.
             if self._handle in self._feed._reader_handles:
@@ -118,5 +136,5 @@ class FeedReader(HandleOwner):
 
     def __iter__(self) -> Iterator[FeedBatch]:
         while True:
-            if batch := self.read_batch():
+            if (batch := self.read_batch()) is not None:
                 yield batch

@@ -12,6 +12,7 @@ import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -202,6 +203,23 @@ def test_feed_resumes_from_cursors(shared_cluster: Cluster, client: Client) -> N
         feed.deregister_consumer("resuming")
         with pytest.raises(FileNotFoundError, match="resuming"):
             list(feed.open_reader("resuming"))
+
+
+def test_feed_iterator_equals_feed_read(shared_cluster: Cluster, client: Client) -> None:
+    with Feed(shared_cluster.config_path) as feed:
+        feed.register_consumer("comparing")
+        client.mkdir("/compared")
+        for index in range(200):
+            client.symlink("x" * (index * 20 + 1), f'/compared/"line\n{index}')
+        expected_records = shared_cluster.read_feed("comparing")
+        records: list[dict[str, Any]] = []
+        with feed.open_reader("comparing") as reader:
+            while any(record not in records for record in expected_records):
+                batch = next(iter(reader))
+                assert len(batch) == len(batch.records)
+                assert batch.last_record == batch.records[-1]["record"]
+                records += batch
+        assert sum(record["type"] == "symlink" for record in records) == 200
 
 
 def test_interrupted_read_loses_no_record(cluster: Cluster) -> None:
