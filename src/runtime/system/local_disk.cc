@@ -75,6 +75,9 @@ struct BlockingFile {
 Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions options) {
   const int flags = (options.should_create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0);
   FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | flags, kFileMode));
+  if (!descriptor.is_valid() && errno == EINVAL && options.is_direct) {
+    return MakeSystemError(EINVAL, "open " + path + ", whose file system must support O_DIRECT");
+  }
   if (!descriptor.is_valid()) return MakeSystemError(errno, "open " + path);
   if (options.should_create) RETURN_IF_ERROR(SyncParentDirectory(path));
   return BlockingFile{
