@@ -5,6 +5,8 @@ import random
 import shutil
 import subprocess
 import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -43,6 +45,21 @@ def get_instance_id(cluster: Cluster, mount: Mount) -> int:
         return max(ids, default=None)
 
     return wait_until(find_instance_id, f"`client list` shows {mount.path}")
+
+
+@contextmanager
+def interrupt_nodes(cluster: Cluster, fault: str, names: Sequence[str]) -> Iterator[None]:
+    """Apply `fault`, which is "pause", "kill" or "erase", for the duration of the body."""
+    if fault == "pause":
+        cluster.pause_nodes(*names)
+        yield
+        cluster.resume_nodes(*names)
+        return
+    cluster.kill_nodes(*names)
+    if fault == "erase":
+        cluster.erase_nodes(*names)
+    yield
+    cluster.start_nodes(*names)
 
 
 def test_short_run_with_crashes(cluster: Cluster) -> None:
@@ -103,23 +120,12 @@ def test_restart_from_old_disk(cluster: Cluster, name: str, tmp_path: Path) -> N
 
 @pytest.mark.long_scenario
 @pytest.mark.parametrize("role", ROLES)
-def test_node_killed(cluster: Cluster, role: str) -> None:
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_node_outage(cluster: Cluster, role: str, fault: str) -> None:
     with check_promises(cluster) as scenario:
-        name = get_active_node(cluster, role)
-        cluster.kill_nodes(name)
-        scenario.recorder.wait_for_progress(operation_count=200)
-        cluster.start_nodes(name)
-
-
-@pytest.mark.long_scenario
-@pytest.mark.parametrize("role", ROLES)
-def test_node_paused(cluster: Cluster, role: str) -> None:
-    with check_promises(cluster) as scenario:
-        name = get_active_node(cluster, role)
-        cluster.pause_nodes(name)
-        time.sleep(OUTAGE_DURATION_S)
-        scenario.recorder.wait_for_progress()
-        cluster.resume_nodes(name)
+        with interrupt_nodes(cluster, fault, [get_active_node(cluster, role)]):
+            time.sleep(OUTAGE_DURATION_S if fault == "pause" else 0)
+            scenario.recorder.wait_for_progress(operation_count=200)
 
 
 @pytest.mark.long_scenario
@@ -246,14 +252,8 @@ def test_random_faults(cluster: Cluster, seed: int) -> None:
             print(fault, names)
             if generator.random() < 0.5:
                 cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[0]))
-            (cluster.pause_nodes if fault == "pause" else cluster.kill_nodes)(*names)
-            if fault == "erase":
-                cluster.erase_nodes(*names)
-            time.sleep(generator.uniform(0, 6))
-            if fault == "pause":
-                cluster.resume_nodes(*names)
-            else:
-                cluster.start_nodes(*names)
+            with interrupt_nodes(cluster, fault, names):
+                time.sleep(generator.uniform(0, 6))
             scenario.recorder.wait_for_progress()
             cluster.wait_until_healthy()
 
