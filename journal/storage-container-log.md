@@ -53,4 +53,4 @@ It doubles the bytes that such a log writes (2.0 to 4.05 per payload byte at 4 K
 uses a few MiB/s. Large commits never trigger it. It was kept. The version without it is the commit
 "Add a benchmark of the local store".
 
-Buffered writes and io_uring were not tried.
+`disk-io.md` compares buffered writes and io_uring.

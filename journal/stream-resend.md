@@ -26,6 +26,18 @@ it. Three more rules have no separate measurement:
 - A node that stalls one stream is suspect for all of the instance's streams, for 5 s or until it
   completes an append. Otherwise each new small file would pay the timeout again.
 
+On real processes the two do not differ, even in overload. The main job with 1,536 tasks in flight, in
+three alternating runs on a shared machine:
+
+| Timeout | Files/s | p99, ms | Disk bytes per payload byte, set-up included |
+| --- | --- | --- | --- |
+| Fixed | 4,116; 4,095; 2,631 | 625; 440; 797 | 3.62; 3.63; 3.66 |
+| Adaptive | 2,718; 3,754; 2,182 | 730; 457; 902 | 3.71; 3.59; 3.68 |
+
+Equal bytes mean that neither resends noticeably: a single append rarely waits 250 ms. The fixed variant
+ran second and was faster in each pair, for a reason that was not established. The adaptive one stays
+for slow disks.
+
 ## Stalls with real processes
 
 `stream_benchmark write --writers 8` (8 KiB writes, 8 per stream) on six storage nodes. One node gets
