@@ -27,6 +27,20 @@ void InsertDirectoryEntries(benchmark::State& state) {
 }
 BENCHMARK(InsertDirectoryEntries)->Arg(1)->Arg(512)->Iterations(200'000);
 
+// Reports the longest insertion while the cache grows, which is the longest rehash.
+void InsertInodes(benchmark::State& state) {
+  PartitionCache cache(4 * kGiB);
+  uint64_t inode = 0;
+  Duration longest_duration{};
+  for ([[maybe_unused]] auto iteration : state) {
+    const auto start_time = std::chrono::steady_clock::now();
+    cache.AddLoadedKey({Table::kInode, ++inode}, "", "attributes");
+    longest_duration = std::max(longest_duration, std::chrono::steady_clock::now() - start_time);
+  }
+  state.counters["longest_ms"] = 1000 * ToSeconds(longest_duration);
+}
+BENCHMARK(InsertInodes)->Iterations(4'000'000);
+
 }  // namespace
 }  // namespace epochfs
 

@@ -29,7 +29,8 @@ CapabilityTable::CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch 
 }
 
 CapabilityTable::~CapabilityTable() {
-  for (const auto& [key, resource] : resources_) kHeldCount.Add(-std::ssize(resource.holders));
+  for (const auto& [key, resource] : resources_.entries())
+    kHeldCount.Add(-std::ssize(resource.holders));
 }
 
 bool CapabilityTable::GrantOnInode(Transaction& transaction, GrantHolder& holder,
@@ -85,11 +86,11 @@ bool CapabilityTable::TryGrant(Transaction& transaction, GrantHolder& holder, Gr
 
 bool CapabilityTable::IsGrantable(const GrantHolder& holder, const GrantKey& key) const {
   if (holder.cache_grant_count >= 2 * holder_grant_limit_) return false;
-  const auto position = resources_.find(key);
-  if (position == resources_.end()) return true;
-  const Resource& resource = position->second;
-  const auto held = resource.holders.find(holder.instance_id);
-  return resource.block_count == 0 && (held == resource.holders.end() || !held->second.is_revoked);
+  const Resource* const resource = resources_.Find(key);
+  if (resource == nullptr) return true;
+  const auto held = resource->holders.find(holder.instance_id);
+  return resource->block_count == 0 &&
+         (held == resource->holders.end() || !held->second.is_revoked);
 }
 
 void CapabilityTable::ReportGrant(const GrantHolder& holder, InodeId inode_id,
@@ -112,7 +113,7 @@ void CapabilityTable::ReportRelease(const GrantHolder& holder, InodeId inode_id,
 
 void CapabilityTable::AddGrant(GrantHolder& holder, GrantKey key, pb::Capability capability,
                                uint64_t sequence) {
-  auto& [stored_key, resource] = *resources_.try_emplace(std::move(key)).first;
+  auto& [stored_key, resource] = resources_.FindOrInsert(std::move(key));
   const auto [position, is_new] = resource.holders.try_emplace(holder.instance_id);
   HeldGrant& grant = position->second;
   grant.holder = &holder;
@@ -131,9 +132,9 @@ void CapabilityTable::AddGrant(GrantHolder& holder, GrantKey key, pb::Capability
 
 void CapabilityTable::RemoveGrant(InstanceId instance_id, const GrantKey& key,
                                   uint64_t max_sequence) {
-  const auto position = resources_.find(key);
-  if (position == resources_.end()) return;
-  Resource& resource = position->second;
+  Resource* const found = resources_.Find(key);
+  if (found == nullptr) return;
+  Resource& resource = *found;
   const auto held = resource.holders.find(instance_id);
   if (held == resource.holders.end() || held->second.sequence > max_sequence) return;
 
@@ -145,7 +146,7 @@ void CapabilityTable::RemoveGrant(InstanceId instance_id, const GrantKey& key,
   kHeldCount.Add(-1);
   resource.changed.NotifyAll();
   if (!resource.holders.empty()) return;
-  if (resource.block_count == 0) resources_.erase(position);
+  if (resource.block_count == 0) resources_.Erase(key);
   if (use_observer_) use_observer_(inode_id);
 }
 
@@ -223,9 +224,8 @@ void CapabilityTable::SetHolderCount(size_t holder_count) {
 }
 
 CapabilityTable::Holders* CapabilityTable::FindHolders(const GrantKey& key) {
-  const auto position = resources_.find(key);
-  if (position == resources_.end() || position->second.holders.empty()) return nullptr;
-  return &position->second.holders;
+  Resource* const resource = resources_.Find(key);
+  return resource == nullptr || resource->holders.empty() ? nullptr : &resource->holders;
 }
 
 HeldGrant* CapabilityTable::FindGrant(InstanceId instance_id, const GrantKey& key) {
@@ -255,11 +255,10 @@ Task<> CapabilityTable::WaitForReconnectWindow() {
 }
 
 void CapabilityTable::RemoveBlock(const GrantKey& key) {
-  const auto position = resources_.find(key);
-  Resource& resource = position->second;
+  Resource& resource = *resources_.Find(key);
   if (--resource.block_count > 0) return;
   resource.changed.NotifyAll();
-  if (resource.holders.empty()) resources_.erase(position);
+  if (resource.holders.empty()) resources_.Erase(key);
 }
 
 }  // namespace epochfs

@@ -2,11 +2,10 @@
 // write grants from the stream table, and waits for the other grants to end.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <functional>
 #include <map>
 
+#include "base/split_hash_map.h"
 #include "map/cluster_map.h"
 #include "metadata/capabilities/contention_tracker.h"
 #include "metadata/capabilities/grant_holder.h"
@@ -100,7 +99,7 @@ class CapabilityTable {
   Runtime& runtime_;
   const ClusterMap& map_;
   Epoch takeover_epoch_;
-  absl::node_hash_map<GrantKey, Resource> resources_;
+  SplitHashMap<GrantKey, Resource> resources_;
   ContentionTracker contention_;
   size_t shard_grant_limit_;
   size_t holder_grant_limit_ = 0;

@@ -70,23 +70,22 @@ bool RevocationSet::HasBlocked(const GrantKey& key) const {
 }
 
 CapabilityTable::Resource* RevocationSet::FindBlockedResource(const GrantKey& key) const {
-  const auto position = table_.resources_.find(key);
-  if (position == table_.resources_.end() || position->second.block_count == 0) return nullptr;
-  return &position->second;
+  CapabilityTable::Resource* const resource = table_.resources_.Find(key);
+  return resource == nullptr || resource->block_count == 0 ? nullptr : resource;
 }
 
 bool RevocationSet::RevokeConflicts(GrantKey key) {
-  const auto position = table_.resources_.find(key);
-  if (position == table_.resources_.end()) return false;
+  CapabilityTable::Resource* const resource = table_.resources_.Find(key);
+  if (resource == nullptr) return false;
   bool has_conflict = false;
-  for (auto& [instance_id, grant] : position->second.holders) {
+  for (auto& [instance_id, grant] : resource->holders) {
     if (!IsConflicting(grant)) continue;
     CapabilityTable::RevokeGrant(grant);
     has_conflict = true;
   }
   if (!has_conflict) return false;
   if (!HasBlocked(key)) {
-    ++position->second.block_count;
+    ++resource->block_count;
     blocked_keys_.push_back(key);
   }
   conflicting_keys_.push_back(std::move(key));
@@ -99,7 +98,7 @@ Task<> RevocationSet::WaitForReleases(std::vector<GrantKey> keys) {
   };
   for (const GrantKey& key : keys) {
     // This object's block keeps the resource in the table.
-    CapabilityTable::Resource& resource = table_.resources_.at(key);
+    CapabilityTable::Resource& resource = *table_.resources_.Find(key);
     while (std::ranges::any_of(resource.holders, is_pending)) co_await resource.changed.Wait();
   }
 }

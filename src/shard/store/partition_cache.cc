@@ -25,7 +25,7 @@ PartitionCache::PartitionCache(uint64_t budget_bytes)
 }
 
 PartitionCache::~PartitionCache() {
-  for (auto& [key, partition] : partitions_) {
+  for (auto& [key, partition] : partitions_.entries()) {
     partition.entries.clear_and_dispose(std::default_delete<Entry>());
   }
 }
@@ -158,9 +158,9 @@ PartitionCache::Entry* PartitionCache::GetNext(Entry& entry) {
 
 PartitionCache::Entry* PartitionCache::FindCoveringEntry(Partition partition,
                                                          std::string_view key) {
-  const auto cached = partitions_.find({partition.table, partition.owner});
-  if (cached == partitions_.end()) return nullptr;
-  EntrySet& entries = cached->second.entries;
+  CachedPartition* const cached = partitions_.Find({partition.table, partition.owner});
+  if (cached == nullptr) return nullptr;
+  EntrySet& entries = cached->entries;
   const auto next = entries.upper_bound(MakeSearchKey(key));
   if (next == entries.begin()) return nullptr;
   Entry& entry = *std::prev(next);
@@ -172,7 +172,7 @@ PartitionCache::Entry* PartitionCache::FindCoveringEntry(Partition partition,
 std::pair<PartitionCache::Entry&, bool> PartitionCache::InsertEntry(Partition partition,
                                                                     std::string_view key) {
   const PartitionKey partition_key{partition.table, partition.owner};
-  CachedPartition& cached = partitions_[partition_key];
+  CachedPartition& cached = partitions_.FindOrInsert(partition_key).second;
   cached.key = partition_key;
   const SearchKey search_key = MakeSearchKey(key);
   EntrySet::insert_commit_data insertion;
@@ -198,7 +198,7 @@ void PartitionCache::RemoveEntry(Entry& entry) {
   GetQueue(entry).size_bytes -= entry.charged_bytes;
   CachedPartition& partition = *entry.partition;
   partition.entries.erase_and_dispose(EntrySet::s_iterator_to(entry), std::default_delete<Entry>());
-  if (partition.entries.empty()) partitions_.erase(PartitionKey(partition.key));
+  if (partition.entries.empty()) partitions_.Erase(partition.key);
 }
 
 void PartitionCache::MarkUsed(Entry& entry) const {

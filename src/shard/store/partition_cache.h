@@ -9,11 +9,10 @@
 //    evicted only once the database has the write that it came from.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 
+#include "base/split_hash_map.h"
 #include "runtime/key_value_store.h"
 #include "shard/shard_store.h"
 
@@ -131,7 +130,7 @@ class PartitionCache {
   void UpdateCharge(Entry& entry);
   bool TryEvict(Entry& entry, uint64_t flushed_offset);
 
-  absl::node_hash_map<PartitionKey, CachedPartition> partitions_;
+  SplitHashMap<PartitionKey, CachedPartition> partitions_;
   // Absent keys have their own budget, so that deleted keys do not displace live ones.
   EvictionQueue present_;
   EvictionQueue absent_;
