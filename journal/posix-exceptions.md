@@ -58,3 +58,10 @@ a user opened), because the shard decides when the stream opens. POSIX allows th
 With a budget of 128 MiB, the metadata server reached 160 MiB after 200,000 creates and 269 MiB after 400,000.
 Each create leaves grants, and their limit was a fixed million per shard. With the limit derived from the
 budget, the peak stays at 136 MiB from 600,000 entries on.
+
+## Tools on CephFS
+
+`tar` on the second `ceph-fuse` client failed with "file changed as we read it" for directories, whose size
+is by default their recursive byte count. `client_dirsize_rbytes = false` cured that. With two SQLite
+writers, the final table lacked 200 of the 400 rows in both complete runs, and no call failed. The cause was
+not investigated; the mount options were not tuned for it.
