@@ -1,13 +1,18 @@
-// Makes mimalloc use transparent huge pages, which saves about a tenth of a busy server's CPU time
-// (journal/server-speed.md). MIMALLOC_LARGE_OS_PAGES=0 turns that off.
+// Tunes mimalloc with transparent huge pages and prefetching. Each saves about a tenth of a busy
+// process's CPU time (journal/server-speed.md). MIMALLOC_LARGE_OS_PAGES=0 turns huge pages off.
 #include <mimalloc.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
+#include <new>
 #include <span>
 #include <string_view>
 
 namespace {
+
+constexpr size_t kMaxPrefetchSize = 1024;
+constexpr size_t kCacheLineSize = 64;
 
 // Runs before mimalloc maps the first 32 MiB of the heap. Huge pages there cost about 10 MiB, which
 // is too much for hundreds of small storage nodes on one machine.
@@ -23,3 +28,21 @@ void ConfigureFirstHeapSegment(int argc, char** argv, char** /*environment*/) {
 }
 
 }  // namespace
+
+// mimalloc reuses a block long after it has left the CPU's cache. A new block still starts with the
+// address of the next free one of its size, so that one can be fetched ahead of its allocation.
+// Prefetching any other value is harmless.
+void* operator new(size_t size) {
+  void* const block = mi_new(size);
+  if (size > kMaxPrefetchSize) return block;
+  const char* next_block = nullptr;
+  std::memcpy(static_cast<void*>(&next_block), block, sizeof(next_block));
+  if (next_block == nullptr) return block;
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+    __builtin_prefetch(next_block + offset, /*rw=*/1);
+  }
+  return block;
+}
+
+void operator delete(void* block) noexcept { mi_free(block); }
+void operator delete(void* block, size_t /*size*/) noexcept { mi_free(block); }
