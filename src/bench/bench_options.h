@@ -22,13 +22,14 @@ struct BenchCase {
   uint32_t default_concurrency;
   uint64_t default_size_bytes = 0;
   bool has_single_directory = false;
+  bool has_temporary_names = true;
   bool is_each_write_synced = false;  // Otherwise `should_fsync` applies once, before close.
   bool is_read_phase_primary = false;
   std::string_view write_operation = "create to rename";  // What one latency sample covers.
   std::string_view read_operation = "open to close";
 };
 
-inline constexpr std::array<BenchCase, 6> kBenchCases = {{
+inline constexpr std::array<BenchCase, 7> kBenchCases = {{
     {.name = "main",
      .workload = Workload::kMainJob,
      .default_concurrency = 128,
@@ -43,6 +44,12 @@ inline constexpr std::array<BenchCase, 6> kBenchCases = {{
      .default_concurrency = 64,
      .default_size_bytes = 16 * kKiB,
      .has_single_directory = true},
+    {.name = "creates",
+     .workload = Workload::kSmallFiles,
+     .default_concurrency = 512,
+     .has_single_directory = true,
+     .has_temporary_names = false,
+     .write_operation = "create to close"},
     {.name = "small-reads",
      .workload = Workload::kSmallFiles,
      .default_concurrency = 256,

@@ -48,10 +48,12 @@ class Worker {
     file_size_ = options_.size_bytes;
     while (budget.ReserveWrite()) {
       const std::string path = GetFilePath(file_count_);
+      const std::string initial_path =
+          options_.bench_case.has_temporary_names ? path + ".tmp" : path;
       const TimePoint start_time = Clock::now();
-      CO_RETURN_IF_ERROR(co_await WriteFile(file_system, path + ".tmp", PlanFile(file_count_),
+      CO_RETURN_IF_ERROR(co_await WriteFile(file_system, initial_path, PlanFile(file_count_),
                                             kMaxWriteSize, options_.should_fsync));
-      CO_RETURN_IF_ERROR(co_await file_system.Rename(path + ".tmp", path));
+      if (initial_path != path) CO_RETURN_IF_ERROR(co_await file_system.Rename(initial_path, path));
       RecordOperation(phase, start_time, file_size_);
       phase.file_count = ++file_count_;
     }

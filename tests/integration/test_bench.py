@@ -98,6 +98,11 @@ def test_first_part_reports_the_sum_of_all_parts(shared_cluster: Cluster) -> Non
     assert_consumers_matched(reports[0])
 
 
+def test_creates(shared_cluster: Cluster) -> None:
+    options = ["--case=creates", "--clients=2", "--concurrency=4", "--seconds=0.5"]
+    assert_success(shared_cluster.run_json("bench", *options))
+
+
 @pytest.mark.parametrize("case", PHASED_CASES)
 def test_phased_case(
     shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount], case: str
