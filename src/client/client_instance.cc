@@ -89,8 +89,7 @@ Task<Status> ClientInstance::Shutdown() {
 }
 
 void ClientInstance::HandleRevocation(const pb::Revocation& revocation) {
-  if (revocation.capability() == pb::CAPABILITY_EXCLUSIVE_WRITE ||
-      revocation.capability() == pb::CAPABILITY_SHARED_WRITE) {
+  if (IsWriteCapability(revocation.capability())) {
     file_writer_.HandleRevocation(revocation);
   } else {
     cache_.HandleRevocation(revocation);

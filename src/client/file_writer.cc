@@ -13,11 +13,6 @@ const Counter kWrittenBytes("epochfs_client_written_bytes_total", "Bytes of succ
 const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
                                    "Writes that failed and were cancelled at their shard.");
 
-// Both write capabilities share one tombstone, whose sequence is the stream id.
-GrantKey MakeStreamKey(InodeId inode_id) {
-  return {.capability = pb::CAPABILITY_EXCLUSIVE_WRITE, .inode_id = inode_id};
-}
-
 }  // namespace
 
 Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,

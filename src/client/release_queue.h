@@ -7,21 +7,10 @@
 
 #include "base/ids.h"
 #include "proto/metadata.pb.h"
+#include "protocol/grant_key.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
-
-struct GrantKey {
-  pb::Capability capability;
-  InodeId inode_id;
-  std::string name;  // CAPABILITY_LOOKUP only.
-
-  bool operator==(const GrantKey&) const = default;
-  template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const GrantKey& key) {
-    return Hash::combine(std::move(hash), key.capability, key.inode_id, key.name);
-  }
-};
 
 struct GrantRelease {
   GrantKey key;
