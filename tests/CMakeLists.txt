@@ -2,11 +2,9 @@ find_package(GTest REQUIRED)
 
 # The simulated runtime and the fixtures that several test programs share.
 file(GLOB_RECURSE support_sources CONFIGURE_DEPENDS support/*.cc)
-if(support_sources)
 add_library(epochfs_test_support STATIC ${support_sources})
 target_include_directories(epochfs_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(epochfs_test_support PUBLIC epochfs_cli GTest::gmock)
-endif()
 
 # One program per module: tests/unit/<module>/*.cc becomes bin/<module>_test.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
@@ -38,8 +36,7 @@ endforeach()
 
 # The whole cluster under random faults.
 file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
-add_executable(simulation_test ${simulation_sources}
-  unit/namespace/namespace_fixture.cc unit/namespace/path_operation.cc)
+add_executable(simulation_test ${simulation_sources})
 target_link_libraries(simulation_test PRIVATE epochfs_test_support GTest::gmock_main)
 if(NOT EPOCHFS_SANITIZERS)
   target_link_libraries(simulation_test PRIVATE mimalloc)

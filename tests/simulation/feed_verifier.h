@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace epochfs {
 

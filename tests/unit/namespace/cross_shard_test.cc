@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/paths.h"
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace epochfs {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "protocol/packed_entries.h"
 #include "runtime/for_each.h"
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace epochfs {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "client/paths.h"
 #include "inspection/path_info.h"
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace epochfs {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "metadata/namespace/name_operations.h"
 #include "protocol/limits.h"
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace epochfs {
 namespace {

@@ -1,5 +1,5 @@
 // Random operations: sequential against a model, and concurrent with failovers.
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace epochfs {
 namespace {

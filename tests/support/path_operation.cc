@@ -1,4 +1,4 @@
-#include "unit/namespace/path_operation.h"
+#include "support/path_operation.h"
 
 #include <google/protobuf/text_format.h>
 

@@ -6,8 +6,8 @@
 #include "feed/feed_client.h"
 #include "inspection/fsck.h"
 #include "proto/feed_record.pb.h"
+#include "support/path_operation.h"
 #include "support/simulated_cluster.h"
-#include "unit/namespace/path_operation.h"
 
 namespace epochfs {
 

@@ -1,4 +1,4 @@
-#include "unit/namespace/namespace_fixture.h"
+#include "support/namespace_fixture.h"
 
 #include "client/paths.h"
 #include "feed/feed_consumer.h"
