@@ -6,8 +6,6 @@
 namespace epochfs::c_api {
 namespace {
 
-constexpr uint32_t kPermissionBits = 07777;
-
 enum class Symlink : uint8_t { kFollow, kNoFollow };
 
 // Resolves `path` and runs `operation` with its attributes.
@@ -112,7 +110,7 @@ int epochfs_lstat(epochfs_client* client, const char* path, epochfs_attributes* 
 
 int epochfs_chmod(epochfs_client* client, const char* path, uint32_t mode) {
   pb::AttributeChanges changes;
-  changes.set_mode(mode & kPermissionBits);
+  changes.set_mode(mode & ALLPERMS);
   return SetAttributes(client, path, changes);
 }
 
@@ -169,7 +167,7 @@ int epochfs_removexattr(epochfs_client* client, const char* path, const char* na
 int epochfs_mkdir(epochfs_client* client, const char* path, uint32_t mode) {
   return RunOnEntry(client, path, [&](const ParentAndName& entry) {
     return DiscardValue(client->core->MakeNode(client->caller, entry.parent, entry.name,
-                                               S_IFDIR | (mode & kPermissionBits)));
+                                               S_IFDIR | (mode & ALLPERMS)));
   });
 }
 

@@ -45,7 +45,7 @@ void DataCache::Prefetch(std::span<const pb::Extent> extents) {
 DataCache::BlockRanges DataCache::FindOrLoadBlocks(std::span<const pb::Extent> extents) {
   BlockRanges ranges;
   for (const pb::Extent& extent : extents) {
-    const uint64_t end_offset = extent.offset() + extent.length();
+    const uint64_t end_offset = GetEndOffset(extent);
     for (uint64_t offset = extent.offset(); offset < end_offset; offset += ranges.back().length) {
       const pb::Extent remainder = ClipExtent(extent, offset, end_offset);
       const std::shared_ptr<Block> block = FindOrLoadFirstBlock(remainder);

@@ -25,7 +25,7 @@ void FileLayout::AddCommittedExtents(const pb::InodeState& state) {
   for (const pb::Extent& extent : state.extents()) {
     InsertHole(committed_, offset, extent.offset());
     committed_.Insert(extent);
-    offset = extent.offset() + extent.length();
+    offset = GetEndOffset(extent);
   }
   InsertHole(committed_, offset, std::min(state.extents_end(), size));
 }
@@ -53,7 +53,7 @@ std::vector<pb::Extent> FileLayout::FindExtents(uint64_t offset, uint64_t length
 
 void FileLayout::AddWrite(const pb::Extent& extent, int64_t mtime_ns) {
   uncommitted_.extents.Insert(extent);
-  uncommitted_.end_offset = std::max(uncommitted_.end_offset, extent.offset() + extent.length());
+  uncommitted_.end_offset = std::max(uncommitted_.end_offset, GetEndOffset(extent));
   uncommitted_.byte_count += extent.length();
   uncommitted_.mtime_ns = mtime_ns;
 }

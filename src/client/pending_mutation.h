@@ -39,8 +39,6 @@ class PendingMutation {
     if (reply) ApplyResult(reply->message.header(), GetState(reply->message), reply->stamp);
     co_return reply;
   }
-  // The inode whose state the response had, or null.
-  const InodeReference& described_inode() const { return described_inode_; }
 
  private:
   template <typename Response>
@@ -61,7 +59,7 @@ class PendingMutation {
   ShardSession& session_;
   absl::InlinedVector<EntryName, 2> locked_names_;
   absl::InlinedVector<InodeReference, 2> changed_inodes_;
-  InodeReference described_inode_;
+  InodeReference described_inode_;  // The inode whose state the response had, or null.
 };
 
 }  // namespace epochfs

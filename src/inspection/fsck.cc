@@ -7,6 +7,7 @@
 #include "inspection/link_checker.h"
 #include "inspection/replica_verifier.h"
 #include "runtime/for_each.h"
+#include "stream/extent_map.h"
 
 namespace epochfs {
 namespace {
@@ -39,7 +40,7 @@ void InodeSummary::AddPage(const pb::InodeDump& page) {
       problems.push_back(
           fmt::format("the extent at offset={} is empty or overlaps another", extent.offset()));
     }
-    end_offset = extent.offset() + extent.length();
+    end_offset = GetEndOffset(extent);
     allocated_bytes += extent.length();
     pb::Extent& last_extent = last_extents[extent.segment_id()];
     if (extent.segment_offset() >= last_extent.segment_offset()) last_extent = extent;

@@ -20,7 +20,7 @@ std::vector<pb::Extent> SplitIntoReads(std::span<const pb::Extent> extents, uint
                                        uint64_t end_offset) {
   std::vector<pb::Extent> reads;
   for (const pb::Extent& extent : extents) {
-    const uint64_t limit = std::min(end_offset, extent.offset() + extent.length());
+    const uint64_t limit = std::min(end_offset, GetEndOffset(extent));
     for (uint64_t offset = std::max(begin_offset, extent.offset()); offset < limit;) {
       begin_offset = offset + std::min<uint64_t>(limit - offset, kMaxReadSize);
       reads.push_back(ClipExtent(extent, std::exchange(offset, begin_offset), begin_offset));

@@ -134,7 +134,7 @@ void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemLi
     if (server.is_up()) continue;
     problems.AddWarning(
         "metadata_server_down", fmt::format("metadata server {} is down", name),
-        fmt::format("{}; to give it up: `epochfs node remove {}`", DescribeStart(name), name));
+        fmt::format("{}; to remove it: `epochfs node remove {}`", DescribeStart(name), name));
   }
   for (const pb::ShardAssignment& shard : map.shards()) {
     const auto server = map.metadata_servers().find(shard.active().name());

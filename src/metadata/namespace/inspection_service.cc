@@ -4,6 +4,7 @@
 
 #include "metadata/files/extent_table.h"
 #include "metadata/namespace/directory_table.h"
+#include "stream/extent_map.h"
 
 namespace epochfs {
 namespace {
@@ -30,7 +31,7 @@ Result<pb::InodeDump> ReadDump(Transaction& transaction, const pb::StoredInode& 
   RETURN_IF_ERROR(VisitExtents(transaction, inode.content(), cursor, [&](const pb::Extent& extent) {
     *dump.add_extents() = extent;
     if (dump.extents_size() < kPageSize) return true;
-    dump.set_next_cursor(extent.offset() + extent.length());
+    dump.set_next_cursor(GetEndOffset(extent));
     return false;
   }));
   return dump;

@@ -31,10 +31,6 @@ pb::CreateRequest SingleShardFixture::MakeCreateRequest(const std::string& name,
   return request;
 }
 
-pb::RemoveRequest SingleShardFixture::MakeRemoveRequest(const std::string& name) {
-  return MakeEntryRequest<pb::RemoveRequest>(name);
-}
-
 pb::LookupRequest SingleShardFixture::MakeLookupRequest(const std::string& name) {
   return MakeEntryRequest<pb::LookupRequest>(name);
 }

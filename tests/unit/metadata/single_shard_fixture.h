@@ -38,7 +38,6 @@ class SingleShardFixture : public testing::Test {
   RawSession& AddPollingSession();
 
   static pb::CreateRequest MakeCreateRequest(const std::string& name, bool should_open_stream);
-  static pb::RemoveRequest MakeRemoveRequest(const std::string& name);
   static pb::LookupRequest MakeLookupRequest(const std::string& name);
   // Returns an empty commit, exempt from revocation, for the stream of a Create response.
   static pb::CommitStreamRequest MakeCommitRequest(const pb::EntryResponse& file);
