@@ -102,7 +102,7 @@ Task<Status> RunReplaceKeys(SystemRuntime& runtime, const ClusterArguments& argu
 Address GetReachableMetricsAddress(const NodeConfig& node) {
   const Address& address = node.metrics_address;
   if (!address.starts_with("0.0.0.0:")) return address;
-  return node.address.substr(0, node.address.rfind(':')) + address.substr(address.rfind(':'));
+  return ReplaceHost(address, GetHost(node.address));
 }
 
 Status RunPs(const ClusterArguments& arguments) {

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/size.h"
+#include "cli/output.h"
 #include "cli/version.h"
 #include "config/cluster_config.h"
 
@@ -69,11 +70,6 @@ CLI::Option* BindVariable(CLI::App& app, const std::string& name, Number* variab
 template <typename Number>
 CLI::Option* BindVariable(CLI::App& app, const std::string& name, std::optional<Number>* variable) {
   return AddParsedOption(app, name, variable, ParseNumber<Number>)->type_name("NUMBER");
-}
-
-Status FlushStandardOutput() {
-  if (std::fflush(stdout) != 0) return MakeSystemError(errno, "write to standard output");
-  return {};
 }
 
 }  // namespace

@@ -28,4 +28,9 @@ void PrintTable(const Table& rows) {
   }
 }
 
+Status FlushStandardOutput() {
+  if (std::fflush(stdout) != 0) return MakeSystemError(errno, "write to standard output");
+  return {};
+}
+
 }  // namespace epochfs

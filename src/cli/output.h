@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+
 namespace epochfs {
 
 // Bytes that are not UTF-8 become U+FFFD.
@@ -13,5 +15,7 @@ void PrintJson(const nlohmann::ordered_json& value);
 // The first row is the header. Control characters are printed as '?'.
 using Table = std::vector<std::vector<std::string>>;
 void PrintTable(const Table& rows);
+
+Status FlushStandardOutput();
 
 }  // namespace epochfs

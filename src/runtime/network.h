@@ -15,6 +15,13 @@ namespace epochfs {
 // "host:port". The host is an IPv4 address or a name.
 using Address = std::string;
 
+inline std::string GetHost(const Address& address) { return address.substr(0, address.rfind(':')); }
+
+// Returns `host` with the port of `address`.
+inline Address ReplaceHost(const Address& address, const std::string& host) {
+  return host + address.substr(address.rfind(':'));
+}
+
 // Destroying a connection closes it; its pending tasks must be cancelled first.
 // At most one task reads and one task writes at a time.
 class Connection {

@@ -38,7 +38,7 @@ std::string DrainMemoryBio(BIO* bio) {
 std::string FormatAlternativeNames(const std::vector<Address>& addresses) {
   std::set<std::string> names;
   for (const Address& address : addresses) {
-    const std::string host = address.substr(0, address.rfind(':'));
+    const std::string host = GetHost(address);
     in_addr ip_address{};
     names.insert((inet_pton(AF_INET, host.c_str(), &ip_address) == 1 ? "IP:" : "DNS:") + host);
   }

@@ -194,7 +194,7 @@ Task<Status> RunTop(AdminConnection& connection, const TopArguments& arguments) 
     CO_ASSIGN_OR_RETURN(const Json report, co_await BuildReport(connection, sampler));
     arguments.is_json ? fmt::print("{}\n", report.dump())
                       : PrintReport(report, arguments.row_count);
-    if (std::fflush(stdout) != 0) co_return MakeSystemError(errno, "write to standard output");
+    CO_RETURN_IF_ERROR(FlushStandardOutput());
   }
   co_return {};
 }

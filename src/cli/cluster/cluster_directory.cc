@@ -131,8 +131,7 @@ Result<ClusterConfig> AddLocalStorageNode(const std::string& directory,
                                           std::optional<uint64_t> quota_bytes) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterDirectory(directory));
-  const Address& address = config.nodes.front().address;
-  HostLayout host = MakeLocalHostLayout(config, address.substr(0, address.rfind(':')));
+  HostLayout host = MakeLocalHostLayout(config, GetHost(config.nodes.front().address));
   for (const NodeConfig& node : config.nodes) {
     if (!node.host.empty()) {
       return MakeError(ErrorCode::kInvalidArgument,

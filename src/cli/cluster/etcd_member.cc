@@ -55,8 +55,7 @@ struct InitialCluster {
 std::string FormatUrl(const Address& address) { return "https://" + address; }
 
 Address GetPeerListenAddress(const NodeConfig& node) {
-  return node.listen_address.substr(0, node.listen_address.rfind(':')) +
-         node.peer_address.substr(node.peer_address.rfind(':'));
+  return ReplaceHost(node.peer_address, GetHost(node.listen_address));
 }
 
 std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes) {
