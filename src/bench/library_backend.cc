@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/host_name.h"
 #include "bench/event_loop_thread.h"
 #include "bench/library_file_system.h"
+#include "client/process_options.h"
 #include "runtime/for_each.h"
 
 namespace epochfs::bench {
@@ -73,7 +73,7 @@ class LibraryBackend final : public Backend {
   }
 
   Task<Status> Start(const ClusterAccess& access) {
-    ClientOptions options{.map_addresses = access.map_addresses, .host_name = GetHostName()};
+    ClientOptions options = MakeProcessClientOptions(access.map_addresses);
     options.data_cache_bytes = std::clamp(kTotalDataCacheBytes / client_count_, kMinDataCacheBytes,
                                           options.data_cache_bytes);
     std::vector<Task<Status>> starts;

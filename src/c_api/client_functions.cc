@@ -1,15 +1,12 @@
 // The C API's functions on a client as a whole.
 #include <unistd.h>
 
-#include "base/host_name.h"
 #include "c_api/client_handle.h"
+#include "client/process_options.h"
 #include "config/cluster_config.h"
 
 namespace epochfs::c_api {
 namespace {
-
-// After it, the client ends like a crashed one, which loses no acknowledged write.
-constexpr Duration kStopTimeout = 20s;
 
 Credentials GetProcessCredentials() {
   Credentials credentials;
@@ -32,10 +29,7 @@ int epochfs_connect(const char* config_path, epochfs_client** client) {
   handle->caller = GetProcessCredentials();
   const Status status = handle->executor.Run([&]() -> Task<Status> {
     auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
-    auto core = std::make_unique<Client>(
-        *pool, ClientOptions{.map_addresses = access->map_addresses,
-                             .host_name = GetHostName(),
-                             .process_id = static_cast<uint32_t>(getpid())});
+    auto core = std::make_unique<Client>(*pool, MakeProcessClientOptions(access->map_addresses));
     CO_RETURN_IF_ERROR(co_await core->Start());
     handle->pool = std::move(pool);
     handle->core = std::move(core);
@@ -49,7 +43,7 @@ void epochfs_disconnect(epochfs_client* client) {
   const std::unique_ptr<epochfs_client> handle(client);
   const Status status = client->executor.Run([&]() -> Task<Status> {
     co_await client->executor.JoinStartedTasks();
-    co_await RunUntil(client->core->Stop(), client->executor.runtime().Sleep(kStopTimeout));
+    co_await RunUntil(client->core->Stop(), client->executor.runtime().Sleep(kClientStopTimeout));
     client->core.reset();
     client->pool.reset();
     co_return {};

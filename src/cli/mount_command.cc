@@ -6,10 +6,10 @@
 #include <csignal>
 #include <filesystem>
 
-#include "base/host_name.h"
 #include "base/size.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "client/process_options.h"
 #include "config/cluster_config.h"
 #include "fuse/mount.h"
 #include "runtime/metrics_server.h"
@@ -18,7 +18,6 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kStartTimeout = 60s;
-constexpr Duration kStopTimeout = 20s;
 // mount(8) and systemd interpret these options, and pass them on too.
 constexpr auto kFstabOptions = std::to_array<std::string_view>(
     {"_netdev", "auto", "defaults", "noauto", "nofail", "relatime", "user", "users"});
@@ -73,11 +72,10 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
     CO_RETURN_IF_ERROR(metrics_server.Listen(arguments.metrics_address));
   }
   ConnectionPool pool(runtime, access.keyring);
-  Client client(pool, {.map_addresses = access.map_addresses,
-                       .host_name = GetHostName(),
-                       .process_id = static_cast<uint32_t>(getpid()),
-                       .mount_point = arguments.mount_point,
-                       .data_cache_bytes = arguments.cache_size});
+  ClientOptions options = MakeProcessClientOptions(access.map_addresses);
+  options.mount_point = arguments.mount_point;
+  options.data_cache_bytes = arguments.cache_size;
+  Client client(pool, std::move(options));
   const std::optional<Status> started =
       co_await runtime.RunWithTimeout(client.Start(), kStartTimeout);
   if (!started) {
@@ -104,9 +102,9 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
                                              .on_mounted = on_mounted},
                                             terminated.Wait());
   scope.Cancel();
-  if (!co_await RunUntil(client.Stop(), runtime.Sleep(kStopTimeout))) {
+  if (!co_await RunUntil(client.Stop(), runtime.Sleep(kClientStopTimeout))) {
     LOG(kWarning, "the sessions did not close within {} s; their leases will expire",
-        ToSeconds(kStopTimeout));
+        ToSeconds(kClientStopTimeout));
   }
   co_return status;
 }

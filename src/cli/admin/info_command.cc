@@ -5,10 +5,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/host_name.h"
 #include "cli/admin/admin_connection.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "client/process_options.h"
 #include "inspection/path_info.h"
 
 namespace epochfs {
@@ -70,9 +70,7 @@ void PrintInfoAsText(const PathInfo& info) {
 
 Task<Status> RunInfo(AdminConnection& connection, const InfoArguments& arguments) {
   ConnectionPool& pool = connection.rpc().pool();
-  Client client(pool, {.map_addresses = connection.map_service().addresses(),
-                       .host_name = GetHostName(),
-                       .process_id = static_cast<uint32_t>(getpid())});
+  Client client(pool, MakeProcessClientOptions(connection.map_service().addresses()));
   CO_RETURN_IF_ERROR(co_await client.Start());
   const Result<PathInfo> info = co_await GetPathInfo(client, arguments.path);
   co_await client.Stop();

@@ -1,0 +1,22 @@
+// What the programs that run a Client in a real process have in common.
+#pragma once
+
+#include <unistd.h>
+
+#include "base/host_name.h"
+#include "client/client_types.h"
+
+namespace epochfs {
+
+// The timeout for Client::Stop. After it, the client ends like a crashed one, which loses no
+// acknowledged write.
+inline constexpr Duration kClientStopTimeout = 20s;
+
+// Returns the default options, with the host name and process id that `client list` shows.
+inline ClientOptions MakeProcessClientOptions(std::vector<Address> map_addresses) {
+  return {.map_addresses = std::move(map_addresses),
+          .host_name = GetHostName(),
+          .process_id = static_cast<uint32_t>(getpid())};
+}
+
+}  // namespace epochfs
