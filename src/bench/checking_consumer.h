@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "bench/event_loop_thread.h"
 #include "bench/feed_checker.h"
+#include "bench/worker_loop.h"
 #include "config/cluster_config.h"
 #include "feed/feed_consumer.h"
 
@@ -28,7 +28,7 @@ class CheckingConsumer {
   Task<> AcknowledgePeriodically(FeedConsumer& consumer);
   Task<Status> WaitForEndOfFeed();
 
-  EventLoopThread loop_;  // The other members belong to its thread.
+  WorkerLoop loop_;  // The other members belong to its thread.
   std::string name_;
   FeedChecker checker_;
   ConsumerResult result_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "bench/event_loop_thread.h"
 #include "bench/library_file_system.h"
+#include "bench/worker_loop.h"
 #include "client/process_options.h"
 #include "runtime/for_each.h"
 
@@ -58,7 +58,7 @@ class ClientGroup {
   }
 
  private:
-  EventLoopThread loop_;
+  WorkerLoop loop_;
   std::optional<ConnectionPool> pool_;
   std::deque<Client> clients_;
   std::vector<std::unique_ptr<FileSystem>> file_systems_;

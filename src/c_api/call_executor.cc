@@ -28,36 +28,27 @@ CallExecutor::CallExecutor() {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  runtime_ = SystemRuntime::Create();
-  thread_ = std::jthread([this] { runtime_->Run(stop_requested_.Wait()); });
+  loop_ = std::make_unique<EventLoopThread>();
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
-CallExecutor::~CallExecutor() {
-  runtime_->Post([this] { stop_requested_.Set(); });
-}
-
 Status CallExecutor::Run(const std::function<Task<Status>()>& function) {
-  if (std::this_thread::get_id() == thread_.get_id()) {
+  if (loop_->IsCurrentThread()) {
     return MakeError(ErrorCode::kDeadlock, "a completion callback called a blocking function");
   }
   std::promise<Status> promise;
   std::future<Status> future = promise.get_future();
-  runtime_->Post([this, &function, promise = std::move(promise)]() mutable {
-    tasks_.Spawn([&function, promise = std::move(promise)]() mutable -> Task<> {
-      promise.set_value(co_await function());
-    });
+  loop_->SpawnTask([&function, promise = std::move(promise)]() mutable -> Task<> {
+    promise.set_value(co_await function());
   });
   return future.get();
 }
 
 void CallExecutor::Start(std::move_only_function<Task<>()> function) {
   ++started_task_count_;
-  runtime_->Post([this, function = std::move(function)]() mutable {
-    tasks_.Spawn([this, function = std::move(function)]() mutable -> Task<> {
-      co_await function();
-      if (--started_task_count_ == 0) started_task_ended_.NotifyAll();
-    });
+  loop_->SpawnTask([this, function = std::move(function)]() mutable -> Task<> {
+    co_await function();
+    if (--started_task_count_ == 0) started_task_ended_.NotifyAll();
   });
 }
 

@@ -4,11 +4,9 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <thread>
 
 #include "base/result.h"
-#include "runtime/system_runtime.h"
-#include "runtime/task_scope.h"
+#include "runtime/system/event_loop_thread.h"
 
 namespace epochfs::c_api {
 
@@ -24,9 +22,8 @@ inline int64_t ToReturnValue(const Result<uint64_t>& result) {
 class CallExecutor {
  public:
   CallExecutor();
-  ~CallExecutor();
 
-  SystemRuntime& runtime() const { return *runtime_; }
+  SystemRuntime& runtime() const { return loop_->runtime(); }
 
   // Blocks until the task of `function` ends. Fails with kDeadlock on the event loop thread.
   Status Run(const std::function<Task<Status>()>& function);
@@ -47,12 +44,9 @@ class CallExecutor {
   Task<> JoinStartedTasks();
 
  private:
-  std::unique_ptr<SystemRuntime> runtime_;
-  Event stop_requested_;
   std::atomic<size_t> started_task_count_ = 0;
   Condition started_task_ended_;
-  TaskScope tasks_;
-  std::jthread thread_;
+  std::unique_ptr<EventLoopThread> loop_;
 };
 
 }  // namespace epochfs::c_api
