@@ -7,6 +7,7 @@
 
 #include "base/size.h"
 #include "feed/feed_tables.h"
+#include "map/health_problem.h"
 
 namespace epochfs {
 namespace {
@@ -178,14 +179,14 @@ void FeedService::AddProblems(pb::ShardReport& report) const {
   const ClusterMap& map = shard_.map();
   if (archive_bytes < GetFeedPoolCapacity(map) / kWarningCapacityDivisor / map.shard_count())
     return;
-  pb::HealthProblem& problem = *report.add_problems();
-  problem.set_code("consumer_lagging");
-  problem.set_message(fmt::format("feed consumer {} is {} records behind on shard {} and holds {}",
-                                  cursor.consumer_name(),
-                                  shard_.feed_buffer.last_record() - cursor.acknowledged_record(),
-                                  shard_.shard_id, FormatSize(archive_bytes)));
-  problem.set_resolution(fmt::format("resume the consumer, or run `epochfs feed deregister {}`",
-                                     cursor.consumer_name()));
+  *report.add_problems() = MakeHealthWarning(
+      "consumer_lagging",
+      fmt::format("feed consumer {} is {} records behind on shard {} and holds {}",
+                  cursor.consumer_name(),
+                  shard_.feed_buffer.last_record() - cursor.acknowledged_record(), shard_.shard_id,
+                  FormatSize(archive_bytes)),
+      fmt::format("resume the consumer, or run `epochfs feed deregister {}`",
+                  cursor.consumer_name()));
 }
 
 }  // namespace epochfs

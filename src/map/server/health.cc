@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/size.h"
+#include "map/health_problem.h"
 
 namespace epochfs {
 namespace {
@@ -12,10 +13,7 @@ constexpr double kNearlyFullRatio = 0.75;
 class ProblemList {
  public:
   void AddWarning(const char* code, std::string message, std::string resolution) {
-    pb::HealthProblem& problem = problems_.emplace_back();
-    problem.set_code(code);
-    problem.set_message(std::move(message));
-    problem.set_resolution(std::move(resolution));
+    Add(MakeHealthWarning(code, std::move(message), std::move(resolution)));
   }
   void AddError(const char* code, std::string message, std::string resolution) {
     AddWarning(code, std::move(message), std::move(resolution));

@@ -1,5 +1,6 @@
 #include "map/server/peer_monitor.h"
 
+#include "map/health_problem.h"
 #include "map/map_methods.h"
 #include "map/server/health.h"
 
@@ -10,12 +11,10 @@ constexpr Duration kProbeInterval = 2s;
 constexpr Duration kShortProbeTimeout = 500ms;
 
 pb::HealthProblem DescribeDownPeer(const MonitoredPeer& peer) {
-  pb::HealthProblem problem;
-  problem.set_code(peer.is_etcd_member ? "etcd_member_down" : "map_server_down");
-  problem.set_message(
-      fmt::format("{} {} is down", peer.is_etcd_member ? "etcd member" : "map server", peer.name));
-  problem.set_resolution(DescribeStart(peer.name));
-  return problem;
+  return MakeHealthWarning(
+      peer.is_etcd_member ? "etcd_member_down" : "map_server_down",
+      fmt::format("{} {} is down", peer.is_etcd_member ? "etcd member" : "map server", peer.name),
+      DescribeStart(peer.name));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "metadata/sessions/evictor.h"
 
 #include "base/metrics.h"
+#include "map/health_problem.h"
 #include "runtime/backoff.h"
 
 namespace epochfs {
@@ -25,13 +26,12 @@ void Evictor::AddProblems(pb::ShardReport& report) const {
   const TimePoint now = shard_.runtime.GetTime();
   for (const auto& [instance_id, start_time] : start_times_) {
     if (now - start_time < kStalledEvictionAge) continue;
-    pb::HealthProblem& problem = *report.add_problems();
-    problem.set_code("eviction_stalled");
-    problem.set_message(
+    *report.add_problems() = MakeHealthWarning(
+        "eviction_stalled",
         fmt::format("shard {} cannot recover the files that evicted client {} was writing; access "
                     "to them waits",
-                    shard_.shard_id, instance_id));
-    problem.set_resolution("start the storage nodes that `epochfs status` shows as down");
+                    shard_.shard_id, instance_id),
+        "start the storage nodes that `epochfs status` shows as down");
     return;
   }
 }

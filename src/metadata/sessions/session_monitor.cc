@@ -1,5 +1,7 @@
 #include "metadata/sessions/session_monitor.h"
 
+#include "map/health_problem.h"
+
 namespace epochfs {
 namespace {
 
@@ -52,13 +54,12 @@ void SessionMonitor::AddProblems(pb::ShardReport& report) const {
       if (!session->is_evicted && is_affected(*session)) instance_ids.push_back(instance_id);
     }
     if (instance_ids.empty()) return;
-    pb::HealthProblem& problem = *report.add_problems();
-    problem.set_code(code);
-    problem.set_message(fmt::format(
-        "shard {}: client {}{} {}", shard_.shard_id, instance_ids.front(),
-        instance_ids.size() > 1 ? fmt::format(" (and {} more)", instance_ids.size() - 1) : "",
-        description));
-    problem.set_resolution(
+    *report.add_problems() = MakeHealthWarning(
+        code,
+        fmt::format(
+            "shard {}: client {}{} {}", shard_.shard_id, instance_ids.front(),
+            instance_ids.size() > 1 ? fmt::format(" (and {} more)", instance_ids.size() - 1) : "",
+            description),
         fmt::format("{}, or run `epochfs client evict {}`", advice, instance_ids.front()));
   };
   add_problem(HasHeldGrants, "grants_held",

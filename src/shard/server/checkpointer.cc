@@ -1,5 +1,6 @@
 #include "shard/server/checkpointer.h"
 
+#include "map/health_problem.h"
 #include "runtime/backoff.h"
 #include "shard/replica/checkpoint_upload.h"
 
@@ -57,11 +58,11 @@ Task<> Checkpointer::Run() {
 
 void Checkpointer::ReportProblems(pb::ShardReport& report) const {
   if (last_status_) return;
-  pb::HealthProblem& problem = *report.add_problems();
-  problem.set_code("checkpoint_failed");
-  problem.set_message(fmt::format("shard {} cannot write a checkpoint, so its journal grows: {}",
-                                  shard_.writer.shard_id, last_status_.error().message));
-  problem.set_resolution("delete files, or add storage: `epochfs node add`");
+  *report.add_problems() =
+      MakeHealthWarning("checkpoint_failed",
+                        fmt::format("shard {} cannot write a checkpoint, so its journal grows: {}",
+                                    shard_.writer.shard_id, last_status_.error().message),
+                        "delete files, or add storage: `epochfs node add`");
 }
 
 uint64_t Checkpointer::GetIntervalBytes() {
