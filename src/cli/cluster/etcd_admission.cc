@@ -1,0 +1,264 @@
+#include "cli/cluster/etcd_admission.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/metrics.h"
+#include "map/server/etcd_store.h"
+#include "runtime/backoff.h"
+#include "runtime/http_client.h"
+#include "runtime/metrics_server.h"
+
+namespace epochfs {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* kNoDataMetricName = "epochfs_etcd_member_has_no_data";
+constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kMembershipChangeTimeout = 10s;
+// etcd refuses to join if the membership changes between its addition and its start, so members
+// join one at a time. This key names the latest one to begin, as "<previous id> <peer URL>".
+constexpr const char* kJoinLockKey = "member-join-lock";
+// Limits the wait for a lock holder that has failed.
+constexpr Duration kJoinLockTimeout = 20s;
+constexpr Duration kMaxWaitForFollowers = 5s;
+// A member that does not answer yet may be starting with data, which forbids a bootstrap.
+constexpr Duration kMaxWaitForMinority = 10s;
+
+struct Member {
+  uint64_t id = 0;
+  std::string peer_url;
+  bool is_joining = false;  // Added to a running cluster, and not started yet.
+  bool has_run = false;
+};
+
+// The answer of another member.
+struct PeerState {
+  const NodeConfig* node;
+  bool has_no_data = false;
+  std::vector<Member> members;  // Empty unless its etcd is running.
+};
+
+// The peer endpoint encodes an id as a number, and the gateway, whose ids are not needed, as "ID".
+std::vector<Member> ParseMembers(const Json& list) {
+  std::vector<Member> members;
+  try {
+    for (const Json& item : list) {
+      members.push_back({.id = item.value("id", uint64_t{0}),
+                         .peer_url = item.at("peerURLs").at(0),
+                         .is_joining = !item.contains("name"),
+                         .has_run = item.contains("clientURLs")});
+    }
+  } catch (const Json::exception&) {
+    members.clear();
+  }
+  return members;
+}
+
+Json ParseJson(const std::string& text) {
+  return Json::parse(text, /*cb=*/nullptr, /*allow_exceptions=*/false);
+}
+
+// Decides how a member without data enters the cluster.
+class MemberAdmission {
+ public:
+  explicit MemberAdmission(const EtcdMemberContext& context)
+      : runtime_(context.runtime),
+        network_(context.network),
+        etcd_nodes_(context.etcd_nodes),
+        node_(context.node) {}
+
+  Task<bool> HasQuorumWithoutMember() {
+    std::vector<PeerState> peers = co_await QueryPeers();
+    std::erase_if(peers, [](const PeerState& peer) { return peer.members.empty(); });
+    if (peers.size() <= etcd_nodes_.size() / 2) co_return false;  // A read would only time out.
+    std::vector<Task<Result<std::string>>> reads;
+    reads.reserve(peers.size());
+    for (const PeerState& peer : peers) {
+      reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
+    }
+    co_return std::ranges::any_of(co_await WaitForAll(std::move(reads)),
+                                  [](const auto& read) { return read.has_value(); });
+  }
+
+  Task<Result<InitialCluster>> Run() {
+    Gauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.").Set(1);
+    MetricsServer announcement(runtime_, network_);
+    CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
+    LOG(kInfo, "{} has no data; waiting for a quorum of the etcd members", node_.name);
+    Backoff backoff(runtime_, 20ms, 200ms);
+    // A restarting member lists an old membership until it has replayed its log, so a bootstrap
+    // needs two consecutive rounds of answers that allow it.
+    bool was_bootstrap_allowed = false;
+    while (true) {
+      const std::vector<PeerState> peers = co_await QueryPeers();
+      const bool is_bootstrap_allowed = IsBootstrapAllowed(peers);
+      if (is_bootstrap_allowed && was_bootstrap_allowed) {
+        co_return InitialCluster{"new", ListPeerUrls(etcd_nodes_)};
+      }
+      was_bootstrap_allowed = is_bootstrap_allowed;
+      for (const PeerState& peer : peers) {
+        if (!IsReplacementRequired(peer)) continue;
+        const Result<InitialCluster> joined = co_await ReplaceMember(peer.node);
+        if (joined) co_return joined;
+        if (joined.error().code == ErrorCode::kBusy) break;
+        LOG(kWarning, "replacement through {} failed: {}", peer.node->name, joined.error().message);
+      }
+      co_await backoff.Wait();
+    }
+  }
+
+ private:
+  // Sends a POST with `body`, or a GET without one. Any status but 200 is kUnavailable.
+  Task<Result<std::string>> SendRequest(Address address, std::string target,
+                                        std::string body = "") {
+    HttpClient client(runtime_, network_);
+    CO_ASSIGN_OR_RETURN(
+        HttpResponse response,
+        co_await client.Send(address, {body.empty() ? "GET" : "POST", target, body},
+                             body.empty() ? kQueryTimeout : kMembershipChangeTimeout));
+    if (response.status_code == HttpResponse::kOk) co_return std::move(response.body);
+    co_return MakeError(ErrorCode::kUnavailable, "{} returned status={}: {:.200}", target,
+                        response.status_code, response.body);
+  }
+
+  Task<PeerState> QueryPeer(const NodeConfig* node) {
+    const Result<std::string> members = co_await SendRequest(node->peer_address, "/members");
+    if (members) co_return {.node = node, .members = ParseMembers(ParseJson(*members))};
+    if (members.error().code != ErrorCode::kUnavailable) co_return {.node = node};
+    const Result<std::string> metrics = co_await SendRequest(node->peer_address, "/metrics");
+    co_return {.node = node, .has_no_data = metrics && metrics->contains(kNoDataMetricName)};
+  }
+
+  Task<std::vector<PeerState>> QueryPeers() {
+    std::vector<Task<PeerState>> queries;
+    for (const NodeConfig& node : etcd_nodes_) {
+      if (node.name != node_.name) queries.push_back(QueryPeer(&node));
+    }
+    return WaitForAll(std::move(queries));
+  }
+
+  const Member* FindOwnMember(const PeerState& peer) const {
+    const auto member = std::ranges::find(peer.members, peer_url_, &Member::peer_url);
+    return member == peer.members.end() ? nullptr : &*member;
+  }
+
+  bool IsReplacementRequired(const PeerState& peer) const {
+    const Member* const member = FindOwnMember(peer);
+    return !peer.members.empty() && (member == nullptr || member->has_run || member->is_joining);
+  }
+
+  bool IsBootstrapAllowed(const std::vector<PeerState>& peers) const {
+    bool has_bootstrap_begun = false;
+    for (const PeerState& peer : peers) {
+      if (IsReplacementRequired(peer)) return false;
+      has_bootstrap_begun |= !peer.members.empty();
+    }
+    const size_t no_data_count = 1 + std::ranges::count(peers, true, &PeerState::has_no_data);
+    return has_bootstrap_begun || no_data_count == etcd_nodes_.size() ||
+           (no_data_count > etcd_nodes_.size() / 2 && runtime_.GetTime() > minority_deadline_);
+  }
+
+  // Returns the state of `node` as of the acquisition. Fails with kBusy while another member joins.
+  Task<Result<PeerState>> AcquireJoinLock(const NodeConfig* node) {
+    const auto store = CreateEtcdStore(runtime_, network_, {node->address});
+    const std::string key = kJoinLockKey;
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store->ReadRange({key, key + '\0'}, kMembershipChangeTimeout));
+    const ConsensusStore::Entry lock = entries.empty() ? ConsensusStore::Entry() : entries.front();
+    const PeerState peer = co_await QueryPeer(node);  // At least as new as the linearizable read.
+    if (peer.members.empty()) co_return MakeError(ErrorCode::kUnavailable, "no member list");
+    if (std::exchange(lock_revision_, lock.revision) != lock.revision) {
+      lock_deadline_ = runtime_.GetTime() + kJoinLockTimeout;
+    }
+    const auto [previous_id, holder_url] =
+        std::pair<std::string, std::string>(absl::StrSplit(lock.value, ' '));
+    const bool has_holder_joined = std::ranges::any_of(peer.members, [&](const Member& member) {
+      return member.peer_url == holder_url && member.has_run &&
+             std::to_string(member.id) != previous_id;
+    });
+    if (!has_holder_joined && holder_url != peer_url_ && runtime_.GetTime() < lock_deadline_) {
+      co_return MakeError(ErrorCode::kBusy, "{} is joining", holder_url);
+    }
+    const Member* const member = FindOwnMember(peer);
+    const std::string value = fmt::format("{} {}", member == nullptr ? 0 : member->id, peer_url_);
+    CO_RETURN_IF_ERROR(co_await store->Commit(
+        {.guard_key = key, .guard_revision = lock.revision, .puts = {{key, value}}}));
+    co_return peer;
+  }
+
+  // etcd compares its initial cluster with the list of any one member, which may be a follower.
+  Task<> WaitForFollowers(const InitialCluster& cluster) {
+    const auto is_behind = [&](const PeerState& peer) {
+      const Member* const member = FindOwnMember(peer);
+      return !peer.members.empty() && (member == nullptr || !member->is_joining ||
+                                       peer.members.size() != cluster.peer_urls.size());
+    };
+    const TimePoint deadline = runtime_.GetTime() + kMaxWaitForFollowers;
+    Backoff backoff(runtime_, 20ms, 200ms);
+    while (runtime_.GetTime() < deadline && std::ranges::any_of(co_await QueryPeers(), is_behind)) {
+      co_await backoff.Wait();
+    }
+  }
+
+  Task<Result<InitialCluster>> ReplaceMember(const NodeConfig* node) {
+    CO_ASSIGN_OR_RETURN(const PeerState peer, co_await AcquireJoinLock(node));
+    if (const Member* const member = FindOwnMember(peer)) {
+      const Json removal = {{"ID", std::to_string(member->id)}};
+      CO_RETURN_IF_ERROR(
+          co_await SendRequest(peer.node->address, "/v3/cluster/member/remove", removal.dump()));
+      LOG(kInfo, "removed the previous etcd member_id={:x}", member->id);
+    }
+    const Json addition = {{"peerURLs", Json::array({peer_url_})}};
+    CO_ASSIGN_OR_RETURN(
+        const std::string body,
+        co_await SendRequest(peer.node->address, "/v3/cluster/member/add", addition.dump()));
+    const Json response = ParseJson(body);
+    if (!response.contains("members")) {
+      co_return MakeError(ErrorCode::kCorrupt, "malformed response to member/add: {:.200}", body);
+    }
+    InitialCluster cluster{.state = "existing"};
+    for (const Member& member : ParseMembers(response["members"])) {
+      cluster.peer_urls.push_back(member.peer_url);
+    }
+    co_await WaitForFollowers(cluster);
+    co_return cluster;
+  }
+
+  Runtime& runtime_;
+  Network& network_;
+  const std::vector<NodeConfig>& etcd_nodes_;
+  const NodeConfig& node_;
+  const std::string peer_url_ = FormatEtcdUrl(node_.peer_address);
+  const TimePoint minority_deadline_ = runtime_.GetTime() + kMaxWaitForMinority;
+  int64_t lock_revision_ = 0;
+  TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
+};
+
+}  // namespace
+
+std::string FormatEtcdUrl(const Address& address) { return "https://" + address; }
+
+Address GetPeerListenAddress(const NodeConfig& node) {
+  return ReplaceHost(node.peer_address, GetHost(node.listen_address));
+}
+
+std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes) {
+  std::vector<std::string> peer_urls;
+  peer_urls.reserve(etcd_nodes.size());
+  for (const NodeConfig& node : etcd_nodes) peer_urls.push_back(FormatEtcdUrl(node.peer_address));
+  return peer_urls;
+}
+
+Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context) {
+  co_return co_await MemberAdmission(context).HasQuorumWithoutMember();
+}
+
+Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context) {
+  co_return co_await MemberAdmission(context).Run();
+}
+
+}  // namespace epochfs

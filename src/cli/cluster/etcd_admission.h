@@ -1,0 +1,44 @@
+// Decides how an etcd member enters its cluster.
+//
+// A Raft member that has lost its disk must not return under its old id, because it has forgotten
+// its votes and log. A member without data therefore first asks the others:
+//  - If they have seen it run, it removes its old id and joins under a new one. That needs a
+//    quorum.
+//  - If they have never seen it run, or if a majority of all members has no data either, it takes
+//    part in the bootstrap of a new etcd cluster.
+//  - Otherwise it waits, and tells the others on its peer address that it has no data.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+struct EtcdMemberContext {
+  Runtime& runtime;
+  Network& network;  // Authenticates to the other members.
+  const std::vector<NodeConfig>& etcd_nodes;
+  const NodeConfig& node;  // This member, whose etcd is not running.
+};
+
+// The flags that etcd reads only when it has no data.
+struct InitialCluster {
+  std::string_view state;  // "new" or "existing".
+  std::vector<std::string> peer_urls;
+};
+
+std::string FormatEtcdUrl(const Address& address);
+Address GetPeerListenAddress(const NodeConfig& node);
+std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes);
+
+// Returns whether a linearizable read succeeds on another member.
+Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context);
+
+// Waits until the member may start without data.
+Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);
+
+}  // namespace epochfs
