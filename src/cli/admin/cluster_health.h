@@ -1,15 +1,18 @@
+// Interprets the problems that the map service reports.
 #pragma once
 
-#include <algorithm>
+#include <optional>
 
-#include "proto/map_service.pb.h"
+#include "cli/admin/admin_connection.h"
 
 namespace epochfs {
 
 // Returns "ok", "warning" or "error".
-inline const char* GetHealth(const pb::ClusterStatus& status) {
-  if (std::ranges::any_of(status.problems(), &pb::HealthProblem::is_error)) return "error";
-  return status.problems().empty() ? "ok" : "warning";
-}
+const char* GetHealth(const pb::ClusterStatus& status);
+
+// Waits until every server is up and all data has three replicas. Prints progress on standard
+// error.
+Task<Status> WaitUntilRedundant(AdminConnection& connection,
+                                std::optional<uint32_t> timeout_seconds);
 
 }  // namespace epochfs
