@@ -71,10 +71,6 @@ class BlockWriter:
         self._file.close()
 
 
-def is_data_pool_full(cluster: Cluster) -> bool:
-    return any(pool["full"] for pool in cluster.get_status()["pools"] if pool["name"] == "data")
-
-
 def wait_until_empty(cluster: Cluster) -> None:
     def is_empty() -> bool:
         (pool,) = (pool for pool in cluster.get_status()["pools"] if pool["name"] == "data")
@@ -105,13 +101,13 @@ def run_fill_cycle(cluster: Cluster, mount_paths: list[Path], client: epochfs.Cl
             assert CORRUPT_TOKEN not in parse_blocks(first_block, LIBRARY_BLOCK_SIZE)
         futures.append(executor.submit(filler.keep_pool_full, stop_event))
         try:
-            wait_until(lambda: is_data_pool_full(cluster), "the data pool is flagged full")
+            wait_until(cluster.is_data_pool_full, "the data pool is flagged full")
             recorder.wait_for_progress()
             new_mount = cluster.mount()
             recorder.finish_recording(new_mount.path)
             for writer in writers:
                 writer.verify_content(new_mount.path)
-            wait_until(lambda: is_data_pool_full(cluster), "the data pool is flagged full")
+            wait_until(cluster.is_data_pool_full, "the data pool is flagged full")
         finally:
             stop_event.set()
     for future in futures:

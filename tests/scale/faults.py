@@ -29,16 +29,11 @@ def restart_storage_nodes(host: Host) -> None:
             host.report.setdefault("faults", []).append(f"restart {node.name}")
 
 
-def is_data_pool_full(host: Host) -> bool:
-    pools = host.cluster.get_status()["pools"]
-    return any(pool["full"] for pool in pools if pool["name"] == "data")
-
-
 def toggle_full_flag(host: Host) -> None:
     for _ in schedule_events(host, FULL_FLAG_INTERVAL_S):
         try:
             host.cluster.run("pool", "set-quota", "data", "1")
-            wait_until(lambda: is_data_pool_full(host), "the data pool is full")
+            wait_until(host.cluster.is_data_pool_full, "the data pool is full")
         finally:
             host.cluster.run("pool", "set-quota", "data", "none")
         host.report.setdefault("faults", []).append("set and clear the full flag")

@@ -4,7 +4,6 @@ import os
 import subprocess
 import threading
 import time
-import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from checker.history import JsonObject
-from harness import Node
+from harness import Node, fetch_url
 from scale.host import Host
 
 SAMPLE_INTERVAL_S = 10
@@ -20,12 +19,9 @@ SAMPLE_INTERVAL_S = 10
 
 def read_metrics(node: Node) -> Counter[str]:
     """Return each metric summed over its labels, or nothing if the node is down."""
-    # `metrics_address` is a bind address, whose host may be 0.0.0.0.
-    port = (node.metrics_address or node.address).rpartition(":")[2]
-    url = f"http://{node.address.rpartition(':')[0]}:{port}/metrics"
     values: Counter[str] = Counter()
-    with suppress(OSError), urllib.request.urlopen(url, timeout=5) as response:
-        for line in response.read().decode().splitlines():
+    with suppress(OSError):
+        for line in fetch_url(f"http://{node.metrics_address}/metrics", timeout_s=5).splitlines():
             series, _, value = line.rpartition(" ")
             name = series.partition("{")[0]
             if name.startswith("epochfs_") and not name.endswith("_bucket"):

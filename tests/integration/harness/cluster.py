@@ -147,6 +147,9 @@ class Cluster:
     def get_status(self) -> Any:
         return self.run_json("status")
 
+    def is_data_pool_full(self) -> bool:
+        return any(pool["full"] for pool in self.get_status()["pools"] if pool["name"] == "data")
+
     def list_instance_ids(self, mount_point: Path) -> list[int]:
         clients = self.run_json("client", "list")
         return [row["instance_id"] for row in clients if row["mount_point"] == str(mount_point)]

@@ -12,10 +12,15 @@ def create_etcd_tls_context(key_directory: Path) -> ssl.SSLContext:
     return context
 
 
-def fetch_url(url: str, body: bytes | None = None, context: ssl.SSLContext | None = None) -> str:
+def fetch_url(
+    url: str,
+    body: bytes | None = None,
+    context: ssl.SSLContext | None = None,
+    timeout_s: float | None = None,
+) -> str:
     """Send a POST with `body`, or a GET without one. Raises OSError on failure."""
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
     )
-    with opener.open(url, body) as response:
+    with opener.open(url, body, timeout_s) as response:
         return str(response.read().decode())
