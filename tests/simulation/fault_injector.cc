@@ -63,11 +63,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const std::vector<Client
     for (Trigger* trigger : triggers_) {
       if (trigger->has_fired || trigger->trace_point != name) continue;
       trigger->has_fired = true;
-      if (trigger->victim == nullptr) {
+      if (trigger->target == nullptr) {
         const bool is_server = std::ranges::find(servers_, &process) != servers_.end();
-        trigger->victim = is_server ? &process : &DrawElement(servers_);
+        trigger->target = is_server ? &process : &DrawElement(servers_);
       }
-      if (trigger->victim->is_running()) (trigger->victim->*trigger->action)();
+      if (trigger->target->is_running()) (trigger->target->*trigger->action)();
     }
   });
 }
@@ -134,7 +134,7 @@ Task<> FaultInjector::StopServerAtTracePoint() {
                                    &SimulatedProcess::Pause};
   Trigger trigger{.trace_point = kTriggerPoints[random_.DrawInteger(kTriggerPoints.size())],
                   .action = kActions[random_.DrawInteger(kActions.size())]};
-  if (random_.DrawInteger(3) == 0) trigger.victim = &DrawElement(servers_);
+  if (random_.DrawInteger(3) == 0) trigger.target = &DrawElement(servers_);
   {
     triggers_.push_back(&trigger);
     const absl::Cleanup remove_trigger = [&] { std::erase(triggers_, &trigger); };
@@ -142,7 +142,7 @@ Task<> FaultInjector::StopServerAtTracePoint() {
   }
   simulator_.driver().ReachTracePoint("fault.stop_at_trace_point");
   co_await RestartServersAfterDelay();
-  trigger.victim->Resume();
+  trigger.target->Resume();
 }
 
 Task<> FaultInjector::CutServerPower() {

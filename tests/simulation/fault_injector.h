@@ -31,12 +31,12 @@ class FaultInjector {
     std::string_view trace_point;
     Task<> (FaultInjector::*inject)();
   };
-  // What happens to `victim` when a process next reaches `trace_point`. Without a `victim`, it
+  // What happens to `target` when a process next reaches `trace_point`. Without a `target`, it
   // happens to that process if it is a server.
   struct Trigger {
     std::string_view trace_point;
     void (SimulatedProcess::*action)() = nullptr;
-    SimulatedProcess* victim = nullptr;
+    SimulatedProcess* target = nullptr;
     bool has_fired = false;
   };
 

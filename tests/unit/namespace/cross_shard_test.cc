@@ -106,16 +106,16 @@ void CrashDuringRename(NamespaceFixture& fixture, const CrashCase& crash) {
                          MakeFile("/d/replaced"), LinkPath("/d/replaced", "/b/destination")});
   Simulator& simulator = fixture.simulator();
   simulator.RunFor(1s);
-  const auto victims = std::make_shared<std::vector<SimulatedProcess*>>();
-  const auto add_victim = [&](const std::string& path) {
-    victims->push_back(&fixture.cluster().GetActiveServer(GetShard(fixture.GetInodeId(path))));
+  const auto targets = std::make_shared<std::vector<SimulatedProcess*>>();
+  const auto add_target = [&](const std::string& path) {
+    targets->push_back(&fixture.cluster().GetActiveServer(GetShard(fixture.GetInodeId(path))));
   };
-  if (crash.is_coordinator_crashed) add_victim("/a");
-  if (crash.is_participant_crashed) add_victim("/b");
+  if (crash.is_coordinator_crashed) add_target("/a");
+  if (crash.is_participant_crashed) add_target("/b");
   simulator.AddTracePointObserver(
-      [victims, step = "transaction." + crash.step](auto&, std::string_view name) {
+      [targets, step = "transaction." + crash.step](auto&, std::string_view name) {
         if (name != step) return;
-        for (SimulatedProcess* victim : std::exchange(*victims, {})) victim->Crash();
+        for (SimulatedProcess* target : std::exchange(*targets, {})) target->Crash();
       });
 
   const uint64_t moved_inode = fixture.GetAttributes("/a/source").inode();
@@ -124,7 +124,7 @@ void CrashDuringRename(NamespaceFixture& fixture, const CrashCase& crash) {
   fixture.ExpectSuccess({RenamePath("/a/source", "/b/destination")});
   simulator.Run(observers.Join());
   fixture.ExpectConsistency();
-  EXPECT_TRUE(victims->empty()) << "the step was not reached";
+  EXPECT_TRUE(targets->empty()) << "the step was not reached";
 }
 
 // Returns the types of the records of the renames that shard 0 decided, in shard order.
