@@ -54,13 +54,18 @@ CPUs, and two more through a mount. Three alternating runs on an otherwise idle 
 | **Polls for one sequential caller** | 2,316; 2,207; 1,997 | 1,830; 1,955; 1,712 | 1,637; 1,626; 1,801 |
 
 Unconditional polling (commit "Add optional busy polling to the event loop") would keep a server at a full
-core from about 2,000 events a second, where it gains least, and would cost an idle node 500 us per
-heartbeat and timer. `BusyPollPolicy` polls only after eight operations in a row that did not overlap
-and had a duration and a gap of at most 1 ms. An idle node has no operations, a loaded one has
+core from about 2,000 events a second, where it gains least. `BusyPollPolicy` polls only after eight
+operations in a row that did not overlap and had a duration and a gap of at most 1 ms.
+An idle node has no operations, a loaded one has
 overlapping ones, and a slow disk or network exceeds the limit, so none of them polls. The loop yields
 between polls, in case it shares a core. The price is one core on each of the three nodes and on the
-client while such a caller runs. The runs above had the policy for appends only; it was then added to a
-mount's and a shard's requests.
+client while such a caller runs.
+
+Six hundred idle storage nodes used 0.14 cores in all when blocking, 0.15 with the policy and 0.68 with
+unconditional polling (one run of 4 s each).
+
+The append runs had the policy for appends only; it was then added to a mount's and
+a shard's requests.
 
 ## Receive buffers
 

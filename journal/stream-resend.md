@@ -35,8 +35,8 @@ three alternating runs on a shared machine:
 | Adaptive | 2,718; 3,754; 2,182 | 730; 457; 902 | 3.71; 3.59; 3.68 |
 
 Equal bytes mean that neither resends noticeably: a single append rarely waits 250 ms. The fixed variant
-ran second and was faster in each pair, for a reason that was not established. The adaptive one stays
-for slow disks.
+was faster in each pair, for a reason that was not established: it ran second, and the same switch also
+fixed the delay of hedged reads. The adaptive one stays for slow disks.
 
 ## Stalls with real processes
 
