@@ -83,6 +83,18 @@ void FileWriter::CloseStream(InodeId inode_id) {
     closing_streams_.Spawn(CloseAndRemove(inode_id, std::move(stream)));
 }
 
+void FileWriter::CloseStreamLater(InodeId inode_id) {
+  if (context_.evicted.is_set()) return;
+  if (const std::shared_ptr<FileStream> stream = FindStream(inode_id))
+    closing_streams_.Spawn(CloseAfterDeferral(inode_id, stream->id()));
+}
+
+Task<> FileWriter::CloseAfterDeferral(InodeId inode_id, StreamId stream_id) {
+  co_await sessions_.GetSession(inode_id).DeferCall();
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  if (stream && stream->id() == stream_id) CloseStream(inode_id);
+}
+
 Task<> FileWriter::CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream) {
   co_await stream->Close();
   streams_.erase(inode_id);

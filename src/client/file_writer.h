@@ -34,6 +34,8 @@ class FileWriter {
 
   // Starts to close the file's stream, if it has one.
   void CloseStream(InodeId inode_id);
+  // The same, but together with the next mutation, which is usually a rename or a create.
+  void CloseStreamLater(InodeId inode_id);
   Task<> CloseAllStreams();
   void HandleRevocation(const pb::Revocation& revocation);
   bool HasStream(ShardId shard_id) const;
@@ -41,6 +43,7 @@ class FileWriter {
  private:
   std::shared_ptr<FileStream> FindStream(InodeId inode_id) const;
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
+  Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);
   Task<> CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream);
 
   InstanceContext& context_;

@@ -21,13 +21,15 @@ OpenFile::OpenFile(FileWriter& writer, InodeReference inode, Credentials opener,
       opener_(std::move(opener)),
       access_mask_(GetAccessMask(flags)) {
   inode_->cache.AddOpenFile(*inode_);
-  if ((access_mask_ & W_OK) != 0) ++inode_->writable_open_count;
+  // The stream of an earlier opener may remain, but the shard must check the new one.
+  if ((access_mask_ & W_OK) != 0 && ++inode_->writable_open_count == 1)
+    writer_.CloseStream(inode_->id);
 }
 
 OpenFile::~OpenFile() {
   inode_->cache.RemoveOpenFile(*inode_);
   if ((access_mask_ & W_OK) != 0 && --inode_->writable_open_count == 0)
-    writer_.CloseStream(inode_->id);
+    writer_.CloseStreamLater(inode_->id);
 }
 
 Status OpenFile::CheckAccessMode(uint32_t access_mask) const {

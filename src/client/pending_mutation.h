@@ -35,6 +35,7 @@ class PendingMutation {
   template <typename Request, typename Response>
   Task<Result<Reply<Response>>> Send(const Method<Request, Response>& method, Request& request) {
     ListExemptInodes(*request.mutable_header());
+    co_await session_.FlushDeferredCalls();
     auto reply = co_await session_.Mutate(method, request);
     if (reply) ApplyResult(reply->message.header(), GetState(reply->message), reply->stamp);
     co_return reply;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 
 constexpr Duration kSlowCallInterval = 500ms;
+constexpr Duration kMaxCallDeferral = 5ms;
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
@@ -35,6 +36,17 @@ void EncodeRelease(const GrantRelease& release, Epoch last_seen_epoch, pb::Relea
 ShardSession::ShardSession(InstanceContext& context, ShardId shard_id, SessionObserver& observer)
     : context_(context), shard_id_(shard_id), observer_(observer), releases_(context.runtime) {
   HandleMapChange();
+}
+
+Task<> ShardSession::DeferCall() {
+  co_await context_.runtime.WaitUntil(deferred_calls_,
+                                      context_.runtime.GetDeadline(kMaxCallDeferral));
+}
+
+Task<> ShardSession::FlushDeferredCalls() {
+  if (!deferred_calls_.has_waiters()) co_return;
+  deferred_calls_.NotifyAll();
+  co_await context_.runtime.WaitForIdle();
 }
 
 bool ShardSession::UseLease() {

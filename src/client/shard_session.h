@@ -57,6 +57,12 @@ class ShardSession {
     return Call(method, request, /*is_mutation=*/true);
   }
 
+  // Waits until the next FlushDeferredCalls, or briefly. A call that follows then shares the
+  // message and the journal write of the mutation that flushed it.
+  Task<> DeferCall();
+  // Lets the deferred calls start, ahead of the caller's own.
+  Task<> FlushDeferredCalls();
+
   // Returns whether the lease allows the use of cached state now. Keeps the session from idling.
   bool UseLease();
   TimePoint lease_expiry() const { return lease_expiry_; }
@@ -129,6 +135,7 @@ class ShardSession {
   ReleaseQueue releases_;
   Condition state_changed_;  // The session id or the server.
   Condition request_answered_;
+  Condition deferred_calls_;
   Timer slow_call_timer_;
   CancellationGroup server_calls_;
   TaskScope lifecycle_;
