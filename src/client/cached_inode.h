@@ -62,6 +62,7 @@ struct CachedInode : boost::intrusive::list_base_hook<> {
   HeldGrant complete_grant;
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
+  uint32_t file_miss_count = 0;  // Lookups of files at the shard since the last prefetch.
 
   // Regular files.
   FileLayout layout;

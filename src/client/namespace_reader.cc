@@ -25,7 +25,10 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
       cache_.ApplyEntry(*directory, name, entry, reply.stamp);
       if (entry.has_state()) {
         const InodeReference inode = cache_.ApplyState(entry.state(), reply.stamp);
-        co_return co_await WaitUntilUsable(*inode);
+        pb::Attributes attributes = co_await WaitUntilUsable(*inode);
+        if (!inode->is_directory())
+          co_await PrefetchSiblings(caller, *directory, reply.message.listable_entry_count());
+        co_return attributes;
       }
       inode_id = InodeId{entry.inode()};
     }
@@ -42,6 +45,19 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
     removed_inode_id = *inode_id;
     inode_id.reset();
   }
+}
+
+// Lists the directory once its lookups have cost as much as a listing, so at worst it doubles them.
+Task<> NamespaceReader::PrefetchSiblings(const Credentials& caller, CachedInode& directory,
+                                         uint32_t listable_entry_count) {
+  constexpr uint32_t kEntryCountPerLookupCost = 16;
+  constexpr uint32_t kMinMissCount = 3;
+  if (listable_entry_count <= kMinMissCount ||
+      ++directory.file_miss_count < kMinMissCount + listable_entry_count / kEntryCountPerLookupCost)
+    co_return;
+  directory.file_miss_count = 0;
+  std::ignore =
+      co_await ReadDirectory(caller, directory.id, /*cookie=*/0, /*should_prefetch=*/true);
 }
 
 Task<Result<std::optional<InodeId>>> NamespaceReader::LookupInCache(const Credentials& caller,

@@ -39,6 +39,8 @@ class NamespaceReader {
  private:
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
                                                      CachedInode& directory, std::string_view name);
+  Task<> PrefetchSiblings(const Credentials& caller, CachedInode& directory,
+                          uint32_t listable_entry_count);
   // Postpones the release of `key` and returns the time until `deadline` or the lease's end.
   Duration LeaseGrant(const GrantKey& key, TimePoint deadline);
 

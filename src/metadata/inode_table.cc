@@ -28,15 +28,17 @@ Result<std::optional<pb::StoredInode>> InodeTable::Find(Transaction& transaction
   return GetMessage<pb::StoredInode>(transaction, GetInodePartition(ToInteger(inode_id)), "");
 }
 
-Result<bool> InodeTable::IsSearchable(Transaction& transaction, InodeId inode_id,
-                                      const pb::Credentials& caller) {
+Result<std::optional<pb::StoredInode>> InodeTable::PeekSearchableDirectory(
+    Transaction& transaction, InodeId inode_id, const pb::Credentials& caller) {
   RETURN_IF_ERROR(
       locks_.CheckAvailable(transaction, {.inode_id = inode_id, .mode = LockMode::kShared}));
   ASSIGN_OR_RETURN(const auto value, transaction.Peek(GetInodePartition(ToInteger(inode_id)), ""));
-  if (!value) return false;
+  if (!value) return std::nullopt;
   pb::StoredInode inode;
   RETURN_IF_ERROR(ParseValue(*value, inode));
-  return S_ISDIR(inode.attributes().mode()) && CheckAccess(caller, inode.attributes(), X_OK);
+  if (!S_ISDIR(inode.attributes().mode()) || !CheckAccess(caller, inode.attributes(), X_OK))
+    return std::nullopt;
+  return inode;
 }
 
 InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode) {

@@ -20,10 +20,10 @@ constexpr size_t kMaxSmallDirectorySize = 32;
 }  // namespace
 
 Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
-                               std::string_view name, pb::DirectoryEntry& entry) {
-  ASSIGN_OR_RETURN(const bool is_searchable,
-                   inodes_.IsSearchable(transaction, parent, context.credentials()));
-  if (!is_searchable) {
+                               std::string_view name, pb::EntryResponse& response) {
+  ASSIGN_OR_RETURN(const auto searchable,
+                   inodes_.PeekSearchableDirectory(transaction, parent, context.credentials()));
+  if (!searchable) {
     ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, parent, LockMode::kShared));
     if (!directory) return MakeRemovedInodeError(parent);
     return CheckSearch(context.credentials(), directory->attributes(), name);
@@ -31,6 +31,10 @@ Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context
   RETURN_IF_ERROR(ValidateName(name));
   RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, {parent, name}));
   ASSIGN_OR_RETURN(const pb::EntryTarget target, FindEntry(transaction, parent, name));
+  if (searchable->entry_count() <= kPageSizeWithStates &&
+      !capabilities_.contention().IsContended(parent))
+    response.set_listable_entry_count(searchable->entry_count());
+  pb::DirectoryEntry& entry = *response.mutable_entry();
   entry.set_inode(target.inode());
   entry.set_file_type(target.file_type());
   const InodeId inode_id{target.inode()};

@@ -12,7 +12,7 @@ class DirectoryReader {
       : inodes_(inodes), capabilities_(capabilities) {}
 
   Status Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
-                std::string_view name, pb::DirectoryEntry& entry);
+                std::string_view name, pb::EntryResponse& response);
   Status ReadPage(Transaction& transaction, RequestContext& context,
                   const pb::ReadDirectoryRequest& request, pb::ReadDirectoryResponse& response);
 

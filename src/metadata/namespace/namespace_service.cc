@@ -64,7 +64,7 @@ Task<Result<pb::EntryResponse>> NamespaceService::Lookup(CallContext& call,
       call, request.header(),
       [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
         return reader_.Lookup(transaction, context, InodeId{request.parent()}, request.name(),
-                              *response.mutable_entry());
+                              response);
       });
 }
 
@@ -118,7 +118,7 @@ Task<Result<pb::EntryResponse>> NamespaceService::Link(CallContext& call,
                         pb::EntryResponse& response) -> Status {
     RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
     return reader_.Lookup(transaction, context, InodeId{request.parent()}, request.name(),
-                          *response.mutable_entry());
+                          response);
   };
   co_return co_await executor_.ExecuteMutation<pb::EntryResponse>(call, request.header(), body);
 }

@@ -79,6 +79,21 @@ TEST_F(CacheTest, LookupWaitsForAnUnacknowledgedChmodButNotForASibling) {
   });
 }
 
+TEST_F(CacheTest, RepeatedLookupsInADirectoryPrefetchTheRest) {
+  simulator_.Run([&]() -> Task<> {
+    const auto get_path = [](int index) { return fmt::format("task/{}", index); };
+    CO_ASSERT_OK(co_await MakeDirectory(first_, "task"));
+    for (int index = 0; index < 40; ++index)
+      CO_ASSERT_OK(co_await WriteFile(first_, get_path(index), "1"));
+    co_await Sleep(100ms);
+    for (int index = 0; index < 40; ++index)
+      EXPECT_EQ(co_await IsAnsweredLocally(StatPath(second_, get_path(index))), index >= 5)
+          << index;
+    CO_ASSERT_OK(co_await WriteFile(first_, get_path(39), "2"));
+    EXPECT_EQ(co_await ReadFile(second_, get_path(39)), "2");
+  });
+}
+
 TEST_F(CacheTest, PartitionedClientStopsAnsweringBeforeAnotherClientWrites) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await WriteFile(first_, "file", "old"));
