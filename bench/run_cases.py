@@ -22,12 +22,13 @@ def run_case(case: str, bench_options: list[str]) -> bool:
         print(f"{case} failed: {result.stderr[-200:]}", flush=True)
         return False
     report = json.loads(result.stdout)
+    has_many_files = name not in ("appends", "streams")
     rate_key = "mib_per_s" if name == "streams" else "files_per_s"
     write_rate = report["write"]["operations_per_s" if name == "appends" else rate_key]
     print(
         f"{case} write={write_rate:.0f} read={report['read'][rate_key]:.0f}",
-        *(f"{key}={report[key]:.1f}" for key in ("p50_ms", "p99_ms", "p999_ms", "max_ms")),
-        f"cpu_ms={report.get('server_cpu_ms_per_file', 0):.2f}",
+        *(f"{key}={report[key]:.1f}" for key in ("p50_ms", "p99_ms", "p999_ms")),
+        f"cpu_ms={report['write'].get('server_cpu_ms_per_file', 0):.2f}" if has_many_files else "",
         flush=True,
     )
     return True
