@@ -134,6 +134,8 @@ TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
     return std::ranges::count(status.problems(), "checkpoint_failed", &pb::HealthProblem::code) > 0;
   };
 
+  // A checkpoint in progress would free its predecessor's space after the filler has finished.
+  simulator.RunFor(5s);
   StorageTestInstance filler(cluster, "filler");
   std::vector<std::vector<pb::SegmentGrant>> grants(3);
   std::ranges::generate(grants, [&] { return filler.RegisterSegments(1); });
