@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 
 namespace epochfs {
 namespace {
@@ -165,7 +164,7 @@ void InodeCache::HandleRevocation(const pb::Revocation& revocation) {
   if (revocation.capability() == pb::CAPABILITY_LOOKUP) {
     ReleaseLookupGrant(*inode, revocation.name(), revocation.sequence());
   } else if (revocation.capability() == pb::CAPABILITY_COMPLETE) {
-    if (!IsVariant("no-listed-release")) ReleaseListedFiles(*inode);
+    ReleaseListedFiles(*inode);
     ReleaseCompleteGrant(*inode, revocation.sequence());
   } else {
     ReleaseAttributesGrant(*inode, revocation.capability(), revocation.sequence());

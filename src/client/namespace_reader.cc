@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "base/variant.h"
 #include "client/requests.h"
 #include "protocol/limits.h"
 #include "protocol/packed_entries.h"
@@ -53,7 +52,7 @@ Task<> NamespaceReader::PrefetchSiblings(const Credentials& caller, CachedInode&
                                          uint32_t listable_entry_count) {
   constexpr uint32_t kEntryCountPerLookupCost = 16;
   constexpr uint32_t kMinMissCount = 3;
-  if (IsVariant("no-prefetch") || listable_entry_count <= kMinMissCount ||
+  if (listable_entry_count <= kMinMissCount ||
       ++directory.file_miss_count < kMinMissCount + listable_entry_count / kEntryCountPerLookupCost)
     co_return;
   directory.file_miss_count = 0;

@@ -1,6 +1,5 @@
 #include "client/namespace_writer.h"
 
-#include "base/variant.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -97,7 +96,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
     const auto position = file_writer_.GetNextCommitPosition(inode->id);
     TaskScope commit;
     commit.Spawn(file_writer_.CommitWrites(inode->id));
-    if (position && !IsVariant("no-pipelined-setattr")) {
+    if (position) {
       // Both requests then share one journal write, as when tar or cp set a new file's times.
       pb::SetAttributesRequest pipelined_request = request;
       *pipelined_request.mutable_required_commit() = *position;

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/variant.h"
 #include "protocol/limits.h"
 #include "runtime/backoff.h"
 
@@ -40,7 +39,6 @@ ShardSession::ShardSession(InstanceContext& context, ShardId shard_id, SessionOb
 }
 
 Task<> ShardSession::DeferCall() {
-  if (IsVariant("no-deferral")) co_return;
   co_await context_.runtime.WaitUntil(deferred_calls_,
                                       context_.runtime.GetDeadline(kMaxCallDeferral));
 }

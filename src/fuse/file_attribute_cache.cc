@@ -2,8 +2,6 @@
 
 #include <absl/hash/hash.h>
 
-#include "base/variant.h"
-
 namespace epochfs::fuse {
 namespace {
 
@@ -26,8 +24,8 @@ Task<bool> FileAttributeCache::PrepareReply(const pb::Attributes& attributes, bo
   file.has_changed |= is_different && file.was_cacheable;
   // The kernel marks attributes valid before it stores them, so a reply with a timeout must not
   // change them. A file with several names may also be changed through its other node id.
-  if (is_granted && !IsVariant("no-attribute-cache") && !is_different && !file.has_changed &&
-      file.open_count == 0 && attributes.link_count() == 1) {
+  if (is_granted && !is_different && !file.has_changed && file.open_count == 0 &&
+      attributes.link_count() == 1) {
     file.was_cacheable = file.is_cached = true;
     co_return true;
   }

@@ -7,8 +7,6 @@
 
 #include <cstdlib>
 
-#include "base/units.h"
-#include "base/variant.h"
 #include "fuse/lookup_history.h"
 
 namespace epochfs::fuse {
@@ -16,9 +14,6 @@ namespace {
 
 // The event loop handles its other input and sends its output after this many requests.
 constexpr int kMaxRequestCountPerWakeup = 32;
-constexpr int kMinBusyRequestCount = 3;
-// A larger reply is not worth a copy.
-constexpr size_t kMaxQueuedReplySize = 32 * kKiB;
 // With the kernel's default of 12, the held readahead of one file would block all other files.
 constexpr unsigned kMaxBackgroundRequestCount = 4096;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, as a bit of fuse_init_out::flags2.
@@ -44,7 +39,6 @@ ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* /*session*/
 
 KernelSession::~KernelSession() {
   if (session_ == nullptr) return;
-  reply_writer_.reset();
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
@@ -68,7 +62,6 @@ Status KernelSession::Mount(const std::string& mount_point, const std::vector<st
   }
   const int descriptor = fuse_session_fd(session_);
   if (fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return MakeSystemError(errno, "fcntl /dev/fuse");
-  reply_writer_.emplace(descriptor);
   const fuse_custom_io custom_io{.writev = WriteMessage, .read = ReadMessage};
   if (const int result = fuse_session_custom_io(session_, &custom_io, descriptor); result != 0) {
     return MakeSystemError(-result, "fuse_session_custom_io");
@@ -88,15 +81,9 @@ void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connectio
 
 ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
   // Notifications, which other threads send, have no request id.
-  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
-  if (header.unique != 0) {
-    KernelSession& self = *static_cast<KernelSession*>(session);
-    const auto patch = std::exchange(self.patch_next_reply_, {});
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0) {
+    const auto patch = std::exchange(static_cast<KernelSession*>(session)->patch_next_reply_, {});
     if (patch != nullptr && part_count == 2) patch(parts[1]);
-    if (self.is_busy_ && header.len <= kMaxQueuedReplySize && IsVariant("reply-thread")) {
-      self.reply_writer_->EnqueueReply(std::span(parts, part_count));
-      return header.len;
-    }
   }
   return writev(descriptor, parts, part_count);
 }
@@ -110,11 +97,7 @@ Task<Status> KernelSession::ServeRequests() {
     for (int count = 0; count < kMaxRequestCountPerWakeup; ++count) {
       const int result = fuse_session_receive_buf(session_, &buffer);
       if (fuse_session_exited(session_) != 0) co_return {};
-      if (result == -EAGAIN || result == -EINTR) {
-        is_busy_ = count >= kMinBusyRequestCount;
-        break;
-      }
-      is_busy_ |= count >= kMinBusyRequestCount;
+      if (result == -EAGAIN || result == -EINTR) break;
       if (result < 0) co_return MakeSystemError(-result, "read /dev/fuse");
       fuse_session_process_buf(session_, &buffer);
     }

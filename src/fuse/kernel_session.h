@@ -3,13 +3,11 @@
 #define FUSE_USE_VERSION 314
 #include <fuse_lowlevel.h>
 
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "fuse/reply_writer.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::fuse {
@@ -48,8 +46,6 @@ class KernelSession {
   SystemRuntime& runtime_;
   MountState& mount_;
   fuse_session* session_ = nullptr;
-  std::optional<ReplyWriter> reply_writer_;
-  bool is_busy_ = false;  // The last wake-up found several requests.
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
   void (*patch_next_reply_)(const iovec& body) = nullptr;
 };

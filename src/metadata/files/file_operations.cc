@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "base/variant.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/stream_table.h"
@@ -22,9 +21,7 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
     response.set_write_token(
         IssueWriteToken(request.instance_id(), InodeId{inode.attributes().inode()}));
     if (streams_.CheckSpace()) {
-      streams_.OpenStream(transaction, request.session.grants,
-                          IsVariant("commit-each-write") ? pb::CAPABILITY_SHARED_WRITE
-                                                         : pb::CAPABILITY_EXCLUSIVE_WRITE,
+      streams_.OpenStream(transaction, request.session.grants, pb::CAPABILITY_EXCLUSIVE_WRITE,
                           inode, *response.mutable_stream());
     }
   }

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 #include "metadata/namespace/cross_shard_methods.h"
 
 namespace epochfs {
@@ -30,11 +29,10 @@ void DirectoryPlacement::CountRequest() {
 }
 
 ShardId DirectoryPlacement::ChooseShard(uint32_t depth) {
-  if (depth <= kMaxSpreadDepth || IsVariant("round-robin")) {
+  if (depth <= kMaxSpreadDepth) {
     return static_cast<ShardId>(spread_count_++ % context_.map().shard_count());
   }
-  if (requests_per_second_ < kMinBusyRequestsPerSecond || IsVariant("parent-shard"))
-    return context_.shard_id;
+  if (requests_per_second_ < kMinBusyRequestsPerSecond) return context_.shard_id;
   if (sampling_.empty()) sampling_.Spawn(SamplePeerLoads());
   double total_load = requests_per_second_;
   for (const PeerLoad& peer : peer_loads_) total_load += peer.requests_per_second;

@@ -1,7 +1,5 @@
 #include "shard/store/cached_transaction.h"
 
-#include "base/variant.h"
-
 namespace epochfs {
 namespace {
 
@@ -75,7 +73,7 @@ Result<std::optional<std::string_view>> CachedTransaction::Peek(Partition partit
                                                                 std::string_view key) {
   const uint64_t required_offset = std::max(outcome_.required_offset, state_.peek_barrier_offset);
   auto value = Get(partition, key);
-  if (!IsVariant("no-peek")) outcome_.required_offset = required_offset;
+  outcome_.required_offset = required_offset;
   return value;
 }
 
