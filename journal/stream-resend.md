@@ -34,9 +34,9 @@ three alternating runs on a shared machine:
 | Fixed | 4,116; 4,095; 2,631 | 625; 440; 797 | 3.62; 3.63; 3.66 |
 | Adaptive | 2,718; 3,754; 2,182 | 730; 457; 902 | 3.71; 3.59; 3.68 |
 
-Equal bytes mean that neither resends noticeably: a single append rarely waits 250 ms. The fixed variant
-was faster in each pair, for a reason that was not established: it ran second, and the same switch also
-fixed the delay of hedged reads. The adaptive one stays for slow disks.
+Equal bytes mean that neither resends noticeably: a single append rarely waits 250 ms. The variant that ran
+second was usually faster: in the opposite order, fixed gave 1,505, 2,477 and 2,565 files/s and adaptive
+4,739, 3,277 and 2,353. The adaptive one stays for slow disks.
 
 ## Stalls with real processes
 
