@@ -30,13 +30,6 @@ Status ValidateConsumerName(std::string_view name) {
                    kMaxConsumerNameLength);
 }
 
-uint64_t GetFeedPoolCapacity(const ClusterMap& map) {
-  uint64_t capacity = 0;
-  for (const auto& [node_id, node] : map.nodes()) capacity += node.quota_bytes() / kReplicaCount;
-  const uint64_t quota_bytes = map.pool(PoolId::kFeed).quota_bytes();
-  return quota_bytes != 0 ? std::min(quota_bytes, capacity) : capacity;
-}
-
 }  // namespace
 
 FeedService::FeedService(const ShardContext& shard) : shard_(shard), archiver_(shard) {}
@@ -177,7 +170,8 @@ void FeedService::AddProblems(pb::ShardReport& report) const {
   const auto& [cursor, archive_bytes] = archiver_.retention();
   if (archive_bytes == 0 || cursor.consumer_name().empty()) return;
   const ClusterMap& map = shard_.map();
-  if (archive_bytes < GetFeedPoolCapacity(map) / kWarningCapacityDivisor / map.shard_count())
+  if (archive_bytes <
+      map.ComputePoolCapacity(PoolId::kFeed) / kWarningCapacityDivisor / map.shard_count())
     return;
   *report.add_problems() = MakeHealthWarning(
       "consumer_lagging",

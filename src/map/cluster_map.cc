@@ -35,6 +35,13 @@ const pb::NodeInfo* ClusterMap::FindNodeByName(std::string_view name) const {
   return nullptr;
 }
 
+uint64_t ClusterMap::ComputePoolCapacity(PoolId pool_id) const {
+  uint64_t capacity = 0;
+  for (const auto& [node_id, node] : nodes_) capacity += node.quota_bytes() / kReplicaCount;
+  const uint64_t quota_bytes = pool(pool_id).quota_bytes();
+  return quota_bytes != 0 ? std::min(quota_bytes, capacity) : capacity;
+}
+
 const ReplicaGroup* ClusterMap::FindGroup(GroupId group_id) const {
   const std::span<const ReplicaGroup> pool_groups = groups(GetPool(group_id));
   const auto group = std::ranges::lower_bound(pool_groups, group_id, {}, &ReplicaGroup::group_id);
@@ -134,6 +141,12 @@ std::vector<std::string> ClusterMap::ListRelayAddresses() const {
 
 const pb::ShardAssignment* ClusterMap::FindShard(ShardId shard_id) const {
   return ToInteger(shard_id) < shards_.size() ? &shards_[ToInteger(shard_id)] : nullptr;
+}
+
+Status ClusterMap::CheckShardExists(ShardId shard_id) const {
+  if (FindShard(shard_id) != nullptr) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}", shard_id,
+                   shard_count());
 }
 
 }  // namespace epochfs

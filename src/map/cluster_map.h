@@ -57,6 +57,8 @@ class ClusterMap {
   const pb::NodeInfo* FindNodeByName(std::string_view name) const;  // O(nodes).
 
   const pb::PoolInfo& pool(PoolId pool_id) const { return pools_[ToInteger(pool_id)]; }
+  // The logical bytes that all nodes can hold, or the pool's quota if that is less. O(nodes).
+  uint64_t ComputePoolCapacity(PoolId pool_id) const;
 
   // In ascending order of id.
   std::span<const ReplicaGroup> groups(PoolId pool_id) const { return groups_[ToInteger(pool_id)]; }
@@ -97,6 +99,7 @@ class ClusterMap {
   std::span<const pb::ShardAssignment> shards() const { return shards_; }
   uint32_t shard_count() const { return shards_.size(); }
   const pb::ShardAssignment* FindShard(ShardId shard_id) const;
+  Status CheckShardExists(ShardId shard_id) const;  // Fails with kInvalidArgument.
 
  private:
   friend class MapEditor;

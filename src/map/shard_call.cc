@@ -35,10 +35,7 @@ Task<Status> CallShard(const RpcClient& rpc, MapFollower& map_follower, ShardId 
   if (map.epoch() == Epoch{}) {
     CO_RETURN_IF_ERROR(co_await map_follower.WaitForEpoch(Epoch{1}, options.timeout));
   }
-  if (map.FindShard(shard_id) == nullptr) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
-                        shard_id, map.shard_count());
-  }
+  CO_RETURN_IF_ERROR(map.CheckShardExists(shard_id));
   Backoff backoff(runtime, 10ms, 250ms);
   while (true) {
     const Epoch epoch = map.epoch();

@@ -25,11 +25,8 @@ Task<Status> ShardRouter::WaitForTarget(ShardId shard_id) {
   const ClusterMap& map = map_follower_.map();
   const TimePoint deadline = runtime.GetDeadline(kMaxParkingDuration);
   while (!targets_.contains(shard_id)) {
+    if (map.shard_count() > 0) CO_RETURN_IF_ERROR(map.CheckShardExists(shard_id));
     const pb::ShardAssignment* assignment = map.FindShard(shard_id);
-    if (assignment == nullptr && map.shard_count() > 0) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
-                          shard_id, map.shard_count());
-    }
     if (assignment == nullptr || assignment->active().name() != server_name_ ||
         !co_await runtime.WaitUntil(target_added_, deadline)) {
       co_return MakeInactiveError(shard_id);

@@ -130,10 +130,7 @@ Task<Result<pb::FindUnregisteredSegmentsResponse>> SegmentAuthority::FindUnregis
 
 Result<const pb::ShardManifest*> SegmentAuthority::FindManifest(ShardId shard_id) const {
   const MapServiceState& state = committer_.state();
-  if (state.map.FindShard(shard_id) == nullptr) {
-    return MakeError(ErrorCode::kInvalidArgument, "shard={} does not exist; shard_count={}",
-                     shard_id, state.map.shard_count());
-  }
+  RETURN_IF_ERROR(state.map.CheckShardExists(shard_id));
   const auto entry = state.manifests.find(shard_id);
   return entry == state.manifests.end() ? &pb::ShardManifest::default_instance() : &entry->second;
 }

@@ -23,15 +23,11 @@ constexpr Duration kPreparationTimeout = 300ms;
 const Counter kCheckpointCount("epochfs_shard_checkpoints_total", "Checkpoints committed.");
 
 uint64_t ComputeJournalQuota(const ClusterMap& map) {
-  uint64_t capacity = 0;
-  uint64_t divisor = kCapacityDivisor;
-  for (const auto& [node_id, node] : map.nodes()) {
-    capacity += node.quota_bytes() / kReplicaCount;
-    if (node.is_full()) divisor = kFullCapacityDivisor;
-  }
-  const pb::PoolInfo& pool = map.pool(PoolId::kMetadata);
-  if (pool.quota_bytes() > 0) capacity = std::min(capacity, pool.quota_bytes());
-  if (pool.is_full()) divisor = kFullCapacityDivisor;
+  const bool is_full =
+      map.pool(PoolId::kMetadata).is_full() ||
+      std::ranges::any_of(map.nodes(), [](const auto& entry) { return entry.second.is_full(); });
+  const uint64_t divisor = is_full ? kFullCapacityDivisor : kCapacityDivisor;
+  const uint64_t capacity = map.ComputePoolCapacity(PoolId::kMetadata);
   return std::max(capacity / divisor / map.shard_count(), kMinIntervalBytes);
 }
 
