@@ -16,11 +16,6 @@ constexpr uint64_t kMinDataCacheBytes = 4 * kMiB;
 // Each start fetches a map snapshot. Thousands at once overflow one host's network queues.
 constexpr size_t kMaxConcurrentStartCount = 4;
 
-Task<Status> WaitForAllToSucceed(std::vector<Task<Status>> tasks) {
-  for (const Status& status : co_await WaitForAll(std::move(tasks))) CO_RETURN_IF_ERROR(status);
-  co_return {};
-}
-
 // The clients of one event loop. The coordinator calls its methods.
 class ClientGroup {
  public:

@@ -11,6 +11,7 @@
 #include "feed/feed_consumer.h"
 #include "feed/feed_json.h"
 #include "indexer/indexer.h"
+#include "runtime/wait_for_first.h"
 
 namespace epochfs {
 namespace {
@@ -112,17 +113,12 @@ Task<Status> PrintShard(FeedClient& client, const FeedArguments& arguments, Shar
 
 // Returns the first error of any shard.
 Task<Status> FollowEveryShard(FeedClient& client, const FeedArguments& arguments) {
-  Status status;
-  Event failed;
-  TaskScope readers;
+  std::vector<Task<Status>> readers;
+  readers.reserve(client.shard_count());
   for (uint32_t shard_index = 0; shard_index < client.shard_count(); ++shard_index) {
-    readers.Spawn([&, shard_index]() -> Task<> {
-      status = co_await PrintShard(client, arguments, ShardId{shard_index});
-      failed.Set();
-    });
+    readers.push_back(PrintShard(client, arguments, ShardId{shard_index}));
   }
-  co_await failed.Wait();
-  co_return status;
+  return WaitForFirst(std::move(readers));
 }
 
 Task<Status> PrintSelectedShards(FeedClient& client, const FeedArguments& arguments) {

@@ -172,8 +172,7 @@ Task<Status> Indexer::AcknowledgeCursors(std::vector<uint64_t>& acknowledged_rec
   for (uint32_t index = 0; index < progress_.size(); ++index) {
     calls.push_back(acknowledge_shard(index));
   }
-  for (const Status& status : co_await WaitForAll(std::move(calls))) CO_RETURN_IF_ERROR(status);
-  co_return {};
+  co_return co_await WaitForAllToSucceed(std::move(calls));
 }
 
 }  // namespace

@@ -27,4 +27,10 @@ Task<Status> ForEachConcurrently(Range& items, size_t concurrency, Function func
   co_return status;
 }
 
+// Runs `tasks` concurrently, each to its end, and returns the first error in their order.
+inline Task<Status> WaitForAllToSucceed(std::vector<Task<Status>> tasks) {
+  for (const Status& status : co_await WaitForAll(std::move(tasks))) CO_RETURN_IF_ERROR(status);
+  co_return {};
+}
+
 }  // namespace epochfs
