@@ -54,11 +54,6 @@ inline constexpr Method<pb::ListSegmentsRequest, pb::ListSegmentsResponse> kList
 inline constexpr Method<pb::VerifySegmentsRequest, pb::VerifySegmentsResponse> kVerifySegments{
     {205, "VerifySegments", Role::kServer | Role::kAdmin}};
 
-// Returns the groups of which the node holds a segment. Like a read, a query without should_fence
-// and a listing at epoch 0, it also works while the node waits for the map service.
-inline constexpr Method<pb::ListGroupsRequest, pb::ListGroupsResponse> kListGroups{
-    {206, "ListGroups", Role::kServer | Role::kAdmin}};
-
 // Served by a segment's authority (GetAuthority), and called by storage nodes, which delete the
 // segments returned. Returns those ids that the authority has issued and that, in its durable
 // state, are neither registered nor referenced, and so never will be again.

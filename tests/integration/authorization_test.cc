@@ -131,11 +131,11 @@ TEST_F(AuthorizationTest, OnlyAnAdministratorCallsAdminMethods) {
         caller->CallMapService(kBlocklist), caller->CallMapService(kSetPoolQuota),
         caller->CallMapService(kChangeNode), caller->CallMapService(kRestoreState),
         caller->CallMapService(kGetBackupRecords), caller->CallMapService(kGetClusterStatus),
-        caller->CallNode(kQuerySegment, node_id_), caller->CallNode(kListGroups, node_id_));
+        caller->CallNode(kQuerySegment, node_id_), caller->CallNode(kVerifySegments, node_id_));
   }
   ExpectRoleIsRefused(client_.CallRootShard(kDumpInode));
   EXPECT_OK(admin_.CallMapService(kGetClusterStatus));
-  EXPECT_OK(admin_.CallNode(kListGroups, node_id_));
+  EXPECT_OK(admin_.CallNode(kVerifySegments, node_id_));
 }
 
 TEST_F(AuthorizationTest, OnlyAServerCallsServerMethods) {

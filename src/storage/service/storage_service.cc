@@ -56,7 +56,6 @@ void StorageService::RegisterMethods(RpcServer& server) {
   server.Register(kDeleteSegments, std::bind_front(&StorageService::DeleteSegments, this));
   server.Register(kListSegments, std::bind_front(&StorageService::ListSegments, this));
   server.Register(kVerifySegments, std::bind_front(&StorageService::VerifySegments, this));
-  server.Register(kListGroups, std::bind_front(&StorageService::ListGroups, this));
 }
 
 Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
@@ -174,15 +173,6 @@ Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
         replica.set_is_corrupt(!(co_await store_.reader().FindDamagedRecords(*segment)).empty());
         co_return {};
       }));
-  co_return response;
-}
-
-Task<Result<pb::ListGroupsResponse>> StorageService::ListGroups(
-    CallContext& /*context*/, const pb::ListGroupsRequest& /*request*/) {
-  pb::ListGroupsResponse response;
-  for (const auto& [group_id, usage] : store_.usage().groups()) {
-    response.add_group_ids(ToInteger(group_id));
-  }
   co_return response;
 }
 

@@ -30,8 +30,6 @@ class StorageService {
                                                       const pb::ListSegmentsRequest& request);
   Task<Result<pb::VerifySegmentsResponse>> VerifySegments(CallContext& context,
                                                           const pb::VerifySegmentsRequest& request);
-  Task<Result<pb::ListGroupsResponse>> ListGroups(CallContext& context,
-                                                  const pb::ListGroupsRequest& request);
 
   Status CheckGroupVersion(GroupId group_id, uint64_t version) const;
   Status CheckTrust(GroupId group_id) const;

@@ -79,10 +79,6 @@ TEST_F(StorageServiceTest, ListsRecordsWithTheirHeadersAfterACopy) {
     CO_ASSERT_EQ(response.records_size(), 1);
     EXPECT_EQ(response.records(0).header().sequence(), (7 * kMiB) + 1);
     EXPECT_TRUE(payload.view() == MakePayload(SegmentId{grant_.segment_id()}, 7 * kMiB, kMiB));
-    CO_ASSERT_OK_AND_ASSIGN(
-        const auto groups,
-        co_await server().Call(kListGroups, GetAddress(node_a_), pb::ListGroupsRequest()));
-    EXPECT_THAT(groups.group_ids(), testing::ElementsAre(grant_.group_id()));
   });
 }
 
