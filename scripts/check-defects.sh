@@ -49,6 +49,6 @@ check_defect 'skipping the blocklist check on one replica' storage_test 'Fencing
 check_defect 'ignoring the barrier' client_test '*.HoldsOnlyTheFileWhoseBarrier*' \
   src/client/epoch_gate.cc 'if (map_follower_.epoch() < barrier_epoch) return false;' ''
 check_defect 'trimming past an unacknowledged record' feed_test '*.RetainsArchiveUntil*' \
-  src/feed/feed_archiver.cc 'RemoveObsoleteSegments(retention.lowest_cursor.acknowledged_record())' \
+  src/feed/server/feed_archiver.cc 'RemoveObsoleteSegments(retention.lowest_cursor.acknowledged_record())' \
   'RemoveObsoleteSegments(shard_.feed_buffer.last_record())'
 exit "$exit_code"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "feed/feed_service.h"
+#include "feed/server/feed_service.h"
 #include "metadata/files/file_service.h"
 #include "metadata/files/lock_service.h"
 #include "metadata/files/orphan_table.h"

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "feed/feed_service.h"
+#include "feed/server/feed_service.h"
 #include "shard/keys.h"
 #include "shard/server/shard_server.h"
 

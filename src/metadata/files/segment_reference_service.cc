@@ -1,6 +1,6 @@
 #include "metadata/files/segment_reference_service.h"
 
-#include "feed/feed_tables.h"
+#include "feed/server/feed_tables.h"
 #include "metadata/files/segment_ledger.h"
 #include "runtime/for_each.h"
 #include "stream/storage_methods.h"

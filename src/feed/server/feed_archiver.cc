@@ -1,7 +1,7 @@
-#include "feed/feed_archiver.h"
+#include "feed/server/feed_archiver.h"
 
 #include "feed/feed_block.h"
-#include "feed/feed_tables.h"
+#include "feed/server/feed_tables.h"
 #include "map/segment_grant.h"
 #include "runtime/backoff.h"
 #include "stream/stream_writer.h"

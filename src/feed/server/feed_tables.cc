@@ -1,4 +1,4 @@
-#include "feed/feed_tables.h"
+#include "feed/server/feed_tables.h"
 
 #include <map>
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "feed/feed_archiver.h"
 #include "feed/feed_methods.h"
+#include "feed/server/feed_archiver.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {

@@ -1,4 +1,4 @@
-#include "feed/feed_service.h"
+#include "feed/server/feed_service.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/size.h"
-#include "feed/feed_tables.h"
+#include "feed/server/feed_tables.h"
 #include "map/health_problem.h"
 
 namespace epochfs {
