@@ -20,8 +20,8 @@ are spread evenly in every case.
 | Always round robin | 191 | 1.02 | 97% |
 
 The other rows result from changing `kMaxLoadToMeanRatio` and `kMaxSpreadDepth`. The chosen ratio is
-within 7% of round robin's balance with a third of its two-phase commits. The effect on the main job's
-rate with real processes has not been measured.
+within 7% of round robin's balance with a third of its two-phase commits. `mount-speed.md` has the
+effect on the main job with real processes.
 
 Loads are not in the cluster map, where each change would be an epoch. A busy shard samples up to 32
 peers twice a second, so an idle cluster sends nothing. The destination is random, weighted by spare

@@ -46,6 +46,10 @@ that moves between stages on different clients hits exactly this. Options:
 retried only once. The adapter answers with the attributes that it last reported and a link count of 0,
 from a bounded table. That also serves `fstat` of a removed directory or FIFO.
 
+If the call is an `open`, the kernel restarts it once after `ESTALE`, and a second replacement made that fail
+too: a test with one replacing and four opening threads saw it within 300 renames. For 2 s after an `ESTALE`,
+each lookup of that thread now keeps its file open, so the second attempt cannot lose it.
+
 ## Mappings
 
 `keep_cache` is never set, a deviation from the design: with `direct_io` it could only help mappings, at the
