@@ -19,6 +19,7 @@
 #include "map/server/peer_monitor.h"
 #include "metadata/metadata_server.h"
 #include "runtime/metrics_server.h"
+#include "runtime/tls/tls_network.h"
 #include "storage/storage_node.h"
 
 namespace epochfs {

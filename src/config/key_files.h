@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "rpc/keyring.h"
-#include "runtime/tls_network.h"
+#include "runtime/tls/tls_files.h"
 
 namespace epochfs {
 

@@ -7,6 +7,7 @@
 #include "cli/cluster/node_process.h"
 #include "config/key_files.h"
 #include "runtime/disk.h"
+#include "runtime/tls/tls_network.h"
 
 namespace epochfs {
 namespace {

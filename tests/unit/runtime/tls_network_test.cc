@@ -1,4 +1,4 @@
-#include "runtime/tls_network.h"
+#include "runtime/tls/tls_network.h"
 
 #include <gmock/gmock.h>
 
