@@ -17,18 +17,9 @@ struct Arguments {
 
 Task<Status> RunServer(SystemRuntime& runtime, const Arguments& arguments) {
   CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(arguments.config_path));
-  CO_ASSIGN_OR_RETURN(const auto access, LoadClusterAccess(arguments.config_path, Role::kServer));
   CO_ASSIGN_OR_RETURN(const NodeConfig node, config.FindNode(arguments.name));
-  co_return co_await RunSyntheticFeedServer(
-      runtime,
-      {.name = node.name,
-       .address = node.address,
-       .listen_address = node.listen_address,
-       .data_directory = config.ResolvePath(node.data_directory),
-       .failure_domain = node.failure_domain,
-       .map_addresses = access.map_addresses,
-       .keyring = access.keyring},
-      {});
+  CO_ASSIGN_OR_RETURN(const ServerOptions options, LoadServerOptions(config, node));
+  co_return co_await RunSyntheticFeedServer(runtime, options, {});
 }
 
 Task<Status> RunProducer(SystemRuntime& runtime, const Arguments& arguments) {

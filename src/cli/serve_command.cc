@@ -113,15 +113,7 @@ Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
 }
 
 Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const NodeConfig& node) {
-  CO_ASSIGN_OR_RETURN(const Keyring keyring,
-                      LoadKeyring(config.ResolvePath(config.key_directory), Role::kServer));
-  const ServerOptions options{.name = node.name,
-                              .address = node.address,
-                              .listen_address = node.listen_address,
-                              .data_directory = config.ResolvePath(node.data_directory),
-                              .failure_domain = node.failure_domain,
-                              .map_addresses = config.GetAddresses(NodeRole::kMap),
-                              .keyring = keyring};
+  CO_ASSIGN_OR_RETURN(const ServerOptions options, LoadServerOptions(config, node));
   MetricsServer metrics_server(runtime);
   if (!node.metrics_address.empty())
     CO_RETURN_IF_ERROR(metrics_server.Listen(node.metrics_address));

@@ -139,4 +139,16 @@ Result<ClusterAccess> LoadClusterAccess(const std::string& config_path, Role rol
   return ClusterAccess{config.GetAddresses(NodeRole::kMap), std::move(keyring)};
 }
 
+Result<ServerOptions> LoadServerOptions(const ClusterConfig& config, const NodeConfig& node) {
+  ASSIGN_OR_RETURN(const Keyring keyring,
+                   LoadKeyring(config.ResolvePath(config.key_directory), Role::kServer));
+  return ServerOptions{.name = node.name,
+                       .address = node.address,
+                       .listen_address = node.listen_address,
+                       .data_directory = config.ResolvePath(node.data_directory),
+                       .failure_domain = node.failure_domain,
+                       .map_addresses = config.GetAddresses(NodeRole::kMap),
+                       .keyring = keyring};
+}
+
 }  // namespace epochfs

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "rpc/keyring.h"
+#include "rpc/server_options.h"
 #include "runtime/network.h"
 
 namespace epochfs {
@@ -77,5 +78,8 @@ struct ClusterAccess {
 
 // Reads the configuration at `config_path` and the key file of `role`, and no other key.
 Result<ClusterAccess> LoadClusterAccess(const std::string& config_path, Role role);
+
+// Returns the options of `node`, with the server key.
+Result<ServerOptions> LoadServerOptions(const ClusterConfig& config, const NodeConfig& node);
 
 }  // namespace epochfs
