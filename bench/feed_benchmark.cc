@@ -1,5 +1,5 @@
 // Measures the change feed of one shard with synthetic records. docs/feed.md has the commands.
-#include "bench/histogram.h"
+#include "bench/results/histogram.h"
 #include "cli/command.h"
 #include "cli/feed_connection.h"
 #include "feed/feed_consumer.h"

@@ -5,7 +5,7 @@
 #include <deque>
 #include <ranges>
 
-#include "bench/histogram.h"
+#include "bench/results/histogram.h"
 #include "runtime/for_each.h"
 #include "runtime/system_runtime.h"
 #include "storage/storage_node.h"

@@ -1,5 +1,5 @@
 // Measures StreamWriter against the storage nodes of a disposable cluster, without a shard.
-#include "bench/histogram.h"
+#include "bench/results/histogram.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
 #include "map/map_follower.h"

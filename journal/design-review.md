@@ -29,6 +29,7 @@ shape. Every duplicate below was found by reading, or by its name.
 | Two jobs | `tls_network.cc`: certificate generation and the transport | `runtime/tls/` |
 | Two jobs | `status_command.cc`: the report and the wait for redundancy | `cluster_health.cc` |
 | Two jobs | `src/feed/` mixed the shard's side with the consumer's | `feed/server/` |
+| Flat directory | `src/client/` and `src/bench/` had over 40 files each | Four subdirectories each |
 | Duplicate | An event loop on its own thread, in the C API and the benchmark | `EventLoopThread` |
 | Duplicate | Pool capacity (2 copies), the check of a shard id (3) | Methods of `ClusterMap` |
 | Duplicate | Building a health problem (6), splitting an address (4), flushing standard output (2), server options (2), waiting for all or the first of several tasks (3), an extent's end (6), the tests' full-flag query (2) | One function each |

@@ -35,7 +35,7 @@ check_defect() {
 
 exit_code=0
 check_defect 'ENOSPC before the cancel commits' metadata_test '*.NoSpaceIsReturned*' \
-  src/client/file_writer.cc 'co_await used.stream->WaitUntilClosed();' ''
+  src/client/files/file_writer.cc 'co_await used.stream->WaitUntilClosed();' ''
 check_defect 'applying a retried request twice' metadata_test 'SessionTest.Duplicate*' \
   src/metadata/sessions/request_executor.cc 'if (has_outcome)' 'if (has_outcome && false)'
 check_defect 'acknowledging at two replicas' stream_test '*.TwoReplicasDoNotAcknowledge' \

@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "bench/report.h"
+#include "bench/results/report.h"
 #include "client_set.h"
 #include "map/map_follower.h"
 #include "map/map_service_client.h"

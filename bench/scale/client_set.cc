@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "bench/library_backend.h"
+#include "bench/backends/library_backend.h"
 #include "cli/output.h"
 
 namespace epochfs::bench {

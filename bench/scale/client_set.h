@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/backend.h"
-#include "bench/bench_result.h"
-#include "bench/file_operations.h"
+#include "bench/backends/backend.h"
+#include "bench/results/bench_result.h"
+#include "bench/workloads/file_operations.h"
 #include "cli/command.h"
 #include "client/client.h"
 #include "config/cluster_config.h"

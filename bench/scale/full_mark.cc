@@ -1,7 +1,7 @@
 // Writers that fill the data pool, each with one write in flight until it gets ENOSPC.
 #include <atomic>
 
-#include "bench/report.h"
+#include "bench/results/report.h"
 #include "bench/run_context.h"
 #include "client_set.h"
 #include "map/map_follower.h"

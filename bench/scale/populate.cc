@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "bench/report.h"
+#include "bench/results/report.h"
 #include "bench/run_context.h"
 #include "client/paths.h"
 #include "client_set.h"

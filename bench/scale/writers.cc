@@ -1,7 +1,7 @@
 // Clients that hold write grants while some of them are evicted.
 #include <algorithm>
 
-#include "bench/report.h"
+#include "bench/results/report.h"
 #include "bench/run_context.h"
 #include "client_set.h"
 #include "map/map_follower.h"

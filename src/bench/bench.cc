@@ -2,15 +2,15 @@
 
 #include <deque>
 
-#include "bench/checking_consumer.h"
-#include "bench/directory_tree.h"
+#include "bench/backends/library_backend.h"
+#include "bench/backends/mount_backend.h"
+#include "bench/backends/posix_file_system.h"
+#include "bench/consumers/checking_consumer.h"
 #include "bench/epoch_churn.h"
-#include "bench/library_backend.h"
-#include "bench/mount_backend.h"
 #include "bench/part_exchange.h"
-#include "bench/posix_file_system.h"
-#include "bench/progress.h"
-#include "bench/workloads.h"
+#include "bench/results/progress.h"
+#include "bench/workloads/directory_tree.h"
+#include "bench/workloads/workloads.h"
 
 namespace epochfs::bench {
 namespace {

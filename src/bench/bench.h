@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/bench_options.h"
-#include "bench/bench_result.h"
+#include "bench/results/bench_result.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::bench {

@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "bench/file_operations.h"
+#include "bench/workloads/file_operations.h"
 
 namespace epochfs::bench {
 namespace {

@@ -4,9 +4,9 @@
 #include <functional>
 #include <string>
 
-#include "bench/backend.h"
+#include "bench/backends/backend.h"
 #include "bench/bench_options.h"
-#include "bench/bench_result.h"
+#include "bench/results/bench_result.h"
 
 namespace epochfs::bench {
 

@@ -7,7 +7,7 @@
 
 #include "base/size.h"
 #include "bench/bench.h"
-#include "bench/report.h"
+#include "bench/results/report.h"
 #include "cli/commands.h"
 
 namespace epochfs {

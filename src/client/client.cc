@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "client/file_locks.h"
+#include "client/files/file_locks.h"
 #include "client/instance_supervisor.h"
 #include "client/requests.h"
 

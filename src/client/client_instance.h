@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "client/file_reader.h"
-#include "client/namespace_writer.h"
+#include "client/files/file_reader.h"
+#include "client/namespace/namespace_writer.h"
 
 namespace epochfs {
 

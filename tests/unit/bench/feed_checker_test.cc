@@ -1,4 +1,4 @@
-#include "bench/feed_checker.h"
+#include "bench/consumers/feed_checker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "bench/histogram.h"
+#include "bench/results/histogram.h"
 
 #include <gtest/gtest.h>
 
-#include "bench/bench_result.h"
+#include "bench/results/bench_result.h"
 #include "support/assertions.h"
 
 namespace epochfs::bench {

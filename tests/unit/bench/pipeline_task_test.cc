@@ -1,14 +1,14 @@
 // Checks that verification detects each kind of wrong answer, on a local directory.
-#include "bench/pipeline_task.h"
+#include "bench/workloads/pipeline_task.h"
 
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
 
-#include "bench/directory_tree.h"
-#include "bench/file_operations.h"
-#include "bench/posix_file_system.h"
+#include "bench/backends/posix_file_system.h"
+#include "bench/workloads/directory_tree.h"
+#include "bench/workloads/file_operations.h"
 #include "support/assertions.h"
 #include "support/temporary_directory.h"
 

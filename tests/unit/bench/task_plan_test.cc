@@ -1,4 +1,4 @@
-#include "bench/task_plan.h"
+#include "bench/workloads/task_plan.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/call_tracker.h"
+#include "client/sessions/call_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,183 @@
+#include <deque>
+
+#include "bench/workloads/file_operations.h"
+#include "bench/workloads/pipeline_task.h"
+#include "bench/workloads/workloads.h"
+
+namespace epochfs::bench {
+namespace {
+
+constexpr Duration kTaskRetention = 10s;
+constexpr Duration kDelayAfterFailure = 100ms;
+constexpr size_t kFinalDeletionConcurrency = 128;
+// Bounds the memory of a run whose arrival rate is far above what the file system sustains.
+constexpr uint64_t kMaxRunningTaskCount = 50'000;
+
+// Decides when and where each PipelineTask runs, and keeps the statistics.
+class MainJob {
+ public:
+  explicit MainJob(RunContext& context)
+      : context_(context),
+        options_(context.options),
+        planner_(context.seed, !options_.is_shared_directory_disabled),
+        history_(context.result.task_histories.emplace_back()) {}
+
+  Task<> Run() {
+    context_.StartStep("verified files");
+    TaskScope deletion_scheduler;
+    deletion_scheduler.Spawn(ScheduleDeletions());
+    TaskScope cpu_measurement;
+    cpu_measurement.Spawn(MeasureServerCpu());
+    co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
+    tasks_finished_.Set();
+    co_await cpu_measurement.Join();
+    context_.result.write.seconds = context_.result.read.seconds = ToSeconds(
+        std::clamp(Clock::now(), window_start_time_, window_end_time_) - window_start_time_);
+
+    deletion_scheduler.Cancel();
+    context_.StartStep("deleted files");
+    is_finishing_ = true;
+    co_await context_.RunConcurrently(retained_tasks_.size(), kFinalDeletionConcurrency,
+                                      [&](size_t) { return DeleteOldestTask(); });
+    co_await deletions_.Join();
+  }
+
+ private:
+  struct RetainedTask {
+    PipelineTask task;
+    TimePoint deletion_time;
+  };
+
+  Task<> RunOpenLoop() {
+    const double interval_seconds = kFilesPerTask / options_.files_per_second;
+    TaskScope tasks;
+    // The parts take turns in one arrival sequence.
+    for (uint64_t index = options_.part_index;; index += options_.part_count) {
+      const TimePoint arrival_time = start_time_ + FromSeconds(interval_seconds * index);
+      co_await SleepUntil(std::min(arrival_time, arrival_end_time_));
+      if (arrival_time >= arrival_end_time_ || context_.is_stop_requested) break;
+      if (running_task_count_ == kMaxRunningTaskCount) {
+        context_.result.failures.Check(
+            MakeError(ErrorCode::kBusy, "rate={} is not sustainable: {} tasks are in flight",
+                      options_.files_per_second, running_task_count_));
+        break;
+      }
+      tasks.Spawn(RunTask(arrival_time));
+    }
+    co_await tasks.Join();
+  }
+
+  Task<> RunClosedLoop() {
+    TaskScope workers;
+    for (uint32_t index = 0; index < options_.concurrency; ++index) {
+      workers.Spawn([this]() -> Task<> {
+        while (Clock::now() < arrival_end_time_ && !context_.is_stop_requested) {
+          co_await RunTask(Clock::now());
+        }
+      });
+    }
+    co_await workers.Join();
+  }
+
+  Task<> RunTask(TimePoint arrival_time) {
+    Backend& backend = context_.backend;
+    const uint64_t sequence = history_.started_count++;  // Also the writer's client index.
+    const uint64_t verifier_index =
+        sequence + 1 + context_.runtime.GetRandom(std::max(backend.client_count() - 1, 1U));
+    PipelineTask task(options_, context_.seed, planner_.PlanTask({options_.part_index, sequence}));
+
+    ++running_task_count_;
+    Status status = co_await backend.RunJob(
+        sequence, [&](FileSystem& file_system) { return task.Produce(file_system, arrival_time); });
+    const TimePoint verification_start_time = Clock::now();
+    if (status) {
+      status = co_await backend.RunJob(
+          verifier_index, [&](FileSystem& file_system) { return task.Verify(file_system); });
+    }
+    --running_task_count_;
+
+    if (context_.result.failures.Check(status)) {
+      context_.step_item_count += kFilesPerTask;
+      RecordVerifiedTask(task, verification_start_time);
+    }
+    retained_tasks_.push_back({std::move(task), Clock::now() + kTaskRetention});
+    if (!status) co_await context_.runtime.Sleep(kDelayAfterFailure);
+  }
+
+  void RecordVerifiedTask(const PipelineTask& task, TimePoint verification_start_time) {
+    const TimePoint now = Clock::now();
+    if (now < window_start_time_) return;
+    PartResult& result = context_.result;
+    for (const Duration latency : task.small_file_latencies()) result.write.latency.Record(latency);
+    result.read.latency.Record(now - verification_start_time);
+    if (now > window_end_time_) return;
+    for (PhaseResult* phase : {&result.write, &result.read}) {
+      phase->file_count += kFilesPerTask;
+      for (const FilePlan& file : task.plan().files) phase->byte_count += file.size;
+    }
+    result.read.byte_count += kReferenceFileSize;
+  }
+
+  Task<> MeasureServerCpu() {
+    co_await RunUntil(SleepUntil(window_start_time_), tasks_finished_.Wait());
+    const double start_cpu_seconds = context_.ReadServerCpuSeconds();
+    if (options_.warmup_seconds > 0) {
+      co_await RunUntil(SleepUntil(window_end_time_), tasks_finished_.Wait());
+    } else {
+      co_await tasks_finished_.Wait();
+    }
+    context_.result.write.server_cpu_seconds = context_.result.read.server_cpu_seconds =
+        context_.ReadServerCpuSeconds() - start_cpu_seconds;
+  }
+
+  Task<> ScheduleDeletions() {
+    while (true) {
+      const TimePoint now = Clock::now();
+      if (retained_tasks_.empty() || retained_tasks_.front().deletion_time > now) {
+        co_await SleepUntil(retained_tasks_.empty() ? now + kTaskRetention
+                                                    : retained_tasks_.front().deletion_time);
+        continue;
+      }
+      deletions_.Spawn(
+          [this]() -> Task<> { context_.result.failures.Check(co_await DeleteOldestTask()); });
+    }
+  }
+
+  Task<Status> DeleteOldestTask() {
+    const PipelineTask task = std::move(retained_tasks_.front().task);
+    retained_tasks_.pop_front();
+    const uint64_t sequence = task.plan().id.sequence;
+    const Status status = co_await context_.backend.RunJob(
+        sequence, [&](FileSystem& file_system) { return task.Delete(file_system); });
+    if (!status || !task.is_produced()) history_.failed_sequences.push_back(sequence);
+    if (is_finishing_) context_.step_item_count += kFilesPerTask;
+    co_return status;
+  }
+
+  Task<> SleepUntil(TimePoint time) {
+    if (const TimePoint now = Clock::now(); now < time) co_await context_.runtime.Sleep(time - now);
+  }
+
+  RunContext& context_;
+  const BenchOptions& options_;
+  const TaskPlanner planner_;
+  TaskHistory& history_;
+  const TimePoint start_time_ = Clock::now();
+  const TimePoint window_start_time_ = start_time_ + FromSeconds(options_.warmup_seconds);
+  const TimePoint arrival_end_time_ = window_start_time_ + FromSeconds(options_.seconds);
+  // The rate counts the tasks that are verified within the window. A window that starts with tasks
+  // in flight also ends with some; one that starts with none lasts until the last task is verified.
+  const TimePoint window_end_time_ = options_.warmup_seconds > 0 ? arrival_end_time_
+                                                                 : TimePoint::max();
+  uint64_t running_task_count_ = 0;
+  bool is_finishing_ = false;
+  Event tasks_finished_;
+  std::deque<RetainedTask> retained_tasks_;  // In the order of deletion_time.
+  TaskScope deletions_;
+};
+
+}  // namespace
+
+Task<> RunMainJob(RunContext& context) { co_await MainJob(context).Run(); }
+
+}  // namespace epochfs::bench

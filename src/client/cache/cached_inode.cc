@@ -1,0 +1,28 @@
+#include "client/cache/cached_inode.h"
+
+#include "client/cache/inode_cache.h"
+
+namespace epochfs {
+
+void CachedInode::UpdateAttributes(const pb::Attributes& new_attributes, TimePoint read_time) {
+  attributes_time = std::max(attributes_time, read_time);
+  // A compaction changes only the content_version.
+  if (std::pair(new_attributes.version(), new_attributes.content_version()) <
+      std::pair(attributes.version(), attributes.content_version()))
+    return;
+  if (new_attributes.content_version() != attributes.content_version())
+    layout.ClearCommittedExtents();
+  attributes = new_attributes;
+}
+
+pb::Attributes CachedInode::GetVisibleAttributes() const {
+  pb::Attributes visible_attributes = attributes;
+  layout.AdjustAttributes(visible_attributes);
+  return visible_attributes;
+}
+
+void intrusive_ptr_release(CachedInode* inode) {
+  if (--inode->reference_count == 0) inode->cache.EraseIfUnused(*inode);
+}
+
+}  // namespace epochfs

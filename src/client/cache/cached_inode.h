@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <sys/stat.h>
+
+#include <boost/intrusive/list.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+#include "client/cache/file_layout.h"
+#include "runtime/sync.h"
+
+namespace epochfs {
+
+class InodeCache;
+
+struct HeldGrant {
+  uint64_t sequence = 0;  // 0 if the grant is not held.
+  Epoch barrier_epoch{};
+
+  explicit operator bool() const { return sequence != 0; }
+};
+
+struct CachedEntry {
+  InodeId inode_id{};  // 0 if the name does not exist.
+  HeldGrant lookup_grant;
+};
+
+// What one client instance knows about an inode. The state is the newest that any reply has shown;
+// the grants say whether it is still current. It exists while it is referenced or has a grant.
+struct CachedInode : boost::intrusive::list_base_hook<> {
+  CachedInode(InodeCache& owner, InodeId inode_id) : cache(owner), id(inode_id) {}
+
+  bool is_directory() const { return S_ISDIR(attributes.mode()); }
+  // Ignores an older version, and discards the extents of another content_version.
+  void UpdateAttributes(const pb::Attributes& new_attributes, TimePoint read_time);
+  // Returns the attributes with this client's uncommitted writes. Requires IsSettled().
+  pb::Attributes GetVisibleAttributes() const;
+  // False if `attributes` may already include the commit in flight and other clients' later
+  // changes, which the writes of that commit must not shadow. `changed` signals the end.
+  bool IsSettled() const {
+    return version_before_commit.value_or(attributes.version()) == attributes.version();
+  }
+
+  InodeCache& cache;
+  const InodeId id;
+  uint32_t reference_count = 0;
+
+  pb::Attributes attributes;  // Committed at the shard.
+  TimePoint attributes_time;  // They were current at or after this time.
+  std::string symlink_target;
+  Epoch barrier_epoch{};       // The highest of any state or grant received.
+  HeldGrant attributes_grant;  // CAPABILITY_READ, or CAPABILITY_PERMISSIONS for a directory.
+  // This client's mutations in flight that change the inode itself. They suspend its grants.
+  uint32_t pending_change_count = 0;
+  Condition changed;  // A name was unlocked, or a commit finished.
+
+  // Directories. Invariant: without complete_grant, each entry has a lookup_grant.
+  HeldGrant complete_grant;
+  absl::btree_map<std::string, CachedEntry, std::less<>> entries;
+  absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
+  uint32_t file_miss_count = 0;  // Lookups of files at the shard since the last prefetch.
+
+  // Regular files.
+  FileLayout layout;
+  std::optional<uint64_t> version_before_commit;  // Set while an exclusive stream commits.
+  uint32_t open_count = 0;
+  uint32_t writable_open_count = 0;
+  uint64_t open_sequence = 0;  // Of CAPABILITY_OPEN, which the shard may hold if this is not 0.
+  Semaphore write_mutex{1};    // Held to start a write, and throughout an attribute change.
+  absl::btree_set<std::pair<uint64_t, bool>> lock_owners;  // (owner, is_flock) that may hold locks.
+  Semaphore lock_mutex{1};  // Held throughout a change of the advisory locks.
+};
+
+using InodeReference = boost::intrusive_ptr<CachedInode>;
+
+// NOLINTBEGIN(readability-identifier-naming): boost::intrusive_ptr requires these names.
+inline void intrusive_ptr_add_ref(CachedInode* inode) { ++inode->reference_count; }
+void intrusive_ptr_release(CachedInode* inode);
+// NOLINTEND(readability-identifier-naming)
+
+}  // namespace epochfs

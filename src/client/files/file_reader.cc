@@ -1,0 +1,124 @@
+#include "client/files/file_reader.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "protocol/limits.h"
+
+namespace epochfs {
+namespace {
+
+const Counter kReadBytes("epochfs_client_read_bytes_total", "Bytes of successful reads.");
+
+constexpr uint64_t kMinReadaheadBytes = 128 * kKiB;
+constexpr uint64_t kMaxReadaheadBytes = 16 * kMiB;
+constexpr size_t kMaxOpenFileExtentCount = 256 * kKiB;
+
+// Returns the first offset from `offset` on that `extents` do not cover.
+uint64_t FindHole(const std::vector<pb::Extent>& extents, uint64_t offset) {
+  for (const pb::Extent& extent : extents) {
+    if (extent.offset() == offset) offset += extent.length();
+  }
+  return offset;
+}
+
+}  // namespace
+
+Task<Result<BytesList>> FileReader::Read(std::shared_ptr<OpenFile> file, uint64_t offset,
+                                         uint64_t length) {
+  CO_RETURN_IF_ERROR(file->CheckAccessMode(R_OK));
+  CachedInode& inode = file->inode();
+  std::optional<uint64_t> failed_content_version;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(inode, offset, length));
+    const uint64_t content_version = inode.attributes.content_version();
+    ReadAhead(*file, offset, range);
+    auto data = co_await data_cache_.Read(range.extents, offset, range.end_offset);
+    if (data) {
+      kReadBytes.Increment(static_cast<double>(range.end_offset - offset));
+      co_return data;
+    }
+    if (data.error().code != ErrorCode::kNotFound || failed_content_version == content_version) {
+      co_return MakeError(ErrorCode::kIo, "cannot read inode={} at offset={}: {}", inode.id, offset,
+                          data.error().message);
+    }
+    // An overwrite, a truncation or a compaction has deleted a segment during the read.
+    failed_content_version = content_version;
+    inode.layout.ClearCommittedExtents();
+  }
+}
+
+Task<Result<uint64_t>> FileReader::Seek(std::shared_ptr<OpenFile> file, uint64_t offset,
+                                        int whence) {
+  if (whence != SEEK_DATA && whence != SEEK_HOLE) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "whence={} is not SEEK_DATA or SEEK_HOLE",
+                        whence);
+  }
+  // Doubling keeps the cost proportional to the distance to the result.
+  for (uint64_t length = kMinReadaheadBytes;; length *= 2) {
+    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(file->inode(), offset, length));
+    const bool is_at_end = range.end_offset >= range.file_size;
+    if (whence == SEEK_DATA && !range.extents.empty()) co_return range.extents.front().offset();
+    if (whence == SEEK_HOLE && offset < range.file_size) {
+      const uint64_t hole_offset = FindHole(range.extents, offset);
+      if (hole_offset < range.end_offset || is_at_end) co_return hole_offset;
+    }
+    if (is_at_end)
+      co_return MakeError(ErrorCode::kNoSuchOffset, "no data at or after offset={}", offset);
+  }
+}
+
+Task<Result<std::vector<pb::Extent>>> FileReader::ListExtents(std::shared_ptr<OpenFile> file) {
+  CO_ASSIGN_OR_RETURN(MappedRange range, co_await MapRange(file->inode(), 0, kMaxFileSize));
+  co_return std::move(range.extents);
+}
+
+Task<Result<FileReader::MappedRange>> FileReader::MapRange(CachedInode& inode, uint64_t offset,
+                                                           uint64_t length) {
+  if (inode.layout.committed_extent_count() > kMaxOpenFileExtentCount)
+    inode.layout.ClearCommittedExtents();
+  bool should_fetch = !namespace_reader_.TryUseCache(inode, Freshness::kExact);
+  uint64_t unknown_offset = std::min(offset, kMaxFileSize);
+  while (true) {
+    if (should_fetch) {
+      pb::GetInodeRequest request;
+      request.set_extents_offset(unknown_offset);
+      CO_RETURN_IF_ERROR(co_await namespace_reader_.FetchInode(inode, std::move(request)));
+    }
+    const uint64_t file_size = inode.GetVisibleAttributes().size();
+    if (offset >= file_size) co_return MappedRange{.end_offset = offset, .file_size = file_size};
+    const uint64_t end_offset = offset + std::min(length, file_size - offset);
+    unknown_offset = inode.layout.FindUnknownOffset(offset, end_offset);
+    if (unknown_offset == end_offset) {
+      co_return MappedRange{.end_offset = end_offset,
+                            .file_size = file_size,
+                            .extents = inode.layout.FindExtents(offset, end_offset - offset)};
+    }
+    should_fetch = true;
+  }
+}
+
+void FileReader::ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& range) {
+  OpenFile::Readahead& state = file.readahead();
+  if (std::exchange(state.next_offset, range.end_offset) != offset) {
+    state = {.next_offset = range.end_offset};
+    return;
+  }
+  if (range.end_offset >= range.file_size ||
+      range.end_offset + state.window_bytes / 2 < state.end_offset)
+    return;
+  state.window_bytes = std::min(
+      {std::max({4 * state.window_bytes, 4 * (range.end_offset - offset), kMinReadaheadBytes}),
+       kMaxReadaheadBytes, data_cache_.capacity_bytes() / 4});
+  // Includes the part of this read that is not loaded yet, so that both share a storage request.
+  const FileLayout& layout = file.inode().layout;
+  const uint64_t begin_offset = std::max(offset, state.end_offset);
+  const uint64_t end_offset = std::min(range.end_offset + state.window_bytes, range.file_size);
+  if (begin_offset >= end_offset) return;
+  state.end_offset = layout.FindUnknownOffset(begin_offset, end_offset);
+  data_cache_.Prefetch(layout.FindExtents(begin_offset, state.end_offset - begin_offset));
+}
+
+}  // namespace epochfs

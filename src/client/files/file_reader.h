@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/cache/data_cache.h"
+#include "client/files/open_file.h"
+#include "client/namespace/namespace_reader.h"
+
+namespace epochfs {
+
+// The read path of one instance. Client has the contracts.
+class FileReader {
+ public:
+  FileReader(StorageClient& storage, NamespaceReader& namespace_reader, uint64_t cache_bytes)
+      : namespace_reader_(namespace_reader), data_cache_(storage, cache_bytes) {}
+
+  Task<Result<BytesList>> Read(std::shared_ptr<OpenFile> file, uint64_t offset, uint64_t length);
+  Task<Result<uint64_t>> Seek(std::shared_ptr<OpenFile> file, uint64_t offset, int whence);
+  Task<Result<std::vector<pb::Extent>>> ListExtents(std::shared_ptr<OpenFile> file);
+
+ private:
+  // The mapping of a range at one moment.
+  struct MappedRange {
+    uint64_t end_offset = 0;  // At most the file size, and at least the range's offset.
+    uint64_t file_size = 0;
+    std::vector<pb::Extent> extents;
+  };
+
+  Task<Result<MappedRange>> MapRange(CachedInode& inode, uint64_t offset, uint64_t length);
+  void ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& range);
+
+  NamespaceReader& namespace_reader_;
+  DataCache data_cache_;
+};
+
+}  // namespace epochfs

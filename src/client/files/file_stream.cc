@@ -1,0 +1,175 @@
+#include "client/files/file_stream.h"
+
+#include "client/namespace/pending_mutation.h"
+#include "protocol/limits.h"
+
+namespace epochfs {
+namespace {
+
+// These bound the work of a recovery, the size of a commit and the delay of a feed record.
+constexpr Duration kCommitInterval = 3s;
+constexpr size_t kMaxUncommittedExtentCount = 512;
+
+constexpr Duration kNoSpaceRetryDelay = 200ms;
+
+}  // namespace
+
+FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCache& cache,
+                       InodeReference inode, const pb::StreamGrant& grant)
+    : context_(context),
+      session_(session),
+      cache_(cache),
+      inode_(std::move(inode)),
+      id_(StreamId{grant.stream_id()}),
+      is_shared_(grant.capability() == pb::CAPABILITY_SHARED_WRITE),
+      barrier_epoch_(Epoch{grant.barrier_epoch()}),
+      writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()}) {}
+
+FileStream::Use FileStream::AcquireUse() {
+  CHECK(!is_closing_, "stream_id={}", id_);
+  ++use_count_;
+  return Use(this);
+}
+
+void FileStream::UseReleaser::operator()(FileStream* stream) const {
+  if (--stream->use_count_ > 0) return;
+  stream->pending_end_offset_ = 0;
+  stream->became_unused_.NotifyAll();
+}
+
+Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes data,
+                                         Semaphore::Permit write_permit) {
+  if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
+    co_await CommitAcknowledgedWrites(/*should_close=*/false);
+  }
+  co_await context_.gate.Pass(inode_->id, barrier_epoch_);
+  if (!offset && !is_shared_)
+    offset = std::max(inode_->GetVisibleAttributes().size(), pending_end_offset_);
+  const uint64_t stream_offset = offset.value_or(0);
+  if (stream_offset > kMaxFileSize - data.size()) {
+    co_return MakeError(ErrorCode::kFileTooLarge,
+                        "offset={} with length={} exceeds the file size limit of {}", stream_offset,
+                        data.size(), kMaxFileSize);
+  }
+  pending_end_offset_ = std::max(pending_end_offset_, stream_offset + data.size());
+  write_permit.reset();
+  CO_ASSIGN_OR_RETURN(const StreamWrite write,
+                      co_await writer_.Write(stream_offset, context_.clock.GenerateTimestamp(),
+                                             std::move(data), pb::SPACE_CLASS_FILE_DATA));
+  completed_sequence_ = write.sequence;
+  if (is_shared_) co_return co_await CommitSharedWrite(write, /*is_append=*/!offset);
+  for (const pb::Extent& extent : write.extents) inode_->layout.AddWrite(extent, write.mtime_ns);
+  if (!commit_timer_.is_armed()) ScheduleCommit();
+  co_return stream_offset;
+}
+
+std::optional<pb::StreamPosition> FileStream::GetNextCommitPosition() const {
+  if (use_count_ > 0 || inode_->layout.uncommitted_extent_count() == 0) return std::nullopt;
+  pb::StreamPosition position;
+  position.set_stream_id(ToInteger(id_));
+  position.set_sequence(completed_sequence_);
+  return position;
+}
+
+Task<> FileStream::CommitWrites() {
+  while (use_count_ > 0) co_await became_unused_.Wait();
+  co_await CommitAcknowledgedWrites(/*should_close=*/false);
+}
+
+Task<> FileStream::Close() {
+  is_closing_ = true;
+  while (use_count_ > 0) co_await became_unused_.Wait();
+  co_await CommitAcknowledgedWrites(/*should_close=*/true);
+  closed_.Set();
+}
+
+Task<Result<std::vector<pb::SegmentGrant>>> FileStream::AllocateSegments(
+    uint32_t count, std::vector<NodeId> avoided_nodes) {
+  pb::AddSegmentsRequest request;
+  request.set_inode(ToInteger(inode_->id));
+  request.set_stream_id(ToInteger(id_));
+  request.set_segment_count(count);
+  for (const NodeId node_id : avoided_nodes) request.add_avoided_nodes(ToInteger(node_id));
+  // Cancelling this mutation is safe: closing the stream deregisters whatever it has added.
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await session_.Mutate(metadata_methods::kAddSegments, request));
+  co_return std::vector(reply.message.segments().begin(), reply.message.segments().end());
+}
+
+void FileStream::ScheduleCommit() {
+  context_.runtime.StartTimer(commit_timer_, context_.runtime.GetDeadline(kCommitInterval), [this] {
+    if (background_commit_.empty()) {
+      background_commit_.Spawn(CommitAcknowledgedWrites(/*should_close=*/false));
+    } else {
+      ScheduleCommit();
+    }
+  });
+}
+
+Task<> FileStream::CommitAcknowledgedWrites(bool should_close) {
+  const Semaphore::Permit permit = co_await commit_mutex_.Acquire();
+  if (closed_.is_set() || (!should_close && inode_->layout.uncommitted_extent_count() == 0))
+    co_return;
+  pb::CommitStreamRequest request =
+      MakeCommitRequest(completed_sequence_, /*should_finish_segments=*/!should_close);
+  request.mutable_header()->add_exempt_inodes(ToInteger(inode_->id));
+  if (should_close) {
+    request.set_should_close(true);
+    for (const SegmentId segment_id : writer_.GetUnusedSegments())
+      request.add_unused_segments(ToInteger(segment_id));
+  }
+  inode_->layout.StartCommit(request);
+  inode_->version_before_commit = inode_->attributes.version();
+
+  auto reply = co_await session_.Mutate(metadata_methods::kCommitStream, request);
+  while (!reply) {
+    if (reply.error().code != ErrorCode::kNoSpace) {
+      // The writes are durable, and the end of the instance makes the shard recover them.
+      LOG(kError, "commit of stream_id={} failed: {}", id_, reply.error().message);
+      context_.evicted.Set();
+    }
+    co_await context_.runtime.Sleep(kNoSpaceRetryDelay);
+    reply = co_await session_.Mutate(metadata_methods::kCommitStream, request);
+  }
+
+  const uint64_t content_version = inode_->attributes.content_version();
+  for (const pb::Attributes& attributes : reply->message.header().changed_inodes()) {
+    if (request.extents_size() > 0 && attributes.content_version() == content_version + 1) {
+      // Nothing else has changed the content, so the known extents stay valid.
+      inode_->layout.MergeCommit();
+      inode_->attributes.set_content_version(attributes.content_version());
+    }
+    inode_->UpdateAttributes(attributes, reply->stamp.start_time);
+  }
+  inode_->layout.FinishCommit();
+  inode_->version_before_commit.reset();
+  inode_->changed.NotifyAll();
+}
+
+Task<Result<uint64_t>> FileStream::CommitSharedWrite(const StreamWrite& write, bool is_append) {
+  pb::CommitStreamRequest request =
+      MakeCommitRequest(write.sequence, /*should_finish_segments=*/use_count_ == 1);
+  request.mutable_extents()->Add(write.extents.begin(), write.extents.end());
+  request.set_mtime_ns(write.mtime_ns);
+  request.set_is_append(is_append);
+  PendingMutation mutation(cache_, session_);
+  mutation.DeclareChangedInode(inode_);
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await mutation.Send(metadata_methods::kCommitStream, request));
+  co_return is_append ? reply.message.append_offset() : write.offset();
+}
+
+pb::CommitStreamRequest FileStream::MakeCommitRequest(uint64_t through_sequence,
+                                                      bool should_finish_segments) {
+  pb::CommitStreamRequest request;
+  request.set_inode(ToInteger(inode_->id));
+  request.set_stream_id(ToInteger(id_));
+  request.set_through_sequence(through_sequence);
+  if (should_finish_segments) {
+    for (const SegmentId segment_id : writer_.TakeFinishedSegments(through_sequence))
+      request.add_finished_segments(ToInteger(segment_id));
+  }
+  return request;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/cache/inode_cache.h"
+#include "stream/stream_writer.h"
+
+namespace epochfs {
+
+// One write grant: a stream of writes to one file, and its commits at the shard.
+class FileStream final : private SegmentAllocator {
+  struct UseReleaser {
+    void operator()(FileStream* stream) const;
+  };
+
+ public:
+  // Keeps Close and CommitWrites waiting. The stream must outlive it.
+  using Use = std::unique_ptr<FileStream, UseReleaser>;
+
+  FileStream(InstanceContext& context, ShardSession& session, InodeCache& cache,
+             InodeReference inode, const pb::StreamGrant& grant);
+
+  StreamId id() const { return id_; }
+  bool is_closing() const { return is_closing_; }
+
+  // Requires !is_closing().
+  Use AcquireUse();
+  // Releases `write_permit` once the write has its position in the stream. After an error the
+  // caller must close the stream before it reports the error, which cancels the write.
+  Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, Bytes data,
+                               Semaphore::Permit write_permit);
+  // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
+  std::optional<pb::StreamPosition> GetNextCommitPosition() const;
+  // Waits for the writes in flight and commits all writes.
+  Task<> CommitWrites();
+  // The same, and releases the grant. Call it once.
+  Task<> Close();
+  Task<> WaitUntilClosed() { return closed_.Wait(); }
+
+ private:
+  Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
+      uint32_t count, std::vector<NodeId> avoided_nodes) override;
+  void ScheduleCommit();
+  Task<> CommitAcknowledgedWrites(bool should_close);
+  Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append);
+  pb::CommitStreamRequest MakeCommitRequest(uint64_t through_sequence, bool should_finish_segments);
+
+  InstanceContext& context_;
+  ShardSession& session_;
+  InodeCache& cache_;
+  const InodeReference inode_;
+  const StreamId id_;
+  const bool is_shared_;
+  const Epoch barrier_epoch_;
+  StreamWriter writer_;
+  uint64_t completed_sequence_ = 0;  // The last write whose task has seen its acknowledgement.
+  uint64_t pending_end_offset_ = 0;  // Covers the writes in flight, for the offset of an append.
+  uint32_t use_count_ = 0;
+  bool is_closing_ = false;
+  Condition became_unused_;
+  Event closed_;
+  Semaphore commit_mutex_{1};
+  Timer commit_timer_;
+  TaskScope background_commit_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "client/files/file_stream.h"
+#include "client/files/open_file.h"
+
+namespace epochfs {
+
+// The write path of one instance: obtains a stream for a file on demand, and closes it at the last
+// close of the file, at a revocation or after an error.
+class FileWriter {
+ public:
+  // A stream that stays open while this exists.
+  struct UsedStream {
+    std::shared_ptr<FileStream> stream;
+    FileStream::Use use;
+  };
+
+  FileWriter(InstanceContext& context, ShardSessions& sessions, InodeCache& cache)
+      : context_(context), sessions_(sessions), cache_(cache) {}
+
+  // See Client::Write. Only the end of the instance may cancel the task.
+  Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, std::optional<uint64_t> offset,
+                               Bytes data);
+  // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
+  UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp);
+  // Commits every write that has started. The caller holds the file's write_mutex.
+  Task<> CommitWrites(InodeId inode_id);
+  // See FileStream.
+  std::optional<pb::StreamPosition> GetNextCommitPosition(InodeId inode_id) const;
+
+  // Starts to close the file's stream, if it has one.
+  void CloseStream(InodeId inode_id);
+  // The same, but together with the next mutation, which is usually a rename or a create.
+  void CloseStreamLater(InodeId inode_id);
+  Task<> CloseAllStreams();
+  void HandleRevocation(const pb::Revocation& revocation);
+  bool HasStream(ShardId shard_id) const;
+
+ private:
+  std::shared_ptr<FileStream> FindStream(InodeId inode_id) const;
+  Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
+  Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);
+  Task<> CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream);
+
+  InstanceContext& context_;
+  ShardSessions& sessions_;
+  InodeCache& cache_;
+  absl::btree_map<InodeId, std::shared_ptr<FileStream>> streams_;
+  TaskScope closing_streams_;
+};
+
+}  // namespace epochfs

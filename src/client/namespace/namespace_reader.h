@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string_view>
+
+#include "client/cache/inode_cache.h"
+#include "client/client_types.h"
+
+namespace epochfs {
+
+// Answers namespace queries from the cache where a grant allows it, and otherwise from the shard.
+// Client has the contracts.
+class NamespaceReader {
+ public:
+  NamespaceReader(InstanceContext& context, ShardSessions& sessions, InodeCache& cache)
+      : context_(context), sessions_(sessions), cache_(cache) {}
+
+  Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
+                                      std::string_view name, Freshness freshness);
+  Task<Result<pb::Attributes>> GetAttributes(InodeId inode_id, Freshness freshness);
+  Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
+                                            uint64_t cookie, bool should_prefetch);
+  Task<Result<std::string>> ReadSymlink(InodeId inode_id);
+  // An empty `name` lists the names.
+  Task<Result<pb::GetXattrResponse>> GetXattr(const Credentials& caller, InodeId inode_id,
+                                              std::string_view name);
+
+  Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
+  Duration LeaseAttributes(const pb::Attributes& attributes);
+  bool HasAttributesGrant(const pb::Attributes& attributes);
+
+  // Returns whether the cached state of `inode` may answer a query now.
+  bool TryUseCache(CachedInode& inode, Freshness freshness);
+  // Sends `request` for `inode`. Its state may then answer the calling operation, even without a
+  // grant, until that suspends.
+  Task<Result<pb::InodeResponse>> FetchInode(CachedInode& inode, pb::GetInodeRequest request);
+  // Returns the attributes of `inode`, which a reply to the calling operation has updated.
+  Task<pb::Attributes> WaitUntilUsable(CachedInode& inode);
+
+ private:
+  Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
+                                                     CachedInode& directory, std::string_view name);
+  Task<> PrefetchSiblings(const Credentials& caller, CachedInode& directory,
+                          uint32_t listable_entry_count);
+  // Postpones the release of `key` and returns the time until `deadline` or the lease's end.
+  Duration LeaseGrant(const GrantKey& key, TimePoint deadline);
+
+  InstanceContext& context_;
+  ShardSessions& sessions_;
+  InodeCache& cache_;
+};
+
+}  // namespace epochfs

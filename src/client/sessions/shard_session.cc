@@ -1,0 +1,312 @@
+#include "client/sessions/shard_session.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "protocol/limits.h"
+#include "runtime/backoff.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+
+constexpr Duration kSlowCallInterval = 500ms;
+constexpr Duration kMaxCallDeferral = 5ms;
+constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+
+bool ShouldRetry(const Status& status) {
+  return !status &&
+         (IsTransientError(status.error().code) || status.error().code == ErrorCode::kNoSession ||
+          status.error().code == ErrorCode::kBlocklisted);
+}
+
+void EncodeRelease(const GrantRelease& release, Epoch last_seen_epoch, pb::Release& message) {
+  message.set_capability(release.key.capability);
+  message.set_inode(ToInteger(release.key.inode_id));
+  if (!release.key.name.empty()) message.set_name(release.key.name);
+  message.set_sequence(release.sequence);
+  message.set_is_open(release.is_open);
+  message.set_last_seen_epoch(ToInteger(last_seen_epoch));
+}
+
+}  // namespace
+
+ShardSession::ShardSession(InstanceContext& context, ShardId shard_id, SessionObserver& observer)
+    : context_(context), shard_id_(shard_id), observer_(observer), releases_(context.runtime) {
+  HandleMapChange();
+}
+
+Task<> ShardSession::DeferCall() {
+  co_await context_.runtime.WaitUntil(deferred_calls_,
+                                      context_.runtime.GetDeadline(kMaxCallDeferral));
+}
+
+Task<> ShardSession::FlushDeferredCalls() {
+  if (!deferred_calls_.has_waiters()) co_return;
+  deferred_calls_.NotifyAll();
+  co_await context_.runtime.WaitForIdle();
+}
+
+bool ShardSession::UseLease() {
+  last_use_time_ = context_.runtime.GetTime();
+  return last_use_time_ < lease_expiry_;
+}
+
+void ShardSession::HandleMapChange() {
+  const pb::ShardAssignment* assignment = context_.map_follower.map().FindShard(shard_id_);
+  if (assignment == nullptr || assignment->takeover_epoch() == takeover_epoch_) return;
+  takeover_epoch_ = assignment->takeover_epoch();
+  server_calls_.CancelAll();
+  state_changed_.NotifyAll();
+}
+
+Task<> ShardSession::Close() {
+  should_close_ = true;
+  server_calls_.CancelAll();
+  co_await lifecycle_.Join();
+}
+
+Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method,
+                                                        const Message& request,
+                                                        pb::RequestHeader& header,
+                                                        Message& response, bool is_mutation) {
+  if (is_mutation) {
+    while (last_request_id_ - GetConfirmedRequestId() >= kRequestWindowSize)
+      co_await request_answered_.Wait();
+    header.set_request_id(++last_request_id_);
+    unanswered_request_ids_.insert(unanswered_request_ids_.end(), last_request_id_);
+  }
+  last_use_time_ = context_.runtime.GetTime();
+  const CallStamp stamp{.call_number = calls_.StartCall(), .start_time = last_use_time_};
+  const absl::Cleanup finish_call = [this, stamp, request_id = header.request_id()] {
+    calls_.FinishCall(stamp.call_number);
+    if (unanswered_request_ids_.erase(request_id) > 0) request_answered_.NotifyAll();
+  };
+  if (!slow_call_timer_.is_armed()) WatchOldestCall();
+
+  Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
+  while (true) {
+    if (lifecycle_.empty()) lifecycle_.Spawn(RunLifecycle());
+    while (session_id_ == 0) {
+      CO_RETURN_IF_ERROR(open_status_);
+      co_await state_changed_.Wait();
+    }
+    const Status status =
+        co_await CallWithQueuedReleases(method, request, header, response, kCallTimeout);
+    if (status) co_return stamp;
+    if (!ShouldRetry(status)) co_return std::unexpected(status.error());
+    context_.runtime.ReachTracePoint("client.request_retried");
+    co_await WaitToRetry(backoff.TakeNextDelay());
+  }
+}
+
+Task<Status> ShardSession::CallWithQueuedReleases(const MethodInfo& method, const Message& request,
+                                                  pb::RequestHeader& header, Message& response,
+                                                  Duration timeout) {
+  std::vector<GrantRelease> releases = releases_.TakeUnordered();
+  absl::Cleanup requeue_releases = [&, session_id = session_id_] {
+    if (session_id != session_id_) return;
+    for (GrantRelease& release : releases) releases_.Add(std::move(release));
+  };
+  Status status = co_await CallInSession(method, request, header, response, releases, timeout);
+  if (status) std::move(requeue_releases).Cancel();
+  co_return status;
+}
+
+Task<Status> ShardSession::CallInSession(const MethodInfo& method, const Message& request,
+                                         pb::RequestHeader& header, Message& response,
+                                         const std::vector<GrantRelease>& releases,
+                                         Duration timeout) {
+  FillRequestHeader(header);
+  header.clear_releases();
+  for (const GrantRelease& release : releases)
+    EncodeRelease(release, context_.map_follower.epoch(), *header.add_releases());
+
+  Status status = co_await CallServer(method, request, response, timeout);
+  if (header.session_id() != session_id_) {
+    co_return MakeError(ErrorCode::kNoSession, "session_id={} has ended", header.session_id());
+  }
+  if (HasErrorCode(status, ErrorCode::kNoSession)) EndSession();
+  co_return status;
+}
+
+Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& request,
+                                      Message& response, Duration timeout) {
+  if (context_.evicted.is_set())
+    co_return MakeError(ErrorCode::kBlocklisted, "instance_id={} has ended",
+                        context_.rpc.instance_id());
+  const pb::ShardAssignment* assignment = context_.map_follower.map().FindShard(shard_id_);
+  if (assignment == nullptr)
+    co_return MakeError(ErrorCode::kStale, "shard={} does not exist", shard_id_);
+  std::optional<Status> status;
+  if (const Address& address = assignment->active().address(); !address.empty()) {
+    status = co_await server_calls_.Run(context_.rpc.pool().Call(
+        context_.rpc.identity(), method, address, request, response, {.timeout = timeout}));
+  }
+  if (!status)
+    co_return MakeError(ErrorCode::kWrongServer, "shard={} is changing servers", shard_id_);
+  if (HasErrorCode(*status, ErrorCode::kBlocklisted)) context_.evicted.Set();
+  if (!*status && IsTransientError(status->error().code)) context_.map_follower.Refresh();
+  co_return *std::move(status);
+}
+
+void ShardSession::FillRequestHeader(pb::RequestHeader& header) const {
+  header.set_shard(ToInteger(shard_id_));
+  header.set_session_id(session_id_);
+  header.set_epoch(ToInteger(context_.map_follower.epoch()));
+  header.set_confirmed_request_id(GetConfirmedRequestId());
+  header.set_clock_ns(context_.clock.latest_ns());
+}
+
+void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header) {
+  context_.clock.ObserveTimestamp(header.clock_ns());
+  if (header.has_map_update()) context_.map_follower.Apply(header.map_update());
+}
+
+uint64_t ShardSession::GetConfirmedRequestId() const {
+  return unanswered_request_ids_.empty() ? last_request_id_ : *unanswered_request_ids_.begin() - 1;
+}
+
+// A paused server may also be this client's map relay, which would hide the failover.
+void ShardSession::WatchOldestCall() {
+  const uint64_t call_number = calls_.GetOldestCall();
+  if (call_number == 0) return;
+  context_.runtime.StartTimer(slow_call_timer_, context_.runtime.GetDeadline(kSlowCallInterval),
+                              [this, call_number] {
+                                if (calls_.GetOldestCall() == call_number)
+                                  context_.map_follower.Refresh();
+                                WatchOldestCall();
+                              });
+}
+
+Task<bool> ShardSession::WaitToRetry(Duration delay) {
+  return context_.runtime.WaitUntil(state_changed_, context_.runtime.GetDeadline(delay));
+}
+
+Task<> ShardSession::RunLifecycle() {
+  open_status_ = {};
+  bool is_closed = false;
+  while (!is_closed || calls_.GetOldestCall() != 0) {
+    open_status_ = co_await Open();
+    state_changed_.NotifyAll();
+    if (!open_status_) co_return;
+    {
+      TaskScope sender;
+      sender.Spawn(SendReleases());
+      co_await PollWhileNeeded();
+    }
+    is_closed = session_id_ != 0 && co_await TryClose();
+  }
+}
+
+Task<Status> ShardSession::Open() {
+  // Opening ends the previous session's grants, on which the kernel's cache may still depend.
+  if (const Duration delay = releases_.latest_postponement() - context_.runtime.GetTime();
+      delay > 0s) {
+    co_await context_.runtime.Sleep(delay);
+  }
+  const std::vector<InodeId> open_inodes = observer_.ListOpenInodes(shard_id_);
+  pb::OpenSessionRequest request;
+  request.set_shard(ToInteger(shard_id_));
+  request.set_confirmed_request_id(GetConfirmedRequestId());
+  for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
+
+  Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
+  while (true) {
+    request.set_epoch(ToInteger(context_.map_follower.epoch()));
+    const TimePoint send_time = context_.runtime.GetTime();
+    pb::OpenSessionResponse response;
+    const Status status =
+        co_await CallServer(metadata_methods::kOpenSession, request, response, kCallTimeout);
+    if (status) {
+      ApplyResponseHeader(response.header());
+      session_id_ = response.session_id();
+      RenewLease(send_time, response.lease_ns());
+      observer_.HandleSessionStart(open_inodes);
+    }
+    if (!ShouldRetry(status)) co_return status;
+    co_await WaitToRetry(backoff.TakeNextDelay());
+  }
+}
+
+Task<> ShardSession::PollWhileNeeded() {
+  pb::PollSessionRequest request;
+  Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
+  while (session_id_ != 0 && !should_close_ && !IsIdle()) {
+    const TimePoint send_time = context_.runtime.GetTime();
+    // Above the time for which the shard holds a poll, and short enough to retry within the lease.
+    const Duration timeout = lease_duration_ * 2 / 5;
+    request.set_is_immediate(lease_expiry_ < send_time + timeout);
+    request.set_held_operation_count(context_.gate.CountLongHeldOperations());
+    pb::PollSessionResponse response;
+    if (!co_await CallWithQueuedReleases(metadata_methods::kPollSession, request,
+                                         *request.mutable_header(), response, timeout)) {
+      if (session_id_ != 0 && !should_close_) co_await WaitToRetry(backoff.TakeNextDelay());
+      continue;
+    }
+    backoff.Reset();
+    ApplyResponseHeader(response.header());
+    for (const pb::Revocation& revocation : response.revocations())
+      observer_.HandleRevocation(revocation);
+    request.set_received_revocation_count(request.received_revocation_count() +
+                                          response.revocations_size());
+    RenewLease(send_time, response.lease_ns());
+  }
+}
+
+void ShardSession::RenewLease(TimePoint send_time, uint64_t lease_ns) {
+  lease_duration_ = Duration(lease_ns);
+  lease_expiry_ = send_time + lease_duration_;
+}
+
+Task<> ShardSession::SendReleases() {
+  while (true) {
+    co_await releases_.WaitForRelease();
+    co_await context_.runtime.WaitForIdle();
+    const std::vector<GrantRelease> releases = releases_.TakeAll();
+    if (releases.empty()) continue;
+    pb::EmptyRequest request;
+    pb::EmptyResponse response;
+    Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
+    while (session_id_ != 0 &&
+           !co_await CallInSession(metadata_methods::kReleaseGrants, request,
+                                   *request.mutable_header(), response, releases, kCallTimeout)) {
+      co_await WaitToRetry(backoff.TakeNextDelay());
+    }
+  }
+}
+
+Task<bool> ShardSession::TryClose() {
+  pb::EmptyRequest request;
+  FillRequestHeader(*request.mutable_header());
+  EndSession();
+  Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
+  while (true) {
+    pb::EmptyResponse response;
+    const Status status =
+        co_await CallServer(metadata_methods::kCloseSession, request, response, kCallTimeout);
+    if (HasErrorCode(status, ErrorCode::kNoSession)) co_return false;
+    if (!ShouldRetry(status)) co_return true;
+    co_await WaitToRetry(backoff.TakeNextDelay());
+  }
+}
+
+void ShardSession::EndSession() {
+  session_id_ = 0;
+  lease_expiry_ = {};
+  observer_.HandleSessionEnd(shard_id_);
+  releases_.Clear();
+  calls_.ClearTombstones();
+  server_calls_.CancelAll();
+  state_changed_.NotifyAll();
+}
+
+bool ShardSession::IsIdle() const {
+  return calls_.GetOldestCall() == 0 &&
+         context_.runtime.GetTime() > last_use_time_ + kIdleTimeout &&
+         !observer_.IsSessionNeeded(shard_id_);
+}
+
+}  // namespace epochfs

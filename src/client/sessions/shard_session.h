@@ -1,0 +1,144 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "client/instance_context.h"
+#include "client/sessions/call_tracker.h"
+#include "client/sessions/release_queue.h"
+#include "protocol/metadata_methods.h"
+#include "runtime/cancellation_group.h"
+
+namespace epochfs {
+
+// Receives the events of an instance's sessions.
+class SessionObserver {
+ public:
+  virtual void HandleRevocation(const pb::Revocation& revocation) = 0;
+  // The session has ended, and with it every grant of `shard_id` but the write grants.
+  virtual void HandleSessionEnd(ShardId shard_id) = 0;
+  // The session has started, with CAPABILITY_OPEN on the earlier result of ListOpenInodes.
+  virtual void HandleSessionStart(const std::vector<InodeId>& open_inodes) = 0;
+  virtual std::vector<InodeId> ListOpenInodes(ShardId shard_id) const = 0;
+  // Returns whether an open file or a stream needs the session.
+  virtual bool IsSessionNeeded(ShardId shard_id) const = 0;
+
+ protected:
+  ~SessionObserver() = default;
+};
+
+// When a call started, relative to the other events of its session.
+struct CallStamp {
+  uint64_t call_number = 0;
+  TimePoint start_time;
+};
+
+// The grants in a reply belong to the current session. Pass them to the cache before suspending.
+template <typename Response>
+struct Reply {
+  Response message;
+  CallStamp stamp;
+};
+
+// One instance's session with one shard: opened on demand, kept through failovers, closed when
+// idle. Calls are retried until the shard answers, so they fail only with permanent errors.
+class ShardSession {
+ public:
+  ShardSession(InstanceContext& context, ShardId shard_id, SessionObserver& observer);
+
+  template <typename Request, typename Response>
+  Task<Result<Reply<Response>>> Query(const Method<Request, Response>& method, Request& request) {
+    return Call(method, request, /*is_mutation=*/false);
+  }
+  // Takes effect exactly once or, if the task is cancelled, at most once.
+  template <typename Request, typename Response>
+  Task<Result<Reply<Response>>> Mutate(const Method<Request, Response>& method, Request& request) {
+    return Call(method, request, /*is_mutation=*/true);
+  }
+
+  // Waits until the next FlushDeferredCalls, or briefly. A call that follows then shares the
+  // message and the journal write of the mutation that flushed it.
+  Task<> DeferCall();
+  // Lets the deferred calls start, ahead of the caller's own.
+  Task<> FlushDeferredCalls();
+
+  // Returns whether the lease allows the use of cached state now. Keeps the session from idling.
+  bool UseLease();
+  TimePoint lease_expiry() const { return lease_expiry_; }
+  CallTracker& calls() { return calls_; }
+  ReleaseQueue& releases() { return releases_; }
+  // False if the shard has certainly no session of this instance.
+  bool is_active() const { return !lifecycle_.empty(); }
+
+  // Redirects the calls in flight if the map names another server for the shard.
+  void HandleMapChange();
+  // Closes the session, whether or not it is idle. Requires that no call is in flight.
+  Task<> Close();
+
+ private:
+  using Message = google::protobuf::MessageLite;
+
+  template <typename Request, typename Response>
+  Task<Result<Reply<Response>>> Call(const Method<Request, Response>& method, Request& request,
+                                     bool is_mutation) {
+    Reply<Response> reply;
+    CO_ASSIGN_OR_RETURN(reply.stamp,
+                        co_await CallUntilAnswered(method, request, *request.mutable_header(),
+                                                   reply.message, is_mutation));
+    ApplyResponseHeader(reply.message.header());
+    co_return reply;
+  }
+  Task<Result<CallStamp>> CallUntilAnswered(const MethodInfo& method, const Message& request,
+                                            pb::RequestHeader& header, Message& response,
+                                            bool is_mutation);
+  Task<Status> CallWithQueuedReleases(const MethodInfo& method, const Message& request,
+                                      pb::RequestHeader& header, Message& response,
+                                      Duration timeout);
+  // Sends one request of the current session, with `releases`. A reply that outlives the session
+  // becomes kNoSession.
+  Task<Status> CallInSession(const MethodInfo& method, const Message& request,
+                             pb::RequestHeader& header, Message& response,
+                             const std::vector<GrantRelease>& releases, Duration timeout);
+  Task<Status> CallServer(const MethodInfo& method, const Message& request, Message& response,
+                          Duration timeout);
+  void FillRequestHeader(pb::RequestHeader& header) const;
+  void ApplyResponseHeader(const pb::ResponseHeader& header);
+  uint64_t GetConfirmedRequestId() const;
+  void WatchOldestCall();
+  // Waits for `delay`, or until the session or its server changes.
+  Task<bool> WaitToRetry(Duration delay);
+
+  Task<> RunLifecycle();
+  Task<Status> Open();
+  Task<> PollWhileNeeded();
+  void RenewLease(TimePoint send_time, uint64_t lease_ns);
+  Task<> SendReleases();
+  // Returns false if the shard may still have the session, under another session id.
+  Task<bool> TryClose();
+  void EndSession();
+  bool IsIdle() const;
+
+  InstanceContext& context_;
+  ShardId shard_id_;
+  SessionObserver& observer_;
+  uint64_t session_id_ = 0;  // 0 while there is no usable session.
+  uint64_t takeover_epoch_ = 0;
+  Status open_status_;  // The permanent error of the last attempt to open, if any.
+  bool should_close_ = false;
+  Duration lease_duration_{};
+  TimePoint lease_expiry_;
+  TimePoint last_use_time_;
+  uint64_t last_request_id_ = 0;
+  absl::btree_set<uint64_t> unanswered_request_ids_;
+  CallTracker calls_;
+  ReleaseQueue releases_;
+  Condition state_changed_;  // The session id or the server.
+  Condition request_answered_;
+  Condition deferred_calls_;
+  Timer slow_call_timer_;
+  CancellationGroup server_calls_;
+  TaskScope lifecycle_;
+};
+
+}  // namespace epochfs

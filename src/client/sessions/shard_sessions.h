@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "client/sessions/shard_session.h"
+
+namespace epochfs {
+
+// The sessions of one instance, created on demand.
+class ShardSessions {
+ public:
+  ShardSessions(InstanceContext& context, SessionObserver& observer);
+
+  // Returns the session with the shard of `inode_id`. The reference stays valid.
+  ShardSession& GetSession(InodeId inode_id);
+  std::vector<ShardId> ListActiveShards() const;
+  Task<> CloseAll();
+
+ private:
+  void HandleMapChange(const MapChange& change);
+
+  InstanceContext& context_;
+  SessionObserver& observer_;
+  absl::btree_map<ShardId, std::unique_ptr<ShardSession>> sessions_;
+  MapFollower::Subscription subscription_;
+};
+
+}  // namespace epochfs
