@@ -23,7 +23,7 @@ class Host:
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        self.output_directory: Path = options.output / (options.host or "localhost")
+        self.output_directory: Path = options.output.resolve() / (options.host or "localhost")
         self.cluster = Cluster(options.directory, self.output_directory)
         self.cluster.log_directory.mkdir(parents=True)
         self.all_nodes = self.cluster.list_nodes()
