@@ -2,7 +2,8 @@
 
 ## Problem
 
-The baseline ran the main job at 1,248 files/s through 8 mounts, and at about 5,000 through the library.
+The baseline ran the main job at 1,248 files/s through 8 mounts in its first run, and at about 5,000 through
+the library.
 The mounts' metrics and a profile showed three costs.
 
 | Cost | Evidence |
@@ -27,7 +28,7 @@ therefore not built. The long verifications were waits for the kernel's lock.
 ## Changes
 
 Commit `91137a9` has a switch for each (`EPOCHFS_VARIANT`). The rates are three alternating runs on a
-32-vCPU virtual machine with a load average of 10 to 80 from other work. They vary by a factor of two, so
+32-vCPU virtual machine that also ran builds and tests (load average 10 to 80). They vary by a factor of two, so
 only the request counts are exact, and only a difference that holds in all three runs means anything.
 
 | Change | Exact effect | Case | With, files/s | Without |
@@ -78,3 +79,22 @@ The main job, saturated, in the same runs:
 
 Keeping freed memory committed (`MIMALLOC_ALLOW_DECOMMIT=0`) was tried because page faults were 17% of a
 mount's profile. Most of them were the data cache filling for the first time, and the rate did not improve.
+
+## Result
+
+With these changes and those of `server-speed.md`, alternating on an otherwise idle machine whose host withheld 0 to
+8% of the CPU time, the saturated main job gave:
+
+| Version | Files/s | p99, ms |
+| --- | --- | --- |
+| `baseline` | 2,749; 1,892; 1,733 | 123; 177; 191 |
+| `1a25992` | 3,840; 1,776; 3,228 | 73; 135; 74 |
+| CephFS | 564; 467; 542 | 621; 709; 587 |
+
+The medians differ by 1.7 times, but the ranges overlap. The baseline's first figure, like CephFS's 320, came from a
+run with much more time withheld.
+
+The shared-directory case rose from 769 to about 1,760 files/s and misses its target of twice MooseFS. A mount takes
+4.5 ms per file there: two commits that queue behind the other mounts' batch, two lookups at the shard, and seven
+kernel requests. The lookups could be skipped only if the mount knew that a create or rename follows, which the
+kernel does not tell it. Replying before the commit would give up durability.
