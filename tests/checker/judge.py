@@ -1,7 +1,6 @@
 """Checks a recording. Each check_* function yields one message for each violation."""
 
 import json
-import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -38,25 +37,6 @@ def check_completion(
             yield f"unfinished call or unexpected error: {operation}"
 
 
-def check_stale_errors(operations: Sequence[Operation]) -> Iterator[str]:
-    """Allow ESTALE only from a move of a directory while another client moves one of its names."""
-
-    def is_move(call: Operation) -> bool:
-        return call.object_type == "directory" and call.kind != "read"
-
-    for failed in (operation for operation in operations if operation.error == "ESTALE"):
-        has_concurrent_move = any(
-            is_move(other)
-            and (other.key == failed.key and other.client != failed.client)
-            and (other.error is None or is_indeterminate(other))
-            and other.start_ns < (failed.end_ns or 0)
-            and failed.start_ns < (other.end_ns or math.inf)
-            for other in operations
-        )
-        if not (is_move(failed) and has_concurrent_move):
-            yield f"ESTALE without a concurrent move of a directory: {failed}"
-
-
 def check_linearizability(operations: Iterable[Operation]) -> Iterator[str]:
     """Detect stale reads and, through the final reads, lost, partial and repeated writes."""
     operations_by_key = defaultdict(list)
@@ -81,7 +61,6 @@ def judge_history(
     file_calls = [operation for operation in operations if operation.kind != "lock"]
     violations = [
         *check_completion(operations, evicted_clients),
-        *check_stale_errors(operations),
         *check_linearizability(file_calls),
         *check_lock_exclusion(operation for operation in operations if operation.kind == "lock"),
     ]

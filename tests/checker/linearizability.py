@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from checker.history import BLOCK_SIZE, HOLE_TOKEN, Operation
 
 NAME_COUNT = 3
-DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC", "ESTALE"}
+DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
 KINDS_THAT_NEED_NO_SPACE = {"read", "stat", "truncate", "punch", "unlink"}
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist.
@@ -61,8 +61,6 @@ def apply_operation(state: State, operation: Operation) -> tuple[State, str | No
 
 def get_next_state(state: State, operation: Operation) -> State | None:
     """Return None if the recorded result of `operation` is impossible in `state`."""
-    if operation.error == "ESTALE":  # judge.check_stale_errors restricts its causes.
-        return state
     if operation.error == "ENOSPC":
         return None if operation.kind in KINDS_THAT_NEED_NO_SPACE else state
     next_state, expected_error = apply_operation(state, operation)

@@ -49,7 +49,6 @@ INVALID_HISTORIES = {
     "lost_truncation": [replace(APPEND, kind="truncate"), make_read(30, "a")],
     "stale_size": [APPEND, Operation("s", 1, "test-key", "stat", 30, 31, size=BLOCK_SIZE)],
     "unlink_without_space": [replace(UNLINK, error="ENOSPC")],
-    "rename_after_estale": [replace(RENAME, error="ESTALE"), make_read(30, "a", name_index=1)],
     "lost_file": [replace(APPEND, error="ENOENT")],
     "read_after_unlink": [UNLINK, make_read(30, "a")],
 }
@@ -77,12 +76,9 @@ def test_calls_must_return_and_only_evicted_clients_may_fail() -> None:
     assert not list(judge.check_completion([replace(APPEND, error="EIO")], {0}))
 
 
-def test_estale_needs_a_concurrent_move_of_a_directory() -> None:
-    move = replace(RENAME, object_type="directory", client=1)
-    failed = replace(move, client=0, error="ESTALE")
-    assert not list(judge.check_stale_errors([move, failed]))
-    assert list(judge.check_stale_errors([move, replace(failed, start_ns=21, end_ns=30)]))
-    assert list(judge.check_stale_errors([move, replace(failed, object_type="file")]))
+def test_estale_is_a_violation() -> None:
+    move = replace(RENAME, object_type="directory", error="ESTALE")
+    assert list(judge.check_completion([move], set()))
 
 
 @pytest.mark.parametrize("numbers", [[1, 2, 3], [1, 3], [1, 2, 2, 3], [2, 1, 3], [2, 3], [1, 2]])
