@@ -76,14 +76,25 @@ Task<Status> GroupCatchUp::TryCatchUp(GroupId group_id) {
 }
 
 Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId source) {
-  CO_ASSIGN_OR_RETURN(const ReplicaDifference difference,
-                      co_await copier_.CompareGroup(group, source));
-  collector_.AddCandidates(difference.local_only_segments);
-  const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
   Status corruption;
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      difference.longer_segments, kSegmentConcurrency,
-      [&](const SegmentSummary& segment) -> Task<Status> {
+  ReplicaDifference difference;
+  do {
+    CO_ASSIGN_OR_RETURN(difference,
+                        co_await copier_.ComparePage(group, source, difference.next_segment_id));
+    runtime_.ReachTracePoint("storage.page_compared");
+    collector_.AddCandidates(difference.local_only_segments);
+    CO_RETURN_IF_ERROR(
+        co_await CopySegments(group, source, difference.longer_segments, corruption));
+  } while (difference.next_segment_id != SegmentId{});
+  co_return corruption;
+}
+
+Task<Status> GroupCatchUp::CopySegments(const ReplicaGroup& group, NodeId source,
+                                        std::span<const SegmentSummary> segments,
+                                        Status& corruption) {
+  const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
+  co_return co_await ForEachConcurrently(
+      segments, kSegmentConcurrency, [&](const SegmentSummary& segment) -> Task<Status> {
         if (CanCopySlowly(group, node_epoch_.node_id()))
           co_await throttle_.WaitForBudget(segment.length);
         Status status = co_await copier_.CopySegment(group.group_id, segment, source, space_class);
@@ -95,8 +106,7 @@ Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId sour
           corruption = std::exchange(status, {});
         }
         co_return status;
-      }));
-  co_return corruption;
+      });
 }
 
 }  // namespace epochfs

@@ -33,7 +33,11 @@ class GroupCatchUp {
   static constexpr size_t kGroupConcurrency = 4;
 
   Task<Status> TryCatchUp(GroupId group_id);
+  // Alternates between listing a page and copying it, so its memory is independent of the group.
   Task<Status> CopyFromSource(const ReplicaGroup& group, NodeId source);
+  // Continues after a segment that has no intact copy, and stores that error in `corruption`.
+  Task<Status> CopySegments(const ReplicaGroup& group, NodeId source,
+                            std::span<const SegmentSummary> segments, Status& corruption);
 
   Runtime& runtime_;
   const NodeEpoch& node_epoch_;

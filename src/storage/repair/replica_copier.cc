@@ -8,6 +8,7 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kFetchTimeout = 15s;
+constexpr size_t kMaxLocalOnlyCount = 200'000;
 
 const Counter kCopiedBytes("epochfs_storage_copied_bytes_total",
                            "Payload bytes copied from other nodes by catch-up and repair.");
@@ -29,51 +30,54 @@ Result<std::vector<Record>> ParseRecords(const pb::QuerySegmentResponse& respons
 
 }  // namespace
 
-Task<Result<ReplicaDifference>> ReplicaCopier::CompareGroup(const ReplicaGroup& group,
-                                                            NodeId source) {
-  CO_ASSIGN_OR_RETURN(RemoteListing remote, co_await ListRemoteSegments(group, source));
-  ReplicaDifference difference;
-  SegmentPage page;
+Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& group, NodeId source,
+                                                           SegmentId start_id) {
+  CO_ASSIGN_OR_RETURN(RemotePage remote, co_await ListRemoteSegments(group, source, start_id));
+  const auto is_in_remote_page = [&](SegmentId id) {
+    return remote.next_segment_id == SegmentId{} ||
+           SegmentKey{group.group_id, id} < SegmentKey{group.group_id, remote.next_segment_id};
+  };
+  ReplicaDifference difference{.next_segment_id = remote.next_segment_id};
+  SegmentPage page{.next_segment_id = start_id};
   do {
     CO_ASSIGN_OR_RETURN(
         page, co_await store_.ListSegments(group.group_id, page.next_segment_id, remote.digests));
     for (const SegmentSummary& local : page.segments) {
       const auto match = remote.segments.find(local.segment_id);
-      if (match == remote.segments.end()) {
+      if (match != remote.segments.end()) {
+        if (match->second.length <= local.length) remote.segments.erase(match);
+      } else if (is_in_remote_page(local.segment_id) &&
+                 difference.local_only_segments.size() < kMaxLocalOnlyCount) {
         difference.local_only_segments.push_back({group.group_id, local.segment_id});
-      } else if (match->second.length <= local.length) {
-        remote.segments.erase(match);
       }
     }
-  } while (page.next_segment_id != SegmentId{});
+  } while (page.next_segment_id != SegmentId{} && is_in_remote_page(page.next_segment_id));
   for (const auto& [id, segment] : remote.segments) {
     if (segment.group_version < group.version) difference.longer_segments.push_back(segment);
   }
   co_return difference;
 }
 
-Task<Result<ReplicaCopier::RemoteListing>> ReplicaCopier::ListRemoteSegments(
-    const ReplicaGroup& group, NodeId source) {
+Task<Result<ReplicaCopier::RemotePage>> ReplicaCopier::ListRemoteSegments(const ReplicaGroup& group,
+                                                                          NodeId source,
+                                                                          SegmentId start_id) {
   CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
   pb::ListSegmentsRequest request;
   request.set_group_id(ToInteger(group.group_id));
   request.set_epoch(group.version);
   request.set_group_version(group.version);
+  request.set_start_segment_id(ToInteger(start_id));
   const BucketDigests& digests = store_.usage().GetGroupUsage(group.group_id).bucket_digests;
   request.mutable_bucket_digests()->Add(digests.begin(), digests.end());
-  RemoteListing listing;
-  do {
-    CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.Call(kListSegments, address, request));
-    for (const pb::SegmentInfo& info : response.segments()) {
-      const SegmentId id{info.segment_id()};
-      listing.segments[id] = {id, info.length(), info.group_version()};
-    }
-    std::copy_n(response.bucket_digests().begin(),
-                std::min<size_t>(response.bucket_digests_size(), kBucketCount),
-                listing.digests.begin());
-    request.set_start_segment_id(response.next_segment_id());
-  } while (request.start_segment_id() != 0);
-  co_return listing;
+  CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_.Call(kListSegments, address, request));
+  RemotePage page{.next_segment_id = SegmentId{response.next_segment_id()}};
+  for (const pb::SegmentInfo& info : response.segments()) {
+    const SegmentId id{info.segment_id()};
+    page.segments[id] = {id, info.length(), info.group_version()};
+  }
+  std::copy_n(response.bucket_digests().begin(),
+              std::min<size_t>(response.bucket_digests_size(), kBucketCount), page.digests.begin());
+  co_return page;
 }
 
 Task<Status> ReplicaCopier::CopySegment(GroupId group_id, SegmentSummary target, NodeId source,

@@ -8,10 +8,11 @@
 
 namespace epochfs {
 
-// How the local replica of a group differs from another node's.
+// How the local replica of a group differs from another node's, within one page of its listing.
 struct ReplicaDifference {
   std::vector<SegmentSummary> longer_segments;  // As the other node has them.
-  std::vector<SegmentKey> local_only_segments;
+  std::vector<SegmentKey> local_only_segments;  // Truncated if there are very many.
+  SegmentId next_segment_id{};                  // Starts the next page; 0 after the last page.
 };
 
 // Copies records from other storage nodes into the local store. Replicas of a segment differ only
@@ -25,7 +26,9 @@ class ReplicaCopier {
 
   // Compares the segments of the versions before group.version, once `source` has adopted that
   // version, so that no writer can extend them any more. Lists only the buckets that differ.
-  Task<Result<ReplicaDifference>> CompareGroup(const ReplicaGroup& group, NodeId source);
+  // `start_id` is 0 for the first page.
+  Task<Result<ReplicaDifference>> ComparePage(const ReplicaGroup& group, NodeId source,
+                                              SegmentId start_id);
   // Extends the local segment to target.length, unless `source` has deleted it meanwhile. If a
   // record is damaged at `source` and no other node supplies it, fails with kNotFound if the third
   // member lacks that record, and otherwise with kCorrupt.
@@ -43,12 +46,14 @@ class ReplicaCopier {
     uint32_t max_count;
   };
 
-  struct RemoteListing {
+  struct RemotePage {
     absl::btree_map<SegmentId, SegmentSummary> segments;
     BucketDigests digests{};
+    SegmentId next_segment_id{};
   };
 
-  Task<Result<RemoteListing>> ListRemoteSegments(const ReplicaGroup& group, NodeId source);
+  Task<Result<RemotePage>> ListRemoteSegments(const ReplicaGroup& group, NodeId source,
+                                              SegmentId start_id);
   Result<Address> GetAddress(NodeId node_id) const;
   Task<Result<std::vector<Record>>> FetchRecords(NodeId source, RecordQuery query);
   // Returns exactly one record, because each member may have damage in a different one.

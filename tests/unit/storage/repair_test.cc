@@ -1,5 +1,6 @@
 #include "map/heartbeat_sender.h"
 #include "rpc/rpc_server.h"
+#include "runtime/for_each.h"
 #include "unit/storage/group_test_fixture.h"
 
 namespace epochfs {
@@ -154,6 +155,36 @@ TEST_F(RepairTest, CopyOfAGroupIsThrottledOnlyWhileClientsWrite) {
     EXPECT_TRUE(co_await cluster().WaitUntilHealthy());
     EXPECT_GT(simulator().GetTracePointCount("storage.repair_throttled"), 0U);
     EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, CatchUpCopiesALargeGroupOnePageAtATime) {
+  constexpr size_t kConcurrency = 256;
+  std::vector<pb::SegmentGrant> grants(2 * kMaxSegmentBatchSize);
+  for (pb::SegmentGrant& grant : grants) grant = GrantSegment(group_.group_id);
+  simulator().Run([&]() -> Task<> {
+    // On A, segments are absent, short and complete in turn, so its pages end at other segments.
+    CO_ASSERT_OK(co_await ForEachConcurrently(
+        grants, kConcurrency, [&](const pb::SegmentGrant& grant) -> Task<Status> {
+          for (uint64_t offset = 0; offset < 2; ++offset) {
+            CO_RETURN_IF_ERROR(co_await Append(node_b_, grant, offset, 1));
+            CO_RETURN_IF_ERROR(co_await Append(node_c_, grant, offset, 1));
+            if (offset >= grant.segment_id() % 3) continue;
+            CO_RETURN_IF_ERROR(co_await Append(node_a_, grant, offset, 1));
+          }
+          co_return {};
+        }));
+    const auto count_catch_up_pages = [&]() -> Task<uint64_t> {
+      const uint64_t initial_count = simulator().GetTracePointCount("storage.page_compared");
+      co_await RestartNode(node_a_);
+      EXPECT_TRUE(co_await cluster().WaitUntilHealthy());
+      co_return simulator().GetTracePointCount("storage.page_compared") - initial_count;
+    };
+    const uint64_t page_count = co_await count_catch_up_pages();
+    EXPECT_GE(page_count, co_await count_catch_up_pages() + 2);  // The second has equal digests.
+    EXPECT_OK(co_await ForEachConcurrently(
+        grants, kConcurrency,
+        [&](const pb::SegmentGrant& grant) { return ReadAndCompare(node_a_, grant, 2); }));
   });
 }
 
