@@ -1,6 +1,7 @@
 // `epochfs serve`: runs one node in the foreground.
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -28,6 +29,8 @@ namespace {
 // A killed predecessor releases its lock only once its disk requests have completed.
 constexpr Duration kLockTimeout = 3s;
 constexpr Duration kLockRetryInterval = 10ms;
+// Partly used huge pages cost 10 MiB or more, too much for hundreds of small nodes on one machine.
+constexpr uint64_t kMinHugePageMemoryBudget = 128 * kMiB;
 
 struct ServeArguments {
   std::string role;
@@ -121,6 +124,7 @@ Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const Node
   if (node.role == NodeRole::kMap) co_return co_await RunMapServer(runtime, config, options);
   const uint64_t memory_budget_bytes =
       GetMemoryBudget(config, node, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  if (memory_budget_bytes < kMinHugePageMemoryBudget) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   if (node.role == NodeRole::kMetadata) {
     MetadataServer server(runtime, options, {.memory_budget_bytes = memory_budget_bytes});
     co_return co_await server.Run();
