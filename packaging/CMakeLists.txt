@@ -29,7 +29,7 @@ install(DIRECTORY ../docs ../examples DESTINATION share/doc/epochfs)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
-set(CPACK_PACKAGE_CONTACT "The EpochFS project")
+set(CPACK_PACKAGE_CONTACT "The EpochFS Authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Shared file system with a change feed")
 set(CPACK_PACKAGE_DESCRIPTION "The servers, mount helper, command line and C library of EpochFS.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
