@@ -12,9 +12,7 @@ import pytest
 
 from harness import Cluster, Mount, wait_until
 
-pytestmark = pytest.mark.skipif(
-    "EPOCHFS_LONG_TESTS" not in os.environ, reason="takes minutes; set EPOCHFS_LONG_TESTS=1"
-)
+pytestmark = pytest.mark.long_scenario
 
 MIB = 1 << 20
 TIB = 1 << 40
