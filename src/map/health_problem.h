@@ -1,14 +1,27 @@
 // The problems that `epochfs status` reports.
 #pragma once
 
+#include <absl/strings/ascii.h>
+
 #include <string>
+#include <string_view>
 
 #include "proto/map_service.pb.h"
 
 namespace epochfs {
 
-// `code` is stable, and `resolution` names the command that resolves the problem.
-inline pb::HealthProblem MakeHealthWarning(const char* code, std::string message,
+// The end of each resolution that needs more space.
+inline constexpr std::string_view kAddStorageAdvice =
+    "add a storage node: a [[node]] table in epochfs.toml, or `epochfs cluster add-storage DIR`";
+
+// Returns a name such as "node_down", or "unknown" for a code of a later release.
+inline std::string GetProblemCodeName(const pb::HealthProblem& problem) {
+  if (!pb::HealthProblem::Code_IsValid(problem.code())) return "unknown";
+  return absl::AsciiStrToLower(pb::HealthProblem::Code_Name(problem.code()));
+}
+
+// `resolution` names the command that resolves the problem.
+inline pb::HealthProblem MakeHealthWarning(pb::HealthProblem::Code code, std::string message,
                                            std::string resolution) {
   pb::HealthProblem problem;
   problem.set_code(code);

@@ -10,9 +10,11 @@ namespace {
 constexpr Duration kPollInterval = 250ms;
 // Covers the time in which a restarted server listens but the map still shows its last instance.
 constexpr Duration kMinRedundantDuration = 1500ms;
-constexpr auto kRedundancyProblemCodes = std::to_array<std::string_view>(
-    {"node_down", "metadata_server_down", "etcd_member_down", "map_server_down", "groups_degraded",
-     "reports_missing", "segments_damaged"});
+constexpr auto kRedundancyProblemCodes =
+    std::to_array({pb::HealthProblem::NODE_DOWN, pb::HealthProblem::METADATA_SERVER_DOWN,
+                   pb::HealthProblem::ETCD_MEMBER_DOWN, pb::HealthProblem::MAP_SERVER_DOWN,
+                   pb::HealthProblem::GROUPS_DEGRADED, pb::HealthProblem::REPORTS_MISSING,
+                   pb::HealthProblem::SEGMENTS_DAMAGED});
 
 // Returns why no further node may be stopped, or an empty string.
 std::string DescribeMissingRedundancy(const Result<pb::ClusterStatus>& status) {

@@ -8,6 +8,7 @@
 #include "cli/admin/cluster_health.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "map/health_problem.h"
 
 namespace epochfs {
 namespace {
@@ -49,7 +50,7 @@ Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map) {
   for (const char* key : {"problems", "pools", "shards", "metadata_servers", "nodes"})
     json[key] = Json::array();
   for (const pb::HealthProblem& problem : status.problems()) {
-    json["problems"].push_back({{"code", problem.code()},
+    json["problems"].push_back({{"code", GetProblemCodeName(problem)},
                                 {"severity", problem.is_error() ? "error" : "warning"},
                                 {"message", problem.message()},
                                 {"resolution", problem.resolution()}});

@@ -17,15 +17,17 @@ constexpr Duration kProgressInterval = 5s;
 
 // The problems that a starting cluster resolves by itself. Others, such as a full pool, remain.
 bool IsStartupProblem(const pb::HealthProblem& problem) {
-  return problem.code() == "shard_unassigned" || problem.code() == "shard_recovering" ||
-         problem.code() == "pool_unwritable" || problem.code() == "groups_unavailable";
+  return problem.code() == pb::HealthProblem::SHARD_UNASSIGNED ||
+         problem.code() == pb::HealthProblem::SHARD_RECOVERING ||
+         problem.code() == pb::HealthProblem::POOL_UNWRITABLE ||
+         problem.code() == pb::HealthProblem::GROUPS_UNAVAILABLE;
 }
 
 // Restarted replicas catch up within moments, but repair may take hours and does not block writes.
 constexpr Duration kMaxWaitForReplicas = 15s;
 
 bool IsDegradedReplicaProblem(const pb::HealthProblem& problem) {
-  return problem.code() == "groups_degraded";
+  return problem.code() == pb::HealthProblem::GROUPS_DEGRADED;
 }
 
 bool HasJoined(const ClusterMap& map, const NodeConfig& node) {
@@ -42,7 +44,7 @@ bool HasJoined(const ClusterMap& map, const NodeConfig& node) {
 Status CheckReadiness(const ClusterConfig& config, const Result<pb::ClusterStatus>& status) {
   if (!status) return std::unexpected(status.error());
   for (const pb::HealthProblem& problem : status->problems()) {
-    if (problem.code() != "etcd_state_lost") continue;
+    if (problem.code() != pb::HealthProblem::ETCD_STATE_LOST) continue;
     return MakeError(ErrorCode::kCorrupt, "{}; {}", problem.message(), problem.resolution());
   }
   ASSIGN_OR_RETURN(const ClusterMap map, ClusterMap::ParseSnapshot(status->map_snapshot()));

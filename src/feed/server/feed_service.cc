@@ -174,7 +174,7 @@ void FeedService::AddProblems(pb::ShardReport& report) const {
       map.ComputePoolCapacity(PoolId::kFeed) / kWarningCapacityDivisor / map.shard_count())
     return;
   *report.add_problems() = MakeHealthWarning(
-      "consumer_lagging",
+      pb::HealthProblem::CONSUMER_LAGGING,
       fmt::format("feed consumer {} is {} records behind on shard {} and holds {}",
                   cursor.consumer_name(),
                   shard_.feed_buffer.last_record() - cursor.acknowledged_record(), shard_.shard_id,

@@ -12,10 +12,10 @@ constexpr double kNearlyFullRatio = 0.75;
 
 class ProblemList {
  public:
-  void AddWarning(const char* code, std::string message, std::string resolution) {
+  void AddWarning(pb::HealthProblem::Code code, std::string message, std::string resolution) {
     Add(MakeHealthWarning(code, std::move(message), std::move(resolution)));
   }
-  void AddError(const char* code, std::string message, std::string resolution) {
+  void AddError(pb::HealthProblem::Code code, std::string message, std::string resolution) {
     AddWarning(code, std::move(message), std::move(resolution));
     problems_.back().set_is_error(true);
   }
@@ -26,6 +26,10 @@ class ProblemList {
   std::vector<pb::HealthProblem> problems_;
 };
 
+std::string DescribeStartCommands(std::string_view name) {
+  return fmt::format("`epochfs cluster start DIR {0}` or `systemctl start epochfs@{0}`", name);
+}
+
 bool IsNearlyFull(uint64_t used_bytes, uint64_t quota_bytes) {
   return quota_bytes > 0 &&
          static_cast<double>(used_bytes) >= kNearlyFullRatio * static_cast<double>(quota_bytes);
@@ -33,7 +37,7 @@ bool IsNearlyFull(uint64_t used_bytes, uint64_t quota_bytes) {
 
 void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
   if (!usage.HasAllReports(map)) {
-    problems.AddWarning("reports_missing",
+    problems.AddWarning(pb::HealthProblem::REPORTS_MISSING,
                         "not every storage node has reported to this map leader yet",
                         "wait a few seconds");
   }
@@ -44,26 +48,28 @@ void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
       continue;  // Its data has three replicas elsewhere.
     }
     if (!node.is_up()) {
-      problems.AddWarning("node_down", fmt::format("storage node {} is down", name),
+      problems.AddWarning(pb::HealthProblem::NODE_DOWN,
+                          fmt::format("storage node {} is down", name),
                           fmt::format("{}; if its disk is gone: `epochfs node lost {}`",
                                       DescribeStart(name), name));
     } else if (node.membership() == pb::NodeInfo::DRAINING) {
       problems.AddWarning(
-          "node_draining",
+          pb::HealthProblem::NODE_DRAINING,
           fmt::format("storage node {} is draining; {} groups remain", name,
                       map.CountGroupsNeedingNode(node_id)),
           fmt::format("wait, then `epochfs node remove {0}`; to cancel: `epochfs node add {0}`",
                       name));
     } else if (node.is_full() || IsNearlyFull(used_bytes, node.quota_bytes())) {
       problems.AddWarning(
-          node.is_full() ? "node_full" : "node_nearly_full",
+          node.is_full() ? pb::HealthProblem::NODE_FULL : pb::HealthProblem::NODE_NEARLY_FULL,
           fmt::format("storage node {} is {}full: {} of {}", name, node.is_full() ? "" : "nearly ",
                       FormatSize(used_bytes), FormatSize(node.quota_bytes())),
-          "delete files, or add a node: `epochfs cluster add-storage DIR`");
+          fmt::format("delete files, or {}", kAddStorageAdvice));
     }
     if (const uint64_t count = usage.GetReport(node_id).damaged_segment_count(); count > 0) {
       problems.AddWarning(
-          "segments_damaged", fmt::format("storage node {} has {} damaged segments", name, count),
+          pb::HealthProblem::SEGMENTS_DAMAGED,
+          fmt::format("storage node {} has {} damaged segments", name, count),
           "they are copied from other replicas; if this persists, run `epochfs fsck`");
     }
   }
@@ -84,14 +90,14 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
   });
   if (degraded_count > 0) {
     problems.AddWarning(
-        "groups_degraded",
+        pb::HealthProblem::GROUPS_DEGRADED,
         fmt::format("{} replica groups have fewer than three current replicas", degraded_count),
-        "repair is automatic while three failure domains have space; to add a node: `epochfs "
-        "cluster add-storage DIR`");
+        "wait with `epochfs status --wait`: repair is automatic while three failure domains have "
+        "space");
   }
   if (unavailable_count > 0) {
     problems.AddError(
-        "groups_unavailable",
+        pb::HealthProblem::GROUPS_UNAVAILABLE,
         fmt::format("{} replica groups have no trusted member that is up", unavailable_count),
         awaited_names.empty()
             ? "wait for the members to catch up; if this persists, run `epochfs fsck`"
@@ -108,21 +114,22 @@ void CheckPools(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
     const bool is_near_quota = IsNearlyFull(used_bytes, pool.quota_bytes());
     if (pool.is_full() || is_near_quota) {
       problems.AddWarning(
-          pool.is_full() ? "pool_full" : "pool_nearly_full",
+          pool.is_full() ? pb::HealthProblem::POOL_FULL : pb::HealthProblem::POOL_NEARLY_FULL,
           fmt::format("pool {} is {}full at {}", name, pool.is_full() ? "" : "nearly ",
                       FormatSize(used_bytes)),
-          fmt::format("{}, or `epochfs {}`",
+          fmt::format("{}, or {}",
                       pool_id == PoolId::kFeed ? "let the consumers of `epochfs feed list` catch up"
                                                : "delete files",
-                      is_near_quota ? fmt::format("pool set-quota {} SIZE", name)
-                                    : "cluster add-storage DIR"));
+                      is_near_quota ? fmt::format("`epochfs pool set-quota {} SIZE`", name)
+                                    : std::string(kAddStorageAdvice)));
     }
     const bool is_writable = std::ranges::any_of(
         map.groups(pool_id), [&](const ReplicaGroup& group) { return map.IsGroupWritable(group); });
     if (!is_writable && !pool.is_full()) {
-      problems.AddError("pool_unwritable",
-                        fmt::format("pool {} has no writable replica group", name),
-                        "start storage nodes in three failure domains: `epochfs cluster up DIR`");
+      problems.AddError(
+          pb::HealthProblem::POOL_UNWRITABLE,
+          fmt::format("pool {} has no writable replica group", name),
+          "start storage nodes in three failure domains: " + DescribeStartCommands("NAME"));
     }
   }
 }
@@ -131,19 +138,19 @@ void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemLi
   for (const auto& [name, server] : map.metadata_servers()) {
     if (server.is_up()) continue;
     problems.AddWarning(
-        "metadata_server_down", fmt::format("metadata server {} is down", name),
+        pb::HealthProblem::METADATA_SERVER_DOWN, fmt::format("metadata server {} is down", name),
         fmt::format("{}; to remove it: `epochfs node remove {}`", DescribeStart(name), name));
   }
   for (const pb::ShardAssignment& shard : map.shards()) {
     const auto server = map.metadata_servers().find(shard.active().name());
     const pb::ShardReport* report = assigner.FindActiveReport(shard);
     if (server == map.metadata_servers().end() || !server->second.is_up()) {
-      problems.AddError("shard_unassigned",
+      problems.AddError(pb::HealthProblem::SHARD_UNASSIGNED,
                         fmt::format("shard {} has no running server", shard.shard_id()),
-                        "start a metadata server: `epochfs cluster up DIR`");
+                        "start a metadata server: " + DescribeStartCommands("NAME"));
     } else if (report == nullptr || !report->is_ready()) {
       problems.AddError(
-          "shard_recovering",
+          pb::HealthProblem::SHARD_RECOVERING,
           fmt::format("shard {} is recovering on {}", shard.shard_id(), server->first),
           "wait; if this persists, read that server's log");
     } else {
@@ -155,8 +162,7 @@ void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemLi
 }  // namespace
 
 std::string DescribeStart(std::string_view name) {
-  return fmt::format("start it: `epochfs cluster start DIR {0}` or `systemctl start epochfs@{0}`",
-                     name);
+  return "start it: " + DescribeStartCommands(name);
 }
 
 std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
@@ -165,7 +171,7 @@ std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
                                                   const ShardAssigner& shard_assigner) {
   ProblemList problems;
   if (!halt_reason.empty()) {
-    problems.AddError("etcd_state_lost", "etcd has lost state: " + halt_reason,
+    problems.AddError(pb::HealthProblem::ETCD_STATE_LOST, "etcd has lost state: " + halt_reason,
                       "with the storage nodes running: `epochfs map restore`");
   } else {
     CheckShards(map, shard_assigner, problems);

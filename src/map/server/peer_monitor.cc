@@ -12,7 +12,8 @@ constexpr Duration kShortProbeTimeout = 500ms;
 
 pb::HealthProblem DescribeDownPeer(const MonitoredPeer& peer) {
   return MakeHealthWarning(
-      peer.is_etcd_member ? "etcd_member_down" : "map_server_down",
+      peer.is_etcd_member ? pb::HealthProblem::ETCD_MEMBER_DOWN
+                          : pb::HealthProblem::MAP_SERVER_DOWN,
       fmt::format("{} {} is down", peer.is_etcd_member ? "etcd member" : "map server", peer.name),
       DescribeStart(peer.name));
 }

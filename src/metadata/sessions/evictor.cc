@@ -27,7 +27,7 @@ void Evictor::AddProblems(pb::ShardReport& report) const {
   for (const auto& [instance_id, start_time] : start_times_) {
     if (now - start_time < kStalledEvictionAge) continue;
     *report.add_problems() = MakeHealthWarning(
-        "eviction_stalled",
+        pb::HealthProblem::EVICTION_STALLED,
         fmt::format("shard {} cannot recover the files that evicted client {} was writing; access "
                     "to them waits",
                     shard_.shard_id, instance_id),

@@ -47,7 +47,7 @@ Task<> SessionMonitor::Run() {
 }
 
 void SessionMonitor::AddProblems(pb::ShardReport& report) const {
-  const auto add_problem = [&](bool (*is_affected)(const Session&), const char* code,
+  const auto add_problem = [&](bool (*is_affected)(const Session&), pb::HealthProblem::Code code,
                                const char* description, const char* advice) {
     std::vector<InstanceId> instance_ids;
     for (const auto& [instance_id, session] : sessions_.sessions()) {
@@ -62,10 +62,10 @@ void SessionMonitor::AddProblems(pb::ShardReport& report) const {
             description),
         fmt::format("{}, or run `epochfs client evict {}`", advice, instance_ids.front()));
   };
-  add_problem(HasHeldGrants, "grants_held",
+  add_problem(HasHeldGrants, pb::HealthProblem::GRANTS_HELD,
               "holds back grants until it receives the map of their barrier epoch",
               "check the network of its host, which `epochfs client list` shows");
-  add_problem(HasOverdueRevocation, "revocation_overdue",
+  add_problem(HasOverdueRevocation, pb::HealthProblem::REVOCATION_OVERDUE,
               "has not released a revoked grant, for which other clients wait",
               "wait for its automatic eviction");
 }

@@ -55,10 +55,10 @@ Task<> Checkpointer::Run() {
 void Checkpointer::ReportProblems(pb::ShardReport& report) const {
   if (last_status_) return;
   *report.add_problems() =
-      MakeHealthWarning("checkpoint_failed",
+      MakeHealthWarning(pb::HealthProblem::CHECKPOINT_FAILED,
                         fmt::format("shard {} cannot write a checkpoint, so its journal grows: {}",
                                     shard_.writer.shard_id, last_status_.error().message),
-                        "delete files, or add storage: `epochfs node add`");
+                        fmt::format("delete files, or {}", kAddStorageAdvice));
 }
 
 uint64_t Checkpointer::GetIntervalBytes() {

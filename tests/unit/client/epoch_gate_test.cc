@@ -49,7 +49,7 @@ TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
     CO_ASSERT_OK_AND_ASSIGN(const pb::ClusterStatus status,
                             co_await cluster_.client().Call(kGetClusterStatus, {}));
     CO_ASSERT_TRUE(!status.problems().empty());
-    EXPECT_EQ(status.problems(0).code(), "grants_held");
+    EXPECT_EQ(status.problems(0).code(), pb::HealthProblem::GRANTS_HELD);
     EXPECT_TRUE(status.problems(0).resolution().contains(
         fmt::format("`epochfs client evict {}`", second_.instance_id())));
 

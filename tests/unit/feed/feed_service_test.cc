@@ -155,7 +155,7 @@ TEST_F(FeedServiceTest, FullFeedPoolRefusesGrowthUntilConsumerAcknowledges) {
   quota.set_quota_bytes(100 * kKiB);
   ASSERT_OK(Produce(100000));
   ASSERT_OK(simulator.Run(cluster.client().Call(kSetPoolQuota, quota)));
-  EXPECT_EQ(std::ranges::count(GetSettledStatus().problems(), "consumer_lagging",
+  EXPECT_EQ(std::ranges::count(GetSettledStatus().problems(), pb::HealthProblem::CONSUMER_LAGGING,
                                &pb::HealthProblem::code),
             1);
   EXPECT_ERROR(Produce(100010), ErrorCode::kNoSpace);

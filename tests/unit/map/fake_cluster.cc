@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "map/backup_mirror.h"
+#include "map/health_problem.h"
 #include "map/heartbeat_sender.h"
 #include "map/map_relay.h"
 
@@ -145,7 +146,8 @@ std::set<std::string> FakeCluster::GetProblemCodes() {
   const pb::ClusterStatus status = Call(kGetClusterStatus).value();
   simulator.RunFor(10ms);  // Lets map() reach the epoch of the status.
   std::set<std::string> codes;
-  for (const pb::HealthProblem& problem : status.problems()) codes.insert(problem.code());
+  for (const pb::HealthProblem& problem : status.problems())
+    codes.insert(GetProblemCodeName(problem));
   return codes;
 }
 

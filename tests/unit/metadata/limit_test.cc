@@ -131,7 +131,8 @@ TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
   }
   const auto has_failed_checkpoint = [&] {
     const auto status = simulator.Run(cluster.client().Call(kGetClusterStatus, {})).value();
-    return std::ranges::count(status.problems(), "checkpoint_failed", &pb::HealthProblem::code) > 0;
+    return std::ranges::count(status.problems(), pb::HealthProblem::CHECKPOINT_FAILED,
+                              &pb::HealthProblem::code) > 0;
   };
 
   // A checkpoint in progress would free its predecessor's space after the filler has finished.
