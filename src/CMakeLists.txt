@@ -23,13 +23,13 @@ add_module(stream epochfs_map)
 
 add_module(storage epochfs_stream)
 
-add_module(protocol epochfs_rpc)
+add_module(protocol epochfs_rpc PkgConfig::libxxhash)
 
 add_module(shard epochfs_protocol epochfs_stream)
 
 add_module(feed epochfs_shard PkgConfig::libzstd)
 
-add_module(metadata epochfs_feed PkgConfig::libxxhash)
+add_module(metadata epochfs_feed)
 
 add_module(client epochfs_protocol epochfs_stream)
 

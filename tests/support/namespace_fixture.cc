@@ -108,6 +108,20 @@ pb::Attributes NamespaceFixture::GetAttributes(const std::string& path) {
   return attributes.value_or(pb::Attributes());
 }
 
+void NamespaceFixture::InjectRandomFault() {
+  const auto& servers = cluster_.metadata_servers();
+  SimulatedProcess& server = *servers[simulator_.random().DrawInteger(servers.size())];
+  const uint64_t choice = simulator_.random().DrawInteger(4);
+  if (choice == 0) server.Crash();
+  if (choice == 1) server.Pause();
+  if (choice == 2) simulator_.network().Isolate(server);
+  if (choice == 3) simulator_.network().ResetConnections(server);
+  simulator_.RunFor(simulator_.random().DrawDuration({100ms, 5s}));
+  simulator_.network().Heal();
+  if (server.is_paused()) server.Resume();
+  if (!server.is_running()) server.Restart();
+}
+
 NamespaceSnapshot NamespaceFixture::TakeSnapshot() {
   NamespaceSnapshot snapshot;
   EXPECT_OK(simulator_.Run(AddSubtree("", GetAttributes("/"), snapshot)));

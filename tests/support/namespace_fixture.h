@@ -32,6 +32,8 @@ class NamespaceFixture {
   void ExpectSuccess(const std::vector<PathOperation>& operations, const Credentials& caller = {});
   pb::Attributes GetAttributes(const std::string& path);
   InodeId GetInodeId(const std::string& path) { return InodeId{GetAttributes(path).inode()}; }
+  // Crashes, pauses or isolates one metadata server for a random duration.
+  void InjectRandomFault();
   NamespaceSnapshot TakeSnapshot();
   ShardFeeds ReadFeeds();
   // Reads the cluster unless `source` is given.

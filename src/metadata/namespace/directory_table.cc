@@ -1,25 +1,18 @@
 #include "metadata/namespace/directory_table.h"
 
 #include <dirent.h>
-#include <xxhash.h>
 
-#include <algorithm>
-
+#include "protocol/directory_cookie.h"
 #include "shard/keys.h"
 
 namespace epochfs {
 namespace {
 
-// Lower cookies are the start of a listing, "." and "..". A cookie must fit off_t.
-constexpr uint64_t kMinCookie = 3;
-constexpr uint64_t kMaxCookie = INT64_MAX;
-
 Partition GetPartition(InodeId directory) { return {Table::kDirectoryEntry, ToInteger(directory)}; }
 
 // A key is the cookie and the name. A value is the inode and one byte of d_type.
 std::string EncodeEntryKey(std::string_view name) {
-  const uint64_t cookie = std::max(kMinCookie, XXH3_64bits(name.data(), name.size()) & kMaxCookie);
-  return EncodeKey(cookie).append(name);
+  return EncodeKey(ComputeCookie(name)).append(name);
 }
 
 uint32_t DecodeFileType(std::string_view value) { return DTTOIF(value.back()); }

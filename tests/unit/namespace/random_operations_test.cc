@@ -135,22 +135,6 @@ TEST(RandomOperationsTest, SequentialOperationsMatchTheModel) {
   EXPECT_EQ(errnos, (std::set{0, EPERM, ENOENT, EEXIST, ENOTDIR, EISDIR, EINVAL, ENOTEMPTY}));
 }
 
-// Crashes, pauses or isolates one metadata server for a random duration.
-void InjectFault(NamespaceFixture& fixture) {
-  Simulator& simulator = fixture.simulator();
-  const auto& servers = fixture.cluster().metadata_servers();
-  SimulatedProcess& server = *servers[simulator.random().DrawInteger(servers.size())];
-  const uint64_t choice = simulator.random().DrawInteger(4);
-  if (choice == 0) server.Crash();
-  if (choice == 1) server.Pause();
-  if (choice == 2) simulator.network().Isolate(server);
-  if (choice == 3) simulator.network().ResetConnections(server);
-  simulator.RunFor(simulator.random().DrawDuration({100ms, 5s}));
-  simulator.network().Heal();
-  if (server.is_paused()) server.Resume();
-  if (!server.is_running()) server.Restart();
-}
-
 std::optional<PathOperation::Type> GetOperationType(pb::FeedRecord::Type type) {
   if (type == pb::FeedRecord::CREATE || type == pb::FeedRecord::MKDIR) return kMakeNode;
   if (type == pb::FeedRecord::LINK) return kLink;
@@ -182,7 +166,7 @@ TEST(RandomOperationsTest, ConcurrentOperationsTakeEffectOnceDespiteFaults) {
       TaskScope workers;
       for (int count = 0; count < 8; ++count) workers.Spawn(run_operations());
       EXPECT_EQ(fixture.RunFsck().problems, std::vector<std::string>());
-      InjectFault(fixture);
+      fixture.InjectRandomFault();
       simulator.Run(workers.Join());
     }
 
