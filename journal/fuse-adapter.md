@@ -34,11 +34,18 @@ that moves between stages on different clients hits exactly this. Options:
 
 - A new generation number makes the kernel fail all further use of the old inode, working directories
   included. Not built.
-- A second node id leaves processes inside the directory with a wrong `getcwd` for good. Not built.
-- Chosen: track where the kernel has each directory, and invalidate the old entry before answering
-  the lookup. If the rename has locked the old parent too, the invalidation blocks; the lookup is then answered
-  after 200 ms, and the kernel's own retry succeeds. An entry that is in use cannot be removed, which remains
-  a documented exception.
+- First built: keep one node id, invalidate the old entry before answering the lookup, and return `ESTALE`
+  to restart a rename whose two lookups found one directory. A lookup does not say which call it serves, so
+  that needed `/proc/TID/syscall`, and without ptrace access two renames to one name could both succeed. An
+  entry in use could not be removed, so its directory could not be moved. The kernel restarts a call only
+  once, so one move in about 85,000 calls under faults still returned `ESTALE`.
+- Chosen: a new node id for each location at which the kernel finds the directory (`fuse/directory_nodes.h`).
+  The kernel then never moves an entry in a lookup, which removes all three faults, the `/proc` read and a
+  wait of up to 200 ms. The price: a process inside the directory keeps its old entry, so its `getcwd` is
+  not corrected by a later lookup of the new path. It was wrong until such a lookup anyway.
+- Considered: reuse the node id if the parent is the same, where the kernel's move cannot fail. The adapter
+  cannot tell a revalidation from a lookup, so it would not know whether the move happened, and a concurrent
+  rename could again be answered by the kernel alone.
 
 ## Inodes deleted between two requests
 

@@ -42,8 +42,8 @@ pjdfstest and fsx found nothing. They use one mount, and fsx one user. These fau
 - 6 of 60 seeds got `ESTALE` from `mkdir` or `symlink`. A lookup that found a directory under a new name
   returned it on purpose, to restart a rename that the kernel would otherwise answer itself. But the kernel
   does not restart a creation after its last lookup, and a request does not say which call it serves. A
-  negative reply would be wrong for `stat`, and a second node id would break `getcwd`. On this rare path the
-  adapter now reads the caller's system call from `/proc`.
+  negative reply would be wrong for `stat`, and a second node id would break `getcwd`. The adapter first
+  read the caller's system call from `/proc`, and now uses the second node id after all (`fuse-adapter.md`).
 - 2 of 60 seeds got `EPERM` from `chmod` or `setxattr` of a directory after a change on the other mount. The
   kernel checks the owner in expired attributes as long as the entry is valid. An entry's lease now also
   postpones the release of the directory's permissions.

@@ -26,7 +26,7 @@ and uses only system calls, the command line and the audit trace.
 | Finding | Outcome |
 | --- | --- |
 | Two mounts that raced to rename one file could both get success, because the kernel answers a rename between two names of one inode by itself | Fixed; `test_mount_rename_race.py` |
-| One directory move in about 85,000 calls under random faults returned `ESTALE` while two other clients moved the same names | Not fixed; the move has no effect. The checker briefly accepted it beside a concurrent move, which a review rejected: that would also hide broken restart handling. A likely cause is that `LookUpName` returns `ESTALE` again in a restarted call when `TryRecordDirectory` fails, and the kernel restarts only once. Omitting that error would let two moves succeed |
+| One directory move in about 85,000 calls under random faults returned `ESTALE` while two other clients moved the same names | Fixed; see `fuse-adapter.md`. The checker briefly accepted it beside a concurrent move, which a review rejected: that would also hide broken restart handling |
 | "Grant used before its barrier": a use at epoch 29, although the only grants for that client and inode had barrier 30 | A fault of the trace. The client had read a contended file without any grant, 70 ms before the first one, and logged that as a use. Such a read now has its own event type |
 
 The first barrier check compared two fields of the client's own event, which the gate had just

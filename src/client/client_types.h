@@ -36,6 +36,8 @@ enum class Freshness : uint8_t {
 };
 
 inline constexpr Duration kDirectoryCacheTimeout = 250ms;
+// The kernel counts a timeout from the arrival of the reply, and rounds it up to its clock tick.
+inline constexpr Duration kKernelCacheMargin = 25ms;
 
 struct OpenedFile {
   FileHandle handle{};

@@ -1,5 +1,6 @@
 #include <linux/xattr.h>
 
+#include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
@@ -19,7 +20,7 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t inode, fuse_file_info* /
   const auto attributes =
       co_await request.client().GetAttributes(InodeId{inode}, Freshness::kRecentDirectoryTimes);
   if (attributes) {
-    ReplyWithAttributes(request, *attributes, request.client().LeaseAttributes(*attributes));
+    ReplyWithAttributes(request, *attributes, LeaseAttributes(request.mount(), *attributes));
     co_return {};
   }
   auto last_attributes = request.mount().reported_attributes.Find(InodeId{inode});
@@ -57,7 +58,7 @@ Task<Status> SetAttributes(Request& request, fuse_ino_t inode, struct stat* valu
   CO_ASSIGN_OR_RETURN(
       const pb::Attributes attributes,
       co_await request.client().SetAttributes(request.caller(), InodeId{inode}, changes, file));
-  ReplyWithAttributes(request, attributes, request.client().LeaseAttributes(attributes));
+  ReplyWithAttributes(request, attributes, LeaseAttributes(request.mount(), attributes));
   co_return {};
 }
 

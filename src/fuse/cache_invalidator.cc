@@ -4,7 +4,6 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
-constexpr Duration kEntryInvalidationTimeout = 200ms;
 
 }  // namespace
 
@@ -18,14 +17,10 @@ Task<Status> CacheInvalidator::WatchFile(FileHandle file, InodeId inode) {
   co_return {};
 }
 
-void CacheInvalidator::StartEntryInvalidation(InodeId parent, std::string name) {
+void CacheInvalidator::StartEntryInvalidation(KernelNode parent, std::string name) {
   if (is_stopped_) return;
   entry_invalidations_.Spawn(
       runtime_.RunOnWorker([this, parent, name] { session_.InvalidateEntry(parent, name); }));
-}
-
-Task<> CacheInvalidator::WaitForEntryInvalidations() {
-  co_await RunUntil(entry_invalidations_.Join(), runtime_.Sleep(kEntryInvalidationTimeout));
 }
 
 Task<> CacheInvalidator::Stop() {

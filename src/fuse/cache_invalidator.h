@@ -18,11 +18,7 @@ class CacheInvalidator {
   // direct_io. The file's pages are then dropped within about a second of each change.
   Task<Status> WatchFile(FileHandle file, InodeId inode);
   void UnwatchFile(FileHandle file) { pollers_.erase(file); }
-  void StartEntryInvalidation(InodeId parent, std::string name);
-  bool has_entry_invalidations() const { return !entry_invalidations_.empty(); }
-  // Has a short timeout, because the kernel may hold the lock of a parent until the calling request
-  // is answered.
-  Task<> WaitForEntryInvalidations();
+  void StartEntryInvalidation(KernelNode parent, std::string name);
   // Call before the session is destroyed, while it still serves requests.
   Task<> Stop();
 

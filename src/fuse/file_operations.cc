@@ -1,5 +1,6 @@
 #include <climits>
 
+#include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 
 namespace epochfs::fuse {
@@ -68,12 +69,12 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
   }
 }
 
-Task<Status> CreateFile(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, mode_t mode,
                         fuse_file_info* file_info) {
   CO_ASSIGN_OR_RETURN(
       const OpenedFile file,
-      co_await CreateOrOpenFile(request, InodeId{parent}, name, mode, file_info->flags));
-  const fuse_entry_param entry = MakeEntry(request.mount(), InodeId{parent}, name, file.attributes);
+      co_await CreateOrOpenFile(request, parent.inode(), name, mode, file_info->flags));
+  const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
   ReplyWithFile(request, file, &entry);
   co_return {};
 }
@@ -134,7 +135,7 @@ Task<Status> CopyFileRange(Request& request, fuse_ino_t /*source_inode*/, uint64
       co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
   const size_t copied_size = GetTotalSize(data);
   if (copied_size > 0) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{target_inode & ~kAliasNodeBit}));
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, KernelNode(target_inode).inode()));
     CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, Concatenate(data)));
   }
   request.Reply(fuse_reply_write, copied_size);

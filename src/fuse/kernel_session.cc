@@ -7,8 +7,6 @@
 
 #include <cstdlib>
 
-#include "fuse/lookup_history.h"
-
 namespace epochfs::fuse {
 namespace {
 
@@ -112,13 +110,13 @@ bool KernelSession::InvalidateAttributes(InodeId inode) const {
 }
 
 void KernelSession::InvalidatePages(InodeId inode) const {
-  for (const uint64_t node_id : {ToInteger(inode), ToInteger(inode) | kAliasNodeBit}) {
-    fuse_lowlevel_notify_inval_inode(session_, node_id, /*off=*/0, /*len=*/0);
+  for (const KernelNode node : {KernelNode(inode, 0), KernelNode(inode, 1)}) {
+    fuse_lowlevel_notify_inval_inode(session_, node.id, /*off=*/0, /*len=*/0);
   }
 }
 
-void KernelSession::InvalidateEntry(InodeId parent, const std::string& name) const {
-  fuse_lowlevel_notify_inval_entry(session_, ToInteger(parent), name.c_str(), name.size());
+void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
+  fuse_lowlevel_notify_inval_entry(session_, parent.id, name.c_str(), name.size());
 }
 
 }  // namespace epochfs::fuse

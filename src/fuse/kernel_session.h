@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "fuse/kernel_node.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::fuse {
@@ -35,7 +36,7 @@ class KernelSession {
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
   void InvalidatePages(InodeId inode) const;
-  void InvalidateEntry(InodeId parent, const std::string& name) const;
+  void InvalidateEntry(KernelNode parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }
 

@@ -3,7 +3,7 @@
 // rename(a, b) looks up a, then b. If another client moves a to b in between, both lookups return
 // one inode, and the kernel reports success without a request, as it does for two hard links. So
 // the second of a thread's consecutive lookups of one file gets another node id for that inode.
-// A directory must keep one node id, so its lookup gets ESTALE, and the kernel restarts the call.
+// For directories, see directory_nodes.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,34 +13,24 @@
 #include <string_view>
 #include <utility>
 
-#include "base/ids.h"
+#include "fuse/kernel_node.h"
 
 namespace epochfs::fuse {
-
-// Distinguishes the two node ids of a file. No inode id has this bit.
-inline constexpr uint64_t kAliasNodeBit = uint64_t{1} << 63;
 
 // The last two names that a thread looked up since its last request of another type.
 class LookupHistory {
  public:
   // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
-  void BeginLookup(InodeId parent, std::string_view name) {
-    const size_t name_hash = absl::HashOf(parent, name);
+  void BeginLookup(KernelNode parent, std::string_view name) {
+    const size_t name_hash = absl::HashOf(parent.id, name);
     if (std::exchange(name_hash_, name_hash) != name_hash) previous_node_id_ = node_id_;
     node_id_ = 0;
   }
 
   // Returns a node id for `file` that differs from the previous name's.
   uint64_t ChooseNodeId(InodeId file) {
-    node_id_ = ToInteger(file);
-    if (node_id_ == previous_node_id_) node_id_ |= kAliasNodeBit;
+    node_id_ = KernelNode(file, /*alias_index=*/previous_node_id_ == ToInteger(file) ? 1 : 0).id;
     return node_id_;
-  }
-
-  // Returns false if the previous name also resolved to `directory`, which has thus moved.
-  bool TryRecordDirectory(InodeId directory) {
-    node_id_ = ToInteger(directory);
-    return node_id_ != previous_node_id_;
   }
 
  private:

@@ -7,7 +7,7 @@
 #include "fuse/attributes.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/caller.h"
-#include "fuse/directory_locations.h"
+#include "fuse/directory_nodes.h"
 #include "fuse/file_attribute_cache.h"
 #include "fuse/kernel_session.h"
 #include "fuse/lookup_history.h"
@@ -34,7 +34,7 @@ struct MountState {
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};
-  DirectoryLocations directory_locations;
+  DirectoryNodes directory_nodes;
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;
   CacheInvalidator cache_invalidator{runtime, client, session};

@@ -13,11 +13,6 @@ void BindDirectoryOperations(fuse_lowlevel_ops& operations);
 void BindFileOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
 
-// Describes an entry to the kernel. Call it directly after the operation that returned
-// `attributes`.
-fuse_entry_param MakeEntry(MountState& mount, InodeId parent, std::string_view name,
-                           const pb::Attributes& attributes);
-
 // Clears the set-user-ID and set-group-ID bits of a file whose content a caller other than root
 // changes.
 Task<Status> ClearSetIdBits(Request& request, InodeId inode);

@@ -51,10 +51,13 @@ class Request {
 void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
                   absl::FunctionRef<Task<Status>(Request&)> handler);
 
-// Converts a first argument that is a node id to its inode id.
+// Converts a first argument that is a node id to its inode id, unless `Handler` takes a KernelNode.
 template <auto Handler, typename First, typename... Rest>
 Task<Status> CallHandler(Request& request, First first, Rest... rest) {
-  if constexpr (std::is_same_v<First, fuse_ino_t>) first &= ~kAliasNodeBit;
+  if constexpr (std::is_same_v<First, fuse_ino_t> &&
+                !std::is_invocable_v<decltype(Handler), Request&, KernelNode, Rest...>) {
+    first = ToInteger(KernelNode(first).inode());
+  }
   return Handler(request, first, rest...);
 }
 

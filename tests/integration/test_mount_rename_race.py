@@ -1,7 +1,11 @@
 """Renames are atomic to other clients, although the kernel splits each call into requests."""
 
 import os
+import random
+import stat
+import subprocess
 import threading
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -10,6 +14,8 @@ from pathlib import Path
 import pytest
 
 from harness.waiting import DEFAULT_TIMEOUT_S
+
+MOVE_ATTEMPT_COUNT = 60
 
 
 @pytest.mark.parametrize(("create_entry", "entry_count"), [(Path.touch, 500), (Path.mkdir, 40)])
@@ -82,3 +88,68 @@ def test_mkdir_finds_a_directory_that_another_client_renamed(
     (first / "old").rename(first / "new")
     with pytest.raises(FileExistsError):
         os.mkdir(second / "new")
+
+
+def test_directories_move_concurrently_between_parents(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    """Each call succeeds or gives ENOENT, and the successful moves explain the final location."""
+    names = ["a/0", "a/1", "b/0", "b/1"]
+    for name in ("a", "b", names[0]):
+        (mounted_directories[0] / name).mkdir()
+
+    def move_directory(seed: int) -> list[tuple[str, str]]:
+        root = mounted_directories[seed % 2]
+        generator = random.Random(seed)
+        moves = []
+        for _ in range(MOVE_ATTEMPT_COUNT):
+            source, target = generator.sample(names, 2)
+            with suppress(FileNotFoundError):
+                os.rename(root / source, root / target)
+                moves.append((source, target))
+            with suppress(FileNotFoundError):
+                os.stat(root / generator.choice(names))
+        return moves
+
+    with ThreadPoolExecutor(6) as executor:
+        moves = [move for moves in executor.map(move_directory, range(6)) for move in moves]
+    assert len(moves) > 10
+    counts = Counter([names[0], *(target for _, target in moves)])
+    counts.subtract(source for source, _ in moves)
+    for root in mounted_directories:
+        assert {name: int((root / name).exists()) for name in names} == {
+            name: counts[name] for name in names
+        }
+
+
+def test_open_directory_moves_on_both_clients(mounted_directories: tuple[Path, Path]) -> None:
+    first, second = mounted_directories
+    for name in ("queued/job/child", "running", "done"):
+        (second / name).mkdir(parents=True)
+    descriptor = os.open(second / "queued/job", os.O_DIRECTORY)
+    try:
+        (first / "queued/job").rename(first / "running/job")
+        (second / "running/job").rename(second / "done/job")
+        # The descriptor and the new path are two kernel nodes. Each shows the other's changes.
+        assert stat.S_ISDIR(os.stat("child", dir_fd=descriptor).st_mode)
+        assert os.path.samestat(os.fstat(descriptor), (second / "done/job").stat())
+        (second / "done/job/child").rmdir()
+        with pytest.raises(FileNotFoundError):
+            os.stat("child", dir_fd=descriptor)
+        os.fchmod(descriptor, 0o700)
+        assert stat.S_IMODE((second / "done/job").stat().st_mode) == 0o700
+    finally:
+        os.close(descriptor)
+
+
+def test_working_directory_follows_a_rename_on_the_same_mount(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    first, second = mounted_directories
+    (second / "a").mkdir()
+    (second / "parent").mkdir()
+    (first / "a").rename(first / "b")
+    script = 'mv "$1/b" "$1/parent/c" && stat "$1/parent/c" >/dev/null && exec env pwd -P'
+    command = ["sh", "-c", script, "sh", str(second)]
+    output = subprocess.check_output(command, cwd=second / "b", text=True)
+    assert output == f"{second}/parent/c\n"

@@ -166,11 +166,9 @@ bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
 }
 
 Duration NamespaceReader::LeaseGrant(const GrantKey& key, TimePoint deadline) {
-  // The kernel counts a timeout from the arrival of the reply, and rounds it up to its clock tick.
-  constexpr Duration kKernelMargin = 25ms;
   ShardSession& session = sessions_.GetSession(key.inode_id);
-  deadline = std::min(deadline, session.lease_expiry() - kKernelMargin);
-  session.releases().Postpone(key, deadline + kKernelMargin);
+  deadline = std::min(deadline, session.lease_expiry() - kKernelCacheMargin);
+  session.releases().Postpone(key, deadline + kKernelCacheMargin);
   return std::max<Duration>(deadline - context_.runtime.GetTime(), 0s);
 }
 

@@ -1,0 +1,66 @@
+// Gives a directory a new node whenever the kernel finds it at a new location.
+//
+// The kernel keeps one entry per directory node, and moves it when a lookup returns that node under
+// another name. That move fails with ESTALE while a rename or the old parent holds a lock, and it
+// makes the kernel answer rename(a, b) by itself after another client has moved a to b. With one
+// node per location, only this mount's own renames move an entry.
+//
+// A process keeps the old node for as long as it uses the directory. The kernel applies this
+// mount's mutations to the cache of one node only, so a directory with several gets no leases.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "fuse/kernel_node.h"
+#include "runtime/runtime.h"
+
+namespace epochfs::fuse {
+
+class DirectoryNodes {
+ public:
+  using Location = std::pair<uint64_t, std::string>;  // A parent's node id and a name.
+
+  // Returns the node for an entry reply, and counts that lookup. Fails if the kernel still uses
+  // KernelNode::kAliasCount other nodes of `directory`.
+  Result<KernelNode> AcquireNode(InodeId directory, const Location& location);
+  void ForgetLookups(KernelNode node, uint64_t lookup_count);
+  // Call when the kernel removes or replaces its entry at `location`.
+  void RemoveLocation(const Location& location) { node_ids_by_location_.erase(location); }
+  std::optional<KernelNode> FindNode(const Location& location) const;
+  // Call when the kernel moves its entry for `node` to `new_location`.
+  void MoveNode(KernelNode node, const Location& new_location);
+  // Returns the kernel's entries for `directory` that name another parent inode or name.
+  std::vector<Location> FindOutdatedLocations(InodeId directory, InodeId parent,
+                                              std::string_view name) const;
+
+  bool HasSeveralNodes(InodeId directory) const;
+  // Records that the kernel caches the attributes, the entry or an entry of `directory`.
+  void RecordLease(InodeId directory, TimePoint now);
+  // Returns when the leases expire that `directory` got before its second node.
+  TimePoint GetLeaseExpiry(InodeId directory) const;
+
+ private:
+  struct Node {
+    uint64_t id = 0;
+    Location location;
+    uint64_t lookup_count = 0;
+  };
+  struct Directory {
+    absl::InlinedVector<Node, 1> nodes;
+    TimePoint lease_expiry;
+  };
+
+  // Returns whether the kernel's entry at the node's location is that node.
+  bool IsIndexed(const Node& node) const;
+
+  absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::flat_hash_map<Location, uint64_t> node_ids_by_location_;
+};
+
+}  // namespace epochfs::fuse
