@@ -59,6 +59,7 @@ void AddBarrierCommand(Command root);
 void AddConsumeCommand(Command root);
 void AddFullMarkCommand(Command root);
 void AddPopulateCommand(Command root);
+void AddWatchCommand(Command root);
 void AddWritersCommand(Command root);
 
 }  // namespace epochfs::bench

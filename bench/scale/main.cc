@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
     epochfs::bench::AddConsumeCommand(root);
     epochfs::bench::AddFullMarkCommand(root);
     epochfs::bench::AddPopulateCommand(root);
+    epochfs::bench::AddWatchCommand(root);
     epochfs::bench::AddWritersCommand(root);
   });
 }

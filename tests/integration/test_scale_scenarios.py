@@ -1,12 +1,18 @@
 """The scale scenarios at a small size, on one host."""
 
 import json
+import os
+import re
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY, Argument
+from scale.__main__ import parse_arguments
+from scale.failure_monitor import monitor_failures
+from scale.host import Host
 
 SCRIPT = REPOSITORY_DIRECTORY / "scripts" / "scale.sh"
 
@@ -24,6 +30,32 @@ def test_eviction_storm_evicts_only_the_chosen_writers(cluster: Cluster, tmp_pat
     summary = run_scenario(cluster, tmp_path / "storm", "eviction-storm", *options)
     assert summary["writers"]["eviction_count"] == 10
     assert summary["histories"][0]["operation_count"] > 0
+    assert summary["failure_monitor"]["automatic_eviction_count"] == 0
+
+
+def test_recovery_accepts_the_takeovers_after_its_faults(cluster: Cluster, tmp_path: Path) -> None:
+    options = ["--clients", "10", "--warmup", "3", "--seconds", "2", "--erase", "--nodes"]
+    options += cluster.list_node_names("metadata")
+    summary = run_scenario(cluster, tmp_path / "recovery", "recovery", *options)
+    assert summary["failure_monitor"]["takeover_count"] >= len(cluster.get_status()["shards"])
+    assert summary["histories"][0]["operation_count"] > 0
+
+
+def test_monitor_reports_failures_outside_the_scenario(cluster: Cluster, tmp_path: Path) -> None:
+    host = Host(parse_arguments(["populate", str(cluster.directory), str(tmp_path)]))
+    mount = cluster.mount()
+    with monitor_failures(host):
+        descriptor = os.open(mount / "file", os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"data")
+        mount.kill()
+        cluster.kill_nodes("storage-0", "metadata-0")
+        wait_until(lambda: len(cluster.get_status()["recent_evictions"]), "the mount is evicted")
+    with suppress(OSError):
+        os.close(descriptor)
+    failures = "\n".join(host.failures)
+    assert "evicted 1 clients" in failures
+    for pattern in ("down.*storage-0", "down.*metadata-0", "takeover.*metadata-0"):
+        assert re.search(pattern, failures), failures
 
 
 def test_writes_in_flight_at_the_full_mark_match_the_data(cluster: Cluster, tmp_path: Path) -> None:

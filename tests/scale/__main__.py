@@ -5,16 +5,18 @@ import json
 import sys
 import threading
 import time
+from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
+from scale.failure_monitor import monitor_failures
 from scale.host import Host
 from scale.promises import check_promises, judge_audit_traces
 from scale.sampling import sample_processes
-from scale.scenarios import SCENARIOS
+from scale.scenarios import SCENARIOS, SINGLE_HISTORY_SCENARIOS
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(arguments: Sequence[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scale",
         description=__doc__,
@@ -38,22 +40,24 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--faults", choices=("none", "epochs", "churn", "random"), default="none")
     add_option("--seed", type=int, default=1, help="of the fault schedule")
     add_option("--bench-options", default="", help="main-job: more options of `epochfs bench`")
-    add_option("--node", help="recovery: the node's name")
-    add_option("--erase", action="store_true", help="recovery: delete the node's data")
+    add_option("--nodes", nargs="+", default=[], help="recovery: the names of the nodes")
+    add_option("--erase", action="store_true", help="recovery: delete the nodes' data")
+    add_option("--lost-hosts", nargs="+", default=[], help="hosts that you cut off during the run")
     add_option("--node-audit", type=Path, help="the EPOCHFS_AUDIT_DIRECTORY of this host's nodes")
     add_option("--no-checker", action="store_true", help="do not run the promise checker")
-    return parser.parse_args()
+    return parser.parse_args(arguments)
 
 
 def main() -> int:
-    options = parse_arguments()
+    options = parse_arguments(sys.argv[1:])
     host = Host(options)
     host.report["start_time"] = options.start_time
     stop_event = threading.Event()
     sampler = threading.Thread(target=sample_processes, args=(host, stop_event))
     sampler.start()
     try:
-        with closing(host), check_promises(host):
+        is_single_history = options.scenario in SINGLE_HISTORY_SCENARIOS
+        with closing(host), monitor_failures(host), check_promises(host, is_single_history):
             SCENARIOS[options.scenario](host)
             host.join_threads()
         if options.node_audit:

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 
 from harness import Node, wait_until
-from scale.host import Host
+from scale.host import Fault, Host
 
 STORAGE_RESTART_INTERVAL_S = 12
 FULL_FLAG_INTERVAL_S = 20  # Each interval has two changes of the flag.
@@ -24,9 +24,7 @@ def restart_storage_nodes(host: Host) -> None:
     generator = random.Random(host.options.seed)
     nodes = [node for node in host.all_nodes if node.role == "storage"]
     for _ in schedule_events(host, STORAGE_RESTART_INTERVAL_S):
-        if host.is_local(node := generator.choice(nodes)):
-            host.cluster.restart_nodes(node.name)
-            host.report.setdefault("faults", []).append(f"restart {node.name}")
+        apply_fault(host, generator.choice(nodes), "kill", 0)
 
 
 def toggle_full_flag(host: Host) -> None:
@@ -40,6 +38,11 @@ def toggle_full_flag(host: Host) -> None:
 
 
 def apply_fault(host: Host, node: Node, kind: str, duration_s: float) -> None:
+    """Call it on every host. It returns at once unless `node` is local."""
+    host.faults.append(Fault(node.name, time.time(), time.time() + duration_s))
+    if not host.is_local(node):
+        return
+    host.report.setdefault("faults", []).append(f"{kind} {node.name}")
     if kind == "pause":
         host.cluster.pause_nodes(node.name)
         time.sleep(duration_s)
@@ -59,6 +62,4 @@ def inject_random_faults(host: Host) -> None:
         node = generator.choice([node for node in host.all_nodes if node.role == role])
         kind = generator.choice(("kill", "kill", "pause", "pause", "erase"))
         duration_s = generator.uniform(0, MAX_RANDOM_FAULT_DURATION_S)
-        if host.is_local(node):
-            apply_fault(host, node, kind, duration_s)
-            host.report.setdefault("faults", []).append(f"{kind} {node.name}")
+        apply_fault(host, node, kind, duration_s)

@@ -2,17 +2,28 @@
 
 import argparse
 import json
+import math
 import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from checker.history import JsonObject
 from harness import BUILD_DIRECTORY, Cluster, Mount, Node
 from harness.program import Argument, Environment, make_environment
+
+
+@dataclass(frozen=True)
+class Fault:
+    """When a scenario keeps a node down, in seconds since 1970."""
+
+    node_name: str
+    start_time: float = 0
+    end_time: float = math.inf
 
 
 class Host:
@@ -33,6 +44,7 @@ class Host:
         self.run_name: str = options.output.name  # Also the directory in the file system.
         self.report: JsonObject = {}
         self.failures: list[str] = []
+        self.faults: list[Fault] = []  # Of the nodes of all hosts.
         self._executor = ThreadPoolExecutor(max_workers=16)
         self._mounts: list[Mount] = []
         self._futures: list[Future[Any]] = []

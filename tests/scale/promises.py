@@ -36,14 +36,23 @@ def judge_and_delete(host: Host, history_directory: Path, mount_path: Path) -> N
             list(executor.map(shutil.rmtree, mount_path.glob(f"{prefix}.*")))
 
 
-def record_histories(host: Host, paths: Sequence[Path], stop_event: threading.Event) -> None:
-    """The last of `paths` only verifies."""
+def record_histories(
+    host: Host,
+    paths: Sequence[Path],
+    is_single_history: bool,
+    start_event: threading.Event,
+    stop_event: threading.Event,
+) -> None:
+    """The last of `paths` only verifies. Sets `start_event` once the first history has calls."""
     with ThreadPoolExecutor(max_workers=1) as executor:
         judgements: list[Future[None]] = []
         while True:
             directory = host.output_directory / f"history-{len(judgements)}"
-            with Recorder(host.cluster.config_path, paths[:-1], directory) as recorder:
-                stop_event.wait(MAX_HISTORY_DURATION_S)
+            recorder = Recorder(host.cluster.config_path, paths[:-1], directory)
+            with recorder:
+                recorder.wait_for_progress(1)
+                start_event.set()
+                stop_event.wait(None if is_single_history else MAX_HISTORY_DURATION_S)
                 recorder.finish_recording(paths[-1])
             judgements.append(executor.submit(judge_and_delete, host, directory, paths[-1]))
             if stop_event.is_set():
@@ -53,8 +62,12 @@ def record_histories(host: Host, paths: Sequence[Path], stop_event: threading.Ev
 
 
 @contextmanager
-def check_promises(host: Host) -> Iterator[None]:
-    """On the coordinator, record histories during the body and judge them."""
+def check_promises(host: Host, is_single_history: bool) -> Iterator[None]:
+    """On the coordinator, record histories during the body and judge them.
+
+    Each new history and each feed acknowledgement starts a process, which registers an instance and
+    fetches a map snapshot. With `is_single_history`, the checker starts none during the body.
+    """
     if not host.is_coordinator or host.options.no_checker:
         yield
         return
@@ -62,10 +75,14 @@ def check_promises(host: Host) -> Iterator[None]:
     audit_directory.mkdir()
     environment = {"EPOCHFS_AUDIT_DIRECTORY": str(audit_directory)}
     paths = [host.mount(environment) for _ in range(MOUNT_COUNT + 1)]
-    stop_event = threading.Event()
+    start_event, stop_event = threading.Event(), threading.Event()
     with ThreadPoolExecutor() as executor:
-        recording = executor.submit(record_histories, host, paths, stop_event)
+        arguments = (host, paths, is_single_history, start_event, stop_event)
+        recording = executor.submit(record_histories, *arguments)
         try:
+            while not start_event.wait(0.1):
+                if recording.done():
+                    recording.result()  # Raises its exception.
             yield
         finally:
             stop_event.set()

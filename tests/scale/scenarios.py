@@ -1,13 +1,16 @@
 """Each function is one host's share of a scenario. Its docstring is the scenario's help."""
 
+import json
 import os
 import shlex
 import subprocess
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from harness import wait_until
+from harness import Node, wait_until
 from harness.program import Argument
 from scale import faults
 from scale.host import Host
@@ -26,6 +29,15 @@ def run_bench(host: Host, key: str, *arguments: Argument) -> None:
     common += ["--parts", host.part_count, "--part", host.part_index]
     common += ["--warmup", options.warmup, "--seconds", options.seconds]
     host.run_program(key, "epochfs", "bench", *common, *arguments)
+
+
+def start_writers(host: Host) -> None:
+    """Start this host's part of --clients writers, which end after --warmup and --seconds."""
+    options = host.options
+    if host.is_client and options.clients > 0:
+        load = ["--clients", options.clients // host.part_count]
+        load += ["--seconds", options.warmup + options.seconds]
+        host.start_thread(host.run_clients, "writers", "writers", *load)
 
 
 def run_main_job(host: Host) -> None:
@@ -79,7 +91,9 @@ def run_map_churn(host: Host) -> None:
 
 
 def run_held_grants(host: Host) -> None:
-    """One client's other files while --count of its grants wait for a map."""
+    """One client's other files while --count of its grants wait, beside --clients writers."""
+    start_writers(host)
+    host.sleep_until(host.options.warmup)
     if host.is_coordinator:
         host.run_clients("barrier", "barrier", "--grants", host.options.count, "--clients", 2)
 
@@ -88,8 +102,7 @@ def run_epoch_flood(host: Host) -> None:
     """Unthrottled epochs for --seconds with one storage node down, under a light main job."""
     options = host.options
     node = next(node for node in host.all_nodes if node.role == "storage")
-    if host.is_local(node):
-        host.start_thread(faults.apply_fault, host, node, "kill", options.warmup + options.seconds)
+    host.start_thread(faults.apply_fault, host, node, "kill", options.warmup + options.seconds)
     if host.is_client:
         load = ["--clients", options.clients // host.part_count, "--threads", options.threads]
         load += ["--rate", 100, "--epochs-per-minute", 1_000_000]
@@ -157,17 +170,14 @@ def run_eviction_storm(host: Host) -> None:
 def run_failover_storm(host: Host) -> None:
     """After --warmup, kill the server of a shard that has sessions of all --clients writers."""
     options = host.options
-    if host.is_client:
-        load = ["--clients", options.clients // host.part_count]
-        load += ["--seconds", options.warmup + options.seconds]
-        host.start_thread(host.run_clients, "writers", "writers", *load)
+    start_writers(host)
     host.sleep_until(options.warmup - 3)
     shard = host.cluster.run_json("info", f"{host.run_name}-writers")["shard"]
     node = host.cluster.get_node(host.cluster.get_status()["shards"][shard]["server"])
     if host.is_local(node):
         host.report["session_count"] = sum_metrics([node], "metadata")["metadata_sessions"]
-        host.sleep_until(options.warmup)
-        faults.apply_fault(host, node, "kill", options.seconds / 2)
+    host.sleep_until(options.warmup)
+    faults.apply_fault(host, node, "kill", options.seconds / 2)
 
 
 def run_feed_backlog(host: Host) -> None:
@@ -210,30 +220,55 @@ def run_feed_catch_up(host: Host) -> None:
         host.cluster.run("feed", "deregister", name)
 
 
-def run_populate(host: Host) -> None:
-    """Create --count files, for at most --seconds, and read random ones."""
+def populate_files(host: Host, max_duration_s: float) -> None:
     options = host.options
     if host.is_client:
-        load = ["--clients", options.clients // host.part_count, "--seconds", options.seconds]
+        load = ["--clients", options.clients // host.part_count, "--seconds", max_duration_s]
         load += ["--files", options.count // host.part_count, "--size", options.size]
         host.run_clients("populate", "populate", *load, is_shared=False)
 
 
-def run_recovery(host: Host) -> None:
-    """Kill --node, with --erase delete its data, start it, and time the recovery."""
-    node = host.cluster.get_node(host.options.node)
-    if not host.is_local(node):
-        return
+def run_populate(host: Host) -> None:
+    """Create --count files, for at most --seconds, and read random ones."""
+    populate_files(host, host.options.seconds)
 
-    def is_recovered() -> bool:
-        status = host.cluster.get_status()
-        return bool(status["health"] == "ok" and status["epoch"] > initial_epoch)
 
+def restart_and_time_recovery(
+    host: Host, nodes: Sequence[Node], kind: str, duration_s: float
+) -> None:
+    """After --warmup, keep `nodes` down for `duration_s`. Times count from the end of that."""
+    host.sleep_until(host.options.warmup - 1)
     initial_epoch = host.cluster.get_status()["epoch"]
-    start_time = time.monotonic()
-    faults.apply_fault(host, node, "erase" if host.options.erase else "kill", 0)
-    wait_until(is_recovered, "the cluster's health is ok", RECOVERY_TIMEOUT_S)
-    host.report["recovery_s"] = time.monotonic() - start_time
+    host.sleep_until(host.options.warmup)
+    end_time = time.time() + duration_s
+    with ThreadPoolExecutor(max_workers=len(nodes)) as executor:
+        list(executor.map(lambda node: faults.apply_fault(host, node, kind, duration_s), nodes))
+    time.sleep(max(0, end_time - time.time()))
+
+    def has_health(health_values: Sequence[str]) -> bool:
+        status = json.loads(host.cluster.run("status", "--json", check=False).stdout or "{}")
+        return status.get("health") in health_values and status["epoch"] > initial_epoch
+
+    for key, health_values in (("available_s", ("warning", "ok")), ("recovery_s", ("ok",))):
+        description = f"the cluster's health is in {health_values}"
+        wait_until(partial(has_health, health_values), description, RECOVERY_TIMEOUT_S)
+        host.report[key] = time.time() - end_time
+
+
+def run_recovery(host: Host) -> None:
+    """Beside --clients writers, kill --nodes, with --erase delete their data, and start them."""
+    assert host.options.nodes, "recovery requires --nodes"
+    nodes = [host.cluster.get_node(name) for name in host.options.nodes]
+    start_writers(host)
+    restart_and_time_recovery(host, nodes, "erase" if host.options.erase else "kill", 0)
+
+
+def run_map_outage(host: Host) -> None:
+    """Beside populate, which goes on for --warmup more, all map servers are down for --seconds."""
+    options = host.options
+    host.start_thread(populate_files, host, 2 * options.warmup + options.seconds)
+    nodes = [node for node in host.all_nodes if node.role == "map"]
+    restart_and_time_recovery(host, nodes, "kill", options.seconds)
 
 
 SCENARIOS = {
@@ -249,4 +284,7 @@ SCENARIOS = {
     "feed-catch-up": run_feed_catch_up,
     "populate": run_populate,
     "recovery": run_recovery,
+    "map-outage": run_map_outage,
 }
+# These count map traffic, or have periods in which no new process can join or reach a shard.
+SINGLE_HISTORY_SCENARIOS = ("map-churn", "recovery", "map-outage")

@@ -11,6 +11,8 @@ constexpr Duration kEndedInstanceDelay = 1s;
 constexpr Duration kAuditInterval = 1min;
 
 const Counter kEvictionCount("epochfs_map_evictions_total", "Instances blocklisted on request.");
+const Counter kAutomaticEvictionCount("epochfs_map_automatic_evictions_total",
+                                      "The evictions that a shard requested, not an operator.");
 const Counter kRegistrationCount("epochfs_map_registrations_total", "Instance ids issued.");
 
 // Returns the instances that only a start, a removal or a failover may blocklist.
@@ -80,7 +82,7 @@ Task<Result<pb::EpochResponse>> InstanceRegistry::EndInstance(
 }
 
 Task<Result<pb::EpochResponse>> InstanceRegistry::BlocklistInstances(
-    const CallContext& /*context*/, const pb::BlocklistRequest& request) {
+    const CallContext& context, const pb::BlocklistRequest& request) {
   const MapServiceState& state = committer_.state();
   const InstanceSet server_ids = ListServerInstances(state.map);
   for (const uint64_t id : request.instance_ids()) {
@@ -93,7 +95,7 @@ Task<Result<pb::EpochResponse>> InstanceRegistry::BlocklistInstances(
                           id);
     }
   }
-  for (const uint64_t id : request.instance_ids()) EvictInstance(InstanceId{id});
+  for (const uint64_t id : request.instance_ids()) EvictInstance(InstanceId{id}, context.role);
   co_return co_await committer_.CommitAndGetEpoch();
 }
 
@@ -120,11 +122,12 @@ Task<std::optional<InstanceSet>> InstanceRegistry::ListWatchers() {
   co_return watchers;
 }
 
-void InstanceRegistry::EvictInstance(InstanceId instance_id) {
+void InstanceRegistry::EvictInstance(InstanceId instance_id, Role requester_role) {
   MapEditor& editor = committer_.editor();
   if (editor.map().IsBlocklisted(instance_id)) return;
   editor.Blocklist(instance_id);
   kEvictionCount.Increment();
+  if (requester_role == Role::kServer) kAutomaticEvictionCount.Increment();
   if (recent_evictions_.size() == kRecentEvictionCount) recent_evictions_.pop_front();
   pb::Eviction& eviction = recent_evictions_.emplace_back();
   eviction.set_instance_id(ToInteger(instance_id));

@@ -34,7 +34,7 @@ class InstanceRegistry {
  private:
   // Returns the instances that follow the map, or nullopt unless every relay that is up answers.
   Task<std::optional<InstanceSet>> ListWatchers();
-  void EvictInstance(InstanceId instance_id);
+  void EvictInstance(InstanceId instance_id, Role requester_role);
   void BlocklistUnlessServer(const InstanceSet& instance_ids);
 
   RpcClient rpc_;
