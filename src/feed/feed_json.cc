@@ -3,10 +3,11 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
-#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+
+#include "base/utf8.h"
 
 namespace epochfs {
 namespace {
@@ -35,7 +36,7 @@ class ObjectWriter {
     };
     if (std::ranges::all_of(text, needs_no_escape)) {
       AddKey(key).append(1, '"').append(text).append(1, '"');
-    } else if (google::protobuf::internal::IsStructurallyValidUTF8(text)) {
+    } else if (IsValidUtf8(text)) {
       AddKey(key) += nlohmann::json(text).dump();
     } else {
       AddKey(fmt::format("{}_base64", key)) += nlohmann::json(absl::Base64Escape(text)).dump();

@@ -2,7 +2,8 @@
 
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <SQLiteCpp/VariadicBind.h>
-#include <google/protobuf/stubs/common.h>
+
+#include "base/utf8.h"
 
 namespace epochfs {
 namespace {
@@ -35,7 +36,7 @@ constexpr const char* kSchema = R"(
 
 // Bytes that are not UTF-8 become a BLOB, which SQLite's language bindings can read.
 void BindText(SQLite::Statement& statement, int index, const std::string& text) {
-  if (google::protobuf::internal::IsStructurallyValidUTF8(text)) {
+  if (IsValidUtf8(text)) {
     statement.bindNoCopy(index, text);
   } else {
     statement.bindNoCopy(index, text.data(), static_cast<int>(text.size()));
