@@ -39,7 +39,7 @@ Task<Status> ConsumeShard(FeedClient& client, const ConsumeArguments& arguments,
       ++counts.at(record->type());
     }
   }
-  co_return co_await client.Acknowledge(arguments.name, shard_id, position);
+  co_return co_await client.Acknowledge(arguments.name, shard_id, position, {.is_transient = true});
 }
 
 Task<Status> RunConsume(SystemRuntime& runtime, FeedClient& client,

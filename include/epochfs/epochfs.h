@@ -150,7 +150,9 @@ int epochfs_feed_get_last_records(epochfs_feed* feed, uint64_t* last_records);
 // Registers `consumer` at each shard's next record, unless it exists.
 int epochfs_feed_register(epochfs_feed* feed, const char* consumer);
 int epochfs_feed_deregister(epochfs_feed* feed, const char* consumer);
-// Durably releases the records of `shard` up to and including `through_record`.
+// Durably releases the records of `shard` up to and including `through_record`. One connection
+// at a time may acknowledge for a consumer: this waits up to 8 s for another to become idle, and
+// then fails with EBUSY.
 int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t shard,
                              uint64_t through_record);
 

@@ -54,7 +54,10 @@ class Feed(HandleOwner):
         self._handle.call_function("feed_deregister", encode_string(consumer))
 
     def acknowledge_records(self, consumer: str, shard: int, through_record: int) -> None:
-        """Durably release the records of `shard` up to and including `through_record`."""
+        """Durably release the records of `shard` up to and including `through_record`.
+
+        Raises OSError with EBUSY if another connection is using `consumer`.
+        """
         self._handle.call_function(
             "feed_acknowledge",
             encode_string(consumer),

@@ -40,7 +40,7 @@ Task<Status> RunDeregister(SystemRuntime& /*runtime*/, FeedClient& client,
 Task<Status> RunAcknowledge(SystemRuntime& /*runtime*/, FeedClient& client,
                             const FeedArguments& arguments) {
   return client.Acknowledge(arguments.consumer_name, ShardId{arguments.shard_id.value_or(0)},
-                            arguments.record.value_or(0));
+                            arguments.record.value_or(0), {.is_transient = true});
 }
 
 Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,

@@ -77,11 +77,14 @@ Task<Status> FeedClient::DeregisterConsumer(std::string name) {
   co_return Status{};
 }
 
-Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_t through_record) {
+Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_t through_record,
+                                     AcknowledgeOptions options) {
   pb::AcknowledgeFeedRequest request;
   request.set_shard_id(ToInteger(shard_id));
   request.set_consumer_name(std::move(name));
   request.set_through_record(through_record);
+  request.set_is_transient(options.is_transient);
+  request.set_index_id(options.index_id);
   CO_RETURN_IF_ERROR(co_await Call(kAcknowledgeFeed, std::move(request)));
   co_return Status{};
 }

@@ -12,6 +12,12 @@
 
 namespace epochfs {
 
+struct AcknowledgeOptions {
+  bool is_transient = false;  // Acquires no lease, for a process that acknowledges only once.
+  // If not 0, the shard requires this id in each later acknowledgement, instead of a lease.
+  uint64_t index_id = 0;
+};
+
 // One instance's access to the change feed of every shard. Read records with FeedConsumer.
 // Each call retries through reconnects and failovers; after `retry_timeout` it fails with
 // a transient error (IsTransientError) and may be repeated.
@@ -39,7 +45,10 @@ class FeedClient {
   // Fails with kNotFound if no shard has `name`.
   Task<Status> DeregisterConsumer(std::string name);
   // Cumulative and durable. Fails with kOutOfRange for a record beyond the end.
-  Task<Status> Acknowledge(std::string name, ShardId shard_id, uint64_t through_record);
+  // It acquires the consumer's lease on the shard, which this instance's reads renew. It waits for
+  // another instance's lease to expire, and fails with kBusy if that instance is still reading.
+  Task<Status> Acknowledge(std::string name, ShardId shard_id, uint64_t through_record,
+                           AcknowledgeOptions options = {});
   // Returns each shard's last record and cursors, indexed by shard.
   Task<Result<std::vector<pb::FeedStatus>>> GetStatus();
 

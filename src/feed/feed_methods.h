@@ -10,6 +10,9 @@ namespace epochfs {
 inline constexpr size_t kMaxConsumerNameLength = 64;
 inline constexpr size_t kMaxConsumerCount = 256;
 inline constexpr Duration kMaxFeedWait = 1s;
+// From an instance's last read or acknowledgement, until another may acknowledge for its consumer.
+inline constexpr Duration kConsumerLeaseDuration = 4s;
+inline constexpr Duration kMaxConsumerLeaseWait = 2 * kConsumerLeaseDuration;
 inline constexpr Role kFeedRoles = Role::kConsumer | Role::kAdmin | Role::kServer;
 
 // Starts a consumer at the shard's next record. An existing consumer keeps its cursor.
@@ -21,7 +24,8 @@ inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kDere
     {501, "DeregisterConsumer", kFeedRoles}};
 
 // Durably advances a cursor; it never moves back. Fails with kNotFound for an unknown consumer, or
-// kOutOfRange for a record beyond the end.
+// kOutOfRange for a record beyond the end. Fails with kBusy if the cursor is bound to another index
+// database, or if another instance holds the consumer's lease throughout kMaxConsumerLeaseWait.
 inline constexpr Method<pb::AcknowledgeFeedRequest, pb::FeedConsumerResponse> kAcknowledgeFeed{
     {502, "AcknowledgeFeed", kFeedRoles}};
 

@@ -14,7 +14,8 @@ constexpr int kBusyTimeoutMs = 60'000;
 
 // `paths` joins on inodes.parent, which excludes a cycle while one shard's records lag.
 constexpr const char* kSchema = R"(
-  CREATE TABLE consumer(name TEXT NOT NULL, commit_count INTEGER NOT NULL);
+  CREATE TABLE consumer(name TEXT NOT NULL, index_id INTEGER NOT NULL,
+    commit_count INTEGER NOT NULL);
   CREATE TABLE cursors(shard INTEGER PRIMARY KEY, record INTEGER NOT NULL,
     scan_begin_inode INTEGER NOT NULL, scan_end_inode INTEGER NOT NULL);
   CREATE TABLE inodes(inode INTEGER PRIMARY KEY, mode INTEGER, uid INTEGER, gid INTEGER,
@@ -82,7 +83,8 @@ Status IndexDatabase::Load(const std::string& consumer_name) {
   if (query_integer("SELECT count(*) FROM sqlite_schema") == 0) {
     database_->exec(fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", kSchema,
                                 kApplicationId, kFormatVersion));
-    SQLite::Statement insert(*database_, "INSERT INTO consumer VALUES (?, 0)");
+    SQLite::Statement insert(*database_,
+                             "INSERT INTO consumer VALUES (?, abs(random() / 2) + 1, 0)");
     insert.bind(1, consumer_name);
     insert.exec();
   }
@@ -97,6 +99,7 @@ Status IndexDatabase::Load(const std::string& consumer_name) {
     return MakeError(ErrorCode::kInvalidArgument, "database={:?} belongs to consumer={:?}",
                      database_->getFilename(), name);
   }
+  index_id_ = query_integer("SELECT index_id FROM consumer");
   commit_count_ = query_integer("SELECT commit_count FROM consumer");
   SQLite::Statement cursors(
       *database_, "SELECT record, scan_begin_inode, scan_end_inode FROM cursors ORDER BY shard");

@@ -22,6 +22,8 @@ class IndexDatabase {
                                                      const std::string& consumer_name);
   ~IndexDatabase();
 
+  // A random number that the file received at its creation. Never 0.
+  uint64_t index_id() const { return index_id_; }
   // Indexed by shard. Empty before the first commit.
   const std::vector<ShardProgress>& progress() const { return progress_; }
 
@@ -37,6 +39,7 @@ class IndexDatabase {
   void WriteEntries(const IndexChanges& changes);
 
   std::unique_ptr<SQLite::Database> database_;
+  uint64_t index_id_ = 0;
   int64_t commit_count_ = 0;
   std::vector<ShardProgress> progress_;
 };

@@ -37,6 +37,7 @@ class Indexer {
   Status AddBatch(const ShardBatch& batch);
   Task<Status> CommitChanges();
   Task<Status> AcknowledgeCursors(std::vector<uint64_t>& acknowledged_records);
+  Task<Status> AcknowledgeRecord(ShardId shard_id, uint64_t record);
 
   SystemRuntime& runtime_;
   FeedClient& client_;
@@ -65,6 +66,10 @@ Task<Status> Indexer::Run() {
 
 Task<Status> Indexer::RegisterConsumer() {
   CO_RETURN_IF_ERROR(co_await client_.RegisterConsumer(options_.consumer_name));
+  // Binds the consumer to the database, in shard order so that only one of two indexers fails.
+  for (uint32_t index = 0; index < client_.shard_count(); ++index) {
+    CO_RETURN_IF_ERROR(co_await AcknowledgeRecord(ShardId{index}, 0));
+  }
   CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_.GetStatus());
   for (uint32_t index = 0; index < shards.size(); ++index) {
     CO_ASSIGN_OR_RETURN(const auto listing, co_await source_.ListInodes(ShardId{index}, 0));
@@ -165,7 +170,7 @@ Task<Status> Indexer::AcknowledgeCursors(std::vector<uint64_t>& acknowledged_rec
   const auto acknowledge_shard = [&](uint32_t index) -> Task<Status> {
     const uint64_t record = progress_[index].record;
     if (std::exchange(acknowledged_records[index], record) == record) co_return {};
-    co_return co_await client_.Acknowledge(options_.consumer_name, ShardId{index}, record);
+    co_return co_await AcknowledgeRecord(ShardId{index}, record);
   };
   std::vector<Task<Status>> calls;
   calls.reserve(progress_.size());
@@ -173,6 +178,11 @@ Task<Status> Indexer::AcknowledgeCursors(std::vector<uint64_t>& acknowledged_rec
     calls.push_back(acknowledge_shard(index));
   }
   co_return co_await WaitForAllToSucceed(std::move(calls));
+}
+
+Task<Status> Indexer::AcknowledgeRecord(ShardId shard_id, uint64_t record) {
+  return client_.Acknowledge(options_.consumer_name, shard_id, record,
+                             {.index_id = database_->index_id()});
 }
 
 }  // namespace

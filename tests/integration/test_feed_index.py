@@ -128,5 +128,13 @@ def test_index_refuses_unrelated_databases_and_lost_records(
     (mounted_directories[0] / "link").symlink_to("target")
     (record,) = shared_cluster.read_feed("first")
     position = ("--shard", record["shard"], "--through", record["record"])
-    shared_cluster.run("feed", "ack", "first", *position)
+    expected_message = "belongs to the index database"
+    assert expected_message in run_indexer("first", "second-index")
+    result = shared_cluster.run("feed", "ack", "first", *position, check=False)
+    assert result.returncode != 0 and expected_message in result.stderr
+    assert shared_cluster.read_feed("first") == [record]
+
+    shared_cluster.run("feed", "deregister", "first")
+    assert "not registered" in run_indexer("first", "index")
+    shared_cluster.run("feed", "register", "first")
     assert "is not retained" in run_indexer("first", "index")

@@ -59,6 +59,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
     cursor.set_acknowledged_record(shard_.feed_buffer.last_record());
     if (request.is_temporary()) cursor.set_owner_instance_id(ToInteger(context.instance_id));
     table.PutCursor(cursor);
+    transaction.OnCommit([this, cursors] { leases_.RetainLeases(cursors); });
     return {};
   }));
   co_return pb::FeedConsumerResponse();
@@ -76,8 +77,9 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::DeregisterConsumer(
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
-    CallContext& /*context*/, pb::AcknowledgeFeedRequest& request) {
+    CallContext& context, pb::AcknowledgeFeedRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
+  const TimePoint deadline = shard_.runtime.GetDeadline(kMaxConsumerLeaseWait);
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     FeedCursorTable table(transaction);
     ASSIGN_OR_RETURN(pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
@@ -85,14 +87,43 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
       return MakeError(ErrorCode::kOutOfRange, "record={} is beyond last_record={} of shard={}",
                        request.through_record(), shard_.feed_buffer.last_record(), shard_.shard_id);
     }
-    if (request.through_record() > cursor.acknowledged_record()) {
-      cursor.set_acknowledged_record(request.through_record());
+    RETURN_IF_ERROR(CheckOwnership(transaction, cursor, request, context.instance_id, deadline));
+    if (request.through_record() > cursor.acknowledged_record() ||
+        request.index_id() != cursor.index_id()) {
+      cursor.set_acknowledged_record(
+          std::max(cursor.acknowledged_record(), request.through_record()));
+      cursor.set_index_id(request.index_id());
       table.PutCursor(cursor);
     }
     return {};
   }));
   archiver_.NotifyCursorChange();
   co_return pb::FeedConsumerResponse();
+}
+
+// Waits for the consumer's lease and acquires it. A cursor of an index database needs no lease.
+Status FeedService::CheckOwnership(Transaction& transaction, const pb::FeedCursor& cursor,
+                                   const pb::AcknowledgeFeedRequest& request,
+                                   InstanceId instance_id, TimePoint deadline) {
+  const std::string& name = request.consumer_name();
+  if (cursor.index_id() != 0) {
+    if (cursor.index_id() == request.index_id()) return {};
+    return MakeError(
+        ErrorCode::kBusy,
+        "consumer {:?} belongs to the index database with index_id={}; register another "
+        "name or, if that database is obsolete, run `epochfs feed deregister {}`",
+        name, cursor.index_id(), name);
+  }
+  ASSIGN_OR_RETURN(const TimePoint available_time,
+                   leases_.GetAvailableTime(name, instance_id, deadline));
+  const TimePoint now = shard_.runtime.GetTime();
+  if (now < available_time)
+    return transaction.RetryAfter(shard_.runtime.Sleep(available_time - now));
+  if (!request.is_transient()) {
+    transaction.OnCommit(
+        [this, &name, instance_id, now] { leases_.AcquireLease(name, instance_id, now); });
+  }
+  return {};
 }
 
 Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/,
@@ -113,6 +144,7 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
                                                          pb::ReadFeedRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   Runtime& runtime = shard_.runtime;
+  leases_.RenewLease(request.consumer_name(), context.instance_id, runtime.GetTime());
   const Duration max_wait = std::min<Duration>(request.max_wait_ms() * 1ms, kMaxFeedWait);
   pb::ReadFeedResponse response;
   const auto select_records = [&](Transaction& transaction) {

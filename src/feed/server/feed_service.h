@@ -1,6 +1,7 @@
 #pragma once
 
 #include "feed/feed_methods.h"
+#include "feed/server/consumer_leases.h"
 #include "feed/server/feed_archiver.h"
 #include "shard/shard_router.h"
 
@@ -27,10 +28,14 @@ class FeedService {
                                              pb::GetFeedStatusRequest& request);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);
 
+  Status CheckOwnership(Transaction& transaction, const pb::FeedCursor& cursor,
+                        const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
+                        TimePoint deadline);
   Status SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,
                        pb::ReadFeedResponse& response, BytesList& payload) const;
 
   ShardContext shard_;
+  ConsumerLeases leases_;
   FeedArchiver archiver_;
 };
 

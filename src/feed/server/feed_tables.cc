@@ -8,7 +8,7 @@ namespace epochfs {
 namespace {
 
 // Each comment names the key and the value. Integers are 8 bytes, big-endian.
-constexpr Partition kCursors{Table::kFeedConsumer};          // Name: acknowledged record, owner.
+constexpr Partition kCursors{Table::kFeedConsumer};          // Name: record, owner, index id.
 constexpr Partition kRuns{Table::kFeedBlock};                // Last record: pb::FeedArchiveRun.
 constexpr Partition kSegments{Table::kFeedState, 0};         // Segment id: nothing.
 constexpr Partition kPendingSegments{Table::kFeedState, 1};  // Segment id: group id.
@@ -22,6 +22,7 @@ pb::FeedCursor DecodeCursor(std::string_view key, std::string_view value) {
   cursor.set_consumer_name(std::string(key));
   cursor.set_acknowledged_record(DecodeKey(value));
   cursor.set_owner_instance_id(DecodeKey(value, 1));
+  cursor.set_index_id(DecodeKey(value, 2));
   return cursor;
 }
 
@@ -79,7 +80,8 @@ Result<pb::FeedCursor> FeedCursorTable::FindLowest(uint64_t last_record) {
 
 void FeedCursorTable::PutCursor(const pb::FeedCursor& cursor) {
   transaction_.Put(kCursors, cursor.consumer_name(),
-                   EncodeKey(cursor.acknowledged_record()) + EncodeKey(cursor.owner_instance_id()));
+                   EncodeKey(cursor.acknowledged_record()) + EncodeKey(cursor.owner_instance_id()) +
+                       EncodeKey(cursor.index_id()));
 }
 
 void FeedCursorTable::DeleteCursor(std::string_view consumer_name) {

@@ -55,6 +55,9 @@ class FeedCluster {
   Status Acknowledge(const std::string& name, uint64_t record) {
     return simulator.Run(client->Acknowledge(name, kShard, record));
   }
+  std::unique_ptr<FeedClient> ConnectClient() {
+    return simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value();
+  }
   Status Produce(uint64_t last_record) { return simulator.Run(ProduceThrough(last_record)); }
 
   // Lets archiving, deletion and the usage reports finish first.
@@ -103,7 +106,7 @@ TEST_F(FeedServiceTest, RejectsInvalidNamesAndRecordNumbers) {
 }
 
 TEST_F(FeedServiceTest, TemporaryConsumerEndsWithItsInstance) {
-  auto owner = simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value();
+  auto owner = ConnectClient();
   ASSERT_OK(simulator.Run(owner->RegisterConsumer("temporary", /*is_temporary=*/true)));
   ASSERT_OK(simulator.Run(owner->RegisterConsumer("permanent")));
   ASSERT_OK(Produce(10));
@@ -114,6 +117,66 @@ TEST_F(FeedServiceTest, TemporaryConsumerEndsWithItsInstance) {
   simulator.RunFor(22min);
   EXPECT_ERROR(ReadBatch("temporary", 0), ErrorCode::kNotFound);
   ExpectRead("permanent", /*start_record=*/0, 1, 10);
+}
+
+TEST_F(FeedServiceTest, SecondInstanceCannotAcknowledgeWhileTheFirstReads) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  ASSERT_OK(Acknowledge("indexer", 2));
+  const auto second_client = ConnectClient();
+  {
+    FeedConsumer consumer(*client, "indexer", kShard);
+    uint64_t next_record = 3;
+    TaskScope reads;
+    reads.Spawn(ExpectRecords(consumer, next_record, /*last_record=*/11));
+    for (const AcknowledgeOptions options :
+         {AcknowledgeOptions{}, {.is_transient = true}, {.index_id = 7}}) {
+      EXPECT_ERROR(simulator.Run(second_client->Acknowledge("indexer", kShard, 10, options)),
+                   ErrorCode::kBusy);
+    }
+  }
+  ExpectRead("indexer", /*start_record=*/0, 3, 10);
+  EXPECT_OK(Acknowledge("indexer", 4));
+}
+
+TEST_F(FeedServiceTest, SuccessorTakesOverAnIdleConsumerAndFencesItsPredecessor) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  ASSERT_OK(Acknowledge("indexer", 2));
+  ASSERT_OK(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)));
+  simulator.RunFor(1min);
+  EXPECT_ERROR(Acknowledge("indexer", 10), ErrorCode::kBusy);
+  ExpectRead("indexer", /*start_record=*/0, 5, 10);
+  ASSERT_OK(simulator.Run(client->DeregisterConsumer("indexer")));
+  ASSERT_OK(Register("indexer"));
+  EXPECT_OK(Acknowledge("indexer", 10));
+}
+
+TEST_F(FeedServiceTest, TransientAcknowledgementAcquiresNoLease) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  const Duration start_time = simulator.elapsed();
+  for (const uint64_t record : {1, 2}) {
+    EXPECT_OK(simulator.Run(
+        ConnectClient()->Acknowledge("indexer", kShard, record, {.is_transient = true})));
+  }
+  EXPECT_LT(simulator.elapsed() - start_time, kConsumerLeaseDuration / 2);
+}
+
+TEST_F(FeedServiceTest, CursorStaysBoundToItsIndexAcrossFailover) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  const auto acknowledge_record = [&](uint64_t record, uint64_t index_id) {
+    return simulator.Run(
+        ConnectClient()->Acknowledge("indexer", kShard, record, {.index_id = index_id}));
+  };
+  ASSERT_OK(acknowledge_record(0, /*index_id=*/7));
+  cluster.GetActiveServer(kShard).Crash();
+  simulator.RunFor(1min);
+  EXPECT_ERROR(acknowledge_record(10, /*index_id=*/8), ErrorCode::kBusy);
+  EXPECT_ERROR(acknowledge_record(10, /*index_id=*/0), ErrorCode::kBusy);
+  ASSERT_OK(acknowledge_record(3, /*index_id=*/7));
+  ExpectRead("indexer", /*start_record=*/0, 4, 10);
 }
 
 TEST_F(FeedServiceTest, LongPollEndsAtCommit) {
@@ -168,9 +231,7 @@ TEST_F(FeedServiceTest, FullFeedPoolRefusesGrowthUntilConsumerAcknowledges) {
 TEST_F(FeedServiceTest, ConsumerWithALaggingRelayReadsTheArchiveFromNewGroups) {
   ASSERT_OK(Register("indexer"));
   std::vector<std::unique_ptr<FeedClient>> clients(8);  // Each polls a random relay.
-  for (auto& connected : clients) {
-    connected = simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value();
-  }
+  for (auto& connected : clients) connected = ConnectClient();
   for (const SimulatedProcess* server : cluster.metadata_servers()) {
     if (server == &cluster.GetActiveServer(kShard)) continue;
     for (const SimulatedProcess* map_server : cluster.processes()) {

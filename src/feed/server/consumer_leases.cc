@@ -1,0 +1,49 @@
+#include "feed/server/consumer_leases.h"
+
+#include <algorithm>
+
+namespace epochfs {
+
+Result<TimePoint> ConsumerLeases::GetAvailableTime(const std::string& consumer_name,
+                                                   InstanceId instance_id,
+                                                   TimePoint deadline) const {
+  const auto entry = leases_.find(consumer_name);
+  if (entry == leases_.end() || entry->second.holder_id == instance_id) return TimePoint::min();
+  const Lease& lease = entry->second;
+  if (instance_id != InstanceId{} && instance_id == lease.previous_holder_id) {
+    return MakeError(ErrorCode::kBusy,
+                     "another process (instance_id={}) has taken over consumer {:?} and may have "
+                     "acknowledged records that this process has not read",
+                     lease.holder_id, consumer_name);
+  }
+  if (lease.expiry_time <= deadline) return lease.expiry_time;
+  return MakeError(ErrorCode::kBusy,
+                   "consumer {:?} is in use by another process (instance_id={}); stop that process "
+                   "or register another name",
+                   consumer_name, lease.holder_id);
+}
+
+void ConsumerLeases::AcquireLease(const std::string& consumer_name, InstanceId instance_id,
+                                  TimePoint now) {
+  Lease& lease = leases_[consumer_name];
+  if (lease.holder_id != instance_id) {
+    lease.previous_holder_id = std::exchange(lease.holder_id, instance_id);
+  }
+  RenewLease(consumer_name, instance_id, now);
+}
+
+void ConsumerLeases::RenewLease(const std::string& consumer_name, InstanceId instance_id,
+                                TimePoint now) {
+  const auto entry = leases_.find(consumer_name);
+  if (entry != leases_.end() && entry->second.holder_id == instance_id) {
+    entry->second.expiry_time = now + kConsumerLeaseDuration;
+  }
+}
+
+void ConsumerLeases::RetainLeases(std::span<const pb::FeedCursor> cursors) {
+  std::erase_if(leases_, [&](const auto& entry) {
+    return std::ranges::count(cursors, entry.first, &pb::FeedCursor::consumer_name) == 0;
+  });
+}
+
+}  // namespace epochfs
