@@ -42,7 +42,8 @@ that moves between stages on different clients hits exactly this. Options:
 - Chosen: a new node id for each location at which the kernel finds the directory (`fuse/directory_nodes.h`).
   The kernel then never moves an entry in a lookup, which removes all three faults, the `/proc` read and a
   wait of up to 200 ms. The price: a process inside the directory keeps its old entry, so its `getcwd` is
-  not corrected by a later lookup of the new path. It was wrong until such a lookup anyway.
+  not corrected by a later lookup of the new path. It was wrong until such a lookup anyway. A test with
+  six threads that move and open one directory on two mounts failed in 3 of 3 runs before, and in none after.
 - Considered: reuse the node id if the parent is the same, where the kernel's move cannot fail. The adapter
   cannot tell a revalidation from a lookup, so it would not know whether the move happened, and a concurrent
   rename could again be answered by the kernel alone.

@@ -15,7 +15,7 @@ import pytest
 
 from harness.waiting import DEFAULT_TIMEOUT_S
 
-MOVE_ATTEMPT_COUNT = 60
+MOVE_ATTEMPT_COUNT = 120
 
 
 @pytest.mark.parametrize(("create_entry", "entry_count"), [(Path.touch, 500), (Path.mkdir, 40)])
@@ -102,13 +102,16 @@ def test_directories_move_concurrently_between_parents(
         root = mounted_directories[seed % 2]
         generator = random.Random(seed)
         moves = []
+        descriptors = []
         for _ in range(MOVE_ATTEMPT_COUNT):
             source, target = generator.sample(names, 2)
             with suppress(FileNotFoundError):
                 os.rename(root / source, root / target)
                 moves.append((source, target))
-            with suppress(FileNotFoundError):
-                os.stat(root / generator.choice(names))
+            with suppress(FileNotFoundError):  # An open directory stays in the kernel's cache.
+                descriptors.append(os.open(root / generator.choice(names), os.O_DIRECTORY))
+        for descriptor in descriptors:
+            os.close(descriptor)
         return moves
 
     with ThreadPoolExecutor(6) as executor:
