@@ -17,6 +17,7 @@ constexpr Duration kEpochPersistInterval = 30s;
 
 const Gauge kUsedBytes("epochfs_storage_used_bytes", "Space of the live records, with overhead.");
 const Gauge kQuotaBytes("epochfs_storage_quota_bytes", "The node's quota.");
+const Gauge kCachedBytes("epochfs_storage_cached_bytes", "Memory of the cached reads and writes.");
 const Gauge kFullFlag("epochfs_storage_full", "1 while the node refuses file data.");
 const Gauge kSegmentCount("epochfs_storage_segments", "Segments stored on the node.");
 const Gauge kDamagedSegmentCount("epochfs_storage_damaged_segments",
@@ -147,6 +148,7 @@ class NodeInstance {
 
     kUsedBytes.Set(static_cast<double>(report.used_bytes()));
     kQuotaBytes.Set(static_cast<double>(options_.quota_bytes));
+    kCachedBytes.Set(static_cast<double>(store_.GetCachedBytes()));
     kFullFlag.Set(report.is_full() ? 1 : 0);
     kSegmentCount.Set(static_cast<double>(segment_count));
     kDamagedSegmentCount.Set(static_cast<double>(report.damaged_segment_count()));

@@ -18,6 +18,8 @@ namespace {
 // tombstones, so that scans of ranges with many deleted keys stay fast.
 constexpr size_t kDeletionTriggerCount = 8192;
 constexpr size_t kDeletionWindowSize = 16384;
+// The block cache is emptied once it exceeds this multiple of the compressed tables.
+constexpr uint64_t kMaxCacheToTableRatio = 8;
 constexpr double kBloomBitsPerKey = 10;
 constexpr uint64_t kVerificationMemoryBudget = 4 * kMiB;
 constexpr int kVerificationOpenFileCount = 20;
@@ -105,12 +107,24 @@ Status WriteUpdates(rocksdb::DB& database, const std::vector<KeyUpdate>& updates
   return ConvertStatus(database.Write(options, &batch));
 }
 
+// The blocks of compacted tables stay cached until the cache is full, so the memory of a small
+// database would grow for hours.
+void EvictObsoleteBlocks(rocksdb::DB& database) {
+  uint64_t table_bytes = 0;
+  database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+  auto* cache = database.GetOptions().table_factory->GetOptions<rocksdb::Cache>(
+      rocksdb::TableFactory::kBlockCacheOpts());
+  if (cache->GetUsage() > kMaxCacheToTableRatio * table_bytes) cache->EraseUnRefEntries();
+}
+
 Status FlushMemtables(rocksdb::DB& database) {
+  EvictObsoleteBlocks(database);
   return ConvertStatus(database.Flush(rocksdb::FlushOptions()));
 }
 
 Result<std::vector<CheckpointFile>> WriteCheckpoint(rocksdb::DB& database,
                                                     const std::string& directory) {
+  EvictObsoleteBlocks(database);
   rocksdb::Checkpoint* created_checkpoint = nullptr;
   RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(&database, &created_checkpoint)));
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created_checkpoint);

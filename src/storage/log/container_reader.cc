@@ -61,6 +61,11 @@ Task<Result<std::vector<Bytes>>> ContainerReader::ReadRanges(std::span<const Con
   co_return results;
 }
 
+void ContainerReader::EvictContainer(ContainerId container_id) {
+  write_cache_.EraseContainer(container_id);
+  read_cache_.EraseContainer(container_id);
+}
+
 std::optional<Bytes> ContainerReader::FindCached(const ContainerRange& range) {
   return write_cache_.Find(range).or_else([&] { return read_cache_.Find(range); });
 }
@@ -74,8 +79,10 @@ Task<Result<Bytes>> ContainerReader::ReadFromDisk(ContainerRange range, CachePol
                         blocks ? "end of file" : blocks.error().message);
   }
   kDiskReadBytes.Increment(static_cast<double>(blocks->size()));
-  if (cache_policy == CachePolicy::kUseCache)
+  if (cache_policy == CachePolicy::kUseCache &&
+      containers_.containers().contains(range.container_id)) {
     read_cache_.Insert(range.container_id, offset, *blocks);
+  }
   co_return blocks->Slice(range.offset - offset, range.length);
 }
 

@@ -21,6 +21,9 @@ class ContainerReader {
   // Every failure, an I/O error included, is kCorrupt.
   Task<Result<std::vector<Bytes>>> ReadRanges(std::span<const ContainerRange> ranges,
                                               CachePolicy cache_policy);
+  // Frees the cached ranges of a released container, so that memory follows the stored data.
+  void EvictContainer(ContainerId container_id);
+  uint64_t GetCachedBytes() const { return write_cache_.size_bytes() + read_cache_.size_bytes(); }
 
  private:
   std::optional<Bytes> FindCached(const ContainerRange& range);

@@ -27,6 +27,14 @@ std::optional<Bytes> RangeCache::Find(ContainerRange range) {
   return Concatenate(slices);
 }
 
+void RangeCache::EraseContainer(ContainerId container_id) {
+  while (true) {
+    const auto entry = entries_by_position_.lower_bound({container_id, 0});
+    if (entry == entries_by_position_.end() || entry->first.first != container_id) return;
+    Erase(entry->first);
+  }
+}
+
 void RangeCache::Erase(Position position) {
   if (const auto node = entries_by_position_.extract(position)) {
     size_bytes_ -= node.mapped()->data.size();

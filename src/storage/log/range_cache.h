@@ -11,7 +11,7 @@
 
 namespace epochfs {
 
-// Keeps the most recently used ranges of containers. It needs no invalidation: synced bytes never
+// Keeps the most recently used ranges of containers. No range becomes stale: synced bytes never
 // change, and a container id is never reused.
 class RangeCache {
  public:
@@ -20,6 +20,8 @@ class RangeCache {
   void Insert(ContainerId container_id, uint32_t offset, Bytes data);
   // Copies only if `range` spans several inserted ranges.
   std::optional<Bytes> Find(ContainerRange range);
+  void EraseContainer(ContainerId container_id);
+  uint64_t size_bytes() const { return size_bytes_; }
 
  private:
   using Position = std::pair<ContainerId, uint32_t>;

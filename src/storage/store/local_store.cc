@@ -41,7 +41,7 @@ LocalStore::LocalStore(Runtime& runtime, LocalStoreOptions options)
               [this](const Status& status) { HandleChange(status); }),
       checkpointer_(runtime, containers_, index_, writer_,
                     options_.memory_budget_bytes / kIndexDivisor),
-      reclaimer_(runtime, limits_, containers_, index_, writer_, checkpointer_,
+      reclaimer_(runtime, limits_, containers_, container_reader_, index_, writer_, checkpointer_,
                  {containers_, container_reader_, index_, writer_, damage_}) {}
 
 Task<Status> LocalStore::RemoveIndex(Disk& disk, const std::string& directory) {

@@ -57,6 +57,7 @@ class LocalStore {
   DamageReports& damage() { return damage_; }
   // Returns the space of the live and the pending records.
   uint64_t GetUsedBytes() const;
+  uint64_t GetCachedBytes() const { return container_reader_.GetCachedBytes(); }
   // Set when file data is refused; cleared, with hysteresis, once it fits again.
   bool is_full() const { return is_full_; }
   // Set, with hysteresis, while the live records exceed the limit of namespace growth. A journal

@@ -46,6 +46,7 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
   if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
   for (const ContainerId id : dead_ids) {
     containers_.Release(id);
+    reader_.EvictContainer(id);
     retry_times_.erase(id);
   }
   space_released_.NotifyAll();

@@ -14,11 +14,12 @@ namespace epochfs {
 class SpaceReclaimer {
  public:
   SpaceReclaimer(Runtime& runtime, const SpaceLimits& limits, ContainerSet& containers,
-                 SegmentIndex& index, SegmentWriter& writer, IndexCheckpointer& checkpointer,
-                 ContainerCompactor compactor)
+                 ContainerReader& reader, SegmentIndex& index, SegmentWriter& writer,
+                 IndexCheckpointer& checkpointer, ContainerCompactor compactor)
       : runtime_(runtime),
         limits_(limits),
         containers_(containers),
+        reader_(reader),
         index_(index),
         writer_(writer),
         checkpointer_(checkpointer),
@@ -54,6 +55,7 @@ class SpaceReclaimer {
   Runtime& runtime_;
   const SpaceLimits& limits_;
   ContainerSet& containers_;
+  ContainerReader& reader_;
   SegmentIndex& index_;
   SegmentWriter& writer_;
   IndexCheckpointer& checkpointer_;

@@ -41,6 +41,20 @@ TEST_F(LocalStoreTest, ReadsRecentlyWrittenRecordsWithoutTheDisk) {
   });
 }
 
+TEST_F(LocalStoreTest, CachesKeepNothingOfReleasedContainers) {
+  RunInStore([&]() -> Task<> { EXPECT_OK(co_await Append(1, 0, 600 * kKiB)); });
+  Reopen();
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadAndCompare(1, 0, 600 * kKiB));
+    CO_ASSERT_OK(co_await Append(2, 0, 600 * kKiB));
+    EXPECT_GE(store().GetCachedBytes(), 1200 * kKiB);
+    co_await Delete(1);
+    co_await Delete(2);
+    co_await process().Sleep(500ms);
+    EXPECT_LE(store().GetCachedBytes(), 256 * kKiB);  // The deletion log's write buffer.
+  });
+}
+
 TEST_F(LocalStoreTest, AcceptsDuplicatesAndRefusesGapsAndOverlaps) {
   RunInStore([&]() -> Task<> {
     TaskScope original;
