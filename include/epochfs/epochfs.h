@@ -30,6 +30,14 @@ typedef struct epochfs_bytes {
 // Receives a result of variable length, on the calling thread.
 typedef void (*epochfs_bytes_visitor)(epochfs_bytes bytes);
 
+// Returns nonzero to interrupt the call in progress.
+typedef int (*epochfs_interrupt_check)(void* context);
+
+// Makes the calling thread run `check`, which may be NULL, every 100 ms while it waits in a call.
+// An interrupted call fails with EINTR. A write or another mutation may still take effect, later
+// and completely, so it must not be repeated blindly. Calls that `check` makes are not interrupted.
+void epochfs_set_interrupt_check(epochfs_interrupt_check check, void* context);
+
 // Clients.
 
 typedef struct epochfs_client epochfs_client;
@@ -107,7 +115,7 @@ int epochfs_scan_directory(epochfs_client* client, const char* path,
 // Opens a regular file and returns its positive handle. `flags` is an access mode with any of
 // O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW. O_APPEND is refused: use EPOCHFS_APPEND.
 int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32_t mode);
-// Also releases the handle's locks.
+// Also releases the handle's locks. If it is interrupted, that continues in the background.
 int epochfs_close(epochfs_client* client, int64_t file);
 int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attributes);
 int epochfs_ftruncate(epochfs_client* client, int64_t file, uint64_t size);

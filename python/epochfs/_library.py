@@ -5,9 +5,9 @@ import errno
 import functools
 import os
 import threading
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
-from typing import Self
+from typing import Any, Self
 
 PathArgument = str | bytes | os.PathLike[str]
 
@@ -45,6 +45,7 @@ class _Bytes(ctypes.Structure):
 
 
 _Visitor = ctypes.CFUNCTYPE(None, _Bytes)
+_InterruptCheck = ctypes.CFUNCTYPE(c_int, c_void_p)
 
 # The result type, then the types of the parameters after the first, which is always a pointer.
 _SIGNATURES: dict[str, list[object]] = {
@@ -101,9 +102,53 @@ def _load_library() -> ctypes.CDLL:
     return library
 
 
+def _make_callback(
+    function: Callable[[Any], None], errors: list[BaseException]
+) -> Callable[[Any], int]:
+    """Wrap `function` in a callback that stores exceptions in `errors` and returns their count.
+
+    ctypes discards an exception that leaves a callback, and a signal handler can raise one before
+    a function's first statement. Unlike a function, a generator is entered inside its `try` block.
+    """
+
+    def receive_calls() -> Generator[int, Any, None]:
+        while True:
+            try:
+                while True:
+                    function((yield len(errors)))
+            except GeneratorExit:
+                return
+            except BaseException as error:
+                errors.append(error)
+
+    receiver = receive_calls()
+    next(receiver)
+    return receiver.send
+
+
+class _SignalCheck(threading.local):
+    """Lets a waiting call run Python's signal handlers. One that raises interrupts the call."""
+
+    def __init__(self) -> None:
+        self.errors: list[BaseException] = []
+        if threading.current_thread() is threading.main_thread():  # Only it runs the handlers.
+            # Entering the interpreter runs them, so the callback has nothing else to do.
+            self._callback = _InterruptCheck(_make_callback(lambda context: None, self.errors))
+            _load_library().epochfs_set_interrupt_check(self._callback, None)
+
+
+_get_signal_check = functools.cache(_SignalCheck)
+
+
 def _call_function(name: str, *arguments: object) -> int:
     library = _load_library()
-    result: int = getattr(library, f"epochfs_{name}")(*arguments) or 0
+    signal_errors = _get_signal_check().errors
+    try:
+        result: int = getattr(library, f"epochfs_{name}")(*arguments) or 0
+        if signal_errors:
+            raise signal_errors[0]
+    finally:
+        signal_errors.clear()
     if result < 0:
         raise OSError(-result, library.epochfs_get_error_message().decode(errors="replace"))
     return result
@@ -141,7 +186,7 @@ class Handle:
         self._destructor_name = destructor_name
         self._process_id = os.getpid()
         self._condition = threading.Condition()
-        self._call_count = 0
+        self._calling_thread_ids: list[int] = []
         self._is_closed = False
 
     def call_function(self, name: str, *arguments: object) -> int:
@@ -151,12 +196,12 @@ class Handle:
         with self._condition:
             if self._is_closed:
                 raise ValueError(f"{name} on a closed connection")
-            self._call_count += 1
+            self._calling_thread_ids.append(threading.get_ident())
         try:
             return _call_function(name, self._pointer, *arguments)
         finally:
             with self._condition:
-                self._call_count -= 1
+                self._calling_thread_ids.remove(threading.get_ident())
                 self._condition.notify_all()
 
     def collect_values(self, name: str, *arguments: object) -> list[bytes]:
@@ -164,36 +209,27 @@ class Handle:
         values: list[bytes] = []
         errors: list[BaseException] = []
 
-        # ctypes discards an exception that leaves a callback, which would lose a value to a
-        # KeyboardInterrupt. Unlike a function, a generator is entered inside its `try` block.
-        def receive_values() -> Generator[None, _Bytes, None]:
-            while True:
-                try:
-                    value = yield
-                    values.append(ctypes.string_at(value.data, value.length))
-                except GeneratorExit:
-                    return
-                except BaseException as error:
-                    errors.append(error)
+        def append_value(value: _Bytes) -> None:
+            values.append(ctypes.string_at(value.data, value.length))
 
-        receiver = receive_values()
-        next(receiver)
-        self.call_function(name, *arguments, _Visitor(receiver.send), None)
+        self.call_function(name, *arguments, _Visitor(_make_callback(append_value, errors)), None)
         if errors:
             raise errors[0]
         return values
 
     def is_idle(self) -> bool:
         """Return whether this process owns the handle and no thread is inside a call."""
-        return os.getpid() == self._process_id and self._call_count == 0
+        return os.getpid() == self._process_id and not self._calling_thread_ids
 
     def close(self) -> None:
         """Wait for the calls in progress and free the handle."""
         if os.getpid() != self._process_id:
             return
         with self._condition:
+            if threading.get_ident() in self._calling_thread_ids:
+                raise RuntimeError("a signal handler cannot close the connection during a call")
             self._is_closed = True
-            self._condition.wait_for(lambda: self._call_count == 0)
+            self._condition.wait_for(lambda: not self._calling_thread_ids)
             pointer, self._pointer = self._pointer, c_void_p()
             if pointer:
                 _call_function(self._destructor_name, pointer)

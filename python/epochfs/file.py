@@ -72,12 +72,19 @@ class RawFile(io.RawIOBase):
 
     def write(self, buffer: "ReadableBuffer") -> int:
         data = _convert_to_bytes(buffer)
-        if data and self._flags & os.O_APPEND:
-            self._position = self.append(data)
-        else:
-            self.pwrite(data, self._position)
-        self._position += len(data)
-        return len(data)
+        try:
+            if data and self._flags & os.O_APPEND:
+                self._position = self.append(data)
+            else:
+                self.pwrite(data, self._position)
+            self._position += len(data)
+            return len(data)
+        except BaseException as error:
+            # A signal handler's exception leaves the outcome unknown. A buffered file would
+            # repeat the write when it is closed, which waits again and duplicates an append.
+            if not isinstance(error, OSError) or error.errno is None:
+                self.close()
+            raise
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         if whence == os.SEEK_CUR:

@@ -1,12 +1,35 @@
 #include "c_api/call_executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
-#include <future>
 
 #include "epochfs/epochfs.h"
 
 namespace epochfs::c_api {
 namespace {
+
+constexpr auto kInterruptCheckInterval = 100ms;
+
+struct InterruptCheck {
+  epochfs_interrupt_check function = nullptr;
+  void* context = nullptr;
+};
+
+InterruptCheck& GetThreadInterruptCheck() {
+  thread_local InterruptCheck check;
+  return check;
+}
+
+// Returns false if the thread's interrupt check fires before `future` is ready.
+bool WaitUnlessInterrupted(const std::future<Status>& future) {
+  const InterruptCheck check = std::exchange(GetThreadInterruptCheck(), {});
+  const absl::Cleanup restore_check = [&] { GetThreadInterruptCheck() = check; };
+  while (future.wait_for(kInterruptCheckInterval) == std::future_status::timeout) {
+    if (check.function(check.context) != 0) return false;
+  }
+  return true;
+}
 
 std::string& GetThreadErrorMessage() {
   thread_local std::string message;
@@ -16,6 +39,10 @@ std::string& GetThreadErrorMessage() {
 }  // namespace
 
 extern "C" const char* epochfs_get_error_message() { return GetThreadErrorMessage().c_str(); }
+
+extern "C" void epochfs_set_interrupt_check(epochfs_interrupt_check check, void* context) {
+  GetThreadInterruptCheck() = {.function = check, .context = context};
+}
 
 int ReportError(const Error& error) {
   GetThreadErrorMessage() = error.message;
@@ -32,16 +59,32 @@ CallExecutor::CallExecutor() {
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
-Status CallExecutor::Run(const std::function<Task<Status>()>& function) {
-  if (loop_->IsCurrentThread()) {
-    return MakeError(ErrorCode::kDeadlock, "a completion callback called a blocking function");
-  }
+Status CallExecutor::Run(const Function& function) {
+  if (GetThreadInterruptCheck().function == nullptr) return RunUninterruptibly(function);
+  // Shared, because the task may end before the event loop receives the interrupt.
+  const auto interrupted = std::make_shared<Event>();
+  const Function run_until_interrupt = [&]() -> Task<Status> {
+    std::optional<Status> status = co_await RunUntil(function(), interrupted->Wait());
+    if (status) co_return *std::move(status);
+    co_return MakeError(ErrorCode::kInterrupted, "the interrupt check ended the call");
+  };
+  std::future<Status> future = Submit(run_until_interrupt);
+  if (!WaitUnlessInterrupted(future)) runtime().Post([interrupted] { interrupted->Set(); });
+  return future.get();
+}
+
+std::future<Status> CallExecutor::Submit(const Function& function) {
   std::promise<Status> promise;
   std::future<Status> future = promise.get_future();
+  if (loop_->IsCurrentThread()) {
+    promise.set_value(
+        MakeError(ErrorCode::kDeadlock, "a completion callback called a blocking function"));
+    return future;
+  }
   loop_->SpawnTask([&function, promise = std::move(promise)]() mutable -> Task<> {
     promise.set_value(co_await function());
   });
-  return future.get();
+  return future;
 }
 
 void CallExecutor::Start(std::move_only_function<Task<>()> function) {

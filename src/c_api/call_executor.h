@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <memory>
 
 #include "base/result.h"
@@ -21,13 +22,18 @@ inline int64_t ToReturnValue(const Result<uint64_t>& result) {
 // Thread-safe. The objects that use runtime() must be created and destroyed inside its calls.
 class CallExecutor {
  public:
+  using Function = std::function<Task<Status>()>;
+
   CallExecutor();
 
   SystemRuntime& runtime() const { return loop_->runtime(); }
 
   // Blocks until the task of `function` ends. Fails with kDeadlock on the event loop thread.
-  Status Run(const std::function<Task<Status>()>& function);
-  // The same for a task with a value.
+  Status RunUninterruptibly(const Function& function) { return Submit(function).get(); }
+  // The same, but the thread's interrupt check may cancel the task, which fails with kInterrupted.
+  // The task always runs until its first suspension.
+  Status Run(const Function& function);
+  // Run for a task with a value.
   template <typename T>
   Result<T> RunForValue(const std::function<Task<Result<T>>()>& function) {
     T value{};
@@ -44,6 +50,9 @@ class CallExecutor {
   Task<> JoinStartedTasks();
 
  private:
+  // `function` must outlive its task.
+  std::future<Status> Submit(const Function& function);
+
   std::atomic<size_t> started_task_count_ = 0;
   Condition started_task_ended_;
   std::unique_ptr<EventLoopThread> loop_;

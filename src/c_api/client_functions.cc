@@ -41,14 +41,18 @@ int epochfs_connect(const char* config_path, epochfs_client** client) {
 
 void epochfs_disconnect(epochfs_client* client) {
   const std::unique_ptr<epochfs_client> handle(client);
-  const Status status = client->executor.Run([&]() -> Task<Status> {
+  const Status status = client->executor.RunUninterruptibly([&]() -> Task<Status> {
     co_await client->executor.JoinStartedTasks();
-    co_await RunUntil(client->core->Stop(), client->executor.runtime().Sleep(kClientStopTimeout));
-    client->core.reset();
-    client->pool.reset();
     co_return {};
   });
   CHECK(status.has_value(), "epochfs_disconnect: {}", status.error().message);
+  // An interrupt has the effect of the timeout.
+  std::ignore = client->executor.Run([&]() -> Task<Status> {
+    const auto pool = std::move(client->pool);
+    const auto core = std::move(client->core);
+    co_await RunUntil(core->Stop(), client->executor.runtime().Sleep(kClientStopTimeout));
+    co_return {};
+  });
 }
 
 int64_t epochfs_get_instance_id(epochfs_client* client) {

@@ -1,4 +1,5 @@
 // The C API's functions on open files.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "c_api/client_handle.h"
@@ -81,11 +82,15 @@ int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32
 }
 
 int epochfs_close(epochfs_client* client, int64_t file) {
-  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+  Status close_status;
+  const Status status = client->executor.Run([&]() -> Task<Status> {
+    // Also runs after an interrupt.
+    const absl::Cleanup close_file = [&] { close_status = client->core->Close(ToHandle(file)); };
     // This fails only for a handle that is invalid or evicted, and then holds no lock.
     std::ignore = co_await SetLock(client, file, F_UNLCK, 0, 0, /*should_wait=*/false);
-    co_return client->core->Close(ToHandle(file));
-  }));
+    co_return {};
+  });
+  return ToReturnValue(status ? close_status : status);
 }
 
 int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attributes) {

@@ -9,8 +9,10 @@ import signal
 import stat
 import subprocess
 import sys
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -238,3 +240,60 @@ def test_interrupted_read_loses_no_record(cluster: Cluster) -> None:
         batch = reader.read_batch(timeout=60)
         assert batch is not None and batch.records[0]["name"] == "interrupted"
     signal.signal(signal.SIGUSR1, previous_handler)
+
+
+@contextmanager
+def handle_signal_after_delay(handler: Callable[[int, Any], object]) -> Iterator[None]:
+    """Run `handler` as a signal handler, by which time the body waits in the library."""
+    previous_handler = signal.signal(signal.SIGUSR1, handler)
+    timer = threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGUSR1))
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        signal.signal(signal.SIGUSR1, previous_handler)
+
+
+@contextmanager
+def expect_keyboard_interrupt() -> Iterator[None]:
+    with handle_signal_after_delay(signal.default_int_handler), pytest.raises(KeyboardInterrupt):
+        yield
+
+
+def test_only_a_raising_signal_handler_interrupts_a_lock_wait(client: Client) -> None:
+    holder, waiter = (client.open_raw("/awaited", os.O_RDWR | os.O_CREAT) for _ in range(2))
+    holder.set_lock(fcntl.F_WRLCK)
+    with expect_keyboard_interrupt():
+        waiter.set_lock(fcntl.F_WRLCK)
+    with handle_signal_after_delay(lambda *_: client.close()), pytest.raises(RuntimeError):
+        waiter.set_lock(fcntl.F_WRLCK)
+    with handle_signal_after_delay(lambda *_: holder.close()):
+        waiter.set_lock(fcntl.F_WRLCK)
+    with client.open_raw("/awaited", os.O_RDWR) as file, pytest.raises(BlockingIOError):
+        file.set_lock(fcntl.F_RDLCK, wait=False)
+
+
+def test_keyboard_interrupt_ends_calls_while_servers_are_paused(cluster: Cluster) -> None:
+    server_names = cluster.list_node_names("metadata") + cluster.list_node_names("storage")
+    with Client(cluster.config_path) as client:
+        other_client = Client(cluster.config_path)
+        other_client.mkdir("/directory")
+        locked_file = client.open_raw("/locked", os.O_RDWR | os.O_CREAT)
+        locked_file.set_lock(fcntl.F_WRLCK)
+        file = client.open("/log", "a")
+        cluster.pause_nodes(*server_names)
+        with expect_keyboard_interrupt(), file:
+            file.write("line\n")
+            file.flush()
+        with expect_keyboard_interrupt():
+            client.listdir("/directory")
+        with expect_keyboard_interrupt():
+            locked_file.close()
+        with expect_keyboard_interrupt():
+            other_client.close()
+        cluster.resume_nodes(*server_names)
+        with Client(cluster.config_path) as reader:
+            reader.open_raw("/locked", os.O_RDWR).set_lock(fcntl.F_WRLCK)
+            with reader.open("/log") as file:
+                assert file.read() in ("", "line\n")
