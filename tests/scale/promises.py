@@ -1,6 +1,7 @@
 """Runs the promise checker beside a scenario."""
 
 import json
+import math
 import shutil
 import threading
 from collections.abc import Iterator, Sequence
@@ -49,6 +50,8 @@ def record_histories(
         while True:
             directory = host.output_directory / f"history-{len(judgements)}"
             recorder = Recorder(host.cluster.config_path, paths[:-1], directory)
+            if is_single_history:
+                recorder.feed.acknowledgement_interval_s = math.inf
             with recorder:
                 recorder.wait_for_progress(1)
                 start_event.set()
