@@ -14,3 +14,8 @@ if(NOT EPOCHFS_SANITIZERS)
   target_link_libraries(scale_benchmark PRIVATE mimalloc)
   target_sources(scale_benchmark PRIVATE ../src/cli/allocator_main.cc)
 endif()
+
+# Needs libcephfs-dev.
+add_executable(libcephfs_benchmark EXCLUDE_FROM_ALL peers/libcephfs_benchmark.cc)
+target_link_libraries(libcephfs_benchmark PRIVATE epochfs_cli cephfs)
+target_compile_definitions(libcephfs_benchmark PRIVATE _FILE_OFFSET_BITS=64)

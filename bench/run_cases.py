@@ -10,10 +10,10 @@ MAIN_JOB_OPTIONS = "--warmup 11 --seconds 8"
 OTHER_CASE_OPTIONS = "--seconds 3 --max-bytes 2GiB"
 
 
-def run_case(case: str, bench_options: list[str]) -> bool:
+def run_case(program: str, case: str, bench_options: list[str]) -> bool:
     """Print the figures of `case`, and return whether it had no failure."""
     name, _, rate = case.partition("@")
-    command = ["epochfs", "bench", "--json", "--case", name, *bench_options]
+    command = [program, "bench", "--json", "--case", name, *bench_options]
     command += (MAIN_JOB_OPTIONS if name == "main" else OTHER_CASE_OPTIONS).split()
     if rate:
         command += ["--rate", rate]
@@ -36,10 +36,14 @@ def run_case(case: str, bench_options: list[str]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", default="epochfs", help="or libcephfs_benchmark")
     parser.add_argument("cases", help="comma-separated; main@N is the main job at N files/s")
     parser.add_argument("bench_options", nargs=argparse.REMAINDER, help="such as --mounts A,B")
     arguments = parser.parse_args()
-    results = [run_case(case, arguments.bench_options) for case in arguments.cases.split(",")]
+    results = [
+        run_case(arguments.program, case, arguments.bench_options)
+        for case in arguments.cases.split(",")
+    ]
     return 0 if all(results) else 1
 
 

@@ -54,7 +54,8 @@ Result<ClusterRoles> LoadClusterRoles(const BenchOptions& options) {
 Task<Result<std::unique_ptr<Backend>>> StartBackend(SystemRuntime& runtime,
                                                     const BenchOptions& options,
                                                     const ClusterRoles& roles) {
-  if (!roles.client) co_return CreateMountBackend(runtime, options.mount_points);
+  if (!roles.client)
+    co_return CreateMountBackend(runtime, options.mount_points, options.open_mount);
   co_return co_await StartLibraryBackend(runtime, *roles.client, options.client_count,
                                          options.thread_count);
 }

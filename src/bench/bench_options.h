@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "bench/backends/posix_file_system.h"
 
 namespace epochfs::bench {
 
@@ -72,6 +73,7 @@ struct BenchOptions {
   BenchCase bench_case = kBenchCases.front();
   std::string config_path;                // Needed only for EpochFS.
   std::vector<std::string> mount_points;  // If empty, `client_count` library clients are used.
+  MountOpener open_mount = OpenPosixFileSystem;
   uint32_t client_count = 8;
   uint32_t thread_count = 0;  // Event loops for the library clients.
   std::string directory;      // Relative to the root of the file system.

@@ -140,7 +140,7 @@ void AddLoadOptions(Command command, BenchOptions& options) {
 
 }  // namespace
 
-void AddBenchCommand(Command root) {
+BenchOptions& AddBenchCommand(Command root) {
   Command command =
       root.AddCommand("bench", "Run a verified workload on EpochFS or on any mounted file system",
                       "epochfs bench --clients 200 --seconds 60 --rate 2000");
@@ -153,6 +153,7 @@ void AddBenchCommand(Command root) {
   command.AddOption("--server-pids", &arguments.server_pids,
                     "Local processes whose CPU time per file is reported, comma-separated");
   command.AddJsonFlag(&arguments.is_json);
+  return arguments.options;
 }
 
 }  // namespace epochfs

@@ -4,8 +4,12 @@
 #include "cli/command.h"
 
 namespace epochfs {
+namespace bench {
+struct BenchOptions;
+}  // namespace bench
 
-void AddBenchCommand(Command root);
+// Returns the options that the command will run with, for a caller to change their defaults.
+bench::BenchOptions& AddBenchCommand(Command root);
 void AddClientCommand(Command root);
 void AddFsckCommand(Command root);
 void AddInfoCommand(Command root);

@@ -49,4 +49,8 @@ class FileSystem {
   virtual Client* GetLibraryClient() { return nullptr; }
 };
 
+// Returns the file system that one entry of --mounts names. It must be thread-safe, and its tasks
+// must block instead of suspending.
+using MountOpener = Result<std::unique_ptr<FileSystem>> (*)(const std::string& path);
+
 }  // namespace epochfs::bench

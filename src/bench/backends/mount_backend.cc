@@ -1,6 +1,5 @@
 #include "bench/backends/mount_backend.h"
 
-#include "bench/backends/posix_file_system.h"
 #include "runtime/system/worker_pool.h"
 
 namespace epochfs::bench {
@@ -36,10 +35,11 @@ class MountBackend final : public Backend {
 }  // namespace
 
 Result<std::unique_ptr<Backend>> CreateMountBackend(SystemRuntime& coordinator,
-                                                    const std::vector<std::string>& mount_points) {
+                                                    const std::vector<std::string>& mount_points,
+                                                    MountOpener open_mount) {
   std::vector<std::unique_ptr<FileSystem>> mounts;
   for (const std::string& mount_point : mount_points) {
-    ASSIGN_OR_RETURN(mounts.emplace_back(), OpenPosixFileSystem(mount_point));
+    ASSIGN_OR_RETURN(mounts.emplace_back(), open_mount(mount_point));
   }
   return std::make_unique<MountBackend>(coordinator, std::move(mounts));
 }
