@@ -84,7 +84,7 @@ Task<> RunFirstPart(RunContext& context, const ClusterRoles& roles, BenchResult&
   Failures& failures = context.result.failures;
   DirectoryTree tree(context);
   co_await tree.Create();
-  const TaskPlanner planner(context.seed, !context.options.is_shared_directory_disabled);
+  const TaskPlanner planner(context.seed, context.options.GetSharedDirectoryProbability());
   std::deque<CheckingConsumer> consumers;
   while (roles.consumer && failures.empty() && consumers.size() < context.options.consumer_count) {
     consumers.emplace_back(

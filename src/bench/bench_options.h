@@ -70,6 +70,12 @@ inline constexpr std::array<BenchCase, 7> kBenchCases = {{
 }};
 
 struct BenchOptions {
+  // Returns the probability that a task of the main job uses the shared output directory.
+  double GetSharedDirectoryProbability() const {
+    if (is_shared_directory_disabled) return 0;
+    return is_only_shared_directory ? 1 : 0.1;
+  }
+
   BenchCase bench_case = kBenchCases.front();
   std::string config_path;                // Needed only for EpochFS.
   std::vector<std::string> mount_points;  // If empty, `client_count` library clients are used.
@@ -93,6 +99,8 @@ struct BenchOptions {
   double warmup_seconds = 0;
   uint32_t consumer_count = 3;
   bool is_shared_directory_disabled = false;
+  // Gives the shared directory's shard the load that it has at ten times the rate.
+  bool is_only_shared_directory = false;
   // Listing the shared directory costs time in proportion to the square of the rate, but it belongs
   // to the job. Disable it only to profile the rest; see journal/benchmark-method.md.
   bool is_shared_listing_disabled = false;

@@ -70,7 +70,7 @@ std::string FormatCommonOptions(const BenchOptions& options) {
       "shared_listing={}",
       options.bench_case.name, options.part_count, options.seconds, options.warmup_seconds,
       options.files_per_second, options.size_bytes, options.should_fsync,
-      !options.is_shared_directory_disabled, !options.is_shared_listing_disabled);
+      options.GetSharedDirectoryProbability(), !options.is_shared_listing_disabled);
 }
 
 }  // namespace

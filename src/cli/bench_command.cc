@@ -41,8 +41,9 @@ Status ValidateOptions(const BenchOptions& options) {
     return {};
   }
   if (options.files_per_second > 0 || options.warmup_seconds > 0 ||
-      options.is_shared_directory_disabled || options.is_shared_listing_disabled) {
-    return reject("--rate, --warmup and --no-shared-* apply only to --case main");
+      options.is_shared_directory_disabled || options.is_only_shared_directory ||
+      options.is_shared_listing_disabled) {
+    return reject("--rate, --warmup and --*-shared-* apply only to --case main");
   }
   if (options.size_bytes > std::min(kMaxSizeOption, options.max_total_bytes)) {
     return reject("--size must not exceed --max-bytes or " + FormatExactSize(kMaxSizeOption));
@@ -130,6 +131,8 @@ void AddLoadOptions(Command command, BenchOptions& options) {
       .SetRange(0, 16);
   command.AddFlag("--no-shared-directory", &options.is_shared_directory_disabled,
                   "Give every task a directory of its own");
+  command.AddFlag("--only-shared-directory", &options.is_only_shared_directory,
+                  "Run every task in the shared output directory");
   command.AddFlag("--no-shared-listing", &options.is_shared_listing_disabled,
                   "Do not list the shared output directory");
   command.AddSizeOption("--size", &options.size_bytes,

@@ -37,6 +37,7 @@ std::string FormatParameters(const BenchOptions& options, const BenchResult& res
   if (options.size_bytes > 0) text += ", size " + FormatSize(options.size_bytes);
   if (options.should_fsync) text += ", fsync";
   if (options.is_shared_directory_disabled) text += ", no shared directory";
+  if (options.GetSharedDirectoryProbability() == 1) text += ", only the shared directory";
   if (options.is_shared_listing_disabled) text += ", shared directory not listed";
   if (options.consumer_count != BenchOptions().consumer_count) {
     text += fmt::format(", {} consumers", options.consumer_count);
@@ -81,7 +82,7 @@ Json DescribeParameters(const BenchOptions& options) {
           {"concurrency", options.files_per_second > 0 ? Json() : Json(options.concurrency)},
           {"size_bytes", options.size_bytes},
           {"fsync", options.should_fsync},
-          {"shared_directory", !options.is_shared_directory_disabled},
+          {"shared_directory_probability", options.GetSharedDirectoryProbability()},
           {"shared_listing", !options.is_shared_listing_disabled},
           {"part", options.part_index},
           {"parts", options.part_count}};

@@ -19,7 +19,7 @@ class MainJob {
   explicit MainJob(RunContext& context)
       : context_(context),
         options_(context.options),
-        planner_(context.seed, !options_.is_shared_directory_disabled),
+        planner_(context.seed, options_.GetSharedDirectoryProbability()),
         history_(context.result.task_histories.emplace_back()) {}
 
   Task<> Run() {

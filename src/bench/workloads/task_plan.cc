@@ -11,7 +11,6 @@
 namespace epochfs::bench {
 namespace {
 
-constexpr double kSharedDirectoryProbability = 0.1;
 constexpr std::string_view kTemporarySuffix = ".tmp";
 constexpr std::string_view kFinalSuffix = ".out";
 
@@ -79,9 +78,9 @@ std::string FormatEntryName(const TaskPlan& plan, NameKind kind, uint32_t file_i
                      kind == NameKind::kFinalFile ? kFinalSuffix : kTemporarySuffix);
 }
 
-TaskPlanner::TaskPlanner(uint64_t run_seed, bool has_shared_directory)
+TaskPlanner::TaskPlanner(uint64_t run_seed, double shared_directory_probability)
     : run_seed_(run_seed),
-      has_shared_directory_(has_shared_directory),
+      shared_directory_probability_(shared_directory_probability),
       name_prefix_(fmt::format("{:08x}-", static_cast<uint32_t>(run_seed))) {}
 
 TaskPlan TaskPlanner::PlanTask(TaskId id) const {
@@ -90,7 +89,7 @@ TaskPlan TaskPlanner::PlanTask(TaskId id) const {
                 .name = fmt::format("{}{}-{}", name_prefix_, id.part_index, id.sequence),
                 .parent_index = random.DrawZipfIndex(kParentDirectoryCount),
                 .reference_index = random.DrawZipfIndex(kReferenceFileCount)};
-  if (random.DrawFraction() < kSharedDirectoryProbability && has_shared_directory_) {
+  if (random.DrawFraction() < shared_directory_probability_) {
     plan.parent_index.reset();
   }
   for (FilePlan& file : plan.files) file = {random.DrawFileSize(), random.DrawWord()};

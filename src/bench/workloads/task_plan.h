@@ -51,7 +51,7 @@ struct ParsedName {
 
 class TaskPlanner {
  public:
-  TaskPlanner(uint64_t run_seed, bool has_shared_directory);
+  TaskPlanner(uint64_t run_seed, double shared_directory_probability);
 
   TaskPlan PlanTask(TaskId id) const;
   // The inverse of FormatEntryName. Returns nullopt for a name that is not from this run.
@@ -59,7 +59,7 @@ class TaskPlanner {
 
  private:
   uint64_t run_seed_;
-  bool has_shared_directory_;
+  double shared_directory_probability_;
   std::string name_prefix_;
 };
 

@@ -61,7 +61,7 @@ class FeedCheckerTest : public testing::Test {
   static constexpr size_t kRenameIndex = 4;
   static constexpr size_t kUnlinkIndex = 5;
 
-  TaskPlanner planner_{/*run_seed=*/7, /*has_shared_directory=*/false};
+  TaskPlanner planner_{/*run_seed=*/7, /*shared_directory_probability=*/0};
   TaskPlan plan_ = planner_.PlanTask({});
   std::deque<std::string> names_;
   std::vector<ObservedChange> changes_;

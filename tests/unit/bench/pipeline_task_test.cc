@@ -49,7 +49,8 @@ class PipelineTaskTest : public testing::Test {
   std::unique_ptr<SystemRuntime> runtime_ = SystemRuntime::Create();
   std::unique_ptr<FileSystem> file_system_ = *OpenPosixFileSystem(root_path_);
   BenchOptions options_{.directory = "bench"};
-  PipelineTask task_{options_, kSeed, TaskPlanner(kSeed, false).PlanTask({})};
+  PipelineTask task_{options_, kSeed,
+                     TaskPlanner(kSeed, /*shared_directory_probability=*/0).PlanTask({})};
   fs::path parent_path_ = root_path_ / GetParentPath(options_, *task_.plan().parent_index);
   std::string reference_path_ = GetReferencePath(options_, task_.plan().reference_index);
 };

@@ -4,12 +4,14 @@
 
 #include <map>
 
+#include "bench/bench_options.h"
+
 namespace epochfs::bench {
 namespace {
 
 TEST(TaskPlanTest, FollowsTheDistributionsOfTheMainJob) {
   constexpr uint64_t kTaskCount = 100'000;
-  const TaskPlanner planner(/*run_seed=*/1, /*has_shared_directory=*/true);
+  const TaskPlanner planner(/*run_seed=*/1, BenchOptions().GetSharedDirectoryProbability());
   // The class boundaries and their geometric midpoints.
   const std::map<uint64_t, double> expected_fraction_by_max_size = {
       {64, 0.25},           {4 * kKiB, 0.5}, {16 * kKiB, 0.7},   {64 * kKiB, 0.9},
@@ -40,7 +42,7 @@ TEST(TaskPlanTest, FollowsTheDistributionsOfTheMainJob) {
 }
 
 TEST(TaskPlanTest, ParsesOnlyTheNamesOfItsOwnRun) {
-  const TaskPlanner planner(/*run_seed=*/1, /*has_shared_directory=*/true);
+  const TaskPlanner planner(/*run_seed=*/1, BenchOptions().GetSharedDirectoryProbability());
   const TaskPlan plan = planner.PlanTask({3, 41});
   const std::string name = FormatEntryName(plan, NameKind::kTemporaryFile, 7);
   const std::optional<ParsedName> parsed = planner.ParseEntryName(name);
@@ -49,7 +51,8 @@ TEST(TaskPlanTest, ParsesOnlyTheNamesOfItsOwnRun) {
   EXPECT_EQ(parsed->kind, NameKind::kTemporaryFile);
   EXPECT_EQ(parsed->file_index, 7U);
   EXPECT_FALSE(planner.ParseEntryName(FormatEntryName(plan, NameKind::kFinalFile, kFilesPerTask)));
-  EXPECT_FALSE(TaskPlanner(/*run_seed=*/2, /*has_shared_directory=*/true).ParseEntryName(name));
+  EXPECT_FALSE(TaskPlanner(/*run_seed=*/2, BenchOptions().GetSharedDirectoryProbability())
+                   .ParseEntryName(name));
 }
 
 }  // namespace
