@@ -16,19 +16,44 @@ truncation, and shares its revocations, permission rules and feed record.
 
 ## The kernel's cached size
 
-`copy_file_range` and `sendfile` clamp the range to the kernel's cached size of the source, and return 0
-there without a request. So they miss what another client appended since the last `open` or `stat`.
+Function names are those of Linux 6.12; the tests ran on 7.3.
 
-- Tried and failed: raise the size with an empty `FUSE_NOTIFY_STORE` at the new end, during a copy request
-  and from the poller of mapped files. Both tests for it still failed on Linux 7.3.
-- Not built: store the last byte instead. It could overwrite a byte of a dirty mapped page.
-- Not built: report a size that is too large. `sendfile` could then return zeros beyond the end.
+### Copies
 
-None of these helps a descriptor that is already at the cached end, because the daemon never hears of the
-call. It is a documented exception, and a test checks that `open` and `fstat` refresh the size.
+`generic_copy_file_checks` and `filemap_splice_read` clamp a range to the cached size of the source. So a loop of
+`copy_file_range`, `sendfile` or `splice` ended early, without an error, if another client had appended after the
+last `open` or `stat`. At first this was only documented.
 
-A write with `RWF_APPEND` arrives as a plain write at the cached size. Only `/proc/PID/syscall` could tell the
-two apart, which needs ptrace access and a read for most writes. It is a documented exception too.
+- Failed: an empty `FUSE_NOTIFY_STORE` at the new end. `fuse_write_update_attr` ignores a write of 0 bytes.
+- Not built: store the real last byte. It could overwrite a byte of a dirty mapped page.
+- Not built: make a thread of the daemon call `statx`. It needs the caller's descriptor, and so ptrace access, or
+  one of its own, which would keep the mount busy.
+- Not built: keep the cached size too large, so that every call reaches the daemon. `SEEK_END` would return it.
+- Useless: an errno that makes tools fall back. The call that wrongly returns 0 sends no request.
+- Chosen: a store of one byte from a null buffer. `fuse_notify_store` raises the size and then fails with `EFAULT`,
+  so it changes no page. The adapter sends it from a worker thread before it answers a copy or a read of the last
+  page. It drops the cached pages first, because the last one has zeros after the old size.
+
+Each notification advances the inode's `attr_version`, after which `fuse_change_attributes` ignores the reply to an
+earlier request, and `SEEK_END` would use an old size. So the first `getattr` after a notification raises the size again.
+
+What remains never reaches the daemon: `vfs_copy_file_range` returns 0 for an empty range, and `filemap_splice_read`
+serves cached pages and the cached end. Only a notification from every reader before each write returns could make
+those exact, which would let any reader's kernel block a writer. Instead a mount checks the size of each file that is
+open for reading once a second, which is local while it has a grant. The price: an idle reader keeps a file that
+another client writes contended, so that the writer commits each write at the shard.
+
+### Appends
+
+`generic_write_checks` turns `RWF_APPEND` into a write at the cached size, and `fuse_write_flags` sends only the
+descriptor's flags. The first estimate was that most writes would have to read `/proc/TID/syscall`. Two cases need not:
+
+- The offset is the true size and the stream is exclusive, so both meanings agree. That covers sequential writers.
+- The offset is below the end of an earlier write, and no reply has lowered the size since. That covers most overwrites.
+
+Appends to a contended file always read it. The flags of io_uring and AIO are not in a thread's registers, and a mount
+without ptrace access cannot read those. Refusing such writes would break `pwrite` at the cached size, which is far
+more common, so they remain an exception.
 
 ## What found faults
 

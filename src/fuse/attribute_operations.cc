@@ -10,25 +10,28 @@ namespace {
 
 constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
 
-void ReplyWithAttributes(Request& request, const pb::Attributes& attributes, Duration timeout) {
+Task<> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attributes& attributes,
+                           Duration timeout) {
+  co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
   request.mount().reported_attributes.Record(attributes);
   const struct stat values = ToStat(attributes);
   request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
 }
 
-Task<Status> GetAttributes(Request& request, fuse_ino_t inode, fuse_file_info* /*file_info*/) {
+Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* /*file_info*/) {
   const auto attributes =
-      co_await request.client().GetAttributes(InodeId{inode}, Freshness::kRecentDirectoryTimes);
+      co_await request.client().GetAttributes(node.inode(), Freshness::kRecentDirectoryTimes);
   if (attributes) {
-    ReplyWithAttributes(request, *attributes, LeaseAttributes(request.mount(), *attributes));
+    co_await ReplyWithAttributes(request, node, *attributes,
+                                 LeaseAttributes(request.mount(), *attributes));
     co_return {};
   }
-  auto last_attributes = request.mount().reported_attributes.Find(InodeId{inode});
+  auto last_attributes = request.mount().reported_attributes.Find(node.inode());
   if (attributes.error().code != ErrorCode::kStale || !last_attributes) {
     co_return std::unexpected(attributes.error());
   }
   last_attributes->set_link_count(0);
-  ReplyWithAttributes(request, *last_attributes, 0s);
+  co_await ReplyWithAttributes(request, node, *last_attributes, 0s);
   co_return {};
 }
 
@@ -46,19 +49,20 @@ bool IsSetIdRemovalByWriter(const Request& request, InodeId inode,
          changes.mode() == (attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
 }
 
-Task<Status> SetAttributes(Request& request, fuse_ino_t inode, struct stat* values, int field_mask,
+Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
   const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
-  if (IsSetIdRemovalByWriter(request, InodeId{inode}, changes)) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
-    co_return co_await GetAttributes(request, inode, nullptr);
+  if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
+    co_return co_await GetAttributes(request, node, nullptr);
   }
   std::optional<FileHandle> file;
   if (file_info != nullptr && changes.has_size()) file = FileHandle{file_info->fh};
   CO_ASSIGN_OR_RETURN(
       const pb::Attributes attributes,
-      co_await request.client().SetAttributes(request.caller(), InodeId{inode}, changes, file));
-  ReplyWithAttributes(request, attributes, LeaseAttributes(request.mount(), attributes));
+      co_await request.client().SetAttributes(request.caller(), node.inode(), changes, file));
+  co_await ReplyWithAttributes(request, node, attributes,
+                               LeaseAttributes(request.mount(), attributes));
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 #include "fuse/caller.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -14,13 +15,9 @@ namespace {
 
 constexpr Duration kCacheTimeout = 1s;
 constexpr int kInitialGroupCapacity = 64;
-constexpr Duration kSleepPollInterval = 1ms;
-constexpr int kMaxSleepPollCount = 1000;
-constexpr std::array kRenameCallNumbers = {
-#ifdef SYS_rename
-    SYS_rename,
-#endif
-    SYS_renameat, SYS_renameat2};
+constexpr Duration kMinSleepPollInterval = 10us;
+constexpr Duration kMaxSleepPollInterval = 30s;
+constexpr size_t kFlagsFieldIndex = 6;
 
 // Returns no groups for a thread outside this process's PID namespace.
 std::vector<gid_t> ReadGroups(fuse_req_t request) {
@@ -68,15 +65,20 @@ bool HasFatalSignalPending(pid_t thread_id) {
       [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
 }
 
-Task<bool> IsInRenameCall(Runtime& runtime, pid_t thread_id) {
-  for (int poll_count = 0; poll_count < kMaxSleepPollCount; ++poll_count) {
-    const std::string call = ReadTextFile(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
+Task<Result<int>> ReadWriteCallFlags(Runtime& runtime, pid_t thread_id) {
+  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
+  for (Duration delay = kMinSleepPollInterval; delay < kMaxSleepPollInterval; delay *= 2) {
+    const std::string call = ReadTextFile(path).value_or("");
     if (!call.starts_with("running")) {
-      co_return std::ranges::count(kRenameCallNumbers, std::strtol(call.c_str(), nullptr, 10)) > 0;
+      // The call's number, its six arguments, the stack pointer and the program counter.
+      const std::vector<std::string> fields = absl::StrSplit(call, ' ');
+      if (fields.size() <= kFlagsFieldIndex || fields[0] != std::to_string(SYS_pwritev2))
+        co_return 0;
+      co_return static_cast<int>(std::strtoull(fields[kFlagsFieldIndex].c_str(), nullptr, 16));
     }
-    co_await runtime.Sleep(kSleepPollInterval);  // The thread has yet to block.
+    co_await runtime.Sleep(delay);  // The thread has yet to block.
   }
-  co_return false;
+  co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its write", thread_id);
 }
 
 }  // namespace epochfs::fuse

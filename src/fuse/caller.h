@@ -26,8 +26,8 @@ class CredentialCache {
 // Returns whether the thread will exit as soon as its request is answered.
 bool HasFatalSignalPending(pid_t thread_id);
 
-// Returns whether the thread, which must wait for a request, is in a rename call. Returns false
-// without ptrace access to it.
-Task<bool> IsInRenameCall(Runtime& runtime, pid_t thread_id);
+// Returns the RWF_ flags of the pwritev2 call of a thread that waits for a write request. Returns 0
+// for any other call, and without ptrace access to the thread.
+Task<Result<int>> ReadWriteCallFlags(Runtime& runtime, pid_t thread_id);
 
 }  // namespace epochfs::fuse

@@ -50,6 +50,7 @@ fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::
 void SendFileEntry(Request& request, const fuse_entry_param& entry) {
   const InodeId inode{entry.attr.st_ino};
   FileAttributeCache& file_attributes = request.mount().file_attributes;
+  request.mount().kernel_sizes.RecordSize(entry.ino, entry.attr.st_size);
   const bool is_delivered = request.Reply(fuse_reply_entry, &entry);
   if (!S_ISREG(entry.attr.st_mode) || entry.ino != ToInteger(inode)) return;
   file_attributes.RecordLookup(inode);

@@ -1,3 +1,5 @@
+#include <sys/uio.h>
+
 #include <climits>
 
 #include "fuse/entry_replies.h"
@@ -8,11 +10,15 @@ namespace {
 
 // __FMODE_EXEC: the kernel sets it in the flags of the open for execve, and a caller cannot.
 constexpr int kExecOpenFlag = 0x20;
+// RWF_NOAPPEND of Linux 6.9.
+constexpr int kNoAppendWriteFlag = 0x20;
 // copy_file_range returns a short count beyond this size.
 constexpr size_t kMaxCopySize = 16 * kMiB;
 
 // `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
-void ReplyWithFile(Request& request, const OpenedFile& file, const fuse_entry_param* entry) {
+// The caller has recorded the open in kernel_sizes.
+void ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file,
+                   const fuse_entry_param* entry) {
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
@@ -26,6 +32,7 @@ void ReplyWithFile(Request& request, const OpenedFile& file, const fuse_entry_pa
   });
   if (!is_delivered) {
     file_attributes.RecordClose(inode);
+    request.mount().kernel_sizes.RecordClose(node);
     std::ignore = request.client().Close(file.handle);
   } else if (entry != nullptr) {
     file_attributes.RecordLookup(inode);
@@ -45,10 +52,14 @@ Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
   co_return std::unexpected(status.error());
 }
 
-Task<Status> OpenFile(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
-  CO_ASSIGN_OR_RETURN(const OpenedFile file,
-                      co_await OpenInode(request, InodeId{inode}, file_info->flags));
-  ReplyWithFile(request, file, nullptr);
+Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_info) {
+  MountState& mount = request.mount();
+  const int flags = file_info->flags;
+  const auto reported_attributes = mount.reported_attributes.Find(node.inode());
+  CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await OpenInode(request, node.inode(), flags));
+  if ((flags & O_TRUNC) != 0) co_await mount.kernel_sizes.PrepareAttributesReply(node, 0);
+  mount.kernel_sizes.RecordOpen(node, reported_attributes ? reported_attributes->size() : 0, flags);
+  ReplyWithFile(request, node, file, nullptr);
   co_return {};
 }
 
@@ -71,29 +82,39 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
 
 Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, mode_t mode,
                         fuse_file_info* file_info) {
-  CO_ASSIGN_OR_RETURN(
-      const OpenedFile file,
-      co_await CreateOrOpenFile(request, parent.inode(), name, mode, file_info->flags));
+  const int flags = file_info->flags;
+  CO_ASSIGN_OR_RETURN(const OpenedFile file,
+                      co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
-  ReplyWithFile(request, file, &entry);
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  kernel_sizes.RecordSize(entry.ino, file.attributes.size());
+  kernel_sizes.RecordOpen(entry.ino, file.attributes.size(), flags);
+  ReplyWithFile(request, entry.ino, file, &entry);
   co_return {};
 }
 
-Task<Status> CloseFile(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
-  request.mount().file_attributes.RecordClose(InodeId{inode});
+Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
+  request.mount().file_attributes.RecordClose(node.inode());
+  request.mount().kernel_sizes.RecordClose(node);
   const FileHandle file{file_info->fh};
   co_await ReleaseFileLocks(request.mount(), *file_info);
   request.mount().cache_invalidator.UnwatchFile(file);
   co_return request.client().Close(file);
 }
 
-Task<Status> ReadFile(Request& request, fuse_ino_t inode, size_t size, uint64_t offset,
+Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t offset,
                       fuse_file_info* file_info) {
+  MountState& mount = request.mount();
   const FileHandle file{file_info->fh};
-  if (file_info->lock_owner == 0) {  // Only a read into the page cache has no owner.
-    CO_RETURN_IF_ERROR(co_await request.mount().cache_invalidator.WatchFile(file, InodeId{inode}));
+  const bool is_page_read = file_info->lock_owner == 0;  // Only that has no owner.
+  if (is_page_read) {
+    CO_RETURN_IF_ERROR(co_await mount.cache_invalidator.WatchFile(file, node.inode()));
+    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, offset, size));
   }
   CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
+  if (is_page_read && GetTotalSize(data) < size) {
+    mount.kernel_sizes.RecordShortPageRead(node, offset + GetTotalSize(data));
+  }
   if (data.size() >= IOV_MAX) data = {Concatenate(data)};
   absl::InlinedVector<iovec, 8> parts;
   for (const Bytes& bytes : data) {
@@ -103,29 +124,62 @@ Task<Status> ReadFile(Request& request, fuse_ino_t inode, size_t size, uint64_t 
   co_return {};
 }
 
-Task<Status> WriteFile(Request& request, fuse_ino_t inode, const char* buffer, size_t size,
+// A store to a mapping must not extend a file that another client has truncated.
+Task<Result<uint64_t>> WritePages(Client& client, FileHandle file, InodeId inode, uint64_t offset,
+                                  Bytes data) {
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(inode));
+  const uint64_t max_size = attributes.size() - std::min(offset, attributes.size());
+  co_return co_await client.Write(file, offset, data.Slice(0, std::min(data.size(), max_size)));
+}
+
+// The offset of an append is the kernel's cached size, which another client may have outdated. The
+// request has O_APPEND, but not the flags of pwritev2, which override it.
+Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
+                                     uint64_t offset, Bytes data, bool has_append_flag) {
+  MountState& mount = request.mount();
+  CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
+  if (!has_append_flag && !mount.kernel_sizes.MayBeCachedSize(node, offset)) {
+    co_return co_await mount.client.Write(file, offset, std::move(data));
+  }
+  const Result<uint64_t> result = co_await mount.client.WriteAtEnd(file, offset, data);
+  if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
+  CO_ASSIGN_OR_RETURN(const int flags,
+                      co_await ReadWriteCallFlags(mount.runtime, request.thread_id()));
+  if (request.is_answered()) {
+    co_return MakeError(ErrorCode::kIo, "thread_id={} was killed before its write flags were read",
+                        request.thread_id());
+  }
+  const bool is_append =
+      (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendWriteFlag) == 0);
+  co_return co_await mount.client.Write(file, is_append ? std::nullopt : std::optional(offset),
+                                        std::move(data));
+}
+
+void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, size_t size) {
+  if (request.Reply(fuse_reply_write, size) && size > 0) {
+    request.mount().kernel_sizes.RecordWrite(node, offset + size);
+  }
+}
+
+Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
                        uint64_t offset, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  // The offset of an append is the kernel's cached size, which another client may have outdated.
-  const bool is_append = (file_info->flags & O_APPEND) != 0 && file_info->writepage == 0;
   Bytes data = Bytes::Copy({buffer, size});
-  if (file_info->writepage == 0) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, InodeId{inode}));
+  if (file_info->writepage != 0) {
+    CO_RETURN_IF_ERROR(
+        co_await WritePages(request.client(), file, node.inode(), offset, std::move(data)));
+    request.Reply(fuse_reply_write, size);
   } else {
-    // A store to a mapping must not extend a file that another client has truncated.
-    CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
-                        co_await request.client().GetAttributes(InodeId{inode}));
-    data = data.Slice(0, std::min(size, attributes.size() - std::min(offset, attributes.size())));
+    CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
+                                              (file_info->flags & O_APPEND) != 0));
+    ReplyWithWrittenSize(request, node, offset, size);
   }
-  CO_RETURN_IF_ERROR(co_await request.client().Write(
-      file, is_append ? std::nullopt : std::optional(offset), std::move(data)));
-  request.Reply(fuse_reply_write, size);
   co_return {};
 }
 
 // The kernel's fallback would make one durable write per 64 KiB.
-Task<Status> CopyFileRange(Request& request, fuse_ino_t /*source_inode*/, uint64_t source_offset,
-                           fuse_file_info* source_info, fuse_ino_t target_inode,
+Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t source_offset,
+                           fuse_file_info* source_info, KernelNode target_node,
                            uint64_t target_offset, fuse_file_info* target_info, size_t size,
                            int /*flags*/) {
   const FileHandle source{source_info->fh};
@@ -135,10 +189,12 @@ Task<Status> CopyFileRange(Request& request, fuse_ino_t /*source_inode*/, uint64
       co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
   const size_t copied_size = GetTotalSize(data);
   if (copied_size > 0) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, KernelNode(target_inode).inode()));
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, target_node.inode()));
     CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, Concatenate(data)));
   }
-  request.Reply(fuse_reply_write, copied_size);
+  // The copy has taken effect, so only a later call may report an error.
+  std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);
+  ReplyWithWrittenSize(request, target_node, target_offset, copied_size);
   co_return {};
 }
 

@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <linux/fuse.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 
 namespace epochfs::fuse {
@@ -113,6 +115,19 @@ void KernelSession::InvalidatePages(InodeId inode) const {
   for (const KernelNode node : {KernelNode(inode, 0), KernelNode(inode, 1)}) {
     fuse_lowlevel_notify_inval_inode(session_, node.id, /*off=*/0, /*len=*/0);
   }
+}
+
+// FUSE_NOTIFY_STORE raises the size before it copies the data. A null buffer ends it there with
+// EFAULT, so it cannot overwrite a byte of a dirty page.
+void KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } message{.header = {.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
+            .store = {.nodeid = node.id, .offset = size - 1, .size = 1}};
+  const std::array parts{iovec{&message, sizeof(message)}, iovec{nullptr, 1}};
+  // The sanitizers' writev would check the buffer.
+  syscall(SYS_writev, fuse_session_fd(session_), parts.data(), parts.size());
 }
 
 void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {

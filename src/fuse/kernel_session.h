@@ -36,6 +36,8 @@ class KernelSession {
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
   void InvalidatePages(InodeId inode) const;
+  // Does nothing if the cached size is at least `size`, which must be positive.
+  void RaiseSize(KernelNode node, uint64_t size) const;
   void InvalidateEntry(KernelNode parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }

@@ -24,12 +24,16 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::MountState mount(runtime, client);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   options.on_mounted();
+  const auto stop_notifications = [&]() -> Task<> {
+    co_await mount.cache_invalidator.Stop();
+    co_await mount.kernel_sizes.Stop();
+  };
   const auto wait_until_stopped = [&]() -> Task<> {
     co_await Task<>(std::move(stop_request));
-    co_await mount.cache_invalidator.Stop();
+    co_await stop_notifications();
   };
   const auto status = co_await RunUntil(mount.session.ServeRequests(), wait_until_stopped());
-  co_await mount.cache_invalidator.Stop();
+  co_await stop_notifications();
   co_return status.value_or(Status());
 }
 

@@ -10,6 +10,7 @@
 #include "fuse/directory_nodes.h"
 #include "fuse/file_attribute_cache.h"
 #include "fuse/kernel_session.h"
+#include "fuse/kernel_sizes.h"
 #include "fuse/lookup_history.h"
 #include "fuse/restarted_calls.h"
 #include "runtime/busy_poll_policy.h"
@@ -38,6 +39,7 @@ struct MountState {
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;
   CacheInvalidator cache_invalidator{runtime, client, session};
+  KernelSizes kernel_sizes{runtime, client, session};
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   uint64_t last_directory_handle = 0;

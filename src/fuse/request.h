@@ -23,6 +23,7 @@ class Request {
   Client& client() const { return mount_.client; }
   const Credentials& caller() const { return caller_; }
   pid_t thread_id() const { return thread_id_; }
+  bool is_answered() const { return handle_ == nullptr; }
 
   // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
   template <typename Function, typename... Arguments>

@@ -198,7 +198,7 @@ def test_copy_file_range_and_posix_fallocate(mounted_directories: Directories) -
 
 
 @pytest.mark.parametrize("should_use_sendfile", [False, True])
-def test_kernel_copy_has_the_size_of_the_last_open_or_stat(
+def test_open_and_stat_refresh_the_size_of_a_kernel_copy(
     mounted_directories: Directories, should_use_sendfile: bool
 ) -> None:
     def copy_remaining_data() -> None:

@@ -37,14 +37,18 @@ void FileStream::UseReleaser::operator()(FileStream* stream) const {
   stream->became_unused_.NotifyAll();
 }
 
+std::optional<uint64_t> FileStream::GetAppendOffset() const {
+  if (is_shared_) return std::nullopt;
+  return std::max(inode_->GetVisibleAttributes().size(), pending_end_offset_);
+}
+
 Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes data,
                                          Semaphore::Permit write_permit) {
   if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
     co_await CommitAcknowledgedWrites(/*should_close=*/false);
   }
   co_await context_.gate.Pass(inode_->id, barrier_epoch_);
-  if (!offset && !is_shared_)
-    offset = std::max(inode_->GetVisibleAttributes().size(), pending_end_offset_);
+  if (!offset) offset = GetAppendOffset();
   const uint64_t stream_offset = offset.value_or(0);
   if (stream_offset > kMaxFileSize - data.size()) {
     co_return MakeError(ErrorCode::kFileTooLarge,

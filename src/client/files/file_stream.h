@@ -26,6 +26,8 @@ class FileStream final : private SegmentAllocator {
 
   // Requires !is_closing().
   Use AcquireUse();
+  // Returns the file's size after the writes in flight, or nullopt if the stream is shared.
+  std::optional<uint64_t> GetAppendOffset() const;
   // Releases `write_permit` once the write has its position in the stream. After an error the
   // caller must close the stream before it reports the error, which cancels the write.
   Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, Bytes data,

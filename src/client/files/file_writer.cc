@@ -16,12 +16,17 @@ const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
 }  // namespace
 
 Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
-                                         std::optional<uint64_t> offset, Bytes data) {
+                                         std::optional<uint64_t> offset, Bytes data,
+                                         bool is_end_required) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   const size_t length = data.size();
   if (length == 0) co_return offset.value_or(0);
   Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
   CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(*file));
+  if (is_end_required && offset != used.stream->GetAppendOffset()) {
+    co_return MakeError(ErrorCode::kVersionMismatch, "offset={} may not be the end of inode={}",
+                        *offset, file->inode().id);
+  }
   const Result<uint64_t> result =
       co_await used.stream->Write(offset, std::move(data), std::move(permit));
   used.use.reset();

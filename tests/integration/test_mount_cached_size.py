@@ -1,0 +1,128 @@
+"""Calls for which the kernel uses its cached file size, after another mount changed the size."""
+
+import os
+import random
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+
+Directories = tuple[Path, Path]
+CopyCall = Callable[[int, int], int]
+MIB = 1024 * 1024
+RWF_NOAPPEND = 0x20
+
+
+def call_copy_file_range(source: int, target: int) -> int:
+    return os.copy_file_range(source, target, 8 * MIB)
+
+
+def call_sendfile(source: int, target: int) -> int:
+    return os.sendfile(target, source, None, 8 * MIB)
+
+
+def call_splice(source: int, target: int) -> int:
+    pipe_output, pipe_input = os.pipe()
+    with open(pipe_output, "rb", 0) as pipe_reader, open(pipe_input, "wb", 0):
+        size = os.splice(source, pipe_input, MIB)
+        return os.write(target, pipe_reader.read(size)) if size > 0 else 0
+
+
+def copy_to_end(copy: CopyCall, source: int, target: int) -> None:
+    while copy(source, target) > 0:
+        pass
+
+
+with_each_copy_call = pytest.mark.parametrize(
+    "copy", [call_copy_file_range, call_sendfile, call_splice]
+)
+
+
+@with_each_copy_call
+@pytest.mark.parametrize("sizes", [(7, 12), (4096, 4097), (5000, MIB), (MIB + 1, 3 * MIB)])
+def test_copy_includes_an_append_after_the_open(
+    mounted_directories: Directories, copy: CopyCall, sizes: tuple[int, int]
+) -> None:
+    first, second = mounted_directories
+    old_size, new_size = sizes
+    content = random.Random(1).randbytes(new_size)
+    with open(first / "source", "wb", 0) as writer, open(second / "target", "wb", 0) as target:
+        writer.write(content[:old_size])
+        with open(second / "source", "rb", 0) as source:
+            writer.write(content[old_size:])
+            copy_to_end(copy, source.fileno(), target.fileno())
+    assert (first / "target").read_bytes() == content
+
+
+@with_each_copy_call
+def test_copy_at_the_end_follows_appends(mounted_directories: Directories, copy: CopyCall) -> None:
+    first, second = mounted_directories
+    with open(first / "source", "wb", 0) as writer, open(second / "target", "wb", 0) as target:
+        with open(second / "source", "rb", 0) as source:
+            for data in (b"first ", b"second"):
+                writer.write(data)
+                wait_until(lambda: copy(source.fileno(), target.fileno()) > 0, "a call copies data")
+    assert (first / "target").read_bytes() == b"first second"
+
+
+def test_seek_to_the_end_is_exact_after_a_copy(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with open(first / "source", "wb", 0) as writer, open(second / "target", "wb", 0) as target:
+        writer.write(bytes(10))
+        with open(second / "source", "rb", 0) as source:
+            for size in (20, 5000, 3, 9000):
+                writer.truncate(size + 1)
+                os.copy_file_range(source.fileno(), target.fileno(), MIB, 0, 0)
+                writer.truncate(size)
+                assert source.seek(0, os.SEEK_END) == size
+
+
+@pytest.mark.parametrize("open_flags", [0, os.O_TRUNC])
+def test_rwf_append_follows_another_mount(
+    mounted_directories: Directories, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "ab", 0) as other:
+        with open(os.open(second / "file", os.O_WRONLY | open_flags), "wb", 0) as file:
+            os.pwritev(file.fileno(), [b"one "], 0, os.RWF_APPEND)
+            other.write(b"two ")
+            os.pwritev(file.fileno(), [b"three "], 0, os.RWF_APPEND)
+            assert (first / "file").read_bytes() == b"one two three "
+            other.truncate(2)
+            large_data = random.Random(1).randbytes(3 * MIB)
+            os.pwritev(file.fileno(), [large_data], 0, os.RWF_APPEND)
+    assert (first / "file").read_bytes() == b"on" + large_data
+
+
+def test_concurrent_rwf_appends_lose_nothing(mounted_directories: Directories) -> None:
+    def append_lines(writer_index: int) -> list[bytes]:
+        lines = [f"{writer_index} {line_index}\n".encode() for line_index in range(100)]
+        with open(mounted_directories[writer_index % 2] / "file", "r+b", 0) as file:
+            for line in lines:
+                os.pwritev(file.fileno(), [line], 0, os.RWF_APPEND)
+                if writer_index == 0:
+                    os.fstat(file.fileno())
+        return lines
+
+    path = mounted_directories[0] / "file"
+    path.touch()
+    with ThreadPoolExecutor(4) as executor:
+        expected_lines = [line for lines in executor.map(append_lines, range(4)) for line in lines]
+    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(expected_lines)
+
+
+@pytest.mark.parametrize("mode, write_flags", [("r+b", 0), ("ab", RWF_NOAPPEND)])
+def test_positional_write_at_the_cached_size_does_not_append(
+    mounted_directories: Directories, mode: str, write_flags: int
+) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as other:
+        other.write(b"abc")
+        with open(second / "file", mode, 0) as file:
+            other.write(b"def")
+            os.pwritev(file.fileno(), [b"D"], 3, write_flags)
+            os.pwritev(file.fileno(), [b"A"], 0, write_flags)
+    assert (first / "file").read_bytes() == b"AbcDef"
