@@ -27,7 +27,7 @@ def call_sendfile(source: int, target: int) -> int:
 def call_splice(source: int, target: int) -> int:
     pipe_output, pipe_input = os.pipe()
     with open(pipe_output, "rb", 0) as pipe_reader, open(pipe_input, "wb", 0):
-        size = os.splice(source, pipe_input, MIB)
+        size = os.splice(source, pipe_input, MIB)  # type: ignore[attr-defined]
         return os.write(target, pipe_reader.read(size)) if size > 0 else 0
 
 
