@@ -13,6 +13,9 @@ namespace epochfs::bench {
 
 using Json = nlohmann::ordered_json;
 
+// Begins the name of each file of `populate`.
+inline constexpr std::string_view kPopulateFilePrefix = "sample-";
+
 struct ClientSetOptions {
   std::string config_path;
   std::string directory;

@@ -54,7 +54,7 @@ class PopulateScenario {
 
  private:
   static std::string GetFileName(uint64_t number) {
-    return fmt::format("sample-{:016x}.bam", GetRandomWord(0, number));
+    return fmt::format("{}{:016x}.bam", kPopulateFilePrefix, GetRandomWord(0, number));
   }
 
   Task<Status> FillDirectories(size_t /*client_index*/, FileSystem& file_system) {

@@ -62,3 +62,13 @@ def test_writes_in_flight_at_the_full_mark_match_the_data(cluster: Cluster, tmp_
     options = ("--clients", 10, "--count", 4, "--warmup", 0, "--seconds", 20, "--no-checker")
     summary = run_scenario(cluster, tmp_path / "full", "full-mark", *options)
     assert summary["full_mark"]["in_flight_count"] > 0
+
+
+def test_checker_and_stopped_consumers_read_the_backlog(cluster: Cluster, tmp_path: Path) -> None:
+    file_count = 20_000
+    options = ("--clients", 4, "--count", file_count, "--warmup", 0, "--seconds", 0)
+    summary = run_scenario(cluster, tmp_path / "backlog", "feed-backlog", *options)
+    assert summary["histories"][0]["feed_record_count"] > 3 * file_count
+    summary = run_scenario(cluster, tmp_path / "catch-up", "feed-catch-up", *options)
+    assert summary["resume_first"]["populate_records"]["UNLINK"] == file_count
+    assert summary["histories"][0]["operation_count"] > 0

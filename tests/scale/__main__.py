@@ -20,7 +20,7 @@ def parse_arguments(arguments: Sequence[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scale",
         description=__doc__,
-        epilog="\n".join(f"{name:<15}{run.__doc__}" for name, run in SCENARIOS.items()),
+        epilog="\n".join(f"{name:<20}{run.__doc__}" for name, run in SCENARIOS.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add_option = parser.add_argument
@@ -39,7 +39,7 @@ def parse_arguments(arguments: Sequence[str]) -> argparse.Namespace:
     add_option("--size", default="0", help="populate: bytes of each file")
     add_option("--faults", choices=("none", "epochs", "churn", "random"), default="none")
     add_option("--seed", type=int, default=1, help="of the fault schedule")
-    add_option("--bench-options", default="", help="main-job: more options of `epochfs bench`")
+    add_option("--bench-options", default="", help="main-job, feed-cost: options of the load")
     add_option("--nodes", nargs="+", default=[], help="recovery: the names of the nodes")
     add_option("--erase", action="store_true", help="recovery: delete the nodes' data")
     add_option("--lost-hosts", nargs="+", default=[], help="hosts that you cut off during the run")

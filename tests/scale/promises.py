@@ -54,6 +54,8 @@ def record_histories(
                 recorder.feed.acknowledgement_interval_s = math.inf
             with recorder:
                 recorder.wait_for_progress(1)
+                if host.options.scenario == "feed-backlog":
+                    recorder.feed.pause_readers()  # It then reads the backlog from the archive.
                 start_event.set()
                 stop_event.wait(None if is_single_history else MAX_HISTORY_DURATION_S)
                 recorder.finish_recording(paths[-1])

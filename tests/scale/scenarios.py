@@ -5,7 +5,8 @@ import os
 import shlex
 import subprocess
 import time
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -20,6 +21,7 @@ EVICTION_INTERVAL_S = 3
 EPOCHS_PER_MINUTE = 200
 MOUNT_FILES_PER_S = 4  # Of each mount beside the main job.
 CONSUMER_NAMES = ("first", "second", "third")
+CATCH_UP_RECORDS_PER_S = 500_000  # Of each consumer in the feed-cost scenarios.
 RECOVERY_TIMEOUT_S = 3600
 
 
@@ -180,12 +182,21 @@ def run_failover_storm(host: Host) -> None:
     faults.apply_fault(host, node, "kill", options.seconds / 2)
 
 
+def run_for_each_consumer(host: Host, command: str) -> None:
+    if host.is_coordinator:
+        for name in CONSUMER_NAMES:
+            host.cluster.run("feed", command, name)
+
+
+def start_consumer(host: Host, key: str, name: str, *options: Argument) -> None:
+    command = ("scale_benchmark", "consume", name, *options)
+    host.start_thread(host.run_program, f"{key}_{name}", *command)
+
+
 def run_feed_backlog(host: Host) -> None:
     """Three stopped consumers, while --count files are created, renamed and removed."""
     options = host.options
-    if host.is_coordinator:
-        for name in CONSUMER_NAMES:
-            host.cluster.run("feed", "register", name)
+    run_for_each_consumer(host, "register")
     host.sleep_until(0)
     if options.faults == "random":
         host.start_thread(faults.inject_random_faults, host)
@@ -193,8 +204,7 @@ def run_feed_backlog(host: Host) -> None:
         load = ["--clients", options.clients // host.part_count, "--remove"]
         load += ["--files", options.count // host.part_count]
         host.run_clients("populate", "populate", *load, is_shared=False)
-    else:
-        host.sleep_until(options.warmup + options.seconds)
+    host.sleep_until(options.warmup + options.seconds)
 
 
 def run_feed_catch_up(host: Host) -> None:
@@ -204,20 +214,64 @@ def run_feed_catch_up(host: Host) -> None:
     host.report["metadata"] = {
         name: value
         for name, value in sum_metrics(host.all_nodes, "metadata").items()
-        if name.startswith(("feed_", "shard_journal_size"))
+        if name.startswith(("feed_", "shard_journal_", "shard_checkpoints"))
     }
     for step, fractions in (("advance", (0, 0.1, 0.3)), ("resume", (1, 1, 1))):
         for name, fraction in zip(CONSUMER_NAMES, fractions):
-            command = ("scale_benchmark", "consume", name, "--fraction", fraction)
-            host.start_thread(host.run_program, f"{step}_{name}", *command)
+            start_consumer(host, step, name, "--fraction", fraction)
         host.join_threads()
     expected_count = host.options.count // host.part_count * host.part_count
     for name in CONSUMER_NAMES:
         reports = [host.report[f"{step}_{name}"] for step in ("advance", "resume")]
-        count = sum(report.get("type_counts", {}).get("UNLINK", 0) for report in reports)
-        if count < expected_count:
-            host.failures.append(f"{name} read {count} unlink records, expected {expected_count}")
-        host.cluster.run("feed", "deregister", name)
+        counts: Counter[str] = Counter()
+        for report in reports:
+            counts.update(report.get("populate_records", {}))
+        if counts != dict.fromkeys(("CREATE", "RENAME", "UNLINK"), expected_count):
+            host.failures.append(f"{name} read {counts}; expected {expected_count} of each type")
+    run_for_each_consumer(host, "deregister")
+
+
+def create_files(host: Host, key: str, *load: Argument) -> None:
+    limits = ("--files", 10**12, "--seconds", host.options.seconds, "--read-seconds", 0.1)
+    host.run_clients(key, "populate", *load, *limits, is_shared=False)
+
+
+def measure_feed_cost(host: Host, run_load: Callable[..., None], states: Sequence[str]) -> None:
+    """Run the load in each of `states`, --count times. A run has --seconds and twice --warmup."""
+    options = host.options
+    load = ["--clients", options.clients // host.part_count]
+    interval_s = 2 * options.warmup + options.seconds
+    for index, state in enumerate(list(states) * options.count):
+        key = f"{state}_{index // len(states)}"
+        host.sleep_until(index * interval_s)
+        if state == "stopped":
+            run_for_each_consumer(host, "register")
+        if state == "catching_up" and host.is_coordinator:
+            duration_s = options.warmup + options.seconds
+            for name in CONSUMER_NAMES:
+                pace = ("--repeat-seconds", duration_s, "--rate", CATCH_UP_RECORDS_PER_S)
+                start_consumer(host, key, name, *pace)
+        if host.is_client and state == "backlog":
+            create_files(host, key, *load, "--remove")
+        elif host.is_client:
+            run_load(host, key, *load, *shlex.split(options.bench_options))
+        host.join_threads()
+        if state == "catching_up":
+            run_for_each_consumer(host, "deregister")
+
+
+def run_feed_cost_creation(host: Host) -> None:
+    """Saturated creation without consumers, with stopped ones, and while they catch up."""
+    measure_feed_cost(host, create_files, ("none", "stopped", "catching_up"))
+
+
+def run_feed_cost_main_job(host: Host) -> None:
+    """The same for the main job. Saturated creation adds to the backlog before each catch-up."""
+
+    def run_load(host: Host, key: str, *load: Argument) -> None:
+        run_bench(host, key, *load, "--threads", host.options.threads, "--consumers", 0)
+
+    measure_feed_cost(host, run_load, ("none", "stopped", "backlog", "catching_up"))
 
 
 def populate_files(host: Host, max_duration_s: float) -> None:
@@ -282,9 +336,12 @@ SCENARIOS = {
     "failover-storm": run_failover_storm,
     "feed-backlog": run_feed_backlog,
     "feed-catch-up": run_feed_catch_up,
+    "feed-cost-creation": run_feed_cost_creation,
+    "feed-cost-main-job": run_feed_cost_main_job,
     "populate": run_populate,
     "recovery": run_recovery,
     "map-outage": run_map_outage,
 }
-# These count map traffic, or have periods in which no new process can join or reach a shard.
-SINGLE_HISTORY_SCENARIOS = ("map-churn", "recovery", "map-outage")
+# These count map traffic, have periods in which no new process can join or reach a shard, or stop
+# the checker's consumer.
+SINGLE_HISTORY_SCENARIOS = ("map-churn", "recovery", "map-outage", "feed-backlog")

@@ -10,7 +10,6 @@ from checker.history import JsonObject
 from scale.sampling import SAMPLE_INTERVAL_S
 
 MAX_ROW_COUNT = 10
-BENCH_KEYS = ("library", "mounts")  # Part 0 reports the sum of all parts.
 
 
 def merge_values(name: str, values: list[Any]) -> Any:
@@ -53,8 +52,9 @@ def main() -> None:
     reports = [json.loads(path.read_text()) for path in parser.parse_args().reports]
     usage = summarize_samples(reports)
     for report in reports:
-        for key in BENCH_KEYS:
-            if report.get(key, {}).get("parameters", {}).get("part"):
+        for key, value in list(report.items()):
+            # Part 0 of `epochfs bench` reports the sum of all parts.
+            if isinstance(value, dict) and value.get("parameters", {}).get("part"):
                 del report[key]
     print(json.dumps({**merge_values("", reports), "usage": usage}, indent=1))
 
