@@ -51,11 +51,11 @@ Task<Status> RunConsumer(SystemRuntime& runtime, FeedClient& client, const Argum
   TimePoint acknowledgement_time = start_time;
   for (uint64_t last_record = 0; last_record < arguments.last_record;) {
     CO_ASSIGN_OR_RETURN(const FeedBatch batch, co_await consumer.ReadBatch());
-    const int64_t now_ns = runtime.GetWallTimeNs();
+    const TimePoint now = runtime.GetTime();
     for (const pb::FeedRecord* record : batch.records) {
       last_record = record->record();
       CHECK(record->other_inodes(0).version() == last_record, "record={}", last_record);
-      lags.Record(Duration(now_ns - record->time_ns()));
+      lags.Record(batch.GetLag(*record, now));
     }
     if (runtime.GetTime() - acknowledgement_time >= 1s) {
       CO_RETURN_IF_ERROR(co_await consumer.AcknowledgeDelivered());

@@ -41,8 +41,10 @@ Task<Result<Bytes>> FeedConsumer::FetchRecords(Duration max_wait) {
   request.set_start_record(next_record_);
   request.set_max_wait_ms(std::clamp<Duration>(max_wait, 0s, kMaxFeedWait) / 1ms);
   Bytes payload;
+  const TimePoint request_time = runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const auto response, co_await client_.ReadFeed(request, &payload));
   next_poll_time_ = runtime.GetTime() + kMinPollInterval;
+  shard_clock_origin_ = request_time - Duration(response.arrival_time_ns());
   next_record_ = response.start_record();
   last_record_ = response.last_record();
   CO_RETURN_IF_ERROR(co_await FetchBlocks(response));
@@ -78,6 +80,7 @@ Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
 
 Result<FeedBatch> FeedConsumer::ParseBatch(const Bytes& serialized_batch) {
   FeedBatch batch{.last_record = last_record_,
+                  .shard_clock_origin = shard_clock_origin_,
                   .arena = std::make_unique<google::protobuf::Arena>()};
   auto& parsed = *google::protobuf::Arena::CreateMessage<pb::FeedRecordBatch>(batch.arena.get());
   if (!parsed.ParseFromArray(serialized_batch.data(), static_cast<int>(serialized_batch.size()))) {

@@ -15,8 +15,15 @@ namespace epochfs {
 
 // Consecutive records of one shard.
 struct FeedBatch {
+  // Returns the time from the commit of `record` until `now`. It does not depend on the clock skew
+  // between hosts, and is too high by the time that the latest request took to reach the shard.
+  Duration GetLag(const pb::FeedRecord& record, TimePoint now) const {
+    return now - shard_clock_origin - Duration(record.time_ns());
+  }
+
   std::vector<const pb::FeedRecord*> records;  // Owned by `arena`.
   uint64_t last_record = 0;                    // The end of the shard's feed at the latest request.
+  TimePoint shard_clock_origin;                // The local time at which the shard's clock was 0.
   std::unique_ptr<google::protobuf::Arena> arena;
 };
 
@@ -54,6 +61,7 @@ class FeedConsumer {
   uint64_t next_record_;
   uint64_t last_record_ = 0;
   TimePoint next_poll_time_;
+  TimePoint shard_clock_origin_;
   // The archive blocks from next_record_ on, with their compressed bytes.
   std::deque<std::pair<pb::FeedBlock, Bytes>> fetched_blocks_;
 };

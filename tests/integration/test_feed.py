@@ -23,6 +23,7 @@ def test_records_describe_each_change(
     assert [record["type"] for record in records] == ["create", "write", "rename", "unlink"]
     assert (records[0]["parent"], records[0]["name"]) == (directory.stat().st_ino, "temporary")
     assert records[1]["attributes"]["size"] == 5
+    assert records[0]["time"] < records[1]["attributes"]["mtime"] < records[1]["time"]
     assert base64.b64decode(records[2]["new_name_base64"]) == binary_name
     assert records[3]["attributes"]["link_count"] == 0
 

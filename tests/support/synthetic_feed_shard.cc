@@ -23,12 +23,13 @@ void FillAttributes(uint64_t inode, uint32_t mode, int64_t time_ns, pb::Attribut
   attributes.set_ctime_ns(time_ns);
 }
 
-pb::FeedRecord MakeRecord(Runtime& runtime, uint64_t counter) {
+pb::FeedRecord MakeRecord(const ShardContext& shard, uint64_t counter) {
+  Runtime& runtime = shard.runtime;
   constexpr std::array kTypes = {pb::FeedRecord::CREATE, pb::FeedRecord::WRITE,
                                  pb::FeedRecord::RENAME, pb::FeedRecord::UNLINK};
   pb::FeedRecord record;
   record.set_type(kTypes[counter % kTypes.size()]);
-  record.set_time_ns(runtime.GetWallTimeNs());
+  record.set_time_ns(shard.clock.GenerateTimestamp());
   record.set_inode(1000 + (counter / kTypes.size()));
   record.set_parent(2 + runtime.GetRandom(256));
   record.set_name(fmt::format("sample-{}.bam", record.inode()));
@@ -61,7 +62,7 @@ class SyntheticFeedShard : public ShardServices {
         const uint64_t end =
             std::min(request.through_record(), counter + kMaxRecordsPerTransaction);
         while (counter < end)
-          RETURN_IF_ERROR(transaction.AddFeedRecord(MakeRecord(shard_.runtime, ++counter)));
+          RETURN_IF_ERROR(transaction.AddFeedRecord(MakeRecord(shard_, ++counter)));
         transaction.Put(kCounter, "", EncodeKey(counter));
         return {};
       }));

@@ -87,10 +87,10 @@ Task<> CheckingConsumer::FollowShard(ShardId shard_id) {
       delivered_record_number = UINT64_MAX;  // Nothing more is to be expected.
       co_return;
     }
-    const int64_t now_ns = loop_.runtime().GetWallTimeNs();
+    const TimePoint now = loop_.runtime().GetTime();
     for (const pb::FeedRecord* record : batch->records) {
       result_.failures.Check(checker_.CheckChange(MakeObservedChange(shard_id, *record)));
-      result_.lag.Record(Duration(now_ns - record->time_ns()));
+      result_.lag.Record(batch->GetLag(*record, now));
       delivered_record_number = record->record();
     }
     result_.record_count += batch->records.size();

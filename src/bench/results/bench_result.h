@@ -59,7 +59,7 @@ struct ConsumerResult {
   uint64_t record_count = 0;
   uint64_t verified_task_count = 0;
   Failures failures;
-  Histogram lag;  // From a record's time to its delivery.
+  Histogram lag;  // See FeedBatch::GetLag.
 };
 
 struct BenchResult {

@@ -147,6 +147,7 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
   leases_.RenewLease(request.consumer_name(), context.instance_id, runtime.GetTime());
   const Duration max_wait = std::min<Duration>(request.max_wait_ms() * 1ms, kMaxFeedWait);
   pb::ReadFeedResponse response;
+  response.set_arrival_time_ns(shard_.clock.GenerateTimestamp());
   const auto select_records = [&](Transaction& transaction) {
     return SelectRecords(transaction, request, response, context.response_payload);
   };
@@ -179,7 +180,7 @@ Status FeedService::SelectRecords(Transaction& transaction, const pb::ReadFeedRe
     return MakeError(ErrorCode::kOutOfRange, "record={} is beyond next_record={} of shard={}",
                      start_record, buffer.last_record() + 1, shard_.shard_id);
   }
-  response.Clear();
+  response.clear_blocks();
   payload.clear();
   response.set_start_record(start_record);
   response.set_last_record(buffer.last_record());

@@ -213,7 +213,9 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
     return {};
   }
   InodeTable::Store(transaction, inode);
-  return transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::WRITE, inode.attributes()));
+  pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::WRITE, inode.attributes());
+  record.set_time_ns(shard_.clock.GenerateTimestamp());  // The ctime is from the write call.
+  return transaction.AddFeedRecord(std::move(record));
 }
 
 Status StreamTable::CloseStream(Transaction& transaction, const pb::StoredStream& stream,

@@ -190,6 +190,17 @@ TEST_F(FeedServiceTest, LongPollEndsAtCommit) {
   EXPECT_LT(simulator.elapsed() - start_time, 320ms);
 }
 
+TEST_F(FeedServiceTest, LagExcludesClockSkew) {
+  ASSERT_OK(Register("indexer"));
+  cluster.GetActiveServer(kShard).SetWallClockSkew(1h);
+  ASSERT_OK(Produce(1));
+  simulator.RunFor(500ms);
+  const FeedBatch batch = ReadBatch("indexer", 1).value();
+  const Duration lag = batch.GetLag(*batch.records.at(0), simulator.driver().GetTime());
+  EXPECT_GT(lag, 500ms);
+  EXPECT_LT(lag, 550ms);
+}
+
 TEST_F(FeedServiceTest, ArchivesNothingWithoutConsumers) {
   ASSERT_OK(Produce(10000));
   EXPECT_EQ(GetFeedPoolBytes(), 0U);
