@@ -13,7 +13,7 @@ enum class AuditEventType : uint8_t {
   kAppendApplied,  // Storage node at `epoch`: it synced `instance_id`'s append to `object_id`.
   kGrantIssued,    // Shard at `epoch`: a grant on inode `object_id` with `barrier_epoch`.
   kGrantUsed,      // Client at `epoch`: work under a grant on `object_id` with `barrier_epoch`.
-  kStateUsed,      // The same for a reply about `object_id` that granted no caching.
+  kStateUsed,      // The same for a reply about `object_id` if none has carried a grant.
   kGrantReleased,  // Shard: a release of inode `object_id` whose last_seen_epoch is `epoch`.
 };
 

@@ -53,6 +53,7 @@ struct CachedInode : boost::intrusive::list_base_hook<> {
   TimePoint attributes_time;  // They were current at or after this time.
   std::string symlink_target;
   Epoch barrier_epoch{};       // The highest of any state or grant received.
+  bool was_granted = false;    // A state came with any grant, even one that was declined.
   HeldGrant attributes_grant;  // CAPABILITY_READ, or CAPABILITY_PERMISSIONS for a directory.
   // This client's mutations in flight that change the inode itself. They suspend its grants.
   uint32_t pending_change_count = 0;

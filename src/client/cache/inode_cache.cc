@@ -59,6 +59,7 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
     inode->layout.AddCommittedExtents(state);
   }
   inode->barrier_epoch = std::max(inode->barrier_epoch, Epoch{state.barrier_epoch()});
+  inode->was_granted |= !state.grants().empty();
   for (const pb::Grant& grant : state.grants()) {
     inode->barrier_epoch = std::max(inode->barrier_epoch, Epoch{grant.barrier_epoch()});
     const GrantKey key = MakeKey(grant.capability(), *inode);

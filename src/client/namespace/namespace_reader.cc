@@ -196,7 +196,7 @@ Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,
 Task<pb::Attributes> NamespaceReader::WaitUntilUsable(CachedInode& inode) {
   co_await context_.gate.Pass(
       inode.id, inode.barrier_epoch,
-      inode.attributes_grant ? AuditEventType::kGrantUsed : AuditEventType::kStateUsed);
+      inode.was_granted ? AuditEventType::kGrantUsed : AuditEventType::kStateUsed);
   while (!inode.IsSettled()) co_await inode.changed.Wait();
   co_return inode.GetVisibleAttributes();
 }

@@ -62,5 +62,28 @@ TEST_F(EpochGateTest, HoldsOnlyTheFileWhoseBarrierIsAheadOfTheMap) {
   EXPECT_EQ(early_use_count, 0);
 }
 
+TEST_F(EpochGateTest, TracesStateUseOnlyIfNoReplyCarriedAGrant) {
+  std::vector<AuditEventType> uses;
+  simulator_.AddAuditObserver([&](const SimulatedProcess&, const AuditEvent& event) {
+    if (event.type == AuditEventType::kGrantUsed || event.type == AuditEventType::kStateUsed)
+      uses.push_back(event.type);
+  });
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const OpenedFile file,
+                            co_await first_.Create({}, kRootInodeId, "file", 0644, O_WRONLY));
+    const InodeId inode{file.attributes.inode()};
+    CO_ASSERT_OK(co_await first_.Write(file.handle, 0, Bytes::Copy("exclusive")));
+    CO_ASSERT_OK(co_await second_.GetAttributes(inode));
+    CO_ASSERT_OK(co_await first_.Write(file.handle, 0, Bytes::Copy("shared")));
+
+    uses.clear();
+    CO_ASSERT_OK(co_await second_.GetAttributes(inode));
+    EXPECT_EQ(uses, std::vector{AuditEventType::kStateUsed});
+    uses.clear();
+    CO_ASSERT_OK(co_await second_.Open({}, inode, O_RDONLY));  // Grants only CAPABILITY_OPEN.
+    EXPECT_EQ(uses, std::vector{AuditEventType::kGrantUsed});
+  });
+}
+
 }  // namespace
 }  // namespace epochfs
