@@ -1,5 +1,6 @@
 """Checks delivered feed records against the recorded operations."""
 
+import stat
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
@@ -8,7 +9,7 @@ from checker.linearizability import is_indeterminate
 
 # A record's type, its name or xattr_name, and its new_name or xattr_value.
 Change = tuple[str, str, str | None]
-CHANGE_TYPES = {"create", "mkdir", "symlink", "link", "unlink", "rename", "xattr"}
+CHANGE_TYPES = {"create", "mkdir", "symlink", "link", "unlink", "rmdir", "rename", "xattr"}
 
 
 def check_feed_sequence(
@@ -42,13 +43,21 @@ def list_changes(operation: Operation) -> list[Change]:
             ]
         case "directory", "unlink":
             return [("rename", name, temporary_name)]
+        case "empty_directory" | "nested_directory", "create":
+            return [("mkdir", name, None)]
+        case "empty_directory" | "nested_directory", "unlink":
+            return [("rmdir", name, None)]
+        case _, "create":
+            return [("create", name, None)]
+        case _, "hard_link":
+            return [("link", name, None)]
         case _, "link":
             return [("create", temporary_name, None), ("link", name, None)]
         case _, "replace":
             return [("create", temporary_name, None), ("rename", temporary_name, name)]
         case _, "unlink":
             return [("unlink", name, None)]
-        case _, "rename":
+        case _, "rename" | "rename_exclusive":
             return [("rename", get_file_name(operation.key, operation.source_index), name)]
     return []
 
@@ -71,7 +80,7 @@ def check_feed_changes(
     min_commit_ns: dict[int, int] = defaultdict(int)  # A lower bound for each shard's last record.
     for record in records:
         name = record.get("name", record.get("xattr_name", ""))
-        # The directories and the files for xattrs and locks have "." after the prefix.
+        # Names that are not those of a key have "." after the prefix. check_feed_replay has them.
         if record.get("type") not in CHANGE_TYPES or f"{prefix}-" not in name:
             continue
         change = record["type"], name, record.get("new_name", record.get("xattr_value"))
@@ -105,3 +114,47 @@ def check_feed_sizes(
             size = newest_attributes.get(operation.inode, {}).get("size")
             if size != operation.size:
                 yield f"the last feed record has size={size}: {operation}"
+
+
+def replay_entries(
+    records: Iterable[JsonObject], entries: dict[tuple[int, str], int]
+) -> Iterator[str]:
+    """Apply `records` to `entries`, which maps a parent and a name to an inode."""
+    for record in records:
+        # A shard reports the attributes of exactly those parents whose entries it has changed.
+        local_parents = {attributes["inode"] for attributes in record.get("other_inodes", ())}
+        if record.get("parent") in local_parents:
+            key = record["parent"], record["name"]
+            if record["type"] in ("unlink", "rmdir", "rename", "entry_remove"):
+                if entries.pop(key, None) != record["inode"]:
+                    yield f"the record removes an entry that the feed has not added: {record}"
+            else:
+                if key in entries and record["type"] != "entry_add":
+                    yield f"the record adds an entry that the feed has not removed: {record}"
+                entries[key] = record["inode"]
+        if record.get("new_parent") in local_parents:
+            entries[record["new_parent"], record["new_name"]] = record["inode"]
+
+
+def check_feed_replay(
+    records: Sequence[JsonObject], scan_rows: Sequence[JsonObject], prefix: str
+) -> Iterator[str]:
+    """Require that the replay gives the entries and file attributes of the final scan."""
+    entries: dict[tuple[int, str], int] = {}
+    yield from replay_entries((row for row in records if prefix in row.get("name", "")), entries)
+    scanned_entries = {(row["parent"], row["name"]): row["inode"] for row in scan_rows}
+    for key, inode in sorted(entries.items() ^ scanned_entries.items()):
+        source = "feed" if entries.get(key) == inode else "scan"
+        yield f"only the {source} has (parent, name)={key} with inode={inode}"
+
+    newest_attributes: dict[int, JsonObject] = {}
+    for record in records:
+        for attributes in (record.get("attributes"), *record.get("other_inodes", ())):
+            if attributes:
+                newest_attributes[attributes["inode"]] = attributes
+    for row in scan_rows:
+        attributes = newest_attributes.get(row["inode"], {})
+        # The recorder may drop a directory's records that have no name, such as its first.
+        is_directory = stat.S_ISDIR(row["attributes"].get("mode", 0))
+        if not is_directory and not row["attributes"].items() <= attributes.items():
+            yield f"the feed ends with attributes={attributes}, but the scan has {row}"

@@ -9,15 +9,22 @@ from pathlib import Path
 from subprocess import PIPE, Popen
 
 from checker import feed_filter
-from checker.history import append_json_line
+from checker.history import JsonObject, append_json_line, read_json_lines
 from harness import run_epochfs, wait_until
 from harness.program import Argument, make_command
 
 RESTART_DELAY_S = 0.2
 
 
+def get_last_record(row: JsonObject) -> int:
+    return int(row["record"] + row.get("count", 1) - 1)
+
+
 class FeedWorkload:
-    """Registers the consumer `name`. Each shard has a `feed read --follow` and a feed_filter."""
+    """Registers the consumer `name`, or resumes it after the rows in `output_path`.
+
+    Each shard has a `feed read --follow` and a feed_filter.
+    """
 
     def __init__(self, config_path: Path, name: str, output_path: Path) -> None:
         self.acknowledgement_interval_s = 2.0
@@ -28,8 +35,15 @@ class FeedWorkload:
         self._stop_event = threading.Event()
         self._processes: dict[int, Popen[bytes]] = {}
         run_epochfs("feed", "register", name, *self._config_option)
-        self._initial_cursors = self._get_positions("acknowledged_record")
-        self._cursors = dict(self._initial_cursors)
+        cursors_path = output_path.with_suffix(".cursors")
+        if not cursors_path.exists():
+            positions = self._get_positions("acknowledged_record")
+            cursors_path.write_text(json.dumps(list(positions.items())))
+            output_path.touch()
+        self._initial_cursors: dict[int, int] = dict(json.loads(cursors_path.read_text()))
+        self._cursors = self._initial_cursors | {
+            row["shard"]: get_last_record(row) for row in read_json_lines(output_path)
+        }
         self._threads = [
             threading.Thread(target=self._follow_shard, args=(shard,), daemon=True)
             for shard in self._cursors
@@ -92,7 +106,7 @@ class FeedWorkload:
         acknowledgement_time = time.monotonic()
         for row in map(json.loads, lines):
             append_json_line(self._output_path, row)
-            record = self._cursors[shard] = row["record"] + row.get("count", 1) - 1
+            record = self._cursors[shard] = get_last_record(row)
             if time.monotonic() > acknowledgement_time + self.acknowledgement_interval_s:
                 # Acknowledgements are cumulative, so the next one repeats a failed one.
                 options = ["--shard", str(shard), "--through", str(record)]

@@ -1,168 +1,213 @@
-"""Concurrent clients that contend for a few objects and record every call."""
+"""Concurrent clients that use the keys of the sequential model."""
 
-import errno
-import fcntl
 import itertools
-import os
 import random
-import threading
-import time
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import asdict, dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from checker.history import Operation, append_json_line
-from checker.linearizability import NAME_COUNT
+from checker.history import Operation
+from checker.linearizability import INITIAL_MODE, NAME_COUNT, is_indeterminate
+from checker.operation_log import OperationLog
 from checker.system_calls import SystemCaller
 
 OPERATIONS_PER_KEY = 60
-OPERATIONS_PER_LOCK = 10
 MAX_OPERATION_INTERVAL_S = 0.01
+MAX_POLL_INTERVAL_S = 0.04
+# Most cached keys then stay unchanged for longer than a shard treats them as contended.
+MAX_CACHED_CHANGE_INTERVAL_S = 1.5
 MAX_BLOCK_INDEX = 5
-LOCK_FUNCTIONS: dict[str, Callable[[int, int], None]] = {"flock": fcntl.flock, "fcntl": fcntl.lockf}
-# The model's names for "does not exist" and "exists".
-EQUIVALENT_ERRORS = {errno.ENODATA: errno.ENOENT, errno.ENOTEMPTY: errno.EEXIST}
+QUERY_KINDS = {"read", "stat", "open", "list"}
 
 
 @dataclass(frozen=True)
 class KeyType:
     object_type: str
     kinds: Sequence[str]
-    # Opening and then using a file is not atomic, so a key's files change either names or data.
+    # Opening and then using a file is not atomic, so a key's files change either names or data,
+    # unless the model has the descriptor, as it does for an "inode" key.
     changes_names: bool
+    directory_group: str = "busy"
 
 
 DATA_KEY = KeyType(
     "file", "link append append append overwrite truncate punch read read read stat".split(), False
 )
-LOG_KEY = KeyType("file", ["append"] * 16 + ["overwrite", "truncate", "punch", "read"], False)
+LOG_KEY = KeyType("file", ["append"] * 16 + "overwrite truncate punch read stat".split(), False)
+NAME_KEY = KeyType("file", "link replace rename rename unlink read read".split(), True)
+XATTR_KEY = KeyType("xattr", "link replace unlink read read list".split(), True)
+DIRECTORY_KEY = KeyType("directory", "link rename rename unlink read read".split(), True)
+EXCLUSIVE_KEY = KeyType("file", "create link rename_exclusive unlink read stat".split(), True)
+INODE_KINDS = "hard_link unlink unlink unlink append append overwrite truncate chmod read stat"
+INODE_KEY = KeyType("inode", INODE_KINDS.split(), True)
+EMPTY_DIRECTORY_KEY = KeyType(
+    "empty_directory", "create create rename rename_exclusive unlink read".split(), True
+)
+NESTED_KEY = KeyType("nested_directory", "create create unlink unlink open".split(), True)
 SHARED_KEY_TYPES = (
     DATA_KEY,
-    KeyType("file", "link replace rename rename unlink read read".split(), True),
-    KeyType("xattr", "link replace unlink read read".split(), True),
+    NAME_KEY,
+    XATTR_KEY,
     DATA_KEY,
-    KeyType("directory", "link rename rename unlink read read".split(), True),
+    DIRECTORY_KEY,
+    INODE_KEY,
+    EXCLUSIVE_KEY,
+    EMPTY_DIRECTORY_KEY,
+    NESTED_KEY,
 )
+# Each has directories of its own, which are small and rarely change, so that clients cache them.
+CACHED_KEY_TYPES = [
+    replace(key_type, kinds=[*key_type.kinds, *kinds.split()], directory_group=f"quiet{index}")
+    for index, (key_type, kinds) in enumerate(
+        [
+            (DATA_KEY, "stat"),
+            (DATA_KEY, "list"),
+            (NAME_KEY, "list stat"),
+            (EXCLUSIVE_KEY, "list"),
+            (XATTR_KEY, ""),
+            (DIRECTORY_KEY, "list"),
+            (INODE_KEY, "hard_link hard_link list open stat"),
+            (NESTED_KEY, "list"),
+        ]
+    )
+]
+
+
+def removes_first_link(operation: Operation) -> bool:
+    return (operation.object_type, operation.kind, operation.name_index) == ("inode", "unlink", 0)
 
 
 class FileWorkload:
-    """Each use_* method runs in a thread for each client, until `stop_event` is set or the
-    client's mount is killed. Earlier keys stay unchanged until `read_all_keys`."""
+    """Each method that takes `client` runs in a thread for each client. A key that is no longer
+    used stays unchanged until the final reads."""
 
-    def __init__(
-        self,
-        mount_paths: Sequence[Path],
-        prefix: str,
-        output_path: Path,
-        stop_event: threading.Event,
-    ) -> None:
+    def __init__(self, mount_paths: Sequence[Path], prefix: str, log: OperationLog) -> None:
         # Calls on shared keys, by client. A killed mount has no entry.
         self.completed_counts = dict.fromkeys(range(len(mount_paths)), 0)
         self._mount_paths = mount_paths
         self._prefix = prefix
-        self._output_path = output_path
-        self._stop_event = stop_event
-        self._tokens = itertools.count()
+        self._log = log
         self._shared_sequence = itertools.count()
-        self._key_types: dict[str, KeyType] = {}
-        self._killed_clients: set[int] = set()
 
-    def create_directories(self) -> None:
+    def create_keys(self) -> None:
         caller = SystemCaller(self._mount_paths[0], self._prefix)
-        for name_index in range(NAME_COUNT):
-            caller.get_directory(name_index).mkdir()
-        for name in LOCK_FUNCTIONS:
-            (caller.get_directory(0) / name).write_bytes(b"lock")
+        for key_type in (DATA_KEY, *CACHED_KEY_TYPES):
+            for name_index in range(NAME_COUNT):
+                caller.get_directory(key_type.directory_group, name_index).mkdir()
+        for key_type in CACHED_KEY_TYPES:
+            if key_type.object_type in ("file", "inode"):
+                operation = self._make_operation(0, key_type.directory_group, key_type, "replace")
+                self._record_operation(operation, caller)
+        caller.close_files()
 
     def use_shared_keys(self, client: int) -> None:
         """All clients use the same key, for OPERATIONS_PER_KEY calls in total."""
-        for count, generator, caller in self._repeat_until_stopped(client):
-            key_index = next(self._shared_sequence) // OPERATIONS_PER_KEY
+        for count, generator, caller in self._repeat_calls(client, MAX_OPERATION_INTERVAL_S):
+            key_index, index = divmod(next(self._shared_sequence), OPERATIONS_PER_KEY)
             key_type = SHARED_KEY_TYPES[key_index % len(SHARED_KEY_TYPES)]
             operation = self._draw_operation(client, f"shared{key_index}", key_type, generator)
-            self._record_operation(operation, caller.execute_operation)
-            if operation.error or key_type.changes_names or generator.random() < 0.3:
+            if key_type is INODE_KEY and index == 0:
+                operation.kind, operation.name_index = "replace", 0
+            elif removes_first_link(operation) and index < OPERATIONS_PER_KEY // 3:
+                operation.kind = "stat"  # Every client should open the file before it is unlinked.
+            self._record_operation(operation, caller)
+            if key_type is INODE_KEY:
+                if generator.random() < 0.03:
+                    caller.close_files()
+            elif operation.error or key_type.changes_names or generator.random() < 0.3:
                 caller.close_files()
             self.completed_counts[client] = count + 1
         del self.completed_counts[client]
 
     def use_own_log(self, client: int) -> None:
         """Write to an open, uncontended file, so that only its stream holds the latest writes."""
-        for count, generator, caller in self._repeat_until_stopped(client):
+        for count, generator, caller in self._repeat_calls(client, MAX_OPERATION_INTERVAL_S):
             key_index, index = divmod(count, OPERATIONS_PER_KEY)
             operation = self._draw_operation(client, f"log{client}-{key_index}", LOG_KEY, generator)
             if index == 0:
                 operation.kind = "replace"
-            self._record_operation(operation, caller.execute_operation)
+            self._record_operation(operation, caller)
             if operation.error or index == 0:
                 caller.close_files()
 
-    def use_locks(self, client: int) -> None:
-        for _, generator, caller in self._repeat_until_stopped(client):
-            operation = self._make_operation(client, generator.choice([*LOCK_FUNCTIONS]), "lock")
-            self._record_operation(operation, lambda operation: self._hold_lock(operation, caller))
+    def poll_cached_keys(self, client: int) -> None:
+        """Only query, so that this thread continues for as long as the client's cache answers."""
+        for _, generator, caller in self._repeat_calls(client, MAX_POLL_INTERVAL_S):
+            key_type = generator.choice(CACHED_KEY_TYPES)
+            operation = self._draw_cached_operation(client, key_type, generator, is_query=True)
+            self._record_operation(operation, caller)
+            if key_type.changes_names and key_type.object_type == "file":
+                caller.close_files(operation.key)
+
+    def change_cached_keys(self, client: int) -> None:
+        """Query a key on every client immediately before and after changing it on `client`."""
+        for _, generator, caller in self._repeat_calls(client, MAX_CACHED_CHANGE_INTERVAL_S):
+            key_type = generator.choice(CACHED_KEY_TYPES)
+            change = self._draw_cached_operation(client, key_type, generator, is_query=False)
+            if removes_first_link(change):
+                continue  # The file keeps one name.
+            self._query_on_every_client(change, key_type, generator)
+            self._record_operation(change, caller)
+            if generator.random() < 0.5 or key_type.changes_names:
+                caller.close_files()
+            self._query_on_every_client(change, key_type, generator)
             caller.close_files()
 
-    def read_all_keys(self, mount_path: Path) -> None:
-        """Record the final state through `mount_path`, which should have an empty cache."""
-        caller = SystemCaller(mount_path, self._prefix)
-        for key, key_type in self._key_types.items():
-            name_indexes = range(NAME_COUNT if key_type.changes_names else 1)
-            kinds = ["read", "stat"] if key_type.object_type == "file" else ["read"]
-            for name_index, kind in itertools.product(name_indexes, kinds):
-                operation = self._make_operation(len(self._mount_paths), key, kind)
-                operation.name_index, operation.object_type = name_index, key_type.object_type
-                self._record_operation(operation, caller.execute_operation)
+    def _query_on_every_client(
+        self, change: Operation, key_type: KeyType, generator: random.Random
+    ) -> None:
+        for client, mount_path in enumerate(self._mount_paths):
+            if client not in self._log.killed_clients:
+                caller = SystemCaller(mount_path, self._prefix)
+                query = self._draw_cached_operation(client, key_type, generator, is_query=True)
+                query.name_index = generator.choice([change.name_index, query.name_index])
+                self._record_operation(query, caller)
                 caller.close_files()
 
-    def _repeat_until_stopped(
-        self, client: int
+    def _repeat_calls(
+        self, client: int, max_interval_s: float
     ) -> Iterator[tuple[int, random.Random, SystemCaller]]:
         generator = random.Random(client)
         caller = SystemCaller(self._mount_paths[client], self._prefix)
-        for count in itertools.count():
-            delay_s = generator.uniform(0, MAX_OPERATION_INTERVAL_S)
-            if self._stop_event.wait(delay_s) or client in self._killed_clients:
-                break
+        for count in self._log.repeat_until_stopped(client, generator, max_interval_s):
             yield count, generator, caller
         caller.close_files()
 
-    def _hold_lock(self, operation: Operation, caller: SystemCaller) -> None:
-        """Hold it for a count of other calls, and thus throughout a failover that delays them."""
-        descriptor = caller.open_file(caller.get_directory(0) / operation.key, os.O_RDWR)
-        LOCK_FUNCTIONS[operation.key](descriptor, fcntl.LOCK_EX)
-        acquired_ns = time.monotonic_ns()
-        target_count = self.completed_counts.get(operation.client, 0) + OPERATIONS_PER_LOCK
-        while self.completed_counts.get(operation.client, target_count) < target_count:
-            time.sleep(MAX_OPERATION_INTERVAL_S)
-        last_held_ns = time.monotonic_ns()
-        os.pread(descriptor, 1, 0)  # Fails if an eviction has ended the lock.
-        operation.held_interval_ns = [acquired_ns, last_held_ns]
-        LOCK_FUNCTIONS[operation.key](descriptor, fcntl.LOCK_UN)
-
-    def _make_operation(self, client: int, key: str, kind: str) -> Operation:
-        return Operation(str(next(self._tokens)), client, key, kind, time.monotonic_ns())
+    def _make_operation(
+        self, client: int, key_suffix: str, key_type: KeyType, kind: str
+    ) -> Operation:
+        operation = self._log.make_operation(client, f"{self._prefix}-{key_suffix}", kind)
+        operation.object_type = key_type.object_type
+        operation.directory_group = key_type.directory_group
+        return operation
 
     def _draw_operation(
         self, client: int, key_suffix: str, key_type: KeyType, generator: random.Random
     ) -> Operation:
-        key = f"{self._prefix}-{key_suffix}"
-        self._key_types[key] = key_type
-        operation = self._make_operation(client, key, generator.choice(key_type.kinds))
-        operation.object_type = key_type.object_type
+        kind = generator.choice(key_type.kinds)
+        operation = self._make_operation(client, key_suffix, key_type, kind)
         operation.block_index = generator.randint(0, MAX_BLOCK_INDEX)
         if key_type.changes_names:
             operation.name_index, operation.source_index = generator.sample(range(NAME_COUNT), 2)
+        if kind == "chmod":
+            operation.mode = INITIAL_MODE | generator.randrange(0o100)
         return operation
 
-    def _record_operation(self, operation: Operation, execute: Callable[[Operation], None]) -> None:
-        append_json_line(self._output_path, asdict(operation))
-        operation.start_ns = time.monotonic_ns()
-        try:
-            execute(operation)
-        except OSError as error:
-            operation.error = errno.errorcode[EQUIVALENT_ERRORS.get(error.errno, error.errno)]
-        operation.end_ns = time.monotonic_ns()
-        append_json_line(self._output_path, asdict(operation))
-        if operation.error == "ENOTCONN":
-            self._killed_clients.add(operation.client)
+    def _draw_cached_operation(
+        self, client: int, key_type: KeyType, generator: random.Random, is_query: bool
+    ) -> Operation:
+        kinds = [kind for kind in key_type.kinds if (kind in QUERY_KINDS) == is_query]
+        key_suffix = key_type.directory_group
+        return self._draw_operation(client, key_suffix, replace(key_type, kinds=kinds), generator)
+
+    def _record_operation(self, operation: Operation, caller: SystemCaller) -> None:
+        """First open the file of an "inode" key if necessary. Skip `operation` if that fails."""
+        for name_index in range(NAME_COUNT):
+            if caller.needs_descriptor(operation):
+                token = self._log.make_operation(operation.client, operation.key, "open").token
+                opening = replace(operation, token=token, kind="open", name_index=name_index)
+                self._log.record_operation(opening, caller.execute_operation)
+        if not caller.needs_descriptor(operation):
+            self._log.record_operation(operation, caller.execute_operation)
+            if is_indeterminate(operation):
+                caller.close_files()

@@ -2,7 +2,8 @@
 
 import hashlib
 import json
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -11,6 +12,8 @@ OPERATIONS_FILE = "operations.jsonl"  # One line at each invocation and one at e
 # Records in the order of delivery. A row with "count" stands for that many consecutive records of
 # other clients.
 FEED_FILE = "feed.jsonl"
+START_FILE = "start.json"  # The name prefix and the client count.
+SCAN_FILE = "scan.jsonl"  # Every entry of the recording, as the verification mount saw it.
 SUMMARY_FILE = "summary.json"  # Written last: the name prefix and each shard's record range.
 BLOCK_SIZE = 9000  # Spans pages, so that a partial write is detectable.
 TOKEN_SIZE = 16
@@ -27,17 +30,24 @@ class Operation:
     token: str  # Identifies the operation and the block that it writes.
     client: int
     key: str
-    kind: str  # "lock", or see linearizability.apply_operation.
+    kind: str  # "lock", or see linearizability.apply_operation and listing_workload.
     start_ns: int
     end_ns: int | None = None  # None if the call never returned.
     name_index: int = 0
     source_index: int = 0  # For "rename".
-    tokens: list[str] | None = None  # For "read": the blocks of the file.
+    tokens: list[str] | None = None  # The blocks that "read" returned. See also listing_workload.
     error: str | None = None  # An errno name.
-    object_type: str = "file"  # What each name of `key` is: "file", "directory" or "xattr".
+    object_type: str = "file"  # "entry" in listing_workload; otherwise see system_calls.
+    directory_group: str = "busy"  # Selects the directories of the key's names.
     block_index: int = 0  # The offset of "overwrite" and "punch", and the length of "truncate".
-    size: int | None = None  # For "stat".
-    inode: int | None = None  # For "stat".
+    size: int | None = None  # This and the next five fields are results of "stat".
+    inode: int | None = None
+    mtime_ns: int | None = None
+    ctime_ns: int | None = None
+    link_count: int | None = None
+    mode: int | None = None  # The permission bits. Also the argument of "chmod".
+    is_shared: bool = False  # For "lock".
+    byte_range: list[int] | None = None  # For "lock": start and end, or None for the whole file.
     held_interval_ns: list[int] | None = None  # For "lock": when the client certainly held it.
 
 
@@ -56,6 +66,13 @@ def parse_blocks(content: bytes, block_size: int = BLOCK_SIZE) -> list[str]:
             token = HOLE_TOKEN if block == bytes(block_size) else CORRUPT_TOKEN
         tokens.append(token)
     return tokens
+
+
+def group_by_key(operations: Iterable[Operation]) -> dict[str, list[Operation]]:
+    operations_by_key = defaultdict(list)
+    for operation in operations:
+        operations_by_key[operation.key].append(operation)
+    return operations_by_key
 
 
 def get_file_name(key: str, name_index: int) -> str:

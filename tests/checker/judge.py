@@ -1,16 +1,31 @@
 """Checks a recording. Each check_* function yields one message for each violation."""
 
 import json
-from collections import Counter, defaultdict
+import sys
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
 from pathlib import Path
 
 from checker.audit_checks import AuditChecker
-from checker.feed_checks import check_feed_changes, check_feed_sequence, check_feed_sizes
-from checker.history import FEED_FILE, SUMMARY_FILE, Operation, read_json_lines, read_operations
+from checker.feed_checks import (
+    check_feed_changes,
+    check_feed_replay,
+    check_feed_sequence,
+    check_feed_sizes,
+)
+from checker.history import (
+    FEED_FILE,
+    SCAN_FILE,
+    SUMMARY_FILE,
+    Operation,
+    group_by_key,
+    read_json_lines,
+    read_operations,
+)
 from checker.linearizability import is_indeterminate, is_linearizable
+from checker.listing_checks import check_listings
+from checker.time_checks import check_times
 
 # From an evicted mount, and from one whose process was killed.
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
@@ -39,29 +54,41 @@ def check_completion(
 
 def check_linearizability(operations: Iterable[Operation]) -> Iterator[str]:
     """Detect stale reads and, through the final reads, lost, partial and repeated writes."""
-    operations_by_key = defaultdict(list)
-    for operation in operations:
-        operations_by_key[operation.key].append(operation)
-    for key, history in operations_by_key.items():
+    for key, history in group_by_key(operations).items():
         if not is_linearizable(history):
             yield f"the history of key={key} is not linearizable"
 
 
+def are_locks_conflicting(first: Operation, second: Operation) -> bool:
+    starts, ends = zip(*(lock.byte_range or (0, sys.maxsize) for lock in (first, second)))
+    is_overlapping = first.key == second.key and max(starts) < min(ends)
+    return is_overlapping and not (first.is_shared and second.is_shared)
+
+
 def check_lock_exclusion(operations: Iterable[Operation]) -> Iterator[str]:
-    holders = sorted((call.key, call.held_interval_ns or [], call.token) for call in operations)
-    for (key, first, first_token), (next_key, second, second_token) in pairwise(holders):
-        if key == next_key and first and second[0] < first[1]:
-            yield f"tokens {first_token} and {second_token} held the lock key={key} at once"
+    locks = [(call.held_interval_ns, call) for call in operations if call.held_interval_ns]
+    holders: list[tuple[int, Operation]] = []  # Each with the last time at which it was held.
+    for (acquired_ns, last_held_ns), lock in sorted(locks, key=lambda pair: pair[0]):
+        holders = [holder for holder in holders if acquired_ns < holder[0]]
+        for _, other in holders:
+            if are_locks_conflicting(other, lock):
+                yield f"tokens {other.token} and {lock.token} held the lock key={lock.key} at once"
+        holders.append((last_held_ns, lock))
 
 
 def judge_history(
     history_directory: Path, audit_paths: Sequence[Path], evicted_clients: Collection[int] = ()
 ) -> Report:
     operations = read_operations(history_directory)
-    file_calls = [operation for operation in operations if operation.kind != "lock"]
+    entry_calls = [call for call in operations if call.object_type == "entry"]
+    file_calls = [
+        call for call in operations if call.object_type != "entry" and call.kind != "lock"
+    ]
     violations = [
         *check_completion(operations, evicted_clients),
         *check_linearizability(file_calls),
+        *check_times(file_calls),
+        *check_listings(entry_calls),
         *check_lock_exclusion(operation for operation in operations if operation.kind == "lock"),
     ]
 
@@ -72,13 +99,19 @@ def judge_history(
         violations += check_feed_sequence(records, summary["record_ranges"])
         violations += check_feed_changes(file_calls, records, summary["prefix"])
         violations += check_feed_sizes(file_calls, records)
+        scan_rows = list(read_json_lines(history_directory / SCAN_FILE))
+        violations += check_feed_replay(records, scan_rows, summary["prefix"])
     else:
         violations.append(f"the recording did not finish: {summary_path} is missing")
 
     audit_checker = AuditChecker.from_files(audit_paths)
     violations += audit_checker.check_traces()
 
-    latencies_ns = [call.end_ns - call.start_ns for call in file_calls if call.end_ns is not None]
+    latencies_ns = [
+        call.end_ns - call.start_ns
+        for call in operations
+        if call.end_ns is not None and call.kind not in ("lock", "populate")
+    ]
     return Report(
         violations=violations,
         operation_count=len(operations),

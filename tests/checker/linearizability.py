@@ -1,17 +1,21 @@
 """A sequential model of a few file names, and a search for a linearization of their history."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from checker.history import BLOCK_SIZE, HOLE_TOKEN, Operation
 
 NAME_COUNT = 3
 DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
-KINDS_THAT_NEED_NO_SPACE = {"read", "stat", "truncate", "punch", "unlink"}
+KINDS_THAT_NEED_NO_SPACE = {"read", "stat", "open", "list", "truncate", "punch", "unlink", "chmod"}
+INITIAL_MODE = 0o600
 
-# For each name, the tokens of its file's blocks, or None if the name does not exist.
+# For each name, the tokens of its file's blocks, or None if the name does not exist. The names of
+# an "inode" key are links to one file, whose blocks and mode are in two further elements.
 State = tuple[tuple[str, ...] | None, ...]
-INITIAL_STATE: State = (None,) * NAME_COUNT
+INODE_INDEX, MODE_INDEX = NAME_COUNT, NAME_COUNT + 1
+INITIAL_STATE: State = (*(None,) * NAME_COUNT, None, (str(INITIAL_MODE),))
+DESCRIPTOR_KINDS = {"read", "stat", "append", "overwrite", "truncate", "punch", "chmod"}
 
 
 def is_indeterminate(operation: Operation) -> bool:
@@ -19,31 +23,59 @@ def is_indeterminate(operation: Operation) -> bool:
     return operation.end_ns is None or operation.error not in {None, *DEFINITE_ERRORS}
 
 
+def get_max_effect_ns(operation: Operation) -> float:
+    return math.inf if is_indeterminate(operation) else operation.end_ns or math.inf
+
+
 def resize_blocks(blocks: tuple[str, ...], block_count: int) -> tuple[str, ...]:
     return blocks[:block_count] + (HOLE_TOKEN,) * (block_count - len(blocks))
+
+
+def get_content_index(operation: Operation) -> int:
+    uses_descriptor = operation.object_type == "inode" and operation.kind in DESCRIPTOR_KINDS
+    return INODE_INDEX if uses_descriptor else operation.name_index
+
+
+def count_links(state: State) -> int:
+    return sum(content is not None for content in state[:NAME_COUNT])
 
 
 def apply_operation(state: State, operation: Operation) -> tuple[State, str | None]:
     """Return the next state and the errno name that a sequential file system gives."""
     files = list(state)
-    index = operation.name_index
+    index = get_content_index(operation)
     content = files[index]
     blocks = content or ()
+    is_nested = operation.object_type == "nested_directory"
     match operation.kind:
-        case "link" if content is not None:
+        case "link" | "create" | "hard_link" if content is not None:
             return state, "EEXIST"
+        case "create" if is_nested and index > 0 and files[index - 1] is None:
+            return state, "ENOENT"
+        case "hard_link" if count_links(state) == 0:
+            return state, "ENOENT"
+        case "create" | "hard_link":
+            files[index] = ()
+        case "replace" if operation.object_type == "inode":
+            files[index], files[INODE_INDEX] = (), (operation.token,)
         case "link" | "replace":
             files[index] = (operation.token,)
-        case "rename" if files[operation.source_index] is None:
+        case "rename" | "rename_exclusive" if files[operation.source_index] is None:
             return state, "ENOENT"
         case "rename" if operation.object_type == "directory" and content is not None:
             return state, "EEXIST"
-        case "rename":
+        case "rename_exclusive" if content is not None:
+            return state, "EEXIST"
+        case "rename" | "rename_exclusive":
             files[index], files[operation.source_index] = files[operation.source_index], None
         case _ if content is None:
             return state, "ENOENT"
+        case "unlink" if is_nested and files[index + 1] is not None:
+            return state, "EEXIST"
         case "unlink":
             files[index] = None
+        case "chmod":
+            files[MODE_INDEX] = (str(operation.mode),)
         case "append":
             files[index] = (*blocks, operation.token)
         case "truncate":
@@ -63,15 +95,28 @@ def get_next_state(state: State, operation: Operation) -> State | None:
     """Return None if the recorded result of `operation` is impossible in `state`."""
     if operation.error == "ENOSPC":
         return None if operation.kind in KINDS_THAT_NEED_NO_SPACE else state
+    if (operation.kind, operation.error) == ("rename_exclusive", "EEXIST"):
+        # The kernel's own answer, after two separate lookups: the source may be gone by now.
+        return None if state[operation.name_index] is None else state
     next_state, expected_error = apply_operation(state, operation)
     if is_indeterminate(operation):
         return next_state
-    blocks = state[operation.name_index] or ()
+    blocks = state[get_content_index(operation)] or ()
     if operation.tokens is not None and tuple(operation.tokens) != blocks:
         return None
     if operation.size not in (None, len(blocks) * BLOCK_SIZE):
         return None
+    if operation.object_type == "inode" and operation.link_count is not None:
+        is_mode_current = state[MODE_INDEX] == (str(operation.mode),)
+        if operation.link_count != count_links(state) or not is_mode_current:
+            return None
     return next_state if operation.error == expected_error else None
+
+
+def list_unset_bits(mask: int, bit_count: int) -> Iterator[int]:
+    while (index := (mask ^ (mask + 1)).bit_length() - 1) < bit_count:
+        yield index
+        mask |= 1 << index
 
 
 def is_linearizable(history: Sequence[Operation]) -> bool:
@@ -87,9 +132,8 @@ def is_linearizable(history: Sequence[Operation]) -> bool:
         if mask & required_mask == required_mask:
             return True
         earliest_end_ns = math.inf
-        for index, operation in enumerate(operations):
-            if mask >> index & 1:
-                continue
+        for index in list_unset_bits(mask, len(operations)):
+            operation = operations[index]
             if operation.start_ns > earliest_end_ns:
                 break
             if operation.end_ns is not None and required_mask >> index & 1:

@@ -2,7 +2,7 @@
 
 import json
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
@@ -12,7 +12,7 @@ import pytest
 
 from checker.history import JsonObject
 from checker.judge import judge_history
-from checker.recorder import Recorder
+from checker.recorder import DEFAULT_STABLE_ENTRY_COUNT, Recorder
 from harness import Cluster, Mount
 from harness.waiting import DEFAULT_TIMEOUT_S
 
@@ -49,11 +49,16 @@ def repeat_main_job(cluster: Cluster, stop_event: threading.Event) -> list[JsonO
 
 
 @contextmanager
-def check_promises(cluster: Cluster) -> Iterator[Scenario]:
+def check_promises(
+    cluster: Cluster,
+    mounts: Sequence[Mount] = (),
+    stable_entry_count: int = DEFAULT_STABLE_ENTRY_COUNT,
+) -> Iterator[Scenario]:
     """Record around the body, which must heal its faults, and then assert every promise."""
-    mounts = [cluster.mount() for _ in range(MOUNT_COUNT)]
+    mounts = [*mounts, *(cluster.mount() for _ in range(MOUNT_COUNT - len(mounts)))]
     history_directory = cluster.log_directory / "history"
-    recorder = Recorder(cluster.config_path, [mount.path for mount in mounts], history_directory)
+    mount_paths = [mount.path for mount in mounts]
+    recorder = Recorder(cluster.config_path, mount_paths, history_directory, stable_entry_count)
     scenario = Scenario(recorder, mounts)
     stop_event = threading.Event()
     executor = ThreadPoolExecutor()

@@ -1,6 +1,17 @@
-"""Performs the operations of the sequential model as system calls on one mount."""
+"""Performs the operations of the sequential model as system calls on one mount.
 
+| Object type        | Each name of the key is                                      |
+| "file"             | A file                                                       |
+| "inode"            | A link to one file, which calls on data reach by descriptor  |
+| "xattr"            | An extended attribute of one file                            |
+| "directory"        | A directory with one constant entry, so no rename replaces it |
+| "empty_directory"  | An empty directory                                           |
+| "nested_directory" | A directory within the previous name                         |
+"""
+
+import errno
 import os
+import stat
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,9 +23,15 @@ from checker.history import (
     make_block,
     parse_blocks,
 )
-from harness.system_calls import punch_hole
+from checker.linearizability import DESCRIPTOR_KINDS, INITIAL_MODE
+from harness.system_calls import RENAME_NOREPLACE, link_descriptor, punch_hole, renameat2
 
 MAX_READ_SIZE = 1_000_000  # Above every file's size, and below the limit of one FUSE request.
+
+
+def require_name(name: str, names: list[str]) -> None:
+    if name not in names:
+        raise OSError(errno.ENOENT, f"the listing lacks name={name}")
 
 
 class SystemCaller:
@@ -26,56 +43,82 @@ class SystemCaller:
     def __init__(self, mount_path: Path, prefix: str) -> None:
         self._mount_path = mount_path
         self._prefix = prefix
-        self._descriptors: dict[tuple[Path, int], int] = {}
+        # By key, path and flags. The descriptor of an "inode" key has no path.
+        self._descriptors: dict[tuple[str, Path | None, int], int] = {}
 
-    def get_directory(self, name_index: int) -> Path:
-        return self._mount_path / f"{self._prefix}.{name_index}"
+    def get_directory(self, directory_group: str, name_index: int) -> Path:
+        return self._mount_path / f"{self._prefix}.{directory_group}.{name_index}"
 
-    def open_file(self, path: Path, flags: int) -> int:
-        if (path, flags) not in self._descriptors:
-            self._descriptors[path, flags] = os.open(path, flags, 0o644)
-        return self._descriptors[path, flags]
+    def needs_descriptor(self, operation: Operation) -> bool:
+        """Return whether an "open" of the key must succeed before `operation`."""
+        return (
+            operation.object_type == "inode"
+            and operation.kind in (*DESCRIPTOR_KINDS, "hard_link")
+            and (operation.key, None, os.O_RDONLY) not in self._descriptors
+        )
 
-    def close_files(self) -> None:
-        while self._descriptors:
+    def close_files(self, key: str | None = None) -> None:
+        """Close the files of `key`, or of all keys."""
+        for entry in [entry for entry in self._descriptors if key in (None, entry[0])]:
             with suppress(OSError):  # A write is durable when it returns, whatever close reports.
-                os.close(self._descriptors.popitem()[1])
+                os.close(self._descriptors.pop(entry))
 
     def execute_operation(self, operation: Operation) -> None:
         """Store the result in `operation`, or raise OSError."""
         path = self._get_path(operation, operation.name_index)
         source_path = self._get_path(operation, operation.source_index)
         temporary_path = source_path.with_name(get_temporary_name(operation))
-        if operation.kind == "rename":
-            os.rename(source_path, path)
-        elif operation.object_type == "xattr":
-            self._access_xattr(operation, f"user.{path.name}")
-        elif operation.object_type == "directory":
-            self._access_directory(operation, path, temporary_path)
-        else:
-            self._access_file(operation, path, temporary_path)
+        match operation.object_type, operation.kind:
+            case "xattr", _:
+                self._access_xattr(operation, f"user.{path.name}")
+            case _, "rename":
+                os.rename(source_path, path)
+            case _, "rename_exclusive":
+                renameat2(source_path, path, RENAME_NOREPLACE)
+            case _, "list":
+                require_name(path.name, os.listdir(path.parent))
+            case "directory", _:
+                self._access_directory(operation, path, temporary_path)
+            case "empty_directory" | "nested_directory", _:
+                self._access_plain_directory(operation, path)
+            case "inode", _:
+                self._access_inode(operation, path, temporary_path)
+            case _:
+                self._access_file(operation, path, temporary_path)
+
+    def _open_file(self, operation: Operation, path: Path, flags: int) -> int:
+        entry = operation.key, path, flags
+        if entry not in self._descriptors:
+            self._descriptors[entry] = os.open(path, flags, INITIAL_MODE)
+        return self._descriptors[entry]
 
     def _access_file(self, operation: Operation, path: Path, temporary_path: Path) -> None:
         """A short write leaves a block that parse_blocks rejects."""
         block, offset = make_block(operation.token), operation.block_index * BLOCK_SIZE
+        creation_flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
         match operation.kind:
             case "read":
-                content = os.pread(self.open_file(path, os.O_RDONLY), MAX_READ_SIZE, 0)
+                content = os.pread(self._open_file(operation, path, os.O_RDONLY), MAX_READ_SIZE, 0)
                 operation.tokens = parse_blocks(content)
             case "stat":
                 status = os.stat(path)
                 operation.size, operation.inode = status.st_size, status.st_ino
+                operation.mtime_ns, operation.ctime_ns = status.st_mtime_ns, status.st_ctime_ns
+                operation.link_count, operation.mode = status.st_nlink, stat.S_IMODE(status.st_mode)
+            case "chmod":
+                os.chmod(path, operation.mode or 0)
             case "append":
-                os.write(self.open_file(path, os.O_WRONLY | os.O_APPEND), block)
+                os.write(self._open_file(operation, path, os.O_WRONLY | os.O_APPEND), block)
             case "overwrite":
-                os.pwrite(self.open_file(path, os.O_WRONLY), block, offset)
+                os.pwrite(self._open_file(operation, path, os.O_WRONLY), block, offset)
             case "truncate":
-                os.ftruncate(self.open_file(path, os.O_WRONLY), offset)
+                os.ftruncate(self._open_file(operation, path, os.O_WRONLY), offset)
             case "punch":
-                punch_hole(self.open_file(path, os.O_WRONLY), offset, BLOCK_SIZE)
+                punch_hole(self._open_file(operation, path, os.O_WRONLY), offset, BLOCK_SIZE)
+            case "create":
+                os.close(os.open(path, creation_flags, INITIAL_MODE))
             case "link" | "replace":
-                flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
-                os.write(self.open_file(temporary_path, flags), block)
+                os.write(self._open_file(operation, temporary_path, creation_flags), block)
                 if operation.kind == "link":
                     os.link(temporary_path, path)
                 else:
@@ -83,8 +126,20 @@ class SystemCaller:
             case "unlink":
                 os.unlink(path)
 
+    def _access_inode(self, operation: Operation, path: Path, temporary_path: Path) -> None:
+        entry = operation.key, None, os.O_RDONLY
+        if operation.kind == "open":
+            descriptor = os.open(path, os.O_RDONLY)
+            self.close_files(operation.key)
+            self._descriptors[entry] = descriptor
+        elif operation.kind == "hard_link":
+            link_descriptor(self._descriptors[entry], path)
+        else:
+            if operation.kind in DESCRIPTOR_KINDS:
+                path = Path(f"/proc/self/fd/{self._descriptors[entry]}")
+            self._access_file(operation, path, temporary_path)
+
     def _access_directory(self, operation: Operation, path: Path, temporary_path: Path) -> None:
-        """Each directory has one constant entry, so a rename never replaces a directory."""
         match operation.kind:
             case "read":
                 operation.tokens = [name.split(".")[1] for name in os.listdir(path)]
@@ -95,17 +150,35 @@ class SystemCaller:
             case "unlink":
                 os.rename(path, temporary_path)
 
+    def _access_plain_directory(self, operation: Operation, path: Path) -> None:
+        match operation.kind:
+            case "read":
+                operation.tokens = os.listdir(path)
+            case "open":
+                path.stat()
+            case "create":
+                path.mkdir()
+            case "unlink":
+                path.rmdir()
+
     def _access_xattr(self, operation: Operation, name: str) -> None:
-        path = self.get_directory(0) / operation.key.replace(f"{self._prefix}-", f"{self._prefix}.")
+        file_name = operation.key.replace(f"{self._prefix}-", f"{self._prefix}.")
+        path = self.get_directory(operation.directory_group, 0) / file_name
         match operation.kind:
             case "read":
                 operation.tokens = [os.getxattr(path, name).decode()]
+            case "list":
+                require_name(name, os.listxattr(path))
             case "link" | "replace":
-                descriptor = self.open_file(path, os.O_RDONLY | os.O_CREAT)
+                descriptor = self._open_file(operation, path, os.O_RDONLY | os.O_CREAT)
                 flags = os.XATTR_CREATE if operation.kind == "link" else 0
                 os.setxattr(descriptor, name, operation.token.encode(), flags)
             case "unlink":
                 os.removexattr(path, name)
 
     def _get_path(self, operation: Operation, name_index: int) -> Path:
-        return self.get_directory(name_index) / get_file_name(operation.key, name_index)
+        if operation.object_type == "nested_directory" and name_index > 0:
+            parent = self._get_path(operation, name_index - 1)
+        else:
+            parent = self.get_directory(operation.directory_group, name_index)
+        return parent / get_file_name(operation.key, name_index)

@@ -5,19 +5,17 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from checker.audit_checks import AuditChecker
+from checker.faults import OUTAGE_DURATION_S, get_active_node, get_instance_id, interrupt_nodes
 from checker.partition import drop_packets, restart_with_group_ids
 from checker.scenario import check_promises, enable_audit_trace, list_audit_paths
-from harness import Cluster, Mount, wait_until
+from harness import Cluster, wait_until
 
 ROLES = ("etcd", "map", "metadata", "storage")
-OUTAGE_DURATION_S = 15  # Exceeds the lease, and the failover timeout of every role.
 RANDOM_FAULT_COUNT = 12
 TRANSACTION_STEPS = (
     "begun", "preparing", "prepared", "deciding", "decided", "committing", "finished", "confirmed"
@@ -30,36 +28,6 @@ def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Clus
     enable_audit_trace(unstarted_cluster, monkeypatch)
     unstarted_cluster.start_all()
     return unstarted_cluster
-
-
-def get_active_node(cluster: Cluster, role: str) -> str:
-    status = cluster.get_status()
-    names = {"map": status["map_leader"], "metadata": status["shards"][0]["server"]}
-    return str(names.get(role, f"{role}-0"))
-
-
-def get_instance_id(cluster: Cluster, mount: Mount) -> int:
-    def find_instance_id() -> int | None:
-        rows = cluster.run_json("client", "list")
-        ids = (row["instance_id"] for row in rows if row["mount_point"] == str(mount.path))
-        return max(ids, default=None)
-
-    return wait_until(find_instance_id, f"`client list` shows {mount.path}")
-
-
-@contextmanager
-def interrupt_nodes(cluster: Cluster, fault: str, names: Sequence[str]) -> Iterator[None]:
-    """Apply `fault`, which is "pause", "kill" or "erase", for the duration of the body."""
-    if fault == "pause":
-        cluster.pause_nodes(*names)
-        yield
-        cluster.resume_nodes(*names)
-        return
-    cluster.kill_nodes(*names)
-    if fault == "erase":
-        cluster.erase_nodes(*names)
-    yield
-    cluster.start_nodes(*names)
 
 
 def test_short_run_with_crashes(cluster: Cluster) -> None:
@@ -134,7 +102,7 @@ def test_node_partitioned(cluster: Cluster, role: str) -> None:
     group_ids = restart_with_group_ids(cluster)
     with check_promises(cluster) as scenario:
         node = cluster.get_node(get_active_node(cluster, role))
-        with drop_packets(group_ids[node.name], f"epochfs_{role}", node.address.split(":")[0]):
+        with drop_packets(cluster, group_ids[node.name]):
             time.sleep(OUTAGE_DURATION_S)
             scenario.recorder.wait_for_progress()
             if role in ("map", "metadata"):

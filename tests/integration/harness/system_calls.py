@@ -10,6 +10,7 @@ FALLOC_FL_ZERO_RANGE = 0x10
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 AT_FDCWD = -100
+AT_SYMLINK_FOLLOW = 0x400
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -25,6 +26,11 @@ def fallocate(descriptor: int, mode: int, offset: int, length: int) -> None:
 
 def punch_hole(descriptor: int, offset: int, length: int) -> None:
     fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length)
+
+
+def link_descriptor(descriptor: int, path: Path) -> None:
+    source = f"/proc/self/fd/{descriptor}".encode()
+    check_result(libc.linkat(AT_FDCWD, source, AT_FDCWD, bytes(path), AT_SYMLINK_FOLLOW))
 
 
 def renameat2(source: Path, target: Path, flags: int) -> None:
