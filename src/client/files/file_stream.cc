@@ -154,7 +154,6 @@ Task<Result<uint64_t>> FileStream::CommitSharedWrite(const StreamWrite& write, b
   pb::CommitStreamRequest request =
       MakeCommitRequest(write.sequence, /*should_finish_segments=*/use_count_ == 1);
   request.mutable_extents()->Add(write.extents.begin(), write.extents.end());
-  request.set_mtime_ns(write.mtime_ns);
   request.set_is_append(is_append);
   PendingMutation mutation(cache_, session_);
   mutation.DeclareChangedInode(inode_);

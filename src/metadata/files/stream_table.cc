@@ -53,7 +53,7 @@ Result<const pb::SegmentGrant*> ValidateExtent(const pb::StoredStream& stream,
 }
 
 Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream& stream,
-                   pb::StoredInode& inode, ContentEditor& editor) {
+                   HybridClock& clock, pb::StoredInode& inode, ContentEditor& editor) {
   if (commit.is_append() && stream.capability() != pb::CAPABILITY_SHARED_WRITE) {
     return MakeError(ErrorCode::kInvalidArgument, "is_append is set, but stream_id={} is exclusive",
                      stream.stream_id());
@@ -67,8 +67,10 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
     RETURN_IF_ERROR(editor.InsertExtent(extent));
   }
   attributes.set_content_version(attributes.content_version() + 1);
-  attributes.set_mtime_ns(commit.mtime_ns());
-  attributes.set_ctime_ns(std::max(attributes.ctime_ns(), commit.mtime_ns()));
+  // A shared write takes effect now, possibly after writes that their clients stamped later.
+  const bool is_shared = stream.capability() == pb::CAPABILITY_SHARED_WRITE;
+  attributes.set_mtime_ns(is_shared ? clock.GenerateTimestamp() : commit.mtime_ns());
+  attributes.set_ctime_ns(std::max(attributes.ctime_ns(), attributes.mtime_ns()));
   return {};
 }
 
@@ -196,7 +198,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
                                  pb::StoredStream& stream, pb::StoredInode& inode) {
   const bool has_writes = !commit.extents().empty();
   ContentEditor editor(transaction, deletions_, inode);
-  if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, inode, editor));
+  if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_.clock, inode, editor));
   if (commit.should_close()) {
     RaiseBarrier(inode, commit.header().epoch());
     const auto& unused_ids = commit.unused_segments();

@@ -83,6 +83,31 @@ TEST_F(CapabilityTest, ContendedFileGetsSharedStreamsAndLaterAnExclusiveOne) {
   EXPECT_EQ(uncontended.stream().capability(), pb::CAPABILITY_EXCLUSIVE_WRITE);
 }
 
+TEST_F(CapabilityTest, TimesIncreaseWhenAnEarlierSharedWriteCommitsLater) {
+  Client& slow = cluster.AddClient();
+  Client& fast = cluster.AddClient();
+  const Bytes record = Bytes::Copy("record");
+  ASSERT_OK(RunTask(WriteFile(slow, "/log", "")));
+  ASSERT_OK_AND_ASSIGN(const auto slow_file, RunTask(OpenFileHandle(slow, "/log", O_WRONLY)));
+  ASSERT_OK_AND_ASSIGN(const auto fast_file, RunTask(OpenFileHandle(fast, "/log", O_WRONLY)));
+  for (int round = 0; round < 2; ++round) {  // Gives both clients shared streams.
+    ASSERT_OK(RunTask(slow.Write(slow_file, std::nullopt, record)));
+    ASSERT_OK(RunTask(fast.Write(fast_file, std::nullopt, record)));
+  }
+
+  const auto slow_append = StartTask(slow.Write(slow_file, std::nullopt, record));
+  simulator.RunFor(10us);
+  cluster.GetClientProcess(slow).Pause();
+  ASSERT_OK(RunTask(fast.Write(fast_file, std::nullopt, record)));
+  ASSERT_OK_AND_ASSIGN(const auto before, RunTask(StatPath(fast, "/log")));
+  cluster.GetClientProcess(slow).Resume();
+  ASSERT_OK(WaitForResult(slow_append));
+  ASSERT_OK_AND_ASSIGN(const auto after, RunTask(StatPath(fast, "/log")));
+  EXPECT_EQ(after.size(), before.size() + record.size());
+  EXPECT_GT(after.mtime_ns(), before.mtime_ns());
+  EXPECT_GT(after.ctime_ns(), before.ctime_ns());
+}
+
 TEST_F(CapabilityTest, ConcurrentAppendsOfSeveralClientsAreAtomic) {
   constexpr size_t kAppendCount = 50;
   constexpr size_t kRecordSize = 7;
