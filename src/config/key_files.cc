@@ -29,8 +29,12 @@ Status WriteKeyFiles(const std::string& directory, const Keyring& server_keyring
 
 Result<Keyring> LoadKeyring(const std::string& directory, Role role) {
   const std::string path = GetKeyPath(directory, role);
-  ASSIGN_OR_RETURN(std::string text, ReadTextFile(path));
-  absl::StripAsciiWhitespace(&text);
+  const Result<std::string> content = ReadTextFile(path);
+  if (!content) {
+    return MakeError(content.error().code, "this operation needs the cluster's {} key: {}",
+                     GetRoleName(role), content.error().message);
+  }
+  const std::string text(absl::StripAsciiWhitespace(*content));
   if (text.size() != 2 * kKeySize || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
     return MakeError(ErrorCode::kInvalidArgument, "{}: expected a key of {} hexadecimal digits",
                      path, 2 * kKeySize);

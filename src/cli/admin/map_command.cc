@@ -36,8 +36,7 @@ Task<Status> RunRestore(AdminConnection& connection, const MapArguments& argumen
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await connection.map_service().Call(kRestoreState, request,
                                                              kRestoreTimeout, kRestoreTimeout / 2));
-  fmt::print("Restored at epoch {}. Restart every storage node and metadata server.\n",
-             response.epoch());
+  fmt::print("Restored at epoch {}. Restart the nodes on every host.\n", response.epoch());
   co_return {};
 }
 
