@@ -94,9 +94,11 @@ Status FrameDecoder::Decode(std::string_view data, std::vector<Frame>& frames) {
 
 Status FrameDecoder::CheckHeader() const {
   if (header_.magic != kFrameMagic) {
-    return MakeError(ErrorCode::kCorrupt,
-                     "unknown protocol or version: magic={:#010x}, expected {:#010x}",
-                     header_.magic, kFrameMagic);
+    return MakeError(ErrorCode::kCorrupt, "the peer does not use the EpochFS protocol");
+  }
+  if (header_.protocol_version != kProtocolVersion) {
+    return MakeError(ErrorCode::kCorrupt, "the peer has protocol_version={}; expected {}",
+                     header_.protocol_version, kProtocolVersion);
   }
   if (header_.header_crc != ComputeHeaderCrc(header_)) {
     return MakeError(ErrorCode::kCorrupt, "frame header checksum mismatch");

@@ -1,6 +1,7 @@
 // The wire format of RPC. A frame is a FrameHeader, a message and a payload.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <string>
@@ -14,8 +15,10 @@
 
 namespace epochfs {
 
-// The first four bytes of every frame: "EFS" and the protocol version.
-inline constexpr uint32_t kFrameMagic = 0x01'53'46'45;
+inline constexpr std::array<char, 3> kFrameMagic = {'E', 'F', 'S'};
+// Covers frames, the handshake, method ids, error codes and every message. In every version, a
+// header has at least 40 bytes and starts with the magic and the version.
+inline constexpr uint8_t kProtocolVersion = 1;
 
 enum class FrameType : uint8_t {
   kHandshake = 1,  // See handshake.h.
@@ -26,7 +29,8 @@ enum class FrameType : uint8_t {
 };
 
 struct FrameHeader {
-  uint32_t magic = kFrameMagic;
+  std::array<char, 3> magic = kFrameMagic;
+  uint8_t protocol_version = kProtocolVersion;
   FrameType type{};
   ErrorCode error_code{};
   uint16_t method_id = 0;

@@ -59,8 +59,11 @@ Task<Status> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
 
 Task<Result<Role>> AuthenticateClient(Runtime& runtime, const Keyring& server_keyring,
                                       Connection& connection) {
-  CO_ASSIGN_OR_RETURN(const std::string hello,
-                      co_await ReceiveMessage(connection, sizeof(Role) + kNonceSize));
+  const auto received = co_await ReceiveMessage(connection, sizeof(Role) + kNonceSize);
+  // The header of this reply tells a client of another protocol version why it is refused.
+  if (HasErrorCode(received, ErrorCode::kCorrupt))
+    std::ignore = co_await SendMessage(connection, "");
+  CO_ASSIGN_OR_RETURN(const std::string hello, received);
   const auto role = static_cast<Role>(hello.front());
   if (!std::has_single_bit(ToInteger(role)) || !ContainsRole(kAnyRole, role)) {
     co_return MakeError(ErrorCode::kUnauthenticated, "unknown role={}", role);

@@ -26,8 +26,7 @@ constexpr size_t kTransactionOverheadBytes = kKiB;
 std::string GetMapKeyPrefix(uint64_t epoch) { return fmt::format("{}{:020}/", kMapPrefix, epoch); }
 
 std::unexpected<Error> MakeCorruptionError(std::string_view key) {
-  return MakeError(ErrorCode::kCorrupt, "etcd key {} is malformed or not of format_version={}", key,
-                   kMapFormatVersion);
+  return MakeError(ErrorCode::kCorrupt, "etcd key {} is malformed", key);
 }
 
 // Joins the chunks of the map records up to `epoch`.
@@ -67,8 +66,10 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
   for (const auto& [key, value, revision] : entries) {
     uint32_t shard_id = 0;
     if (key == kHeadKey) {
-      if (!head.ParseFromString(value) || head.format_version() != kMapFormatVersion) {
-        co_return MakeCorruptionError(key);
+      if (!head.ParseFromString(value)) co_return MakeCorruptionError(key);
+      if (head.format_version() != kMapFormatVersion) {
+        co_return MakeError(ErrorCode::kUnsupported, "etcd has format_version={}; expected {}",
+                            head.format_version(), kMapFormatVersion);
       }
     } else if (key.starts_with(kManifestPrefix)) {
       if (!absl::SimpleAtoi(key.substr(kManifestPrefix.size()), &shard_id) ||

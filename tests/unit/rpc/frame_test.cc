@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "rpc/keyring.h"
 #include "support/simulation/simulator.h"
 
 namespace epochfs {
@@ -44,6 +45,21 @@ TEST(FrameTest, DecodesAStreamSplitAtAnyOffset) {
     EXPECT_EQ(frames[1].message.view(), "message");
     EXPECT_EQ(frames[1].payload.view(), "payload");
   }
+}
+
+// Another encoding needs another kProtocolVersion.
+TEST(FrameTest, HasTheEncodingOfProtocolVersionOne) {
+  EXPECT_EQ(absl::BytesToHexString(EncodeSmallRequest()),
+            "4546530103000000070000000000000000000000000000000700000007000000a63930dd8ab5a786"
+            "6d6573736167657061796c6f6164");
+}
+
+// Otherwise the key files of an earlier release would stop matching their server.key.
+TEST(FrameTest, KeysAndProofsAreThoseOfProtocolVersionOne) {
+  const Keyring keyring =
+      Keyring(Role::kServer, std::string(kKeySize, 'k')).DeriveKeyring(Role::kClient);
+  EXPECT_EQ(absl::BytesToHexString(keyring.SignMessage("purpose", "message")),
+            "7cd9829a3c3f32697b6b522987d51ef5");
 }
 
 TEST(FrameTest, RejectsEveryFlippedBit) {

@@ -1,0 +1,130 @@
+"""This program opens what each release has stored. docs/formats.md lists the formats."""
+
+import base64
+import json
+import re
+import shutil
+import socket
+import sqlite3
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from epochfs import Client
+from harness import Cluster, wait_until
+from stored_cluster import (
+    ARCHIVE_DIRECTORY,
+    CONSUMER_NAME,
+    ETCD_KEY_RANGE,
+    INDEXER_COMMAND,
+    call_etcd,
+    describe_tree,
+    install_stored_state,
+)
+
+RELEASES = ["0.1.0"]
+
+
+@pytest.fixture(scope="module", params=RELEASES)
+def content_directory(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Path:
+    directory = tmp_path_factory.mktemp("stored-cluster")
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz") as archive:
+        archive.extractall(directory)
+    return directory
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster, content_directory: Path) -> Cluster:
+    install_stored_state(content_directory, unstarted_cluster)
+    return unstarted_cluster
+
+
+def check_content(cluster: Cluster, content_directory: Path) -> None:
+    expected = json.loads((content_directory / "expected.json").read_text())
+    with Client(cluster.config_path) as client:
+        assert describe_tree(client) == expected["tree"]
+    records = cluster.read_feed(CONSUMER_NAME)
+    records_by_id = {(record["shard"], record["record"]): record for record in records}
+    assert len(records) == len(expected["feed"])
+    for record in expected["feed"]:  # A later release may add fields.
+        assert record.items() <= records_by_id[record["shard"], record["record"]].items()
+    pools = {pool["name"]: pool for pool in cluster.get_status()["pools"]}
+    assert pools["data"]["quota_bytes"] == 64 << 20
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
+
+
+def test_stored_cluster_starts_and_accepts_changes(
+    cluster: Cluster, content_directory: Path, tmp_path: Path
+) -> None:
+    assert "storage-2" in cluster.run("cluster", "ps", content_directory).stdout
+    cluster.start_all()
+    check_content(cluster, content_directory)
+    for name in cluster.list_node_names("metadata"):
+        assert "replacing" not in (cluster.log_directory / f"{name}.log").read_text()
+
+    with Client(cluster.config_path) as client:
+        with client.open("/checkpointed/0/renamed-5", "a") as file:
+            file.write("appended")
+        client.mkdir("/new")
+        path_count = len(describe_tree(client))
+    index_path = shutil.copy(content_directory / "index.sqlite", tmp_path)
+    cluster.run(*INDEXER_COMMAND, index_path)
+    with closing(sqlite3.connect(index_path)) as database:
+        assert database.execute("SELECT count(*) FROM entries").fetchone() == (path_count,)
+
+
+def test_stored_checkpoints_and_backups_replace_lost_disks(
+    cluster: Cluster, content_directory: Path
+) -> None:
+    cluster.erase_nodes(*cluster.list_node_names("metadata"))
+    call_etcd(cluster, "deleterange", ETCD_KEY_RANGE)
+    cluster.start_nodes(*cluster.list_node_names())
+    wait_until(
+        lambda: "etcd has lost state" in cluster.run("status", check=False).stdout,
+        "the map service halts",
+    )
+    # Every node answers, but not at the address that the stored map has.
+    cluster.run("map", "restore", content_directory / "map.backup", "--force")
+    cluster.stop_all()
+    cluster.start_all()
+    check_content(cluster, content_directory)
+
+
+def wait_for_log_message(cluster: Cluster, log_pattern: str, message: str) -> None:
+    wait_until(
+        lambda: any(message in log.read_text() for log in cluster.log_directory.glob(log_pattern)),
+        f"{log_pattern} has {message!r}",
+    )
+
+
+@pytest.mark.parametrize(
+    ("key", "log_pattern", "message"),
+    [
+        (b"head", "map-*", "etcd has format_version=99; expected 1"),
+        (b"manifest/0", "metadata-*", "the journal has format_version=99; expected 1"),
+    ],
+)
+def test_servers_name_an_unknown_format_version(
+    cluster: Cluster, key: bytes, log_pattern: str, message: str
+) -> None:
+    request = {"key": base64.b64encode(b"epochfs/state/" + key).decode()}
+    value = base64.b64decode(call_etcd(cluster, "range", request)["kvs"][0]["value"])
+    # format_version is field 1, before an epoch or a ShardImage, which starts with a fixed64.
+    value = re.sub(rb"(?s)\x08\x01(?=\x10|\x12..?\x09)", b"\x08\x63", value, count=1)
+    call_etcd(cluster, "put", request | {"value": base64.b64encode(value).decode()})
+    cluster.run("cluster", "start", cluster.directory, *cluster.list_node_names(), check=False)
+    wait_for_log_message(cluster, log_pattern, message)
+
+
+def test_server_tells_its_protocol_version_to_a_client_of_another(shared_cluster: Cluster) -> None:
+    node = shared_cluster.get_node("map-0")
+    host, _, port = node.address.partition(":")
+    with socket.create_connection((host, int(port))) as connection:
+        connection.sendall(b"EFS\x63".ljust(40, b"\0"))
+        assert connection.recv(4, socket.MSG_WAITALL) == b"EFS\x01"
+    wait_for_log_message(shared_cluster, "map-0.log", "peer has protocol_version=99; expected 1")
