@@ -3,11 +3,13 @@
 #include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <cerrno>
 
 #include "base/file_descriptor.h"
 #include "base/host_name.h"
+#include "base/size.h"
 #include "base/text_file.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/commands.h"
@@ -31,6 +33,8 @@ constexpr Duration kLockTimeout = 3s;
 constexpr Duration kLockRetryInterval = 10ms;
 // Partly used huge pages cost 10 MiB or more, too much for hundreds of small nodes on one machine.
 constexpr uint64_t kMinHugePageMemoryBudget = 128 * kMiB;
+// The rest of a disk is for the local file system's own metadata.
+constexpr uint64_t kMaxQuotaPercent = 95;
 
 struct ServeArguments {
   std::string role;
@@ -73,6 +77,22 @@ Task<Result<FileDescriptor>> LockDataDirectory(Runtime& runtime,
     co_await runtime.Sleep(kLockRetryInterval);
   }
   co_return lock;
+}
+
+// The reserves that keep a full node working exist only if its disk can hold its quota.
+Result<uint64_t> LimitQuotaToDisk(uint64_t quota_bytes, const std::string& data_directory) {
+  struct statvfs disk{};
+  if (statvfs(data_directory.c_str(), &disk) != 0) return MakeSystemError(errno, data_directory);
+  const uint64_t disk_bytes = (disk.f_blocks - disk.f_bfree + disk.f_bavail) * disk.f_frsize;
+  const uint64_t max_quota_bytes = disk_bytes / 100 * kMaxQuotaPercent;
+  if (quota_bytes <= max_quota_bytes) return quota_bytes;
+  if (max_quota_bytes < kMinNodeQuota) {
+    return MakeError(ErrorCode::kNoSpace, "the disk of data_directory={} has only {}",
+                     data_directory, FormatSize(disk_bytes));
+  }
+  LOG(kWarning, "limiting quota={} to {}, because the disk of data_directory={} has {}",
+      FormatSize(quota_bytes), FormatSize(max_quota_bytes), data_directory, FormatSize(disk_bytes));
+  return max_quota_bytes;
 }
 
 // A linearizable read succeeds only on a member that has caught up with its leader.
@@ -129,8 +149,10 @@ Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const Node
     MetadataServer server(runtime, options, {.memory_budget_bytes = memory_budget_bytes});
     co_return co_await server.Run();
   }
+  CO_ASSIGN_OR_RETURN(const uint64_t quota_bytes,
+                      LimitQuotaToDisk(node.quota_bytes, options.data_directory));
   StorageNode server(runtime, options,
-                     {.quota_bytes = node.quota_bytes,
+                     {.quota_bytes = quota_bytes,
                       .memory_budget_bytes = memory_budget_bytes,
                       .device_class = node.device_class});
   co_return co_await server.Run();

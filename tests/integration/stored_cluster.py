@@ -11,6 +11,7 @@ An archive has no keys, and has etcd's keys and values in place of its files, wh
 import base64
 import hashlib
 import json
+import lzma
 import os
 import random
 import shutil
@@ -131,7 +132,8 @@ def write_archive(cluster: Cluster) -> Path:
     def filter_member(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
         return None if Path(member.name).name.startswith("LOG") else member  # RocksDB's text logs.
 
-    with tarfile.open(archive_path, "w:xz") as archive:
+    # The largest dictionary stores the three replicas as one.
+    with lzma.open(archive_path, "w", preset=9) as file, tarfile.open(None, "w", file) as archive:
         for path in sorted(path for pattern in patterns for path in directory.glob(pattern)):
             archive.add(path, path.relative_to(directory), filter=filter_member)
     return archive_path

@@ -133,3 +133,11 @@ def test_hosts_of_an_inventory_start_one_after_another(unstarted_cluster: Cluste
     cluster.run("cluster", "wait", cluster.directory)
     (cluster.mount() / "file").write_text("content")
     assert (cluster.mount() / "file").read_text() == "content"
+
+
+def test_quota_is_limited_to_the_disk(unstarted_cluster: Cluster) -> None:
+    unstarted_cluster.start_all("--storage-nodes", 3, "--storage-quota", "1PiB")
+    disk_bytes = shutil.disk_usage(unstarted_cluster.directory).total
+    quotas = [node["quota_bytes"] for node in unstarted_cluster.get_status()["nodes"]]
+    assert len(quotas) == 3 and max(quotas) < disk_bytes
+    assert "limiting quota=" in (unstarted_cluster.log_directory / "storage-0.log").read_text()

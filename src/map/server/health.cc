@@ -60,11 +60,12 @@ void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
           fmt::format("wait, then `epochfs node remove {0}`; to cancel: `epochfs node add {0}`",
                       name));
     } else if (node.is_full() && !IsNearlyFull(used_bytes, node.quota_bytes())) {
-      problems.AddWarning(pb::HealthProblem::NODE_FULL,
-                          fmt::format("storage node {} is full at {}, below its quota of {}", name,
-                                      FormatSize(used_bytes), FormatSize(node.quota_bytes())),
-                          "if this persists, free space on its disk, or lower its quota in "
-                          "epochfs.toml to the disk's size and restart it");
+      problems.AddWarning(
+          pb::HealthProblem::NODE_FULL,
+          fmt::format("storage node {} is full at {}, below its quota of {}", name,
+                      FormatSize(used_bytes), FormatSize(node.quota_bytes())),
+          "if this persists, remove other data from its disk, or lower its quota in "
+          "epochfs.toml to the disk's size and restart it");
     } else if (IsNearlyFull(used_bytes, node.quota_bytes())) {
       problems.AddWarning(
           node.is_full() ? pb::HealthProblem::NODE_FULL : pb::HealthProblem::NODE_NEARLY_FULL,
