@@ -14,7 +14,7 @@ constexpr auto kRedundancyProblemCodes =
     std::to_array({pb::HealthProblem::NODE_DOWN, pb::HealthProblem::METADATA_SERVER_DOWN,
                    pb::HealthProblem::ETCD_MEMBER_DOWN, pb::HealthProblem::MAP_SERVER_DOWN,
                    pb::HealthProblem::GROUPS_DEGRADED, pb::HealthProblem::REPORTS_MISSING,
-                   pb::HealthProblem::SEGMENTS_DAMAGED});
+                   pb::HealthProblem::SEGMENTS_DAMAGED, pb::HealthProblem::STANDBY_CATCHING_UP});
 
 // Returns why no further node may be stopped, or an empty string.
 std::string DescribeMissingRedundancy(const Result<pb::ClusterStatus>& status) {

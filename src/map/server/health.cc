@@ -162,6 +162,13 @@ void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemLi
           "wait; if this persists, read that server's log");
     } else {
       for (const pb::HealthProblem& problem : report->problems()) problems.Add(problem);
+      if (assigner.IsStandbyCatchingUp(shard)) {
+        problems.AddWarning(
+            pb::HealthProblem::STANDBY_CATCHING_UP,
+            fmt::format("the standby of shard {} is catching up on {}", shard.shard_id(),
+                        shard.standby().name()),
+            fmt::format("before you stop {}: `epochfs status --wait`", shard.active().name()));
+      }
     }
   }
 }

@@ -73,6 +73,11 @@ const pb::ShardReport* ShardAssigner::FindActiveReport(const pb::ShardAssignment
   return FindReport(shard.active().instance_id(), shard.shard_id(), shard.writer_instance_id());
 }
 
+bool ShardAssigner::IsStandbyCatchingUp(const pb::ShardAssignment& shard) const {
+  const pb::ShardReport* report = FindReport(shard.standby().instance_id(), shard.shard_id(), 0);
+  return FindUpServer(shard.standby()) != nullptr && (report == nullptr || !report->is_ready());
+}
+
 const pb::ShardReport* ShardAssigner::FindReport(uint64_t server_instance_id, uint32_t shard_id,
                                                  uint64_t writer_instance_id) const {
   const auto entry = reports_.find(InstanceId{server_instance_id});
@@ -95,8 +100,7 @@ const ShardAssigner::Server* ShardAssigner::FindUpServer(
 const ShardAssigner::Server* ShardAssigner::FindReadyStandby(
     const pb::ShardAssignment& shard) const {
   const Server* standby = FindUpServer(shard.standby());
-  const pb::ShardReport* report = FindReport(shard.standby().instance_id(), shard.shard_id(), 0);
-  return report != nullptr && report->is_ready() && IsStable(standby) ? standby : nullptr;
+  return IsStable(standby) && !IsStandbyCatchingUp(shard) ? standby : nullptr;
 }
 
 ShardAssigner::Cost ShardAssigner::GetCost(const pb::ShardAssignment& shard, const Server& server) {

@@ -28,6 +28,8 @@ class ShardAssigner {
 
   // Returns the latest report of the shard's current writer, or nullptr.
   const pb::ShardReport* FindActiveReport(const pb::ShardAssignment& shard) const;
+  // True if the shard's standby is up, but could not take over without a delay.
+  bool IsStandbyCatchingUp(const pb::ShardAssignment& shard) const;
 
  private:
   using Server = pb::MetadataServerInfo;

@@ -127,6 +127,10 @@ pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) 
     image.set_begin_offset(begin_offset_);
   }
   image.set_end_offset(end_offset_);
+  image.set_checkpoint_offset(checkpoint_.journal_offset());
+  for (const pb::Checkpoint::File& file : checkpoint_.files()) {
+    image.set_checkpoint_size_bytes(image.checkpoint_size_bytes() + file.size());
+  }
   for (pb::Extent& extent :
        extents_.FindRange(image.begin_offset(), end_offset_ - image.begin_offset())) {
     *image.add_extents() = std::move(extent);

@@ -29,6 +29,7 @@ LocalReplica::LocalReplica(StorageClient& storage, std::string directory)
       directory_(std::move(directory)),
       download_(storage, GetPath("download")) {
   tasks_.Spawn(RunFlushes());
+  tasks_.Spawn(RunSyncs());
 }
 
 template <typename T>
@@ -68,6 +69,12 @@ Task<Status> LocalReplica::CatchUp(pb::ShardImage image) {
 }
 
 Task<Status> LocalReplica::Flush() { return RunExclusively(WriteBuffer()); }
+
+void LocalReplica::RequestSync(uint64_t offset) {
+  if (offset == sync_offset_ || offset > position_.offset()) return;
+  sync_offset_ = offset;
+  sync_requested_.NotifyAll();
+}
 
 Task<Result<LocalReplica::Snapshot>> LocalReplica::CreateSnapshot() {
   return RunExclusively(WriteSnapshot());
@@ -117,6 +124,7 @@ Task<Status> LocalReplica::OpenDatabase() {
 }
 
 Task<Status> LocalReplica::RemoveDatabase() {
+  const Semaphore::Permit permit = co_await sync_mutex_.Acquire();
   database_.reset();
   write_buffer_.clear();
   position_.Clear();
@@ -214,6 +222,18 @@ Task<> LocalReplica::RunFlushes() {
       co_await runtime_.WaitUntil(buffer_filled_, runtime_.GetDeadline(kMaxFlushInterval));
     }
     std::ignore = co_await Flush();  // WaitForFailure returns the error.
+  }
+}
+
+Task<> LocalReplica::RunSyncs() {
+  for (uint64_t synced_offset = 0;;) {
+    while (synced_offset == sync_offset_) co_await sync_requested_.Wait();
+    synced_offset = sync_offset_;
+    if (!co_await Flush()) continue;
+    const Semaphore::Permit permit = co_await sync_mutex_.Acquire();
+    if (!database_) continue;
+    if (const Status status = co_await database_->Flush(); !status) ReportFailure(status.error());
+    runtime_.ReachTracePoint("shard.replica_synced");
   }
 }
 

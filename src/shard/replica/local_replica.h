@@ -40,6 +40,8 @@ class LocalReplica {
   Task<> WaitForBufferSpace();
   // Moves the write buffer into the key-value store.
   Task<Status> Flush();
+  // Makes the replica durable in the background, once for each `offset` that it has reached.
+  void RequestSync(uint64_t offset);
 
   struct Snapshot {
     std::string directory;
@@ -70,6 +72,7 @@ class LocalReplica {
   Task<Status> WriteBuffer();
   Task<Result<Snapshot>> WriteSnapshot();
   Task<> RunFlushes();
+  Task<> RunSyncs();
 
   Runtime& runtime_;
   StorageClient& storage_;
@@ -79,12 +82,15 @@ class LocalReplica {
   std::unique_ptr<KeyValueStore> database_;
   pb::JournalPosition position_;
   uint64_t flushed_offset_ = 0;
+  uint64_t sync_offset_ = 0;  // Of the latest accepted RequestSync.
   std::vector<Bytes> write_buffer_;
   Status failure_;
   Condition failed_;
   Condition buffer_filled_;
   Condition flushed_;
+  Condition sync_requested_;
   Semaphore operation_mutex_{1};
+  Semaphore sync_mutex_{1};  // Keeps database_ open during a sync, which delays no operation.
   TaskScope tasks_;
 };
 

@@ -97,6 +97,10 @@ Task<Status> ShardHost::RunStandby() {
     if (const Status status = co_await replica_.CatchUp(image); !status) {
       LOG(kInfo, "the standby of shard={} retries: {}", shard_id_, status.error().message);
     }
+    // Otherwise a restart would find the journal trimmed, and download the whole checkpoint.
+    if (image.checkpoint_size_bytes() > server_.options.max_checkpoint_interval_bytes) {
+      replica_.RequestSync(image.checkpoint_offset());
+    }
     SetStandbyReady(replica_.position().offset() >= image.end_offset() &&
                     image.end_offset() - image.begin_offset() <= kMaxReadyLagBytes);
   }

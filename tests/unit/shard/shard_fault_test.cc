@@ -10,13 +10,14 @@ constexpr ShardId kShard{0};
 // One shard under the model's workload, with budgets that force evictions and checkpoints.
 class ModelCluster {
  public:
-  explicit ModelCluster(uint64_t seed, size_t server_count = 3)
+  explicit ModelCluster(uint64_t seed, size_t server_count = 3,
+                        uint64_t checkpoint_interval_bytes = 128 * kKiB)
       : simulator(seed),
         cluster(simulator,
                 {.shard_count = 1,
                  .metadata_server_count = server_count,
                  .metadata = {.memory_budget_bytes = (256 * kKiB) << (seed % 3 * 2),
-                              .max_checkpoint_interval_bytes = 128 * kKiB}},
+                              .max_checkpoint_interval_bytes = checkpoint_interval_bytes}},
                 [this](Runtime& runtime, ServerOptions server, MetadataServerOptions options) {
                   return RunShardServer(runtime, std::move(server), options, MakeApplication());
                 }) {
@@ -236,6 +237,44 @@ TEST(ShardFaultTest, TrimsTheJournalWithoutOvertakingTheStandby) {
                        test.simulator.Run(test.cluster.client().Call(kReadManifest, {})));
   EXPECT_LT(manifest.segments_size(), 64);
   EXPECT_EQ(test.simulator.GetTracePointCount("shard.checkpoint_restored"), 0);
+}
+
+TEST(ShardFaultTest, RestartedStandbyOfALargeShardRestoresNoCheckpoint) {
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    ModelCluster test(seed, /*server_count=*/2, /*checkpoint_interval_bytes=*/64 * kKiB);
+    test.simulator.RunFor(20s);
+    SimulatedProcess& standby = test.cluster.GetStandbyServer(kShard);
+    for (int restart_index = 0; restart_index < 3; ++restart_index) {
+      ASSERT_TRUE(test.RunUntilTracePoint("shard.replica_synced"));
+      standby.CutPower();
+      standby.Restart();
+      ASSERT_TRUE(test.RunUntilTracePoint("shard.checkpoint_committed"));
+    }
+    EXPECT_EQ(test.simulator.GetTracePointCount("shard.checkpoint_restored"), 0);
+  }
+}
+
+TEST(ShardFaultTest, StatusWarnsUntilTheStandbyHasCaughtUp) {
+  ModelCluster test(1, /*server_count=*/2);
+  const auto count_warnings = [&] {
+    const auto status = test.simulator.Run(test.cluster.client().Call(kGetClusterStatus, {}));
+    return std::ranges::count(status.value().problems(), pb::HealthProblem::STANDBY_CATCHING_UP,
+                              &pb::HealthProblem::code);
+  };
+  test.simulator.RunFor(10s);
+  EXPECT_EQ(count_warnings(), 0);
+  SimulatedProcess& standby = test.cluster.GetStandbyServer(kShard);
+  standby.Crash();
+  standby.disk().Erase();
+  standby.Restart();
+  for (SimulatedProcess* node : test.cluster.nodes()) {
+    test.simulator.network().Partition(standby, *node);
+  }
+  test.simulator.RunFor(5s);
+  EXPECT_EQ(count_warnings(), 1);
+  test.simulator.network().Heal();
+  test.simulator.RunFor(20s);
+  EXPECT_EQ(count_warnings(), 0);
 }
 
 // Injects one fault at a time. Storage nodes lose no synced data.
