@@ -43,7 +43,7 @@ Task<Result<Bytes>> FeedConsumer::FetchRecords(Duration max_wait) {
   Bytes payload;
   const TimePoint request_time = runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const auto response, co_await client_.ReadFeed(request, &payload));
-  next_poll_time_ = runtime.GetTime() + kMinPollInterval;
+  next_poll_time_ = request_time + kMinPollInterval;
   shard_clock_origin_ = request_time - Duration(response.arrival_time_ns());
   next_record_ = response.start_record();
   last_record_ = response.last_record();

@@ -59,6 +59,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
     cursor.set_acknowledged_record(shard_.feed_buffer.last_record());
     if (request.is_temporary()) cursor.set_owner_instance_id(ToInteger(context.instance_id));
     table.PutCursor(cursor);
+    transaction.AddPeekBarrier();
     transaction.OnCommit([this, cursors] { leases_.RetainLeases(cursors); });
     return {};
   }));
@@ -163,19 +164,29 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
   co_return response;
 }
 
+Result<uint64_t> FeedService::ResolveStartRecord(Transaction& transaction,
+                                                 const pb::ReadFeedRequest& request) const {
+  FeedCursorTable table(transaction);
+  const uint64_t start_record = request.start_record();
+  if (start_record == 0) {
+    ASSIGN_OR_RETURN(const pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
+    return cursor.acknowledged_record() + 1;
+  }
+  // A record after the consumer's own cursor is retained, so the reply needs no journal round trip.
+  ASSIGN_OR_RETURN(const uint64_t acknowledged_record,
+                   table.PeekAcknowledgedRecord(request.consumer_name()));
+  if (start_record > acknowledged_record) return start_record;
+  ASSIGN_OR_RETURN(const pb::FeedCursor lowest, table.FindLowest(shard_.feed_buffer.last_record()));
+  if (start_record > lowest.acknowledged_record()) return start_record;
+  return MakeError(ErrorCode::kOutOfRange,
+                   "record={} of shard={} is not retained; first_retained_record={}", start_record,
+                   shard_.shard_id, lowest.acknowledged_record() + 1);
+}
+
 Status FeedService::SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,
                                   pb::ReadFeedResponse& response, BytesList& payload) const {
   const FeedBuffer& buffer = shard_.feed_buffer;
-  FeedCursorTable table(transaction);
-  ASSIGN_OR_RETURN(const pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
-  ASSIGN_OR_RETURN(const pb::FeedCursor lowest, table.FindLowest(buffer.last_record()));
-  const uint64_t start_record =
-      request.start_record() != 0 ? request.start_record() : cursor.acknowledged_record() + 1;
-  if (start_record <= lowest.acknowledged_record()) {
-    return MakeError(ErrorCode::kOutOfRange,
-                     "record={} of shard={} is not retained; first_retained_record={}",
-                     start_record, shard_.shard_id, lowest.acknowledged_record() + 1);
-  }
+  ASSIGN_OR_RETURN(const uint64_t start_record, ResolveStartRecord(transaction, request));
   if (start_record > buffer.last_record() + 1) {
     return MakeError(ErrorCode::kOutOfRange, "record={} is beyond next_record={} of shard={}",
                      start_record, buffer.last_record() + 1, shard_.shard_id);

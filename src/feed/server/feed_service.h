@@ -31,6 +31,8 @@ class FeedService {
   Status CheckOwnership(Transaction& transaction, const pb::FeedCursor& cursor,
                         const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
                         TimePoint deadline);
+  Result<uint64_t> ResolveStartRecord(Transaction& transaction,
+                                      const pb::ReadFeedRequest& request) const;
   Status SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,
                        pb::ReadFeedResponse& response, BytesList& payload) const;
 

@@ -26,6 +26,14 @@ pb::FeedCursor DecodeCursor(std::string_view key, std::string_view value) {
   return cursor;
 }
 
+Result<pb::FeedCursor> DecodeExistingCursor(std::string_view consumer_name,
+                                            std::optional<std::string_view> value) {
+  if (!value) {
+    return MakeError(ErrorCode::kNotFound, "consumer \"{}\" is not registered", consumer_name);
+  }
+  return DecodeCursor(consumer_name, *value);
+}
+
 Result<pb::FeedArchiveRun> DecodeRun(const std::string& value) {
   pb::FeedArchiveRun run;
   if (!run.ParseFromString(value) || run.blocks().empty()) {
@@ -52,10 +60,13 @@ struct RunUsage {
 
 Result<pb::FeedCursor> FeedCursorTable::GetCursor(std::string_view consumer_name) {
   ASSIGN_OR_RETURN(const auto value, transaction_.Get(kCursors, consumer_name));
-  if (!value) {
-    return MakeError(ErrorCode::kNotFound, "consumer \"{}\" is not registered", consumer_name);
-  }
-  return DecodeCursor(consumer_name, *value);
+  return DecodeExistingCursor(consumer_name, value);
+}
+
+Result<uint64_t> FeedCursorTable::PeekAcknowledgedRecord(std::string_view consumer_name) {
+  ASSIGN_OR_RETURN(const auto value, transaction_.Peek(kCursors, consumer_name));
+  ASSIGN_OR_RETURN(const pb::FeedCursor cursor, DecodeExistingCursor(consumer_name, value));
+  return cursor.acknowledged_record();
 }
 
 Result<std::vector<pb::FeedCursor>> FeedCursorTable::ListCursors() {
@@ -86,6 +97,7 @@ void FeedCursorTable::PutCursor(const pb::FeedCursor& cursor) {
 
 void FeedCursorTable::DeleteCursor(std::string_view consumer_name) {
   transaction_.Delete(kCursors, consumer_name);
+  transaction_.AddPeekBarrier();
 }
 
 Status FeedCursorTable::DeleteAbandonedCursors(const ClusterMap& map) {

@@ -19,6 +19,9 @@ class FeedCursorTable {
 
   // Fails with kNotFound if `consumer_name` is not registered.
   Result<pb::FeedCursor> GetCursor(std::string_view consumer_name);
+  // Returns an upper bound of the consumer's durable cursor, and does not delay the outcome until a
+  // pending acknowledgement is journaled. Fails like GetCursor.
+  Result<uint64_t> PeekAcknowledgedRecord(std::string_view consumer_name);
   Result<std::vector<pb::FeedCursor>> ListCursors();
   // Returns the slowest consumer's cursor or, if none is below it, an unnamed one at `last_record`.
   Result<pb::FeedCursor> FindLowest(uint64_t last_record);

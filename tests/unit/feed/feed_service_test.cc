@@ -190,6 +190,22 @@ TEST_F(FeedServiceTest, LongPollEndsAtCommit) {
   EXPECT_LT(simulator.elapsed() - start_time, 320ms);
 }
 
+TEST_F(FeedServiceTest, ReadDoesNotWaitForAPendingAcknowledgement) {
+  for (const char* name : {"reader", "other"}) ASSERT_OK(Register(name));
+  ASSERT_OK(Produce(10));
+  for (SimulatedProcess* node : cluster.nodes()) node->Pause();
+  TaskScope acknowledgements;
+  for (const char* name : {"reader", "other"}) {
+    acknowledgements.Spawn(
+        [this, name]() -> Task<> { EXPECT_OK(co_await client->Acknowledge(name, kShard, 5)); });
+  }
+  simulator.RunFor(50ms);
+  ExpectRead("reader", /*start_record=*/6, 6, 10);
+  EXPECT_FALSE(acknowledgements.empty());
+  for (SimulatedProcess* node : cluster.nodes()) node->Resume();
+  simulator.Run(acknowledgements.Join());
+}
+
 TEST_F(FeedServiceTest, LagExcludesClockSkew) {
   ASSERT_OK(Register("indexer"));
   cluster.GetActiveServer(kShard).SetWallClockSkew(1h);
