@@ -5,7 +5,7 @@
 namespace epochfs {
 namespace {
 
-// Compression runs on the shard's event loop, so it uses the fastest regular level.
+// The fastest regular level, because a metadata server may have no idle core.
 constexpr int kCompressionLevel = 1;
 constexpr uint64_t kMaxBlockSize = 64 * kMiB;
 

@@ -54,6 +54,10 @@ class Runtime {
   virtual Network& network() = 0;
   virtual Disk& disk() = 0;
 
+  // Runs `function` on a worker thread. It runs to its end even if the task is cancelled, so it
+  // must own everything that it uses. In protocol code, it may only compute.
+  virtual Task<> RunOnWorker(std::move_only_function<void()> function) = 0;
+
   // Marks a protocol step or a rare race, such as "transaction.prepared". The simulator counts
   // each name and may crash the process after the current event. A real process kills itself if
   // EPOCHFS_CRASH_POINT is `name` or `name:<occurrence>`.

@@ -34,9 +34,6 @@ class SystemRuntime : public Runtime {
 
   // Runs `function` on the event loop. This is the only thread-safe method.
   virtual void Post(std::move_only_function<void()> function) = 0;
-  // Runs `function` on a worker thread. It runs to its end even if the task is cancelled, so it
-  // must own everything that it uses.
-  virtual Task<> RunOnWorker(std::move_only_function<void()> function) = 0;
   // Waits until the caller's non-blocking `file_descriptor` is readable.
   Task<> WaitUntilReadable(int file_descriptor);
   // The same for repeated waits, with fewer system calls. One watcher per descriptor.

@@ -9,14 +9,36 @@
 namespace epochfs {
 namespace {
 
-// Uncompressed sizes. The shard serves other requests between the compression of two blocks.
-constexpr uint64_t kBlockSize = 256 * kKiB;
-constexpr uint64_t kMaxRunSize = 2 * FeedBuffer::kReleaseThreshold;
+constexpr uint64_t kBlockSize = 256 * kKiB;  // Uncompressed. The last chunk may exceed it.
+constexpr uint64_t kMaxBlocksPerRun = 2 * FeedBuffer::kReleaseThreshold / kBlockSize;
 // Keeps the metrics current while no consumer acknowledges.
 constexpr Duration kMaxPassInterval = 10s;
 
 const Counter kArchivedRecordCount("epochfs_feed_archived_records_total",
                                    "Feed records written to the archive.");
+
+struct CompressedBlock {
+  pb::FeedBlock descriptor;
+  Bytes data;
+};
+
+// Compresses the oldest records of `buffer` on a worker thread.
+Task<std::vector<CompressedBlock>> CompressRun(Runtime& runtime, const FeedBuffer& buffer) {
+  std::vector<std::vector<FeedChunk>> chunks_by_block;
+  for (uint64_t record = buffer.released_record() + 1;
+       record <= buffer.last_record() && chunks_by_block.size() < kMaxBlocksPerRun;) {
+    record =
+        chunks_by_block.emplace_back(buffer.GetChunks(record, kBlockSize)).back().last_record + 1;
+  }
+  const auto blocks = std::make_shared<std::vector<CompressedBlock>>();
+  co_await runtime.RunOnWorker([blocks, chunks_by_block = std::move(chunks_by_block)] {
+    for (const std::vector<FeedChunk>& chunks : chunks_by_block) {
+      CompressedBlock& block = blocks->emplace_back();
+      block.data = CompressFeedBlock(chunks, block.descriptor);
+    }
+  });
+  co_return std::move(*blocks);
+}
 
 }  // namespace
 
@@ -132,16 +154,9 @@ Task<Result<pb::FeedArchiveRun>> FeedArchiver::WriteRun() {
     }
   };
   TaskScope writes;
-  const uint64_t last_record = shard_.feed_buffer.last_record();
-  uint64_t run_size = 0;
-  for (uint64_t record = shard_.feed_buffer.released_record() + 1;
-       record <= last_record && run_size < kMaxRunSize;) {
-    pb::FeedBlock& block = *run.add_blocks();
-    writes.Spawn(write_block(
-        block, CompressFeedBlock(shard_.feed_buffer.GetChunks(record, kBlockSize), block)));
-    record = block.last_record() + 1;
-    run_size += block.uncompressed_size();
-    co_await shard_.runtime.Sleep(0s);
+  for (CompressedBlock& block : co_await CompressRun(shard_.runtime, shard_.feed_buffer)) {
+    writes.Spawn(
+        write_block(*run.add_blocks() = std::move(block.descriptor), std::move(block.data)));
   }
   co_await writes.Join();
   CO_RETURN_IF_ERROR(writer.status());

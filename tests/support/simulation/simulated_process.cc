@@ -101,6 +101,12 @@ std::string SimulatedProcess::GetSecureRandomBytes(size_t size) {
   return bytes;
 }
 
+Task<> SimulatedProcess::RunOnWorker(std::move_only_function<void()> function) {
+  constexpr uint64_t kMaxDurationMs = 50;
+  function();
+  co_await Sleep(GetRandom(kMaxDurationMs) * 1ms);
+}
+
 void SimulatedProcess::ReachTracePoint(std::string_view name) {
   if (!is_running_) return;
   is_reporting_ = true;

@@ -63,6 +63,7 @@ class SimulatedProcess final : public Runtime, private Network {
   std::string GetSecureRandomBytes(size_t size) override;
   Network& network() override { return *this; }
   SimulatedDisk& disk() override { return disk_; }
+  Task<> RunOnWorker(std::move_only_function<void()> function) override;
   void ReachTracePoint(std::string_view name) override;
   void RecordAuditEvent(const AuditEvent& event) override;
 

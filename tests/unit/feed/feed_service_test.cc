@@ -296,7 +296,9 @@ TEST(FeedFaultTest, CrashAtEachArchiveStepLosesNoRecordAndNoSpace) {
     server.CrashAtTracePoint(trace_point);
     ASSERT_OK(feed.Produce(70000));
     feed.ExpectRead("indexer", /*start_record=*/0, 1, 70000);
+    feed.simulator.RunFor(1s);  // The read may end before the worker thread's compression does.
     EXPECT_FALSE(server.is_running());
+    feed.ExpectRead("indexer", /*start_record=*/0, 1, 70000);
     ASSERT_OK(feed.Acknowledge("indexer", 70000));
     EXPECT_EQ(feed.GetFeedPoolBytes(), 0U);
   }
