@@ -23,7 +23,7 @@ add_module(stream epochfs_map)
 
 add_module(storage epochfs_stream)
 
-add_module(protocol epochfs_rpc PkgConfig::libxxhash)
+add_module(protocol epochfs_rpc PkgConfig::libxxhash PkgConfig::libzstd)
 
 add_module(shard epochfs_protocol epochfs_stream)
 

@@ -25,7 +25,8 @@ struct ShardContext {
   HybridClock& clock;  // Ahead of every timestamp that an earlier activation journaled.
   ShardStore& store;
   FeedBuffer& feed_buffer;
-  uint64_t grant_budget_bytes;  // For the cache grants of all sessions.
+  uint64_t grant_budget_bytes;    // For the cache grants of all sessions.
+  uint64_t listing_budget_bytes;  // For encoded directory listings.
 
   const ClusterMap& map() const { return map_follower.map(); }
 };

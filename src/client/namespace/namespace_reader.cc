@@ -4,7 +4,7 @@
 
 #include "client/requests.h"
 #include "protocol/limits.h"
-#include "protocol/packed_entries.h"
+#include "protocol/listing_block.h"
 #include "protocol/permissions.h"
 
 namespace epochfs {
@@ -90,18 +90,24 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Credentials& ca
 
   DirectoryPage page{.parent = InodeId{reply.message.directory().attributes().parent()},
                      .is_end = reply.message.is_end()};
-  page.entries.reserve(reply.message.entries_size());
+  size_t max_entry_count = reply.message.entries_size();
+  for (const pb::ListingBlock& block : reply.message.blocks()) {
+    max_entry_count += GetMaxEntryCount(block);
+  }
+  page.entries.reserve(max_entry_count);
   for (pb::DirectoryEntry& entry : *reply.message.mutable_entries()) {
     page.entries.push_back({.name = std::move(*entry.mutable_name()),
                             .inode = InodeId{entry.inode()},
                             .file_type = entry.file_type(),
                             .cookie = entry.cookie()});
   }
-  CO_RETURN_IF_ERROR(
-      VisitPackedEntries(reply.message.packed_entries(), [&](const EntryView& entry) {
-        page.entries.push_back(
-            {std::string(entry.name), entry.inode_id, entry.file_type, entry.cookie});
-      }));
+  for (const pb::ListingBlock& block : reply.message.blocks()) {
+    CO_RETURN_IF_ERROR(VisitListingBlock(block, [&](const EntryView& entry) {
+      if (entry.cookie <= cookie) return;
+      page.entries.emplace_back(std::string(entry.name), entry.inode_id, entry.file_type,
+                                entry.cookie);
+    }));
+  }
   co_return page;
 }
 

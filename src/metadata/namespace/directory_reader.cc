@@ -13,7 +13,7 @@
 namespace epochfs {
 namespace {
 
-constexpr size_t kPageSize = 8192;
+constexpr size_t kMaxCompleteDirectorySize = 8192;
 constexpr size_t kPageSizeWithStates = 512;
 constexpr size_t kMaxSmallDirectorySize = 32;
 
@@ -58,20 +58,19 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
   const bool has_states =
       (request.should_include_states() || entry_count <= kMaxSmallDirectorySize) &&
       CheckAccess(context.credentials(), directory->attributes(), X_OK);
-  const size_t page_size = has_states ? kPageSizeWithStates : kPageSize;
+  const size_t page_size = has_states ? kPageSizeWithStates : kMaxCompleteDirectorySize;
 
   GrantHolder& holder = context.session.grants;
   pb::InodeState& state = *response.mutable_directory();
   RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, *directory, state));
   const bool is_complete = request.cookie() == 0 && entry_count > 0 && entry_count <= page_size &&
                            capabilities_.GrantComplete(transaction, holder, state);
+  if (!has_states && !is_complete) {
+    return listings_.ReadBlocks(transaction, directory_id, entry_count, request.cookie(), response);
+  }
 
   const auto add_entry = [&](const EntryView& entry) {
-    if (has_states || is_complete) {
-      *response.add_entries() = MakeDirectoryEntry(entry);
-    } else {
-      AppendPackedEntry(entry, *response.mutable_packed_entries());
-    }
+    *response.add_entries() = MakeDirectoryEntry(entry);
   };
   ASSIGN_OR_RETURN(const bool is_end,
                    ScanEntries(transaction, directory_id, request.cookie(), page_size, add_entry));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/inode_table.h"
+#include "metadata/namespace/listing_cache.h"
 #include "metadata/sessions/request_executor.h"
 
 namespace epochfs {
@@ -8,8 +9,8 @@ namespace epochfs {
 // Answers lookups and listings, with the grants that let a client cache the answers.
 class DirectoryReader {
  public:
-  DirectoryReader(InodeTable& inodes, CapabilityTable& capabilities)
-      : inodes_(inodes), capabilities_(capabilities) {}
+  DirectoryReader(InodeTable& inodes, CapabilityTable& capabilities, ListingCache& listings)
+      : inodes_(inodes), capabilities_(capabilities), listings_(listings) {}
 
   Status Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
                 std::string_view name, pb::EntryResponse& response);
@@ -23,6 +24,7 @@ class DirectoryReader {
 
   InodeTable& inodes_;
   CapabilityTable& capabilities_;
+  ListingCache& listings_;
 };
 
 }  // namespace epochfs

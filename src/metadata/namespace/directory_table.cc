@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 
-#include "protocol/directory_cookie.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -42,13 +41,14 @@ void StoreEntry(Transaction& transaction, InodeId directory, std::string_view na
 }
 
 Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
-                         size_t page_size, EntryVisitor visitor) {
-  if (cookie >= kMaxCookie) return true;
+                         size_t page_size, EntryVisitor visitor, uint64_t max_cookie) {
+  if (cookie >= max_cookie) return true;
   bool is_end = true;
   size_t entry_count = 0;
   uint64_t last_cookie = cookie;
   const auto visit_row = [&](std::string_view key, std::string_view value) {
     const uint64_t entry_cookie = DecodeKey(key);
+    if (entry_cookie > max_cookie) return false;
     if (entry_count >= page_size && entry_cookie != last_cookie) {
       is_end = false;
       return false;

@@ -4,7 +4,8 @@
 
 #include "proto/cross_shard.pb.h"
 #include "proto/metadata.pb.h"
-#include "protocol/packed_entries.h"
+#include "protocol/directory_cookie.h"
+#include "protocol/listing_block.h"
 #include "shard/shard_store.h"
 
 namespace epochfs {
@@ -17,10 +18,10 @@ Result<pb::EntryTarget> FindEntry(Transaction& transaction, InodeId directory,
 void StoreEntry(Transaction& transaction, InodeId directory, std::string_view name,
                 const pb::EntryTarget& target);
 
-// Visits the first `page_size` entries with a cookie above `cookie`, and any that share
-// the last one's cookie. Returns whether no entry follows them.
+// Visits the first `page_size` entries with a cookie in (`cookie`, `max_cookie`], and any that
+// share the last one's cookie. Returns whether no entry of that range follows them.
 Result<bool> ScanEntries(Transaction& transaction, InodeId directory, uint64_t cookie,
-                         size_t page_size, EntryVisitor visitor);
+                         size_t page_size, EntryVisitor visitor, uint64_t max_cookie = kMaxCookie);
 
 pb::DirectoryEntry MakeDirectoryEntry(const EntryView& view);
 

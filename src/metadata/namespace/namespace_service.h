@@ -39,10 +39,11 @@ class NamespaceService {
   RequestExecutor& executor_;
   CapabilityTable& capabilities_;
   FileOperations& files_;
-  DirectoryReader reader_{inodes_, capabilities_};
+  ListingCache listings_{context_.listing_budget_bytes};
+  DirectoryReader reader_{inodes_, capabilities_, listings_};
   AttributeService attributes_{inodes_, executor_, capabilities_, files_, context_.clock};
   InspectionService inspection_{context_, inodes_};
-  StepExecutor steps_{inodes_, files_};
+  StepExecutor steps_{inodes_, files_, listings_};
   DirectoryPlacement placement_{context_};
   DecisionLog decisions_{context_};
   Participant participant_{context_, inodes_, capabilities_, steps_};

@@ -142,6 +142,7 @@ Status StepExecutor::ChangeEntries(Transaction& transaction, const pb::ShardStep
     CountEntry(directories.back(), step.expected(), -1);
     CountEntry(directories.back(), step.replacement(), 1);
     StoreEntry(transaction, parent, step.name(), step.replacement());
+    listings_.RecordChange(transaction, parent, step.name(), step.expected(), step.replacement());
   }
   for (pb::StoredInode& directory : directories) {
     pb::Attributes& attributes = *directory.mutable_attributes();

@@ -4,6 +4,7 @@
 
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/inode_table.h"
+#include "metadata/namespace/listing_cache.h"
 #include "proto/cross_shard.pb.h"
 
 namespace epochfs {
@@ -18,7 +19,8 @@ class StepExecutor {
  public:
   using NewInodeWriter = absl::FunctionRef<Status(Transaction&, pb::StoredInode&)>;
 
-  StepExecutor(InodeTable& inodes, FileOperations& files) : inodes_(inodes), files_(files) {}
+  StepExecutor(InodeTable& inodes, FileOperations& files, ListingCache& listings)
+      : inodes_(inodes), files_(files), listings_(listings) {}
 
   // Fails with kRetry until no lock and no grant conflicts with `steps`.
   Status ResolveConflicts(Transaction& transaction, const pb::ShardSteps& steps,
@@ -39,6 +41,7 @@ class StepExecutor {
 
   InodeTable& inodes_;
   FileOperations& files_;
+  ListingCache& listings_;
 };
 
 }  // namespace epochfs

@@ -10,6 +10,7 @@ struct ShardMemoryBudget {
   // Used only while the shard is active, so they may include a standby's share.
   uint64_t cache_bytes = 0;
   uint64_t grant_bytes = 0;
+  uint64_t listing_bytes = 0;
 };
 
 // Returns one shard's share of a server's memory. A server normally holds two shards, one active
@@ -24,7 +25,8 @@ inline ShardMemoryBudget DivideMemoryBudget(uint64_t server_budget_bytes, const 
   return {.replica = {.database_bytes = share / 2,
                       .write_buffer_bytes = std::min(share / 32, kMaxWriteBufferBytes)},
           .cache_bytes = share / 4,
-          .grant_bytes = share / 2};
+          .grant_bytes = share / 2,
+          .listing_bytes = share / 128};
 }
 
 }  // namespace epochfs

@@ -115,7 +115,8 @@ Task<Status> ShardActivation::Serve() {
                        .clock = store.clock(),
                        .store = store,
                        .feed_buffer = store.feed_buffer(),
-                       .grant_budget_bytes = server_.GetShardMemoryBudget().grant_bytes};
+                       .grant_budget_bytes = server_.GetShardMemoryBudget().grant_bytes,
+                       .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   CO_RETURN_IF_ERROR(co_await services->Start());
 

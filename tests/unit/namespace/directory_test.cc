@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "protocol/packed_entries.h"
 #include "runtime/for_each.h"
 #include "support/namespace_fixture.h"
 
@@ -15,7 +14,7 @@ INSTANTIATE_TEST_SUITE_P(ShouldPrefetch, DirectoryListingTest, testing::Bool());
 
 TEST_P(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges) {
   const bool should_prefetch = GetParam();
-  const int entry_count = should_prefetch ? 2000 : 17000;
+  const int entry_count = should_prefetch ? 2000 : 20000;
   NamespaceFixture fixture(/*shard_count=*/1);
   const InodeId directory = fixture.GetInodeId("/a");
   Client& writer = *fixture.clients()[0];
@@ -48,20 +47,6 @@ TEST_P(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChang
   });
   EXPECT_GT(page_count, 2);
   EXPECT_THAT(listing_counts, testing::Each(testing::Pair(testing::_, 1)));
-}
-
-TEST(PackedEntriesTest, DecodesWholeEntriesOnly) {
-  const std::string name(255, 'n');
-  std::string packed;
-  AppendPackedEntry({name, InodeId{1ULL << 60}, S_IFSOCK, INT64_MAX}, packed);
-  std::vector<EntryView> entries;
-  const auto add_entry = [&](const EntryView& entry) { entries.push_back(entry); };
-  for (size_t length = 1; length < packed.size(); ++length) {
-    EXPECT_ERROR(VisitPackedEntries(packed.substr(0, length), add_entry), ErrorCode::kCorrupt);
-  }
-  EXPECT_OK(VisitPackedEntries(packed, add_entry));
-  EXPECT_THAT(entries, testing::ElementsAre(
-                           testing::FieldsAre(name, InodeId{1ULL << 60}, S_IFSOCK, INT64_MAX)));
 }
 
 TEST(DirectoryPlacementTest, SpreadsTopLevelsAndKeepsDeeperOnesWithTheirParents) {

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <map>
+
+#include "proto/cross_shard.pb.h"
+#include "protocol/listing_block.h"
+#include "shard/shard_store.h"
+
+namespace epochfs {
+
+// Keeps recently listed ranges of directories in their wire format, so that a repeated listing
+// costs no work per entry although the directory changes. See journal/large-directories.md.
+// Invariants:
+//  - The blocks of a directory do not overlap.
+//  - A block equals its range of the store after the last successful body, acknowledged or not.
+class ListingCache {
+ public:
+  explicit ListingCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  // Fills in `blocks` and `is_end`. They have an entry after `cookie` unless `is_end` is set.
+  // The body must write nothing, and must have read the directory's inode, which has `entry_count`.
+  // Every change of an entry writes that inode, so the outcome waits for all listed changes.
+  Status ReadBlocks(Transaction& transaction, InodeId directory, uint64_t entry_count,
+                    uint64_t cookie, pb::ReadDirectoryResponse& response);
+  // Must accompany each StoreEntry. `previous` is the entry's target before the change.
+  void RecordChange(Transaction& transaction, InodeId directory, const std::string& name,
+                    const pb::EntryTarget& previous, const pb::EntryTarget& target);
+
+  uint64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  using BlockKey = std::pair<InodeId, uint64_t>;  // The directory, and the range's last cookie.
+  struct Block : boost::intrusive::list_base_hook<> {
+    uint64_t GetMemorySize() const;
+
+    BlockKey key;
+    uint64_t after_cookie = 0;  // The range starts after it.
+    size_t entry_count = 0;     // With the changes applied.
+    size_t change_count = 0;
+    pb::ListingBlock message;
+  };
+
+  // Returns the block whose range has `cookie`, or nullptr.
+  Block* FindBlock(InodeId directory, uint64_t cookie);
+  Result<Block*> BuildBlock(Transaction& transaction, InodeId directory, uint64_t entry_count,
+                            uint64_t after_cookie);
+  void ApplyChange(InodeId directory, const EntryView& entry, int entry_count_delta);
+  void EraseBlock(Block& block);
+  void EvictLeastRecentlyUsed();
+
+  const uint64_t budget_bytes_;
+  uint64_t size_bytes_ = 0;
+  std::map<BlockKey, Block> blocks_;
+  boost::intrusive::list<Block> recency_list_;
+};
+
+}  // namespace epochfs
