@@ -2,9 +2,11 @@
 
 import os
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from epochfs import Client, Feed
 from epochfs.fsspec_adapter import EpochFileSystem
@@ -44,6 +46,22 @@ def time_small_files(writer: Client) -> None:
         assert len(file_system.ls(ROOT)) == len(paths)
 
 
+def time_tree_operations() -> None:
+    file_system = EpochFileSystem(skip_instance_cache=True)
+    with tempfile.TemporaryDirectory() as local_directory:
+        for index in range(SMALL_FILE_COUNT):
+            path = Path(local_directory, str(index % 40), str(index))
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(os.urandom(4096))
+        with report_rate("fsspec put of a tree", SMALL_FILE_COUNT, "files"):
+            file_system.put(local_directory, f"{ROOT}/tree", recursive=True)
+    with report_rate("fsspec copy of a tree", SMALL_FILE_COUNT, "files"):
+        file_system.copy(f"{ROOT}/tree", f"{ROOT}/copy", recursive=True)
+    assert file_system.du(f"{ROOT}/copy") == SMALL_FILE_COUNT * 4096
+    with report_rate("fsspec rm of a tree", SMALL_FILE_COUNT, "files"):
+        file_system.rm(f"{ROOT}/copy", recursive=True)
+
+
 def time_large_file(writer: Client) -> None:
     block = os.urandom(MIB)
     content = block * LARGE_FILE_MIB
@@ -51,6 +69,8 @@ def time_large_file(writer: Client) -> None:
         with writer.open(f"{ROOT}/large", "wb") as file:
             for _ in range(LARGE_FILE_MIB):
                 file.write(block)
+    with report_rate("fsspec copy", LARGE_FILE_MIB, "MiB"):
+        EpochFileSystem().copy(f"{ROOT}/large", f"{ROOT}/large-copy")
     with report_rate("Write in one call", LARGE_FILE_MIB, "MiB"):
         with writer.open(f"{ROOT}/large", "wb") as file:
             file.write(content)
@@ -87,6 +107,7 @@ if __name__ == "__main__":
     with Client() as client, Feed() as connected_feed:
         client.mkdir(ROOT)
         time_small_files(client)
+        time_tree_operations()
         time_large_file(client)
         EpochFileSystem().rm(ROOT, recursive=True)
         time_feed_iterator(connected_feed)

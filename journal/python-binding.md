@@ -33,3 +33,39 @@ but each acknowledgement is a journal write, so the batch stays large and only i
 - It discards an exception that leaves a callback, so a `KeyboardInterrupt` could lose a batch that the
   library had consumed. The reader reopens at its cursors after any exception.
 - It truncates integers: `chown` to uid 2^32 + 5 set uid 5. Offsets, ids and times are range-checked.
+
+## Ctrl-C
+
+A file call waits through an outage, and Python runs signal handlers only between bytecodes, so Ctrl-C
+did nothing until the call returned. Options:
+
+1. **Return `EINTR` on any signal** (not built). Python repeats a call after a handler that does not
+   raise, and the repeat of a mutation that is still in flight would apply it twice.
+2. **Run each call on a second thread** (not built). It adds a thread switch to every call, and the
+   abandoned call still owns the caller's buffer.
+3. **Poll a callback while waiting** (chosen). Every 100 ms the waiting thread enters the interpreter,
+   which runs the handlers. Only one that raises cancels the call. Fast calls never poll.
+
+Writing the test showed an older hazard: `BufferedWriter` keeps its buffer when `write` raises, and
+writes it again on `close`. That waited a second time, and would duplicate an append that had taken
+effect. An interrupted write now closes the file.
+
+## Operations that nobody had tuned
+
+About 40 operations of the file API, fsspec and the command line were timed once, on 2,000 files of
+3 KB and one of 125 MiB, at a load average of 53 to 71. Every command took 0.05 to 0.3 s, except `fsck`
+(1.2 s). `find`, `glob` and `du` handled 16,000 to 32,000 entries/s, and `cat` and `get` 1,000 to 1,600
+files/s. The worst were fsspec's `put`, `copy` and `rm` of a tree, which wait for one commit after
+another, and `copy` of a large file, which wrote 256 KiB at a time.
+
+Three alternating runs at a load average of 62 to 79, with 1,500 files and 128 MiB:
+
+| Case | Change | Before | After |
+| --- | --- | --- | --- |
+| `put` of a tree, files/s | 16 threads, and no failing `mkdir` for each file (not timed apart) | 132, 137, 93 | 642, 590, 689 |
+| `copy` of a tree, files/s | 16 threads | 151, 136, 104 | 569, 634, 644 |
+| `rm` of a tree, files/s | 16 threads | 480, 293, 319 | 2,130, 1,554, 1,284 |
+| `copy` of one file, MiB/s | A 4 MiB buffer for write-only files | 65, 53, 58 | 76, 165, 128 |
+
+The interpreter lock is the next limit, at about 1 ms of CPU time per file. fsspec's `AsyncFileSystem`
+would give the same concurrency, but sends single calls through an event loop thread too (not built).

@@ -28,6 +28,7 @@ _FLAGS_BY_MODE = {
     "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
 }
 _BUFFER_SIZE = 256 * 1024
+_WRITE_ONLY_BUFFER_SIZE = 4 * 1024 * 1024  # Each flush waits for three disks.
 
 
 @contextlib.contextmanager
@@ -88,7 +89,7 @@ class Client(HandleOwner):
         elif flags == os.O_RDONLY:
             buffered_file = io.BufferedReader(self.open_raw(path, flags), _BUFFER_SIZE)
         else:
-            buffered_file = io.BufferedWriter(self.open_raw(path, flags), _BUFFER_SIZE)
+            buffered_file = io.BufferedWriter(self.open_raw(path, flags), _WRITE_ONLY_BUFFER_SIZE)
         file: IO[Any] = buffered_file
         if "b" not in mode:
             file = io.TextIOWrapper(buffered_file, encoding, errors, newline)

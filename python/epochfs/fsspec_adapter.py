@@ -1,16 +1,19 @@
 """The fsspec file system for epochfs:// URLs."""
 
 import contextlib
+import os
 import posixpath
 import shutil
 import stat
 import weakref
 from datetime import datetime, timezone
+from functools import partial
 from typing import Any
 
 from fsspec import AbstractFileSystem
 
 from ._library import Attributes
+from ._task_batch import TaskBatch
 from .client import Client
 
 
@@ -75,6 +78,8 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         self.client.mkdir(path)
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        if exist_ok and self.isdir(path):  # Unlike a failing mkdir, this needs no request.
+            return
         try:
             self.mkdir(path)
         except OSError:
@@ -90,16 +95,55 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         else:
             self.client.unlink(self._strip_protocol(path))
 
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        directories = []
+        with TaskBatch() as batch:
+            for item in reversed(self.expand_path(path, recursive=recursive, maxdepth=maxdepth)):
+                if self.isdir(item):
+                    directories.append(item)
+                else:
+                    batch.add_task(partial(self.client.unlink, item))
+        for directory in directories:
+            self.rmdir(directory)
+
+    # fsspec's `put` and `copy` pass their options on to `put_file` and `cp_file`.
+    def put(self, *arguments: Any, **options: Any) -> None:
+        with TaskBatch() as batch:
+            super().put(*arguments, batch=batch, **options)
+
+    def put_file(
+        self,
+        lpath: str,
+        rpath: str,
+        *arguments: Any,
+        batch: TaskBatch | None = None,
+        **options: Any,
+    ) -> None:
+        upload_file = partial(super().put_file, lpath, rpath, *arguments, **options)
+        if batch is None or os.path.isdir(lpath):
+            upload_file()
+        else:
+            batch.add_task(upload_file, self._strip_protocol(rpath))
+
+    def copy(
+        self, path1: Any, path2: Any, recursive: bool = False, on_error: Any = None, **options: Any
+    ) -> None:
+        on_error = on_error or ("ignore" if recursive else "raise")
+        with TaskBatch(() if on_error == "raise" else (FileNotFoundError,)) as batch:
+            super().copy(path1, path2, recursive, on_error=on_error, batch=batch, **options)
+
     def mv(self, path1: str, path2: str, **options: Any) -> None:
         """Rename atomically. If `path2` is a directory, move `path1` into it."""
         if self.isdir(path2):
             path2 = posixpath.join(path2, posixpath.basename(self._strip_protocol(path1)))
         self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+    def cp_file(self, path1: str, path2: str, batch: TaskBatch | None = None, **_: Any) -> None:
         path1, path2 = self._strip_protocol([path1, path2])
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
+        elif batch is not None:
+            batch.add_task(partial(self.cp_file, path1, path2), path1, path2)
         elif self.isfile(path2) and self.client.stat(path1).inode == self.client.stat(path2).inode:
             raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
         else:

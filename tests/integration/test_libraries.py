@@ -184,6 +184,30 @@ def test_fsspec_file_system(shared_cluster: Cluster) -> None:
         assert file_system.cat_file("/fsspec/y.txt", start=-4, end=-1) == b"ten"
 
 
+def test_fsspec_bulk_operations_have_sequential_results(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    contents = {f"{index % 7}/{index}": bytes([index]) * index for index in range(200)}
+    for name, content in contents.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_bytes(content)
+    file_system = EpochFileSystem(str(shared_cluster.config_path), skip_instance_cache=True)
+    with file_system.client as client:
+        file_system.put(str(tmp_path), "/uploaded", recursive=True)
+        client.symlink("missing", "/uploaded/dangling")
+        file_system.copy("/uploaded", "/copied", recursive=True)
+        copies = file_system.cat(file_system.find("/copied"))
+        assert copies == {f"/copied/{name}": content for name, content in contents.items()}
+        file_system.copy(["/copied/1/1", "/copied/2/2"], ["/copied/2/2", "/copied/3/3"])
+        assert file_system.cat("/copied/3/3") == contents["1/1"]
+        with pytest.raises(FileNotFoundError):
+            file_system.copy("/uploaded/dangling", "/copied/dangling")
+        with pytest.raises(FileExistsError):
+            file_system.put(str(tmp_path / "1/1"), "/copied/1/1/below-a-file")
+        file_system.rm(["/uploaded", "/copied"], recursive=True)
+        assert not {"uploaded", "copied"} & set(client.listdir("/"))
+
+
 def test_feed_resumes_from_cursors(shared_cluster: Cluster, client: Client) -> None:
     expected_names = [f"resumed-{index}" for index in range(20)]
     names: list[str] = []
