@@ -74,7 +74,7 @@ Task<Status> RunOtherPart(RunContext& context) {
 Task<Status> RunAllParts(RunContext& context, const ClusterRoles& roles, BenchResult& result) {
   CO_RETURN_IF_ERROR(co_await StartOtherParts(context));
   std::optional<EpochChurn> churn;
-  if (roles.admin) churn.emplace(context.runtime, *roles.admin, context.options.epochs_per_minute);
+  if (roles.admin) churn.emplace(context.runtime, *roles.admin, context.options);
   co_await RunWorkload(context);
   if (churn) result.epochs_per_minute = churn->GetEpochsPerMinute();
   co_return co_await CollectOtherParts(context);

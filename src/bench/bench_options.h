@@ -97,6 +97,8 @@ struct BenchOptions {
   // The main job only.
   double files_per_second = 0;  // The arrival rate of all parts together; 0 saturates.
   double warmup_seconds = 0;
+  double interval_seconds = 0;  // If positive, each such part of `seconds` is also reported.
+  bool should_alternate_epochs = false;  // Commits no epochs in the intervals 0, 2, 4 and so on.
   uint32_t consumer_count = 3;
   bool is_shared_directory_disabled = false;
   // Gives the shared directory's shard the load that it has at ten times the rate.

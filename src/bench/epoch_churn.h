@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/bench_options.h"
 #include "config/cluster_config.h"
 #include "map/map_service_client.h"
 
@@ -10,16 +11,18 @@ namespace epochfs::bench {
 class EpochChurn {
  public:
   // `access` must have Role::kAdmin.
-  EpochChurn(Runtime& runtime, const ClusterAccess& access, double epochs_per_minute);
+  EpochChurn(Runtime& runtime, const ClusterAccess& access, const BenchOptions& options);
 
   // Returns the rate of distinct epochs that it has achieved.
   double GetEpochsPerMinute() const;
 
  private:
   Task<> Run(Duration interval);
+  bool IsPaused() const;
   Task<Status> CommitEpoch();
 
   Runtime& runtime_;
+  const BenchOptions& options_;
   std::vector<Address> map_addresses_;
   ConnectionPool pool_;
   MapServiceClient administrator_;

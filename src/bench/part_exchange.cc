@@ -67,10 +67,11 @@ Task<Status> RemoveExchangeDirectory(const RunContext& context, FileSystem& file
 std::string FormatCommonOptions(const BenchOptions& options) {
   return fmt::format(
       "case={} parts={} seconds={} warmup={} rate={} size={} fsync={} shared_directory={} "
-      "shared_listing={}",
+      "shared_listing={} interval={}",
       options.bench_case.name, options.part_count, options.seconds, options.warmup_seconds,
       options.files_per_second, options.size_bytes, options.should_fsync,
-      options.GetSharedDirectoryProbability(), !options.is_shared_listing_disabled);
+      options.GetSharedDirectoryProbability(), !options.is_shared_listing_disabled,
+      options.interval_seconds);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ namespace {
 using bench::BenchOptions;
 
 constexpr uint64_t kMaxSizeOption = 64 * kMiB;
+constexpr int kMaxIntervalCount = 1000;
 constexpr double kMaxSeconds = 1e7;
 
 struct BenchArguments {
@@ -34,16 +35,25 @@ Status ValidateOptions(const BenchOptions& options) {
   if (options.part_count > 1 && options.directory.empty()) {
     return reject("--parts requires the same new --directory for every part");
   }
+  if (options.should_alternate_epochs &&
+      (options.interval_seconds == 0 || options.epochs_per_minute == 0)) {
+    return reject("--alternate-epochs requires --interval and --epochs-per-minute");
+  }
   if (options.bench_case.workload == bench::Workload::kMainJob) {
     if (options.size_bytes != 0 || options.max_total_bytes != BenchOptions().max_total_bytes) {
       return reject("--size and --max-bytes do not apply to --case main");
     }
+    if (options.interval_seconds > 0 &&
+        options.seconds / options.interval_seconds > kMaxIntervalCount) {
+      return reject(
+          fmt::format("--seconds must be at most {} times --interval", kMaxIntervalCount));
+    }
     return {};
   }
-  if (options.files_per_second > 0 || options.warmup_seconds > 0 ||
+  if (options.files_per_second > 0 || options.warmup_seconds > 0 || options.interval_seconds > 0 ||
       options.is_shared_directory_disabled || options.is_only_shared_directory ||
       options.is_shared_listing_disabled) {
-    return reject("--rate, --warmup and --*-shared-* apply only to --case main");
+    return reject("--rate, --warmup, --interval and --*-shared-* apply only to --case main");
   }
   if (options.size_bytes > std::min(kMaxSizeOption, options.max_total_bytes)) {
     return reject("--size must not exceed --max-bytes or " + FormatExactSize(kMaxSizeOption));
@@ -116,6 +126,10 @@ void AddLoadOptions(Command command, BenchOptions& options) {
       .SetRange(0.01, kMaxSeconds);
   command.AddOption("--warmup", &options.warmup_seconds, "Unmeasured seconds before that")
       .SetRange(0, kMaxSeconds);
+  command
+      .AddOption("--interval", &options.interval_seconds,
+                 "Also report each period of this many seconds")
+      .SetRange(0.01, kMaxSeconds);
   const Option rate = command
                           .AddOption("--rate", &options.files_per_second,
                                      "Arrivals in files/s, over all parts (default: saturate)")
@@ -127,6 +141,8 @@ void AddLoadOptions(Command command, BenchOptions& options) {
       .SetExclusiveWith(rate);
   command.AddOption("--epochs-per-minute", &options.epochs_per_minute, "Map epochs to commit")
       .SetRange(0, 1e6);
+  command.AddFlag("--alternate-epochs", &options.should_alternate_epochs,
+                  "Commit epochs only in every second --interval");
   command.AddOption("--consumers", &options.consumer_count, "Feed consumers of the main job")
       .SetRange(0, 16);
   command.AddFlag("--no-shared-directory", &options.is_shared_directory_disabled,

@@ -98,6 +98,20 @@ def test_first_part_reports_the_sum_of_all_parts(shared_cluster: Cluster) -> Non
     assert_consumers_matched(reports[0])
 
 
+def test_intervals_divide_the_measured_duration(shared_cluster: Cluster) -> None:
+    options = ["--rate=80", "--warmup=0.1", "--seconds=2", "--interval=0.5"]
+    report = shared_cluster.run_json("bench", *options)
+    assert [interval["seconds"] for interval in report["intervals"]] == [0.5] * 4
+    assert sum(interval["file_count"] for interval in report["intervals"]) == report["file_count"]
+
+
+def test_alternating_epochs_skip_the_first_interval(shared_cluster: Cluster) -> None:
+    options = ["--rate=80", "--seconds=1", "--interval=600", "--epochs-per-minute=600"]
+    report = shared_cluster.run_json("bench", *options, "--alternate-epochs")
+    assert_success(report)
+    assert report["epochs_per_minute"] == 0
+
+
 def test_creates(shared_cluster: Cluster) -> None:
     options = ["--case=creates", "--clients=2", "--concurrency=4", "--seconds=0.5"]
     assert_success(shared_cluster.run_json("bench", *options))

@@ -26,7 +26,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, file_count, byte_count, seconds,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, error_count, no_space_count, verify_failure_count,
                                    messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskHistory, started_count, failed_sequences)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, client_count, write, read, failures, task_histories)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, client_count, write, read, intervals, failures,
+                                   task_histories)
 
 void PhaseResult::Merge(const PhaseResult& other) {
   file_count += other.file_count;
@@ -55,6 +56,10 @@ void PartResult::Merge(const PartResult& other) {
   client_count += other.client_count;
   write.Merge(other.write);
   read.Merge(other.read);
+  intervals.resize(std::max(intervals.size(), other.intervals.size()));
+  for (size_t index = 0; index < other.intervals.size(); ++index) {
+    intervals[index].Merge(other.intervals[index]);
+  }
   failures.Merge(other.failures);
   std::ranges::copy(other.task_histories, std::back_inserter(task_histories));
 }

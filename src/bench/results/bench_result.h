@@ -48,6 +48,7 @@ struct PartResult {
   uint32_t client_count = 0;
   PhaseResult write;
   PhaseResult read;
+  std::vector<PhaseResult> intervals;  // `write`, by BenchOptions::interval_seconds.
   Failures failures;
   std::vector<TaskHistory> task_histories;  // One per part, in the order of merging.
 };

@@ -103,6 +103,12 @@ std::string FormatTextReport(const BenchOptions& options, const BenchResult& res
   text += FormatPhase("write", result.total.write, bench_case.write_operation,
                       bench_case.workload == Workload::kSequentialFiles);
   text += FormatPhase("read", result.total.read, bench_case.read_operation, false);
+  for (size_t index = 0; index < result.total.intervals.size(); ++index) {
+    const PhaseResult& interval = result.total.intervals[index];
+    text += fmt::format("{:<10}{}: {:.0f} files/s; {}\n", "interval", index,
+                        GetRate(interval.file_count, interval.seconds),
+                        FormatLatency(interval.latency));
+  }
   if (!options.server_pids.empty()) {
     text +=
         fmt::format("{:<10}{:.3f} ms of CPU time per file\n", "servers",
@@ -135,6 +141,8 @@ std::string FormatJsonReport(const BenchOptions& options, const BenchResult& res
                  {"write", DescribePhase(total.write)},
                  {"read", DescribePhase(total.read)},
                  {"consumers", Json::array()}});
+  for (const PhaseResult& interval : total.intervals)
+    report["intervals"].push_back(DescribePhase(interval));
   for (const ConsumerResult& consumer : result.consumers) {
     report["consumers"].push_back({{"record_count", consumer.record_count},
                                    {"verified_task_count", consumer.verified_task_count},

@@ -13,6 +13,15 @@ constexpr size_t kFinalDeletionConcurrency = 128;
 // Bounds the memory of a run whose arrival rate is far above what the file system sustains.
 constexpr uint64_t kMaxRunningTaskCount = 50'000;
 
+void RecordWriteLatencies(const PipelineTask& task, PhaseResult& phase) {
+  for (const Duration latency : task.small_file_latencies()) phase.latency.Record(latency);
+}
+
+void CountFiles(const PipelineTask& task, PhaseResult& phase) {
+  phase.file_count += kFilesPerTask;
+  for (const FilePlan& file : task.plan().files) phase.byte_count += file.size;
+}
+
 // Decides when and where each PipelineTask runs, and keeps the statistics.
 class MainJob {
  public:
@@ -24,6 +33,11 @@ class MainJob {
 
   Task<> Run() {
     context_.StartStep("verified files");
+    if (options_.interval_seconds > 0) {
+      context_.result.intervals.resize(
+          FromSeconds(options_.seconds) / FromSeconds(options_.interval_seconds),
+          {.seconds = options_.interval_seconds});
+    }
     TaskScope deletion_scheduler;
     deletion_scheduler.Spawn(ScheduleDeletions());
     TaskScope cpu_measurement;
@@ -108,14 +122,17 @@ class MainJob {
     const TimePoint now = Clock::now();
     if (now < window_start_time_) return;
     PartResult& result = context_.result;
-    for (const Duration latency : task.small_file_latencies()) result.write.latency.Record(latency);
+    RecordWriteLatencies(task, result.write);
     result.read.latency.Record(now - verification_start_time);
     if (now > window_end_time_) return;
-    for (PhaseResult* phase : {&result.write, &result.read}) {
-      phase->file_count += kFilesPerTask;
-      for (const FilePlan& file : task.plan().files) phase->byte_count += file.size;
-    }
+    CountFiles(task, result.write);
+    CountFiles(task, result.read);
     result.read.byte_count += kReferenceFileSize;
+    if (result.intervals.empty()) return;
+    const size_t index = (now - window_start_time_) / FromSeconds(options_.interval_seconds);
+    if (index >= result.intervals.size()) return;
+    RecordWriteLatencies(task, result.intervals[index]);
+    CountFiles(task, result.intervals[index]);
   }
 
   Task<> MeasureServerCpu() {
