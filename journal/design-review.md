@@ -33,6 +33,7 @@ shape. Every duplicate below was found by reading, or by its name.
 | Duplicate | An event loop on its own thread, in the C API and the benchmark | `EventLoopThread` |
 | Duplicate | Pool capacity (2 copies), the check of a shard id (3) | Methods of `ClusterMap` |
 | Duplicate | Building a health problem (6), splitting an address (4), flushing standard output (2), server options (2), waiting for all or the first of several tasks (3), an extent's end (6), the tests' full-flag query (2) | One function each |
+| Duplicate | Health problem codes were string literals in the servers and again in the commands | The enumeration `HealthProblem.Code` |
 | Dead | The `ListGroups` RPC and its messages, two functions, two CMake fallbacks for empty modules | Removed |
 
 Every error code is produced somewhere, and every trace point that a test names exists. No comment
@@ -61,10 +62,3 @@ tells history.
 - Varints, the feed's JSON writer and the epoll loop are written by hand although a library has them.
   They are on hot paths; `event-loop.md` has the loop's figures.
 - "Victim" stays in the space reclaimer, where it is the standard term of log cleaning.
-
-## Open
-
-- Health problem codes are string literals where they are produced and again in `cluster up` and
-  `status --wait`. Only integration tests would notice a misspelling.
-- `allocator_main.cc` recognizes a storage node by the argument `storage`, which the systemd unit does
-  not pass. Such a node uses about 10 MiB more.

@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
@@ -17,7 +18,7 @@
 namespace epochfs {
 namespace {
 
-constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStartRetryInterval = 1s;
 // mount(8) and systemd interpret these options, and pass them on too.
 constexpr auto kFstabOptions = std::to_array<std::string_view>(
     {"_netdev", "auto", "defaults", "noauto", "nofail", "relatime", "user", "users"});
@@ -27,6 +28,7 @@ struct MountArguments {
   std::string config_path;
   bool should_detach = false;
   uint64_t cache_size = ClientOptions().data_cache_bytes;
+  uint32_t retry_seconds = 0;
   std::string metrics_address;
   std::string log_path = "/dev/null";
   std::vector<std::string> options;
@@ -41,6 +43,11 @@ Status ApplyOptions(MountArguments& arguments) {
       arguments.config_path = value;
     } else if (name == "cache-size") {
       ASSIGN_OR_RETURN(arguments.cache_size, ParseSize(value));
+    } else if (name == "retry-seconds") {
+      if (!absl::SimpleAtoi(value, &arguments.retry_seconds)) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "retry-seconds: expected an integer, got {:?}", value);
+      }
     } else if (name == "metrics-address") {
       arguments.metrics_address = value;
     } else if (name == "log-file") {
@@ -63,6 +70,16 @@ Result<std::string> ResolveMountPoint(const std::string& path) {
   return resolved_path.string();
 }
 
+Task<Status> StartClient(Runtime& runtime, Client& client, Duration retry_duration) {
+  const TimePoint deadline = runtime.GetDeadline(retry_duration);
+  for (;; co_await runtime.Sleep(kStartRetryInterval)) {
+    const Status status = co_await client.Start();
+    if (status || !IsTransientError(status.error().code) || runtime.GetTime() >= deadline)
+      co_return status;
+    LOG(kWarning, "waiting for the cluster: {}", status.error().message);
+  }
+}
+
 Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
                        std::optional<Daemon>& daemon) {
   CO_ASSIGN_OR_RETURN(const ClusterAccess access,
@@ -76,13 +93,7 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
   options.mount_point = arguments.mount_point;
   options.data_cache_bytes = arguments.cache_size;
   Client client(pool, std::move(options));
-  const std::optional<Status> started =
-      co_await runtime.RunWithTimeout(client.Start(), kStartTimeout);
-  if (!started) {
-    co_return MakeError(ErrorCode::kTimeout, "the cluster of {} did not answer within {} s",
-                        arguments.config_path, ToSeconds(kStartTimeout));
-  }
-  CO_RETURN_IF_ERROR(*started);
+  CO_RETURN_IF_ERROR(co_await StartClient(runtime, client, arguments.retry_seconds * 1s));
 
   // The handler is installed before the mount exists, so that a signal never leaves it behind.
   Event terminated;
@@ -133,12 +144,13 @@ void AddMountCommand(Command root) {
   mount.AddFlag("-d,--detach", &arguments.should_detach, "Run in the background once mounted");
   mount.AddOption("--log-file", &arguments.log_path, "The file to which -d appends the log");
   mount.AddSizeOption("--cache-size", &arguments.cache_size, "Memory for cached file data");
+  mount.AddOption("--retry-seconds", &arguments.retry_seconds,
+                  "How long to keep trying while the cluster is unavailable");
   mount.AddOption("--metrics-address", &arguments.metrics_address, "HOST:PORT for GET /metrics");
   mount
-      .AddOption(
-          "-o,--options", &arguments.options,
-          "Mount options, such as ro or allow_other, and config=, log-file=, cache-size= and "
-          "metrics-address=")
+      .AddOption("-o,--options", &arguments.options,
+                 "Mount options, such as ro or allow_other, and config=, log-file=, cache-size=, "
+                 "retry-seconds= and metrics-address=")
       .SetOneArgumentPerUse();
 }
 

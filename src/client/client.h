@@ -32,7 +32,7 @@ class Client {
   // Without Stop, this is a crash to the cluster. Cancel the operations in progress first.
   ~Client();
 
-  // Registers with the map service. Call it once, before any operation.
+  // Registers with the map service. It must succeed once, before any operation.
   Task<Status> Start();
   // Commits every stream, closes the sessions and ends the instance. No operation may follow.
   Task<> Stop();

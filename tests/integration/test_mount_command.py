@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import EPOCHFS, Cluster, wait_until
+from harness import EPOCHFS, Cluster, Mount, wait_until
 from harness.program import DeferredCommand
 
 
@@ -51,7 +51,11 @@ def test_mount_helper_detaches_and_applies_options(shared_cluster: Cluster, tmp_
 
 @pytest.mark.parametrize(
     "arguments, expected_text",
-    [(["-o", "unknown_option"], "unknown_option"), (["-d", "-o", "unknown"], "unknown")],
+    [
+        (["-o", "unknown_option"], "unknown_option"),
+        (["-d", "-o", "unknown"], "unknown"),
+        (["-o", "retry-seconds=1m"], '"1m"'),
+    ],
 )
 def test_invalid_option_is_reported(
     shared_cluster: Cluster, tmp_path: Path, arguments: list[str], expected_text: str
@@ -59,6 +63,19 @@ def test_invalid_option_is_reported(
     process = shared_cluster.run("mount", *arguments, tmp_path, check=False)
     assert process.returncode == 1
     assert expected_text in process.stderr
+
+
+def test_mount_waits_for_a_cluster_that_starts_later(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.stop_all()
+    mount = Mount(tmp_path, cluster.spawn("mount", tmp_path, "-o", "retry-seconds=600"))
+    try:
+        log_path = cluster.log_directory / "mount-1.log"
+        wait_until(lambda: "waiting for the cluster" in log_path.read_text(), "an attempt fails")
+        cluster.start_all()
+        mount.wait_until_mounted()
+        (mount / "file").write_text("content")
+    finally:
+        mount.kill()
 
 
 def test_missing_mount_point_is_reported(shared_cluster: Cluster, tmp_path: Path) -> None:
