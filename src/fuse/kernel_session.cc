@@ -23,6 +23,8 @@ void PatchInitReply(const iovec& body) {
   auto* reply = static_cast<fuse_init_out*>(body.iov_base);
   reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
   reply->flags2 |= kDirectIoAllowMmap;
+  // For a buffer of max_write bytes that is not page-aligned. fs.fuse.max_pages_limit caps it.
+  ++reply->max_pages;
 }
 
 // The replies to open and create both end with a fuse_open_out.
