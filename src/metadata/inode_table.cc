@@ -1,11 +1,9 @@
 #include "metadata/inode_table.h"
 
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <vector>
 
-#include "protocol/permissions.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -28,16 +26,15 @@ Result<std::optional<pb::StoredInode>> InodeTable::Find(Transaction& transaction
   return GetMessage<pb::StoredInode>(transaction, GetInodePartition(ToInteger(inode_id)), "");
 }
 
-Result<std::optional<pb::StoredInode>> InodeTable::PeekSearchableDirectory(
-    Transaction& transaction, InodeId inode_id, const pb::Credentials& caller) {
+Result<std::optional<pb::StoredInode>> InodeTable::PeekDirectory(Transaction& transaction,
+                                                                 InodeId inode_id) {
   RETURN_IF_ERROR(
       locks_.CheckAvailable(transaction, {.inode_id = inode_id, .mode = LockMode::kShared}));
   ASSIGN_OR_RETURN(const auto value, transaction.Peek(GetInodePartition(ToInteger(inode_id)), ""));
   if (!value) return std::nullopt;
   pb::StoredInode inode;
   RETURN_IF_ERROR(ParseValue(*value, inode));
-  if (!S_ISDIR(inode.attributes().mode()) || !CheckAccess(caller, inode.attributes(), X_OK))
-    return std::nullopt;
+  if (!S_ISDIR(inode.attributes().mode())) return std::nullopt;
   return inode;
 }
 

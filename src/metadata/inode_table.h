@@ -20,12 +20,10 @@ class InodeTable {
   // The same, but returns nullopt if the inode does not exist.
   Result<std::optional<pb::StoredInode>> Find(Transaction& transaction, InodeId inode_id,
                                               LockMode mode = LockMode::kExclusive);
-  // Returns the directory `inode_id` if `caller` may search it; otherwise use Find to get the
-  // error. Its times and counts may be unacknowledged, so the reply need not wait for the latest
+  // Returns the inode if it is a directory; otherwise, or to report any error, use Find. Its
+  // parent, times and counts may be unacknowledged, so the reply need not wait for the latest
   // change of an entry. A change of a directory's mode or owner must call AddPeekBarrier.
-  Result<std::optional<pb::StoredInode>> PeekSearchableDirectory(Transaction& transaction,
-                                                                 InodeId inode_id,
-                                                                 const pb::Credentials& caller);
+  Result<std::optional<pb::StoredInode>> PeekDirectory(Transaction& transaction, InodeId inode_id);
   // Returns whether Load with the default mode would wait for a lock.
   bool IsLocked(InodeId inode_id) const { return locks_.HasConflict({.inode_id = inode_id}); }
 

@@ -60,7 +60,7 @@ class Transaction {
   virtual Result<std::optional<std::string_view>> Get(Partition partition,
                                                       std::string_view key) = 0;
   // Like Get, but the outcome waits only for the last transaction that called AddPeekBarrier, not
-  // for the key's last write. The body may use only the fields that such transactions change.
+  // for the key's last write. The body may rely only on the fields that such transactions change.
   virtual Result<std::optional<std::string_view>> Peek(Partition partition,
                                                        std::string_view key) = 0;
   virtual void AddPeekBarrier() = 0;
@@ -84,6 +84,9 @@ class Transaction {
   // Delays the outcome until every earlier transaction is acknowledged. A body calls it if it reads
   // memory that an OnCommit effect derived from a write. A body that writes always waits so long.
   virtual void DependOnEarlierWrites() = 0;
+  // Delays the outcome by a few milliseconds, in which the writes may share the journal batch of a
+  // later transaction. One that reads them is not delayed. For work that no client waits for.
+  virtual void DeferWrites() = 0;
 
   // Runs `effect` synchronously if the body succeeds, before any other body. A body changes
   // memory outside the store only this way. Effects must not start a transaction inline.

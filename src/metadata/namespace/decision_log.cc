@@ -96,6 +96,7 @@ Task<Status> DecisionLog::DeliverOutcome(const pb::CommitDecision& outcome) {
   for (const auto& response : responses) CO_RETURN_IF_ERROR(response);
   context_.runtime.ReachTracePoint("transaction.confirmed");
   co_return co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    transaction.DeferWrites();
     transaction.Delete(kDecisionPartition, EncodeTransactionKey(outcome.id()));
     return {};
   });

@@ -21,9 +21,8 @@ constexpr size_t kMaxSmallDirectorySize = 32;
 
 Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context, InodeId parent,
                                std::string_view name, pb::EntryResponse& response) {
-  ASSIGN_OR_RETURN(const auto searchable,
-                   inodes_.PeekSearchableDirectory(transaction, parent, context.credentials()));
-  if (!searchable) {
+  ASSIGN_OR_RETURN(const auto searchable, inodes_.PeekDirectory(transaction, parent));
+  if (!searchable || !CheckAccess(context.credentials(), searchable->attributes(), X_OK)) {
     ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, parent, LockMode::kShared));
     if (!directory) return MakeRemovedInodeError(parent);
     return CheckSearch(context.credentials(), directory->attributes(), name);

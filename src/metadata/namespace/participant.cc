@@ -120,6 +120,7 @@ Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
     });
     if (is_committed) RETURN_IF_ERROR(CommitSteps(transaction, prepared->steps(), decision));
     transaction.Delete(kPreparedPartition, key);
+    transaction.DeferWrites();
     transaction.OnCommit([this, is_committed, finished = *std::move(prepared)] {
       context_.runtime.ReachTracePoint(is_committed ? "transaction.committing"
                                                     : "transaction.aborting");

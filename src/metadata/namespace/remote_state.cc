@@ -59,9 +59,16 @@ Result<pb::FetchStateResponse> ReadStateForPeer(Transaction& transaction, InodeT
                                                 const pb::FetchStateRequest& request) {
   pb::FetchStateResponse response;
   // Returns the parent of the added inode, or 0.
-  const auto add_inode = [&](InodeId inode_id) -> Result<InodeId> {
+  const auto add_inode = [&](InodeId inode_id, bool is_parent) -> Result<InodeId> {
     if (inode_id == InodeId{} || GetShard(inode_id) != ShardId{request.shard()}) return InodeId{};
-    ASSIGN_OR_RETURN(const auto inode, inodes.Find(transaction, inode_id, LockMode::kShared));
+    // Preparing checks every field that a plan uses of the named entry's parent and its ancestors.
+    std::optional<pb::StoredInode> inode;
+    if (is_parent) {
+      ASSIGN_OR_RETURN(inode, inodes.PeekDirectory(transaction, inode_id));
+    }
+    if (!inode) {
+      ASSIGN_OR_RETURN(inode, inodes.Find(transaction, inode_id, LockMode::kShared));
+    }
     if (!inode) return InodeId{};
     *response.add_inodes() = *inode;
     return InodeId{inode->attributes().parent()};
@@ -69,13 +76,13 @@ Result<pb::FetchStateResponse> ReadStateForPeer(Transaction& transaction, InodeT
   const InodeId inode_id{request.inode()};
   InodeId ancestor = inode_id;
   do {
-    ASSIGN_OR_RETURN(ancestor, add_inode(ancestor));
+    ASSIGN_OR_RETURN(ancestor, add_inode(ancestor, /*is_parent=*/!request.name().empty()));
   } while (ancestor != InodeId{} && ancestor != kRootInodeId &&
            response.inodes_size() <= kMaxAncestorCount);
   if (!request.name().empty()) {
     RETURN_IF_ERROR(inodes.locks().CheckAvailable(transaction, {inode_id, request.name()}));
     ASSIGN_OR_RETURN(*response.mutable_entry(), FindEntry(transaction, inode_id, request.name()));
-    RETURN_IF_ERROR(add_inode(InodeId{response.entry().inode()}));
+    RETURN_IF_ERROR(add_inode(InodeId{response.entry().inode()}, /*is_parent=*/false));
   }
   return response;
 }

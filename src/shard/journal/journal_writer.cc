@@ -82,10 +82,11 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
 uint64_t JournalWriter::RequestWrite() {
   if (!is_write_requested()) pending_batches_.push_back({.request_time = runtime_.GetTime()});
   if (ShouldSendBatch()) changed_.NotifyAll();
-  return open_batch_offset_ + open_batch_.size();
+  return GetOpenBatchEnd();
 }
 
 Condition::Awaiter JournalWriter::WaitForAcknowledgement(uint64_t offset) {
+  if (offset > open_batch_offset_) RequestWrite();
   return std::ranges::lower_bound(pending_batches_, offset, {}, &PendingBatch::end_offset)
       ->acknowledged.Wait();
 }

@@ -35,10 +35,11 @@ class JournalWriter {
   Task<Status> Run(Listener& listener);
 
   BatchBuilder& open_batch() { return open_batch_; }
-  // Schedules the open batch, even if it is empty. Returns the journal offset of its current end.
+  uint64_t GetOpenBatchEnd() const { return open_batch_offset_ + open_batch_.size(); }
+  // Schedules the open batch, even if it is empty. Returns GetOpenBatchEnd().
   uint64_t RequestWrite();
   bool IsAcknowledged(uint64_t offset) const { return offset <= manifest_.end_offset(); }
-  // `offset` comes from RequestWrite and is not acknowledged yet.
+  // Schedules the batch of `offset`, which comes from GetOpenBatchEnd and is not acknowledged yet.
   Condition::Awaiter WaitForAcknowledgement(uint64_t offset);
 
   // Returns whether the lease is valid now, and starts its renewal once half of it has passed.

@@ -44,7 +44,8 @@ void CachedTransaction::Finish() {
   if (!outcome_.misses.empty()) status = MakeRetryError();
   if (status && has_writes_) {
     // The acknowledgement proves that no successor had taken over, so the lease is not needed.
-    state_.last_write_offset = outcome_.required_offset = state_.journal.RequestWrite();
+    state_.last_write_offset = outcome_.required_offset =
+        outcome_.is_deferred ? state_.journal.GetOpenBatchEnd() : state_.journal.RequestWrite();
     state_.cache.Commit(state_.last_write_offset);
   } else {
     state_.cache.Rollback();

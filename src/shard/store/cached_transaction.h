@@ -35,6 +35,7 @@ struct TransactionOutcome {
   std::vector<Task<>> waits;
   // Otherwise, `status` may be exposed once the journal has acknowledged this offset.
   uint64_t required_offset = 0;
+  bool is_deferred = false;  // See Transaction::DeferWrites.
 };
 
 // One run of a transaction body. Its writes go directly to the cache and to the open batch, and are
@@ -60,6 +61,7 @@ class CachedTransaction final : private Transaction {
     OnCommit([&state = state_] { state.peek_barrier_offset = state.last_write_offset; });
   }
   void DependOnEarlierWrites() override { DependOn(state_.last_write_offset); }
+  void DeferWrites() override { outcome_.is_deferred = true; }
   void OnCommit(std::move_only_function<void()> effect) override;
   std::unexpected<Error> RetryAfter(Task<> wait) override;
 

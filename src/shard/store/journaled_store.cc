@@ -13,6 +13,7 @@ constexpr std::string_view kCountersKey = "counters";
 constexpr size_t kInitialPageSize = 256;
 constexpr size_t kMaxPageSize = 16384;
 constexpr size_t kConcurrentLoadCount = 16;
+constexpr Duration kWriteDeferral = 5ms;
 
 const Counter kTransactionCount("epochfs_shard_transactions_total",
                                 "Transactions completed, read-only ones included.");
@@ -50,6 +51,7 @@ Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> bod
     is_body_running_ = false;
     if (!HasErrorCode(outcome.status, ErrorCode::kRetry)) {
       pin.reset();
+      if (outcome.is_deferred) co_await runtime_.Sleep(kWriteDeferral);
       if (!state_.journal.IsAcknowledged(outcome.required_offset)) {
         co_await state_.journal.WaitForAcknowledgement(outcome.required_offset);
       }

@@ -60,6 +60,24 @@ TEST(CrossShardTest, RenamesInOppositeDirectionsDoNotDeadlock) {
   }
 }
 
+TEST(CrossShardTest, SequentialRenamesTakeTwoJournalBatchesEach) {
+  constexpr uint64_t kFileCount = 50;
+  NamespaceFixture fixture(/*shard_count=*/2, /*seed=*/1, /*client_count=*/1);
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    fixture.ExpectSuccess({MakeFile(fmt::format("/a/{}", index))});
+  }
+  const auto get_batch_count = [&] {
+    return fixture.simulator().GetTracePointCount("shard.batch_acknowledged");
+  };
+  const uint64_t initial_batch_count = get_batch_count();
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    fixture.ExpectSuccess({RenamePath(fmt::format("/a/{}", index), fmt::format("/b/{}", index))});
+  }
+  // The margin is for the renewals of leases.
+  EXPECT_LE(get_batch_count() - initial_batch_count, 2 * kFileCount + 10);
+  fixture.ExpectConsistency();
+}
+
 TEST(CrossShardTest, OperationsOnDifferentNamesOfOneDirectoryOverlap) {
   constexpr int kOperationCount = 400;
   NamespaceFixture fixture(/*shard_count=*/4);

@@ -80,6 +80,7 @@ class MapTransaction final : public Transaction {
   Status AddFeedRecord(pb::FeedRecord) override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }
   void DependOnEarlierWrites() override { abort(); }
+  void DeferWrites() override {}
   std::unexpected<Error> RetryAfter(Task<>) override { abort(); }
 
   size_t CountEntries(InodeId directory) { return partitions_[ToInteger(directory)].size(); }
