@@ -85,6 +85,10 @@ Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
   return supervisor_->instance().namespace_reader().LeaseAttributes(attributes);
 }
 
+void Client::SetLeaseExpiryHandler(LeaseExpiryHandler handler) {
+  supervisor_->options().expire_leases = std::move(handler);
+}
+
 bool Client::HasReadGrant(const pb::Attributes& attributes) {
   return supervisor_->IsInstanceUsable() &&
          supervisor_->instance().namespace_reader().HasAttributesGrant(attributes);

@@ -51,6 +51,8 @@ class Client {
   // that returned `attributes`.
   Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   Duration LeaseAttributes(const pb::Attributes& attributes);
+  // `handler`, which may be null, shortens that delay.
+  void SetLeaseExpiryHandler(LeaseExpiryHandler handler);
   // Returns whether a grant keeps other clients from changing a file with these `attributes`.
   bool HasReadGrant(const pb::Attributes& attributes);
   // `handler`, which may be null, runs before each release of such a grant.

@@ -9,11 +9,15 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "proto/inode.pb.h"
+#include "protocol/grant_key.h"
 #include "runtime/network.h"
 
 namespace epochfs {
 
 using Credentials = pb::Credentials;
+
+// Ends the leases that depend on a revoked grant. The client cancels the task when they time out.
+using LeaseExpiryHandler = std::function<Task<>(const GrantKey&)>;
 
 struct ClientOptions {
   std::vector<Address> map_addresses;
@@ -23,6 +27,7 @@ struct ClientOptions {
   uint64_t data_cache_bytes = 256 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
   std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
+  LeaseExpiryHandler expire_leases;              // See Client::SetLeaseExpiryHandler.
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.

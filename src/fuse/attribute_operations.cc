@@ -22,8 +22,7 @@ Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* /*
   const auto attributes =
       co_await request.client().GetAttributes(node.inode(), Freshness::kRecentDirectoryTimes);
   if (attributes) {
-    co_await ReplyWithAttributes(request, node, *attributes,
-                                 LeaseAttributes(request.mount(), *attributes));
+    co_await ReplyWithAttributes(request, node, *attributes, LeaseAttributes(request, *attributes));
     co_return {};
   }
   auto last_attributes = request.mount().reported_attributes.Find(node.inode());
@@ -61,8 +60,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   CO_ASSIGN_OR_RETURN(
       const pb::Attributes attributes,
       co_await request.client().SetAttributes(request.caller(), node.inode(), changes, file));
-  co_await ReplyWithAttributes(request, node, attributes,
-                               LeaseAttributes(request.mount(), attributes));
+  co_await ReplyWithAttributes(request, node, attributes, LeaseAttributes(request, attributes));
   co_return {};
 }
 

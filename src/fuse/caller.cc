@@ -1,6 +1,7 @@
 #include "fuse/caller.h"
 
 #include <absl/strings/str_split.h>
+#include <sched.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -63,6 +64,14 @@ bool HasFatalSignalPending(pid_t thread_id) {
   return std::ranges::any_of(
       std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},
       [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
+}
+
+// /proc/TID/stat would deadlock with an exec that waits for a flush request.
+bool IsAsleepOrGone(pid_t thread_id) {
+  const Result<std::string> status = ReadTextFile(fmt::format("/proc/{}/status", thread_id));
+  // The hidepid option of /proc hides live threads too.
+  if (!status) return sched_getscheduler(thread_id) < 0 && errno == ESRCH;
+  return status->contains("\nState:\tS") || status->contains("\nState:\tZ");
 }
 
 Task<Result<int>> ReadWriteCallFlags(Runtime& runtime, pid_t thread_id) {

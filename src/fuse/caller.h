@@ -26,6 +26,10 @@ class CredentialCache {
 // Returns whether the thread will exit as soon as its request is answered.
 bool HasFatalSignalPending(pid_t thread_id);
 
+// Returns whether the thread is in an interruptible sleep or has exited. It has then finished with
+// every reply that was sent to it before. Returns false for the id 0 of another PID namespace.
+bool IsAsleepOrGone(pid_t thread_id);
+
 // Returns the RWF_ flags of the pwritev2 call of a thread that waits for a write request. Returns 0
 // for any other call, and without ptrace access to the thread.
 Task<Result<int>> ReadWriteCallFlags(Runtime& runtime, pid_t thread_id);

@@ -58,12 +58,37 @@ void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location) {
 
 std::vector<DirectoryNodes::Location> DirectoryNodes::FindOutdatedLocations(
     InodeId directory, InodeId parent, std::string_view name) const {
+  std::vector<Location> locations = ListLocations(directory);
+  std::erase_if(locations, [&](const Location& location) {
+    return KernelNode(location.first).inode() == parent && location.second == name;
+  });
+  return locations;
+}
+
+std::vector<KernelNode> DirectoryNodes::ListNodes(InodeId directory) const {
+  const auto entry = directories_.find(directory);
+  if (entry == directories_.end()) return {KernelNode(directory, 0)};  // The root has no lookup.
+  std::vector<KernelNode> nodes;
+  for (const Node& node : entry->second.nodes) nodes.emplace_back(node.id);
+  return nodes;
+}
+
+std::vector<DirectoryNodes::Location> DirectoryNodes::ListLocations(InodeId directory) const {
   std::vector<Location> locations;
-  for (const Node& node : directories_.at(directory).nodes) {
-    const auto& [parent_id, node_name] = node.location;
-    if (IsIndexed(node) && (KernelNode(parent_id).inode() != parent || node_name != name)) {
-      locations.push_back(node.location);
+  if (const auto entry = directories_.find(directory); entry != directories_.end()) {
+    for (const Node& node : entry->second.nodes) {
+      if (IsIndexed(node)) locations.push_back(node.location);
     }
+  }
+  return locations;
+}
+
+std::vector<DirectoryNodes::Location> DirectoryNodes::ListSubdirectoryLocations(
+    KernelNode parent) const {
+  std::vector<Location> locations;
+  for (auto entry = node_ids_by_location_.lower_bound({parent.id, ""});
+       entry != node_ids_by_location_.end() && entry->first.first == parent.id; ++entry) {
+    locations.push_back(entry->first);
   }
   return locations;
 }

@@ -9,6 +9,7 @@
 // mount's mutations to the cache of one node only, so a directory with several gets no leases.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -38,6 +39,10 @@ class DirectoryNodes {
   // Returns the kernel's entries for `directory` that name another parent inode or name.
   std::vector<Location> FindOutdatedLocations(InodeId directory, InodeId parent,
                                               std::string_view name) const;
+  std::vector<KernelNode> ListNodes(InodeId directory) const;
+  // Return the kernel's entries for `directory`, and those for the directories in `parent`.
+  std::vector<Location> ListLocations(InodeId directory) const;
+  std::vector<Location> ListSubdirectoryLocations(KernelNode parent) const;
 
   bool HasSeveralNodes(InodeId directory) const;
   // Records that the kernel caches the attributes, the entry or an entry of `directory`.
@@ -60,7 +65,7 @@ class DirectoryNodes {
   bool IsIndexed(const Node& node) const;
 
   absl::flat_hash_map<InodeId, Directory> directories_;
-  absl::flat_hash_map<Location, uint64_t> node_ids_by_location_;
+  absl::btree_map<Location, uint64_t> node_ids_by_location_;
 };
 
 }  // namespace epochfs::fuse

@@ -22,7 +22,7 @@ Task<Status> ReplyWithDirectory(Request& request, KernelNode parent, const std::
   const fuse_entry_param entry{
       .ino = node.id,
       .attr = ToStat(attributes),
-      .attr_timeout = ToSeconds(LeaseAttributes(mount, attributes)),
+      .attr_timeout = ToSeconds(LeaseAttributes(request, attributes)),
       .entry_timeout = ToSeconds(LeaseEntry(mount, parent.inode(), name, attributes))};
   if (nodes.HasSeveralNodes(directory)) {
     // The kernel forgets the old nodes that no process uses, which allows leases again.
@@ -32,7 +32,10 @@ Task<Status> ReplyWithDirectory(Request& request, KernelNode parent, const std::
       mount.cache_invalidator.StartEntryInvalidation(old_parent, old_name);
     }
     const Duration lease_time = nodes.GetLeaseExpiry(directory) - mount.runtime.GetTime();
-    if (lease_time > 0s) co_await mount.runtime.Sleep(lease_time);
+    if (lease_time > 0s) {
+      co_await RunUntil(mount.lease_expirer.ExpireContent(directory),
+                        mount.runtime.Sleep(lease_time));
+    }
   }
   if (!request.Reply(fuse_reply_entry, &entry)) nodes.ForgetLookups(node, 1);
   co_return {};
@@ -67,10 +70,13 @@ Task<Status> ReplyWithEntry(Request& request, KernelNode parent, const std::stri
   co_return {};
 }
 
-Duration LeaseAttributes(MountState& mount, const pb::Attributes& attributes) {
+Duration LeaseAttributes(Request& request, const pb::Attributes& attributes) {
+  if (!S_ISDIR(attributes.mode())) return 0s;
+  MountState& mount = request.mount();
   const InodeId inode{attributes.inode()};
   if (mount.directory_nodes.HasSeveralNodes(inode)) return 0s;
   mount.directory_nodes.RecordLease(inode, mount.runtime.GetTime());
+  mount.lease_expirer.RecordLease(inode, request.thread_id());  // Also for the entry in this reply.
   return mount.client.LeaseAttributes(attributes);
 }
 

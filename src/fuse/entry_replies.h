@@ -16,6 +16,6 @@ Task<Status> ReplyWithEntry(Request& request, KernelNode parent, const std::stri
                             const Result<pb::Attributes>& attributes);
 
 // Returns how long the kernel may cache a directory's attributes, and 0 for other types.
-Duration LeaseAttributes(MountState& mount, const pb::Attributes& attributes);
+Duration LeaseAttributes(Request& request, const pb::Attributes& attributes);
 
 }  // namespace epochfs::fuse

@@ -57,7 +57,7 @@ void FileAttributeCache::RecordClose(InodeId inode) {
 bool FileAttributeCache::TryInvalidate(InodeId inode) {
   const auto entry = files_.find(inode);
   if (entry == files_.end() || !entry->second.is_cached) return true;
-  entry->second.is_cached = !session_.InvalidateAttributes(inode);
+  entry->second.is_cached = !session_.InvalidateAttributes(ToInteger(inode));
   return !entry->second.is_cached;
 }
 

@@ -108,9 +108,8 @@ Task<Status> KernelSession::ServeRequests() {
 
 void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
 
-bool KernelSession::InvalidateAttributes(InodeId inode) const {
-  return fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), /*off=*/-1, /*len=*/0) !=
-         -ENOENT;
+bool KernelSession::InvalidateAttributes(KernelNode node) const {
+  return fuse_lowlevel_notify_inval_inode(session_, node.id, /*off=*/-1, /*len=*/0) != -ENOENT;
 }
 
 void KernelSession::InvalidatePages(InodeId inode) const {
@@ -134,6 +133,12 @@ void KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
 
 void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
   fuse_lowlevel_notify_inval_entry(session_, parent.id, name.c_str(), name.size());
+}
+
+bool KernelSession::ExpireEntry(KernelNode parent, const std::string& name) const {
+  const int result = fuse_lowlevel_notify_expire_entry(session_, parent.id, name.c_str(),
+                                                       name.size(), FUSE_LL_EXPIRE_ONLY);
+  return result == 0 || result == -ENOENT;
 }
 
 }  // namespace epochfs::fuse

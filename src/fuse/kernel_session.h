@@ -32,13 +32,15 @@ class KernelSession {
   // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
   void AllowParallelWritesInNextReply();
   // Does not block. Returns false if the kernel has no such inode.
-  bool InvalidateAttributes(InodeId inode) const;
+  bool InvalidateAttributes(KernelNode node) const;
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
   void InvalidatePages(InodeId inode) const;
   // Does nothing if the cached size is at least `size`, which must be positive.
   void RaiseSize(KernelNode node, uint64_t size) const;
   void InvalidateEntry(KernelNode parent, const std::string& name) const;
+  // Makes the next use of the entry send a lookup. Returns false on an error.
+  bool ExpireEntry(KernelNode parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }
 

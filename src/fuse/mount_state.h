@@ -11,6 +11,7 @@
 #include "fuse/file_attribute_cache.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
+#include "fuse/lease_expirer.h"
 #include "fuse/lookup_history.h"
 #include "fuse/restarted_calls.h"
 #include "runtime/busy_poll_policy.h"
@@ -24,9 +25,14 @@ struct MountState {
   MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
     client.SetReadReleaseHandler(
         [this](InodeId inode) { file_attributes.InvalidateAttributes(inode); });
+    client.SetLeaseExpiryHandler(
+        [this](const GrantKey& key) { return lease_expirer.ExpireGrant(key); });
   }
   MountState(const MountState&) = delete;
-  ~MountState() { client.SetReadReleaseHandler(nullptr); }
+  ~MountState() {
+    client.SetReadReleaseHandler(nullptr);
+    client.SetLeaseExpiryHandler(nullptr);
+  }
 
   SystemRuntime& runtime;
   Client& client;
@@ -36,6 +42,7 @@ struct MountState {
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};
   DirectoryNodes directory_nodes;
+  LeaseExpirer lease_expirer{runtime, session, directory_nodes};
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;
   CacheInvalidator cache_invalidator{runtime, client, session};

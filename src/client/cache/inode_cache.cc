@@ -237,6 +237,9 @@ void InodeCache::ReleaseHeldGrant(CachedInode& inode, GrantKey key, HeldGrant& h
   // The cached state may be newer than a reply in flight, and is about to be discarded.
   sessions_.GetSession(inode.id).calls().RecordChange(key);
   const uint64_t sequence = std::max(std::exchange(held, {}).sequence, revoked_sequence);
+  if (revoked_sequence != 0 && options_.expire_leases) {
+    sessions_.GetSession(inode.id).releases().ShortenPostponement(key, options_.expire_leases(key));
+  }
   if (sequence != 0) SendRelease(inode, std::move(key), sequence);
 }
 
