@@ -55,7 +55,8 @@ effect. An interrupted write now closes the file.
 About 40 operations of the file API, fsspec and the command line were timed once, on 2,000 files of
 3 KB and one of 125 MiB, at a load average of 53 to 71. Every command took 0.05 to 0.3 s, except `fsck`
 (1.2 s). `find`, `glob` and `du` handled 16,000 to 32,000 entries/s, and `cat` and `get` 1,000 to 1,600
-files/s. The worst were fsspec's `put`, `copy` and `rm` of a tree, which wait for one commit after
+files/s. From C, a cached call took 28 to 47 µs, a mutation 2 to 4 ms, and 64 asynchronous calls in
+flight gave 10,000 overwrites or 35,000 reads of 4 KiB a second. The worst were fsspec's `put`, `copy` and `rm` of a tree, which wait for one commit after
 another, and `copy` of a large file, which wrote 256 KiB at a time.
 
 Three alternating runs at a load average of 62 to 79, with 1,500 files and 128 MiB:
