@@ -41,6 +41,13 @@ def test_recovery_accepts_the_takeovers_after_its_faults(cluster: Cluster, tmp_p
     assert summary["histories"][0]["operation_count"] > 0
 
 
+def test_calls_succeed_during_a_map_outage(cluster: Cluster, tmp_path: Path) -> None:
+    options = ("--clients", 2, "--count", 100, "--warmup", 3, "--seconds", 4)
+    summary = run_scenario(cluster, tmp_path / "outage", "map-outage", *options)
+    assert len(summary["faults"]) == len(cluster.list_nodes("map"))
+    assert summary["populate"]["file_count"] == 100
+
+
 def test_monitor_reports_failures_outside_the_scenario(cluster: Cluster, tmp_path: Path) -> None:
     host = Host(parse_arguments(["populate", str(cluster.directory), str(tmp_path)]))
     mount = cluster.mount()

@@ -292,7 +292,8 @@ def restart_and_time_recovery(
 ) -> None:
     """After --warmup, keep `nodes` down for `duration_s`. Times count from the end of that."""
     host.sleep_until(host.options.warmup - 1)
-    initial_epoch = host.cluster.get_status()["epoch"]
+    # The start of a storage node or a metadata server commits an epoch.
+    min_epoch = host.cluster.get_status()["epoch"] + any(node.role != "map" for node in nodes)
     host.sleep_until(host.options.warmup)
     end_time = time.time() + duration_s
     with ThreadPoolExecutor(max_workers=len(nodes)) as executor:
@@ -301,7 +302,7 @@ def restart_and_time_recovery(
 
     def has_health(health_values: Sequence[str]) -> bool:
         status = json.loads(host.cluster.run("status", "--json", check=False).stdout or "{}")
-        return status.get("health") in health_values and status["epoch"] > initial_epoch
+        return status.get("health") in health_values and status["epoch"] >= min_epoch
 
     for key, health_values in (("available_s", ("warning", "ok")), ("recovery_s", ("ok",))):
         description = f"the cluster's health is in {health_values}"
