@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/units.h"
@@ -7,12 +8,15 @@
 
 namespace epochfs {
 
-// Makes the event loop poll instead of block while it serves one fast, sequential caller, whose
-// rate is limited by thread wake-ups. Concurrent, slow or infrequent operations never cause
-// polling, so it costs nothing under load or while idle. See journal/event-loop.md.
+// Makes the event loop poll instead of block while it serves a few fast callers, whose rate is
+// limited by thread wake-ups. Slow or infrequent operations would gain little, and many concurrent
+// ones share their wake-ups, so neither causes polling. See journal/commit-latency.md.
 class BusyPollPolicy {
   struct OperationFinisher {
-    void operator()(BusyPollPolicy* policy) const { policy->RecordEvent(--policy->active_count_); }
+    void operator()(BusyPollPolicy* policy) const {
+      --policy->active_count_;
+      policy->RecordEvent();
+    }
   };
 
  public:
@@ -22,30 +26,38 @@ class BusyPollPolicy {
   explicit BusyPollPolicy(Runtime& runtime) : runtime_(runtime) {}
 
   Operation StartOperation() {
-    RecordEvent(active_count_++);
+    ++active_count_;
+    RecordEvent();
     return Operation(this);
   }
 
  private:
-  // The limit on an operation's duration, on the gap to the next, and on one period of polling.
-  static constexpr Duration kMaxEventInterval = 1ms;
-  static constexpr uint64_t kMinSequentialEventCount = 16;
+  // The longest period of polling after the start or the end of an operation.
+  static constexpr Duration kMaxEventInterval = 1500us;
+  static constexpr Duration kMinCredit = 4ms;
+  static constexpr Duration kMaxCredit = 16ms;
+  static constexpr size_t kMaxActiveCount = 24;
+  // The concurrency of a saturated process is briefly low after each group commit.
+  static constexpr Duration kSaturationHoldTime = 100ms;
 
-  void RecordEvent(size_t other_active_count) {
+  void RecordEvent() {
     const TimePoint now = runtime_.GetTime();
-    const bool is_sequential = now <= next_event_deadline_ && other_active_count == 0;
-    next_event_deadline_ = now + kMaxEventInterval;
-    sequential_event_count_ = is_sequential ? sequential_event_count_ + 1 : 0;
-    if (sequential_event_count_ >= kMinSequentialEventCount) {
+    const Duration interval = now - std::exchange(last_event_time_, now);
+    credit_ += interval <= kMaxEventInterval ? interval : -interval;
+    credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
+    if (active_count_ > kMaxActiveCount) saturation_end_time_ = now + kSaturationHoldTime;
+    if (credit_ >= kMinCredit && now >= saturation_end_time_) {
       runtime_.ReachTracePoint("runtime.busy_poll");
-      runtime_.BusyPollUntil(next_event_deadline_);
+      runtime_.BusyPollUntil(now + kMaxEventInterval);
     }
   }
 
   Runtime& runtime_;
   size_t active_count_ = 0;
-  uint64_t sequential_event_count_ = 0;
-  TimePoint next_event_deadline_ = TimePoint::min();
+  // The recent time in intervals that polling would have covered, minus that in longer intervals.
+  Duration credit_{};
+  TimePoint last_event_time_;
+  TimePoint saturation_end_time_;
 };
 
 }  // namespace epochfs

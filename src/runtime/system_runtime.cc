@@ -4,9 +4,9 @@
 #include <sys/resource.h>
 
 #include <random>
-#include <thread>
 
 #include "runtime/system/audit_trace.h"
+#include "runtime/system/busy_waiter.h"
 #include "runtime/system/crash_point.h"
 #include "runtime/system/local_disk.h"
 #include "runtime/system/poller.h"
@@ -32,8 +32,8 @@ void RaiseFileDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// EPOCHFS_BUSY_POLL=0 makes the loop always block, which saves CPU time and slows a sequential
-// writer by a quarter. See journal/event-loop.md.
+// EPOCHFS_BUSY_POLL=0 makes the loop always block, which saves CPU time and slows a few fast
+// callers by a third. See journal/commit-latency.md.
 bool IsBusyPollEnabled() {
   const char* value = std::getenv("EPOCHFS_BUSY_POLL");
   return value == nullptr || std::string_view(value) != "0";
@@ -77,7 +77,9 @@ class LinuxRuntime final : public SystemRuntime {
   }
 
   void BusyPollUntil(TimePoint deadline) override {
-    if (is_busy_poll_enabled_) busy_poll_deadline_ = deadline;
+    if (!is_busy_poll_enabled_) return;
+    busy_poll_deadline_ = deadline;
+    file_write_workers_.PollAfterNextJob();
   }
   Network& network() override { return *network_; }
   Disk& disk() override { return *disk_; }
@@ -87,14 +89,15 @@ class LinuxRuntime final : public SystemRuntime {
  private:
   void PollInput(TimePoint deadline) {
     TimePoint now = GetTime();
-    for (; now < std::min(deadline, busy_poll_deadline_); now = GetTime()) {
-      if (poller_.Poll(now, now)) return;
-      std::this_thread::yield();
+    if (const TimePoint end_time = std::min(deadline, busy_poll_deadline_); now < end_time) {
+      if (busy_waiter_.WaitUntil([&] { return poller_.Poll(now, now); }, end_time - now)) return;
+      now = GetTime();
     }
     poller_.Poll(now, deadline);
   }
 
   TimePoint busy_poll_deadline_;
+  BusyWaiter busy_waiter_;
   bool is_busy_poll_enabled_ = IsBusyPollEnabled();
   Poller poller_;
   std::mt19937_64 generator_{std::hash<std::string>()(GetSecureRandomBytes(sizeof(uint64_t)))};

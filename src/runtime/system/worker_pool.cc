@@ -5,6 +5,11 @@
 #include "runtime/system/completion.h"
 
 namespace epochfs {
+namespace {
+
+constexpr Duration kPollTimeout = 500us;
+
+}  // namespace
 
 WorkerPool::~WorkerPool() {
   const std::scoped_lock lock(mutex_);
@@ -24,7 +29,13 @@ Task<> WorkerPool::Run(std::move_only_function<void()> function) {
 void WorkerPool::AddJob(std::move_only_function<void()> job) {
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
-  if (jobs_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
+  if (jobs_.size() <= polling_thread_count_) {
+    lock.unlock();
+    has_polled_job_ = true;
+    return;
+  }
+  if (jobs_.size() > idle_thread_count_ + polling_thread_count_ &&
+      threads_.size() < max_thread_count_) {
     threads_.emplace_back([this] { RunJobs(); });
   }
   lock.unlock();
@@ -44,7 +55,18 @@ void WorkerPool::RunJobs() {
     lock.unlock();
     job();
     lock.lock();
+    if (jobs_.empty() && polling_thread_count_ == 0 && should_poll_.exchange(false))
+      PollForJob(lock);
   }
+}
+
+void WorkerPool::PollForJob(std::unique_lock<std::mutex>& lock) {
+  ++polling_thread_count_;
+  has_polled_job_ = false;
+  lock.unlock();
+  busy_waiter_.WaitUntil([this] { return has_polled_job_.load(); }, kPollTimeout);
+  lock.lock();
+  --polling_thread_count_;
 }
 
 }  // namespace epochfs

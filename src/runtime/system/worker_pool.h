@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -7,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/system/busy_waiter.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs {
@@ -29,16 +31,23 @@ class WorkerPool {
         [result, function = std::move(function)]() mutable { result->emplace(function()); });
     co_return std::move(**result);
   }
+  // Makes the next thread that runs out of jobs poll briefly, which saves the next job a wake-up.
+  void PollAfterNextJob() { should_poll_.store(true, std::memory_order_relaxed); }
 
  private:
   void AddJob(std::move_only_function<void()> job);
   void RunJobs();
+  void PollForJob(std::unique_lock<std::mutex>& lock);
 
   SystemRuntime& runtime_;
   size_t max_thread_count_;
-  std::mutex mutex_;  // Guards the next three members.
+  std::atomic<bool> should_poll_ = false;
+  std::atomic<bool> has_polled_job_ = false;
+  BusyWaiter busy_waiter_;  // Used by the polling thread.
+  std::mutex mutex_;        // Guards the next four members.
   std::deque<std::move_only_function<void()>> jobs_;
   size_t idle_thread_count_ = 0;
+  size_t polling_thread_count_ = 0;  // At most 1. It takes a job without a notification.
   bool is_stopping_ = false;
   std::condition_variable job_added_;
   std::vector<std::jthread> threads_;

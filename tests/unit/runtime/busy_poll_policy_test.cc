@@ -17,6 +17,11 @@ class BusyPollPolicyTest : public testing::Test {
       simulator_.RunFor(gap);
     }
   }
+  std::vector<BusyPollPolicy::Operation> StartOperations(size_t count) {
+    std::vector<BusyPollPolicy::Operation> operations(count);
+    for (BusyPollPolicy::Operation& operation : operations) operation = policy_.StartOperation();
+    return operations;
+  }
   uint64_t GetPollCount() const { return simulator_.GetTracePointCount("runtime.busy_poll"); }
 
   Simulator simulator_{/*seed=*/1};
@@ -30,12 +35,30 @@ TEST_F(BusyPollPolicyTest, PollsDuringFastSequentialOperations) {
   EXPECT_GT(GetPollCount(), 100U);
 }
 
-TEST_F(BusyPollPolicyTest, BlocksDuringSlowInfrequentOrConcurrentOperations) {
+TEST_F(BusyPollPolicyTest, PollsBesideAFewConcurrentOperations) {
+  const auto concurrent_operations = StartOperations(8);
+  RunOperations(100, 500us, 100us);
+  EXPECT_GT(GetPollCount(), 100U);
+}
+
+TEST_F(BusyPollPolicyTest, BlocksDuringSlowOrInfrequentOperations) {
   RunOperations(100, 2ms, 100us);
   RunOperations(100, 100us, 2ms);
-  const BusyPollPolicy::Operation concurrent_operation = policy_.StartOperation();
-  RunOperations(100, 100us, 100us);
+  for (int burst_index = 0; burst_index < 100; ++burst_index) {
+    RunOperations(20, 10us, 10us);
+    simulator_.RunFor(2ms);
+  }
   EXPECT_EQ(GetPollCount(), 0U);
+}
+
+TEST_F(BusyPollPolicyTest, BlocksUntilSaturationHasEnded) {
+  for (int burst_index = 0; burst_index < 10; ++burst_index) {
+    StartOperations(64);
+    RunOperations(100, 100us, 100us);
+  }
+  EXPECT_EQ(GetPollCount(), 0U);
+  RunOperations(1000, 100us, 100us);
+  EXPECT_GT(GetPollCount(), 100U);
 }
 
 }  // namespace

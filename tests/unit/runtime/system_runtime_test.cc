@@ -11,6 +11,7 @@
 #include "base/text_file.h"
 #include "runtime/disk.h"
 #include "runtime/network.h"
+#include "runtime/system/worker_pool.h"
 #include "support/assertions.h"
 #include "support/temporary_directory.h"
 
@@ -42,6 +43,29 @@ TEST_F(SystemRuntimeTest, CancelledWorkerFunctionStillRunsBesideOthers) {
   TaskScope().Spawn(runtime_->RunOnWorker(wait_for_other));
   runtime_->Run(runtime_->RunOnWorker(wait_for_other));
   EXPECT_TRUE(both_running->try_wait());
+}
+
+// A lost notification would leave one job of a pair waiting for the other.
+TEST_F(SystemRuntimeTest, PollingWorkerDelaysNoConcurrentJob) {
+  WorkerPool workers(*runtime_, /*max_thread_count=*/2);
+  std::atomic<int> finished_count = 0;
+  const auto run_rounds = [&]() -> Task<> {
+    for (int round = 0; round < 200; ++round) {
+      workers.PollAfterNextJob();
+      std::latch both_running(2);
+      TaskScope jobs;
+      for (int index = 0; index < 2; ++index) {
+        jobs.Spawn(workers.Run([&] {
+          both_running.arrive_and_wait();
+          ++finished_count;
+        }));
+      }
+      co_await jobs.Join();
+      co_await runtime_->Sleep(round * 4us);
+    }
+  };
+  runtime_->Run(run_rounds());
+  EXPECT_EQ(finished_count, 400);
 }
 
 TEST_F(SystemRuntimeTest, DescriptorStaysReadableUntilItIsRead) {
