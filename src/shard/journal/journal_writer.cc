@@ -7,10 +7,8 @@
 namespace epochfs {
 namespace {
 
-// With few writers, batches overlap, which hides the round trip. With many, a batch waits for the
-// previous one unless it is large, which saves messages and syncs (journal/commit-latency.md).
-constexpr size_t kMaxOverlappedBatchCount = 4;
-constexpr uint64_t kMaxOverlappedBytes = 16 * kKiB;
+// A batch waits for the acknowledgement of the previous one, unless it is large. A second small one
+// in flight would queue at the storage nodes and cost another sync (journal/server-speed.md).
 constexpr size_t kLargeBatchSize = 512 * kKiB;
 
 // The spares keep the journal writable during an outage of the map service.
@@ -54,10 +52,7 @@ Task<Status> JournalWriter::Run(Listener& listener) {
 }
 
 bool JournalWriter::ShouldSendBatch() const {
-  if (!is_write_requested()) return false;
-  if (sent_batch_count_ == 0 || open_batch_.size() >= kLargeBatchSize) return true;
-  return sent_batch_count_ < kMaxOverlappedBatchCount &&
-         open_batch_offset_ + open_batch_.size() - manifest_.end_offset() <= kMaxOverlappedBytes;
+  return is_write_requested() && (sent_batch_count_ == 0 || open_batch_.size() >= kLargeBatchSize);
 }
 
 Task<> JournalWriter::WriteBatch(Listener& listener) {

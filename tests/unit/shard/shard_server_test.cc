@@ -47,28 +47,6 @@ class ShardServerTest : public testing::Test {
     co_return co_await CallShard(rpc, cluster.follower(), shard_id, kGetTakeoverEpoch, request);
   }
 
-  // Starts `count` writes of `value_size` bytes, 100 us apart, and returns the longest latency.
-  Duration MeasureLongestWrite(uint64_t count, size_t value_size) {
-    Runtime& runtime = simulator.driver();
-    Duration longest_latency{};
-    simulator.Run([&]() -> Task<> {
-      TaskScope writes;
-      for (uint64_t index = 0; index < count; ++index) {
-        writes.Spawn([&, index]() -> Task<> {
-          const TimePoint start_time = runtime.GetTime();
-          CO_ASSERT_OK(co_await store->Execute([&](Transaction& transaction) -> Status {
-            transaction.Put({Table::kXattr}, EncodeKey(index), std::string(value_size, 'x'));
-            return {};
-          }));
-          longest_latency = std::max(longest_latency, runtime.GetTime() - start_time);
-        });
-        co_await runtime.Sleep(100us);
-      }
-      co_await writes.Join();
-    });
-    return longest_latency;
-  }
-
   ShardStore* store = nullptr;  // Of the latest activation of kShard.
   Simulator simulator;
   ShardClusterFixture cluster{
@@ -145,18 +123,6 @@ TEST_F(ShardServerTest, CountsAPauseButNoIdleTimeAsAStall) {
   EXPECT_GE(store->GetStallDuration(), 1s);
   simulator.RunFor(10s);
   EXPECT_LT(store->GetStallDuration(), 2s);
-}
-
-TEST_F(ShardServerTest, OverlapsJournalBatchesOnlyForFewWriters) {
-  constexpr Duration kRoundTrip = 20ms;
-  simulator.RunFor(5s);
-  simulator.network().SetLatency({kRoundTrip / 2, kRoundTrip / 2});
-  MeasureLongestWrite(1, 100);  // Opens the connections.
-  EXPECT_LT(MeasureLongestWrite(3, 100), kRoundTrip * 3 / 2);
-
-  const uint64_t initial_batch_count = simulator.GetTracePointCount("shard.batch_acknowledged");
-  MeasureLongestWrite(2000, 1000);
-  EXPECT_LT(simulator.GetTracePointCount("shard.batch_acknowledged") - initial_batch_count, 60U);
 }
 
 TEST_F(ShardServerTest, ScansAPartitionThatIsLargerThanTheCache) {
