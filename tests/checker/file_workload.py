@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from checker.history import Operation
-from checker.linearizability import INITIAL_MODE, NAME_COUNT, is_indeterminate
+from checker.linearizability import INITIAL_MODE, NAME_COUNT, QUERY_KINDS, is_indeterminate
 from checker.operation_log import OperationLog
 from checker.system_calls import SystemCaller
 
@@ -17,7 +17,6 @@ MAX_POLL_INTERVAL_S = 0.04
 # Most cached keys then stay unchanged for longer than a shard treats them as contended.
 MAX_CACHED_CHANGE_INTERVAL_S = 1.5
 MAX_BLOCK_INDEX = 5
-QUERY_KINDS = {"read", "stat", "open", "list"}
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,6 @@
 
 import os
 import stat
-from collections.abc import Iterable
 from pathlib import Path
 
 from checker.history import SCAN_FILE, Operation, append_json_line, read_operations
@@ -41,11 +40,12 @@ def read_all_keys(log: OperationLog, client: int, mount_path: Path, prefix: str)
         caller.close_files()
 
 
-def scan_entries(parent: Path, names: Iterable[str], output_path: Path) -> None:
+def scan_entries(parent: Path, prefix: str, output_path: Path) -> None:
     parent_inode = parent.stat().st_ino
-    for name in names:
-        status = (parent / name).lstat()
+    for entry in [entry for entry in os.scandir(parent) if entry.name.startswith(prefix)]:
+        status = entry.stat(follow_symlinks=False)
         attributes = {
+            "inode": status.st_ino,
             "mode": status.st_mode,
             "uid": status.st_uid,
             "gid": status.st_gid,
@@ -54,13 +54,12 @@ def scan_entries(parent: Path, names: Iterable[str], output_path: Path) -> None:
             "mtime": status.st_mtime_ns,
             "ctime": status.st_ctime_ns,
         }
-        row = dict(parent=parent_inode, name=name, inode=status.st_ino, attributes=attributes)
+        row = dict(parent=parent_inode, name=entry.name, inode=entry.inode(), attributes=attributes)
         append_json_line(output_path, row)
         if stat.S_ISDIR(status.st_mode):
-            scan_entries(parent / name, os.listdir(parent / name), output_path)
+            scan_entries(Path(entry), prefix, output_path)
 
 
 def record_final_state(log: OperationLog, client: int, mount_path: Path, prefix: str) -> None:
     read_all_keys(log, client, mount_path, prefix)
-    names = [name for name in os.listdir(mount_path) if name.startswith(prefix)]
-    scan_entries(mount_path, names, log.history_directory / SCAN_FILE)
+    scan_entries(mount_path, prefix, log.history_directory / SCAN_FILE)

@@ -7,7 +7,8 @@ from checker.history import BLOCK_SIZE, HOLE_TOKEN, Operation
 
 NAME_COUNT = 3
 DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
-KINDS_THAT_NEED_NO_SPACE = {"read", "stat", "open", "list", "truncate", "punch", "unlink", "chmod"}
+QUERY_KINDS = {"read", "stat", "open", "list"}
+KINDS_THAT_NEED_NO_SPACE = {*QUERY_KINDS, "truncate", "punch", "unlink", "chmod"}
 INITIAL_MODE = 0o600
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist. The names of
@@ -25,6 +26,10 @@ def is_indeterminate(operation: Operation) -> bool:
 
 def get_max_effect_ns(operation: Operation) -> float:
     return math.inf if is_indeterminate(operation) else operation.end_ns or math.inf
+
+
+def is_read_only(operation: Operation) -> bool:
+    return operation.kind in QUERY_KINDS or operation.error in DEFINITE_ERRORS
 
 
 def resize_blocks(blocks: tuple[str, ...], block_count: int) -> tuple[str, ...]:
@@ -132,6 +137,7 @@ def is_linearizable(history: Sequence[Operation]) -> bool:
         if mask & required_mask == required_mask:
             return True
         earliest_end_ns = math.inf
+        successors = []
         for index in list_unset_bits(mask, len(operations)):
             operation = operations[index]
             if operation.start_ns > earliest_end_ns:
@@ -139,7 +145,11 @@ def is_linearizable(history: Sequence[Operation]) -> bool:
             if operation.end_ns is not None and required_mask >> index & 1:
                 earliest_end_ns = min(earliest_end_ns, operation.end_ns)
             next_state = get_next_state(state, operation)
-            if next_state is not None and (mask | 1 << index, next_state) not in visited:
-                stack.append((mask | 1 << index, next_state))
-                visited.add(stack[-1])
+            if next_state is not None and is_read_only(operation):
+                successors = [(mask | 1 << index, state)]  # Delaying it enables no other order.
+                break
+            if next_state is not None:
+                successors.append((mask | 1 << index, next_state))
+        stack += (successor for successor in reversed(successors) if successor not in visited)
+        visited.update(successors)
     return False

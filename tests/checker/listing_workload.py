@@ -12,6 +12,7 @@ The key of an operation is the name of a directory, and an entry is named after 
 "list" stores the listed entries in `tokens`.
 """
 
+import hashlib
 import os
 import random
 import time
@@ -29,7 +30,7 @@ MAX_OWN_ENTRY_COUNT = 100
 MAX_CHANGE_INTERVAL_S = 0.02
 MAX_LISTING_INTERVAL_S = 0.3
 PAUSE_DURATION_S = 0.05
-NAME_PADDING = "x" * 100
+NAME_PADDING_BYTES = 100  # Incompressible, so that a large listing takes several responses.
 POPULATE_THREAD_COUNT = 16
 
 
@@ -120,4 +121,5 @@ class ListingWorkload:
         return operation
 
     def _get_path(self, client: int, key: str, token: str) -> Path:
-        return self._mount_paths[client] / key / f"{self._prefix}.{token}.{NAME_PADDING}"
+        padding = hashlib.shake_128(token.encode()).hexdigest(NAME_PADDING_BYTES)
+        return self._mount_paths[client] / key / f"{self._prefix}.{token}.{padding}"
