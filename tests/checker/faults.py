@@ -23,6 +23,10 @@ def get_instance_id(cluster: Cluster, mount: Mount) -> int:
     return wait_until(find_instance_id, f"`client list` shows {mount.path}")
 
 
+def has_problem(cluster: Cluster, code: str) -> bool:
+    return any(problem["code"] == code for problem in cluster.get_status()["problems"])
+
+
 @contextmanager
 def interrupt_nodes(cluster: Cluster, fault: str, names: Sequence[str]) -> Iterator[None]:
     """Apply `fault`, which is "pause", "kill" or "erase", for the duration of the body."""

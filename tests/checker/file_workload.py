@@ -42,7 +42,9 @@ INODE_KEY = KeyType("inode", INODE_KINDS.split(), True)
 EMPTY_DIRECTORY_KEY = KeyType(
     "empty_directory", "create create rename rename_exclusive unlink read".split(), True
 )
-NESTED_KEY = KeyType("nested_directory", "create create unlink unlink open".split(), True)
+NESTED_KEY = KeyType(
+    "nested_directory", "create create unlink unlink chmod read read".split(), True
+)
 SHARED_KEY_TYPES = (
     DATA_KEY,
     NAME_KEY,

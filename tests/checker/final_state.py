@@ -12,7 +12,6 @@ from checker.system_calls import SystemCaller
 FINAL_KINDS = {
     "file": ("read", "stat"),
     "inode": ("open", "read", "stat"),
-    "nested_directory": ("open",),
     "entry": ("list",),
 }
 

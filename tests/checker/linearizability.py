@@ -9,10 +9,11 @@ NAME_COUNT = 3
 DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
 QUERY_KINDS = {"read", "stat", "open", "list"}
 KINDS_THAT_NEED_NO_SPACE = {*QUERY_KINDS, "truncate", "punch", "unlink", "chmod"}
-INITIAL_MODE = 0o600
+INITIAL_MODE = 0o700
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist. The names of
-# an "inode" key are links to one file, whose blocks and mode are in two further elements.
+# an "inode" key are links to one file, whose blocks and mode are in two further elements. The only
+# token of a "nested_directory" is its mode.
 State = tuple[tuple[str, ...] | None, ...]
 INODE_INDEX, MODE_INDEX = NAME_COUNT, NAME_COUNT + 1
 INITIAL_STATE: State = (*(None,) * NAME_COUNT, None, (str(INITIAL_MODE),))
@@ -59,6 +60,8 @@ def apply_operation(state: State, operation: Operation) -> tuple[State, str | No
             return state, "ENOENT"
         case "hard_link" if count_links(state) == 0:
             return state, "ENOENT"
+        case "create" if is_nested:
+            files[index] = (str(INITIAL_MODE),)
         case "create" | "hard_link":
             files[index] = ()
         case "replace" if operation.object_type == "inode":
@@ -80,7 +83,7 @@ def apply_operation(state: State, operation: Operation) -> tuple[State, str | No
         case "unlink":
             files[index] = None
         case "chmod":
-            files[MODE_INDEX] = (str(operation.mode),)
+            files[index if is_nested else MODE_INDEX] = (str(operation.mode),)
         case "append":
             files[index] = (*blocks, operation.token)
         case "truncate":

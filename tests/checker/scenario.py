@@ -2,7 +2,7 @@
 
 import json
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
@@ -48,6 +48,18 @@ def repeat_main_job(cluster: Cluster, stop_event: threading.Event) -> list[JsonO
     return reports
 
 
+def assert_no_violation(
+    cluster: Cluster, history_directory: Path, evicted_clients: Collection[int]
+) -> None:
+    report = judge_history(history_directory, list_audit_paths(cluster), evicted_clients)
+    print(json.dumps(asdict(report)))
+    assert report.violations == []
+    assert "ENOSPC" not in report.error_counts
+    assert {"append_applied", "grant_used", "grant_released"} <= report.audit_event_counts.keys()
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
+
+
 @contextmanager
 def check_promises(
     cluster: Cluster,
@@ -75,11 +87,5 @@ def check_promises(
         executor.shutdown(wait=False)  # Cluster.close kills a blocked main job.
 
     main_job.exception(DEFAULT_TIMEOUT_S)  # The audit trace is complete once the job has ended.
-    report = judge_history(history_directory, list_audit_paths(cluster), scenario.evicted_clients)
-    print(json.dumps(asdict(report)))
-    assert report.violations == []
-    assert "ENOSPC" not in report.error_counts
-    assert {"append_applied", "grant_used", "grant_released"} <= report.audit_event_counts.keys()
+    assert_no_violation(cluster, history_directory, scenario.evicted_clients)
     print(f"main_job_max_ms={max(run['max_ms'] for run in main_job.result())}")
-    cluster.wait_until_healthy()
-    cluster.run("fsck")

@@ -107,6 +107,9 @@ class SystemCaller:
                 operation.link_count, operation.mode = status.st_nlink, stat.S_IMODE(status.st_mode)
             case "chmod":
                 os.chmod(path, operation.mode or 0)
+            case "append" if operation.block_index % 2 and os.geteuid() == 0:
+                # The mount needs ptrace access to this thread to see the flag.
+                os.pwritev(self._open_file(operation, path, os.O_WRONLY), [block], 0, os.RWF_APPEND)
             case "append":
                 os.write(self._open_file(operation, path, os.O_WRONLY | os.O_APPEND), block)
             case "overwrite":
@@ -153,12 +156,14 @@ class SystemCaller:
 
     def _access_plain_directory(self, operation: Operation, path: Path) -> None:
         match operation.kind:
+            case "read" if operation.object_type == "nested_directory":
+                operation.tokens = [str(stat.S_IMODE(path.stat().st_mode))]
             case "read":
                 operation.tokens = os.listdir(path)
-            case "open":
-                path.stat()
+            case "chmod":
+                path.chmod(operation.mode or 0)
             case "create":
-                path.mkdir()
+                path.mkdir(INITIAL_MODE)
             case "unlink":
                 path.rmdir()
 

@@ -13,6 +13,7 @@ import pytest
 
 import epochfs
 from checker.audit_checks import AuditChecker
+from checker.faults import has_problem
 from checker.history import CORRUPT_TOKEN, make_block, parse_blocks
 from checker.judge import judge_history
 from checker.recorder import Recorder
@@ -187,12 +188,9 @@ def test_one_full_node_fails_no_write(
     cluster.config_path.write_text(cluster.config_path.read_text().replace('"1GiB"', '"32MiB"', 1))
     cluster.start_all()
 
-    def is_node_full() -> bool:
-        return any(problem["code"] == "node_full" for problem in cluster.get_status()["problems"])
-
     with check_promises(cluster) as scenario:
         writer = BlockWriter("filler", scenario.mounts[0].path)
-        while not is_node_full():
+        while not has_problem(cluster, "node_full"):
             assert all(writer.try_write("append") for _ in range(5))
         assert all(writer.try_write("append") for _ in range(100))
         scenario.recorder.wait_for_progress(operation_count=200)

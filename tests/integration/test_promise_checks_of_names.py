@@ -54,6 +54,12 @@ CHMOD = ("chmod", {"mode": 0o640})
         ("xattr", ["link", "unlink"], "list 0 ENOENT", "list"),
         ("empty_directory", ["create", "create 1", "rename 1"], "read 0 ENOENT", "read"),
         ("nested_directory", ["create", "create 1"], "unlink 0 EEXIST", "unlink"),
+        (
+            "nested_directory",
+            ["create", CHMOD],
+            ("read", {"tokens": [str(0o640)]}),
+            ("read", {"tokens": [str(INITIAL_MODE)]}),
+        ),
         ("nested_directory", ["create", "unlink"], "create 1 ENOENT", "create 1"),
     ],
 )

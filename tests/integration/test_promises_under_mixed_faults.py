@@ -6,21 +6,27 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
 
-from checker.faults import OUTAGE_DURATION_S, get_active_node, get_instance_id, interrupt_nodes
+from checker.faults import (
+    OUTAGE_DURATION_S,
+    get_active_node,
+    get_instance_id,
+    has_problem,
+    interrupt_nodes,
+)
 from checker.history import OPERATIONS_FILE
-from checker.judge import judge_history
 from checker.partition import (
     MOUNT_GROUP_ID,
     drop_packets,
     mount_with_group_id,
     restart_with_group_ids,
 )
-from checker.recorder import finish_killed_recording
-from checker.scenario import MOUNT_COUNT, check_promises, enable_audit_trace, list_audit_paths
+from checker.recorder import Recorder, finish_killed_recording
+from checker.scenario import MOUNT_COUNT, assert_no_violation, check_promises, enable_audit_trace
 from harness import Cluster, wait_until
 
 pytestmark = pytest.mark.long_scenario
@@ -44,8 +50,21 @@ def test_client_partitioned(cluster: Cluster, destination_role: str | None) -> N
     """The client keeps its caches, streams and locks while the others take over its files."""
     with check_promises(cluster, [mount_with_group_id(cluster)]) as scenario:
         scenario.evicted_clients.add(0)
-        with drop_packets(cluster, MOUNT_GROUP_ID, cluster.list_node_names(destination_role)):
-            time.sleep(OUTAGE_DURATION_S)
+        # The recorded threads of a partitioned client soon block, so this file tests its cache.
+        cached_path, writer_path = (mount / "cached/file" for mount in scenario.mounts[:2])
+        cached_path.parent.mkdir()
+        cached_path.write_text("old")
+        with ThreadPoolExecutor() as executor:
+            descriptor = os.open(cached_path, os.O_RDONLY)
+            assert os.pread(descriptor, 3, 0) == b"old"
+            with drop_packets(cluster, MOUNT_GROUP_ID, cluster.list_node_names(destination_role)):
+                writer_path.write_text("new")
+                content = executor.submit(os.pread, descriptor, 3, 0)
+                time.sleep(OUTAGE_DURATION_S)
+        with suppress(OSError):  # EIO after an eviction.
+            assert content.result() == b"new"
+        with suppress(OSError):
+            os.close(descriptor)
 
 
 @pytest.mark.parametrize(
@@ -104,10 +123,26 @@ def test_every_node_and_client_killed(cluster: Cluster) -> None:
                 mount.kill()
     cluster.start_all()
     finish_killed_recording(cluster.config_path, history_directory, cluster.mount().path)
-    report = judge_history(history_directory, list_audit_paths(cluster), range(MOUNT_COUNT))
-    assert report.violations == []
-    cluster.wait_until_healthy()
-    cluster.run("fsck")
+    assert_no_violation(cluster, history_directory, evicted_clients=range(MOUNT_COUNT))
+
+
+def test_etcd_erased_and_restored(cluster: Cluster) -> None:
+    """The restore evicts every client, so the main job does not run."""
+    mount_paths = [cluster.mount().path for _ in range(MOUNT_COUNT)]
+    history_directory = cluster.log_directory / "history"
+    cluster.run("map", "backup", cluster.directory / "map.backup")
+    with Recorder(cluster.config_path, mount_paths, history_directory) as recorder:
+        with interrupt_nodes(cluster, "kill", ["metadata-0", "storage-0"]):
+            recorder.wait_for_progress(operation_count=200)
+        cluster.wait_until_healthy()
+        with interrupt_nodes(cluster, "erase", cluster.list_node_names("etcd")):
+            pass
+        wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+        cluster.run("map", "restore", cluster.directory / "map.backup")
+        cluster.restart_nodes(*cluster.list_node_names())
+        recorder.wait_for_progress()
+        recorder.finish_recording(cluster.mount().path)
+    assert_no_violation(cluster, history_directory, evicted_clients=range(MOUNT_COUNT))
 
 
 def test_large_directory_listed_through_failovers(cluster: Cluster) -> None:
@@ -125,10 +160,7 @@ def test_storage_nodes_added_drained_and_lost(cluster: Cluster) -> None:
         cluster.run("node", "remove", "storage-0")
         cluster.kill_nodes("storage-1")
         cluster.erase_nodes("storage-1")
-        wait_until(
-            lambda: "node_down" in {row["code"] for row in cluster.get_status()["problems"]},
-            "storage-1 is down",
-        )
+        wait_until(lambda: has_problem(cluster, "node_down"), "storage-1 is down")
         cluster.run("node", "lost", "storage-1")
 
 
