@@ -48,6 +48,11 @@ that moves between stages on different clients hits exactly this. Options:
   cannot tell a revalidation from a lookup, so it would not know whether the move happened, and a concurrent
   rename could again be answered by the kernel alone.
 
+After `rmdir` or a rename, the kernel marks the directory that it had at the target name as deleted. If another
+client had just moved that one away, its users on this mount saw it empty: once in 39,000 calls of a concentrated
+race. These requests now name the expected inode, and a mismatch restarts the call. The second attempt is
+unconditional, because there is no third.
+
 ## Inodes deleted between two requests
 
 `stat` is a lookup and a getattr. If another client replaces the file in between, `ESTALE` would be

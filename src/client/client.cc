@@ -140,18 +140,21 @@ Task<Status> Client::Unlink(const Credentials& caller, InodeId parent, std::stri
 }
 
 Task<Status> Client::RemoveDirectory(const Credentials& caller, InodeId parent,
-                                     std::string_view name) {
+                                     std::string_view name, InodeId expected_inode) {
   auto request = MakeEntryRequest<pb::RemoveRequest>(caller, parent, name);
   request.set_is_directory(true);
+  request.set_expected_inode(ToInteger(expected_inode));
   return MutateNamespace(*supervisor_, &NamespaceWriter::Remove, std::move(request));
 }
 
 Task<Status> Client::Rename(const Credentials& caller, InodeId parent, std::string_view name,
-                            InodeId new_parent, std::string_view new_name, bool is_no_replace) {
+                            InodeId new_parent, std::string_view new_name, bool is_no_replace,
+                            InodeId expected_inode) {
   auto request = MakeEntryRequest<pb::RenameRequest>(caller, parent, name);
   request.set_new_parent(ToInteger(new_parent));
   request.set_new_name(std::string(new_name));
   request.set_is_no_replace(is_no_replace);
+  request.set_expected_inode(ToInteger(expected_inode));
   return MutateNamespace(*supervisor_, &NamespaceWriter::Rename, std::move(request));
 }
 

@@ -72,9 +72,12 @@ class Client {
   Task<Result<pb::Attributes>> Link(const Credentials& caller, InodeId inode, InodeId parent,
                                     std::string_view name);
   Task<Status> Unlink(const Credentials& caller, InodeId parent, std::string_view name);
-  Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name);
+  // With an `expected_inode`, these fail with kStale rather than remove or replace anything else.
+  Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name,
+                               InodeId expected_inode = {});
   Task<Status> Rename(const Credentials& caller, InodeId parent, std::string_view name,
-                      InodeId new_parent, std::string_view new_name, bool is_no_replace = false);
+                      InodeId new_parent, std::string_view new_name, bool is_no_replace = false,
+                      InodeId expected_inode = {});
   // With a `file` that is open for writing, a size change or a hole needs no write permission.
   Task<Result<pb::Attributes>> SetAttributes(const Credentials& caller, InodeId inode,
                                              const pb::AttributeChanges& changes,

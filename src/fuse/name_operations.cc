@@ -94,9 +94,18 @@ Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
   co_return co_await request.client().Unlink(request.caller(), parent.inode(), name);
 }
 
+// After rmdir or rename, the kernel treats the directory that it had at `name` as deleted. If
+// another client has moved that one meanwhile, the call must restart, or its users would see it
+// empty.
+InodeId GetExpectedDirectory(Request& request, KernelNode parent, const std::string& name) {
+  MountState& mount = request.mount();
+  if (mount.restarted_calls.TakeRestart(request.thread_id())) return {};
+  return mount.directory_nodes.FindNode({parent.id, name}).value_or(0).inode();
+}
+
 Task<Status> RemoveDirectory(Request& request, KernelNode parent, std::string name) {
-  CO_RETURN_IF_ERROR(
-      co_await request.client().RemoveDirectory(request.caller(), parent.inode(), name));
+  CO_RETURN_IF_ERROR(co_await request.client().RemoveDirectory(
+      request.caller(), parent.inode(), name, GetExpectedDirectory(request, parent, name)));
   request.mount().directory_nodes.RemoveLocation({parent.id, name});
   co_return {};
 }
@@ -109,8 +118,9 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   DirectoryNodes& nodes = request.mount().directory_nodes;
   // Read first, because a concurrent lookup can already show the result of this rename.
   const std::optional<KernelNode> source = nodes.FindNode({parent.id, name});
-  CO_RETURN_IF_ERROR(co_await request.client().Rename(request.caller(), parent.inode(), name,
-                                                      new_parent.inode(), new_name, flags != 0));
+  CO_RETURN_IF_ERROR(co_await request.client().Rename(
+      request.caller(), parent.inode(), name, new_parent.inode(), new_name, flags != 0,
+      GetExpectedDirectory(request, new_parent, new_name)));
   if (!request.Reply(fuse_reply_err, 0)) co_return {};
   nodes.RemoveLocation({new_parent.id, new_name});
   if (source) nodes.MoveNode(*source, {new_parent.id, new_name});

@@ -1,5 +1,6 @@
 """Renames are atomic to other clients, although the kernel splits each call into requests."""
 
+import errno
 import os
 import random
 import stat
@@ -156,3 +157,35 @@ def test_working_directory_follows_a_rename_on_the_same_mount(
     command = ["sh", "-c", script, "sh", str(second)]
     output = subprocess.check_output(command, cwd=second / "b", text=True)
     assert output == f"{second}/parent/c\n"
+
+
+def replace_with_sibling(path: Path) -> None:
+    path.with_name("sibling").rename(path)
+
+
+def replace_with_empty_directory(path: Path) -> None:
+    path.rename(path.with_name("moved"))
+    path.with_name("empty").rename(path)
+
+
+@pytest.mark.parametrize("remove_entry", [os.rmdir, replace_with_sibling])
+def test_open_directory_survives_a_removal_of_its_former_name(
+    mounted_directories: tuple[Path, Path], remove_entry: Callable[[Path], None]
+) -> None:
+    """The kernel has looked up a directory, and another client replaces it before the request."""
+    first, second = mounted_directories
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(40):
+            for name in ("job/child", "empty", "sibling"):
+                (second / str(index) / name).mkdir(parents=True)
+            descriptor = os.open(second / f"{index}/job", os.O_DIRECTORY)
+            replacement = executor.submit(replace_with_empty_directory, first / f"{index}/job")
+            while True:
+                try:
+                    remove_entry(second / f"{index}/job")
+                    break
+                except OSError as error:
+                    assert error.errno in (errno.ENOTEMPTY, errno.ENOENT)
+            replacement.result()
+            assert os.listdir(descriptor) == ["child"]
+            os.close(descriptor)

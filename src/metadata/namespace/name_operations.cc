@@ -46,6 +46,11 @@ Status CheckAbsent(const ResolvedName& entry) {
   return MakeNameError(ErrorCode::kAlreadyExists, entry, "already exists");
 }
 
+Status CheckExpectedInode(const ResolvedName& entry, uint64_t expected_inode) {
+  if (expected_inode == 0 || entry.target.inode() == expected_inode) return {};
+  return MakeNameError(ErrorCode::kStale, entry, fmt::format("is not inode={}", expected_inode));
+}
+
 Status CheckMayAdd(const pb::Credentials& caller, const ResolvedName& entry) {
   RETURN_IF_ERROR(CheckAbsent(entry));
   return CheckAccess(caller, entry.directory.attributes(), W_OK);
@@ -164,6 +169,7 @@ Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
   const pb::Credentials& caller = request.header().credentials();
   ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
   ASSIGN_OR_RETURN(const auto inode, ReadForRemoval(plan, caller, entry, request.is_directory()));
+  RETURN_IF_ERROR(CheckExpectedInode(entry, request.expected_inode()));
   RETURN_IF_ERROR(PlanLinkDelta(plan, inode, -1));
   plan.ChangeEntry(entry.parent(), entry.name, {});
   DescribeOperation(plan, entry.is_directory() ? pb::FeedRecord::RMDIR : pb::FeedRecord::UNLINK,
@@ -182,6 +188,7 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
   RETURN_IF_ERROR(
       CheckNotAncestor(plan, source, destination.parent(), ErrorCode::kInvalidArgument));
   RETURN_IF_ERROR(CheckNotAncestor(plan, destination, source.parent(), ErrorCode::kNotEmpty));
+  RETURN_IF_ERROR(CheckExpectedInode(destination, request.expected_inode()));
   if (source.inode_id() == destination.inode_id()) return std::nullopt;
 
   ASSIGN_OR_RETURN(const auto moved, ReadForRemoval(plan, caller, source, source.is_directory()));
