@@ -55,6 +55,20 @@ Appends to a contended file always read it. The flags of io_uring and AIO are no
 without ptrace access cannot read those. Refusing such writes would break `pwrite` at the cached size, which is far
 more common, so they remain an exception.
 
+### `stat` during a truncation
+
+The checker found `fstat` returning an old size although the adapter's reply was right. With the truncation blocked by
+a paused third mount, and a cached size of 10, a reply of 5 gave 5 and a reply of 50 gave 10. A blocked write, copy or
+`chmod` had no such effect. Linux 6.12 has no such limit, and the source of the tested 7.3 was not at hand.
+The adapter now raises the cached size first while it has a truncation in progress. What remains is a reply that the
+kernel handles just before the adapter receives the truncation, or just after it answers. Raising the size before every
+reply would close that, but the kernel would then ignore those replies, with their owner and mode.
+In a loop of `fstat` against truncations on two mounts, the share of old sizes fell from 0.58, 0.56 and 0.65%
+to 0.04 to 0.07% in five runs and 0.51% in a sixth, on a loaded machine. A first version trusted its record of the cached size and left 0.23%.
+
+`vfs_link` refuses an inode whose cached link count is 0, without a request, and `fuse_entry_unlinked` decrements that
+count after an unlink, even if another client has added a link meanwhile. No notification can set it.
+
 ## What found faults
 
 pjdfstest and fsx found nothing. They use one mount, and fsx one user. These faults came from combining features:

@@ -57,10 +57,13 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   }
   std::optional<FileHandle> file;
   if (file_info != nullptr && changes.has_size()) file = FileHandle{file_info->fh};
-  CO_ASSIGN_OR_RETURN(
-      const pb::Attributes attributes,
-      co_await request.client().SetAttributes(request.caller(), node.inode(), changes, file));
-  co_await ReplyWithAttributes(request, node, attributes, LeaseAttributes(request, attributes));
+  MountState& mount = request.mount();
+  if (changes.has_size()) mount.kernel_sizes.BeginTruncation(node);
+  const auto attributes =
+      co_await mount.client.SetAttributes(request.caller(), node.inode(), changes, file);
+  if (changes.has_size()) co_await mount.kernel_sizes.EndTruncation(node);
+  CO_RETURN_IF_ERROR(attributes);
+  co_await ReplyWithAttributes(request, node, *attributes, LeaseAttributes(request, *attributes));
   co_return {};
 }
 

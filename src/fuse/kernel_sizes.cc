@@ -26,10 +26,24 @@ void KernelSizes::RecordClose(KernelNode node) {
   if (--nodes_.at(node.id).open_count == 0) nodes_.erase(node.id);
 }
 
+void KernelSizes::BeginTruncation(KernelNode node) {
+  OpenNode& state = nodes_[node.id];
+  ++state.open_count;
+  state.is_size_frozen = true;
+  state.size = state.min_size;  // The kernel may already have ignored the last reply.
+}
+
+Task<> KernelSizes::EndTruncation(KernelNode node) {
+  OpenNode& state = nodes_.at(node.id);
+  state.is_size_frozen = false;
+  if (state.was_raised) co_await WaitForNotifications();  // A later one would undo the truncation.
+  RecordClose(node);
+}
+
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode* state = FindNode(node);
   if (state == nullptr) return;
-  state->size = size;
+  state->size = state->is_size_frozen ? std::min(state->size, size) : size;
   state->size_time = runtime_.GetTime();
   state->min_size = std::min(state->min_size, size);
 }
@@ -52,8 +66,10 @@ bool KernelSizes::MayBeCachedSize(KernelNode node, uint64_t offset) const {
 
 // A notification makes the kernel ignore the reply to a request that started before it, and lseek
 // with SEEK_END would then use the notification's size. So a second one repeats the reply's size.
+// During a truncation, Linux 7.3 also limits the size that stat returns to the cached one.
 Task<> KernelSizes::PrepareAttributesReply(KernelNode node, uint64_t size) {
-  if (const OpenNode* state = FindNode(node); state != nullptr && state->was_raised) {
+  if (const OpenNode* state = FindNode(node);
+      state != nullptr && (state->was_raised || state->is_size_frozen)) {
     co_await RaiseSize(node, size, /*should_drop_pages=*/true);
     if (OpenNode* remaining_state = FindNode(node)) remaining_state->was_raised = false;
   }
@@ -114,9 +130,11 @@ Task<> KernelSizes::RaiseSize(KernelNode node, uint64_t size, bool should_drop_p
       session_.RaiseSize(node, size);
     }));
   }
-  if (state->was_raised) {
-    co_await RunUntil(notifications_.Join(), runtime_.Sleep(kNotificationTimeout));
-  }
+  if (state->was_raised) co_await WaitForNotifications();
+}
+
+Task<> KernelSizes::WaitForNotifications() {
+  co_await RunUntil(notifications_.Join(), runtime_.Sleep(kNotificationTimeout));
 }
 
 }  // namespace epochfs::fuse

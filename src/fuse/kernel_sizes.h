@@ -11,7 +11,7 @@ namespace epochfs::fuse {
 // grown through another client. Without any request, the kernel ends copy_file_range, sendfile and
 // splice at that size, and makes it the offset of an append. See journal/posix-exceptions.md.
 //
-// Every method but RecordOpen ignores a node that is not open.
+// The other methods ignore a node that is neither open nor being truncated.
 class KernelSizes {
  public:
   KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
@@ -21,6 +21,9 @@ class KernelSizes {
   // size follows the file's growth within about a second.
   void RecordOpen(KernelNode node, uint64_t size, int open_flags);
   void RecordClose(KernelNode node);
+  // Enclose the change of a setattr request that sets the size. The node need not be open.
+  void BeginTruncation(KernelNode node);
+  Task<> EndTruncation(KernelNode node);
   // Call with each reply that makes the kernel replace the cached size.
   void RecordSize(KernelNode node, uint64_t size);
   // The kernel lowers the cached size to the end of a short read into the page cache.
@@ -47,7 +50,8 @@ class KernelSizes {
     TimePoint size_time;        // Of the last RecordSize.
     uint64_t min_size = 0;      // A lower bound of the cached size while an append holds the inode.
     bool is_truncated = false;  // O_TRUNC takes no inode lock, which invalidates min_size.
-    bool was_raised = false;    // Since the last reply with attributes.
+    bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
+    bool was_raised = false;      // Since the last reply with attributes.
     TaskScope poller;
   };
 
@@ -55,6 +59,7 @@ class KernelSizes {
   Task<> PollSize(KernelNode node, const OpenNode& state);
   Task<Status> RaiseToCurrentSize(KernelNode node, bool should_drop_pages);
   Task<> RaiseSize(KernelNode node, uint64_t size, bool should_drop_pages);
+  Task<> WaitForNotifications();
 
   SystemRuntime& runtime_;
   Client& client_;

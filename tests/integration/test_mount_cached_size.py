@@ -2,13 +2,14 @@
 
 import os
 import random
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import Cluster, wait_until
 
 Directories = tuple[Path, Path]
 CopyCall = Callable[[int, int], int]
@@ -78,6 +79,26 @@ def test_seek_to_the_end_is_exact_after_a_copy(mounted_directories: Directories)
                 os.copy_file_range(source.fileno(), target.fileno(), MIB, 0, 0)
                 writer.truncate(size)
                 assert source.seek(0, os.SEEK_END) == size
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")
+def test_stat_during_a_truncation_has_the_current_size(cluster: Cluster) -> None:
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+    with open(first / "file", "wb", 0) as file, ThreadPoolExecutor(1) as executor:
+        stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")
+        file.truncate(10)
+        os.truncate(second / "file", 50)
+        assert (paused / "file").stat().st_size == 50
+        paused.pause()  # Its grant blocks the truncation.
+        truncation = executor.submit(os.ftruncate, file.fileno(), 1000)
+        wait_until(
+            lambda: "fuse_do_setattr" in stack_path.read_text(),
+            "the truncation has sent its request",
+        )
+        size = os.fstat(file.fileno()).st_size
+        paused.resume()
+        truncation.result()
+    assert size == 50
 
 
 @pytest.mark.parametrize("open_flags", [0, os.O_TRUNC])
