@@ -67,6 +67,17 @@ def list_name_operations(roots: list[Path], file_count: int) -> Operations:
     yield "link", file_count, partial(apply_to_names, os.link, target, source)
     yield "ls -l", file_count, partial(run_tool, "ls", "-l", roots[1] / "source")
 
+    directory_names = [f"directory-{name}" for name in names[::100]]
+    for name in directory_names:
+        (target / name).mkdir()
+
+    def remove_used_directories() -> None:
+        for name in directory_names:
+            (roots[1] / "target" / name).stat()
+            (target / name).rmdir()
+
+    yield "stat elsewhere and rmdir", len(directory_names), remove_used_directories
+
 
 def write_file(path: Path, call_size: int, call_count: int) -> None:
     data = os.urandom(call_size)
