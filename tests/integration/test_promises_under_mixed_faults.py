@@ -22,6 +22,7 @@ from checker.history import OPERATIONS_FILE
 from checker.partition import (
     MOUNT_GROUP_ID,
     drop_packets,
+    isolate_mount,
     mount_with_group_id,
     restart_with_group_ids,
 )
@@ -48,6 +49,7 @@ def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Clus
 @pytest.mark.parametrize("destination_role", [None, "metadata", "storage"])
 def test_client_partitioned(cluster: Cluster, destination_role: str | None) -> None:
     """The client keeps its caches, streams and locks while the others take over its files."""
+    node_names = cluster.list_node_names(destination_role)
     with check_promises(cluster, [mount_with_group_id(cluster)]) as scenario:
         scenario.evicted_clients.add(0)
         # The recorded threads of a partitioned client soon block, so this file tests its cache.
@@ -55,9 +57,10 @@ def test_client_partitioned(cluster: Cluster, destination_role: str | None) -> N
         cached_path.parent.mkdir()
         cached_path.write_text("old")
         with ThreadPoolExecutor() as executor:
+            scenario.recorder.wait_for_progress()  # The write grant ends meanwhile.
             descriptor = os.open(cached_path, os.O_RDONLY)
             assert os.pread(descriptor, 3, 0) == b"old"
-            with drop_packets(cluster, MOUNT_GROUP_ID, cluster.list_node_names(destination_role)):
+            with isolate_mount(cluster, scenario.mounts[0], node_names):
                 writer_path.write_text("new")
                 content = executor.submit(os.pread, descriptor, 3, 0)
                 time.sleep(OUTAGE_DURATION_S)
