@@ -1,10 +1,11 @@
 """Checks a recording. Each check_* function yields one message for each violation."""
 
 import json
+import math
 import sys
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from checker.audit_checks import AuditChecker
@@ -52,10 +53,28 @@ def check_completion(
             yield f"unfinished call or unexpected error: {operation}"
 
 
+def drop_sizes_during_own_truncation(history: Sequence[Operation]) -> list[Operation]:
+    """The kernel reports its cached size while the same mount truncates; see docs/posix.md."""
+    truncations = [call for call in history if call.kind == "truncate"]
+
+    def overlaps_own_truncation(call: Operation) -> bool:
+        return any(
+            truncation.client == call.client
+            and truncation.start_ns < (call.end_ns or math.inf)
+            and call.start_ns < (truncation.end_ns or math.inf)
+            for truncation in truncations
+        )
+
+    return [
+        replace(call, size=None) if call.kind == "stat" and overlaps_own_truncation(call) else call
+        for call in history
+    ]
+
+
 def check_linearizability(operations: Iterable[Operation]) -> Iterator[str]:
     """Detect stale reads and, through the final reads, lost, partial and repeated writes."""
     for key, history in group_by_key(operations).items():
-        if not is_linearizable(history):
+        if not is_linearizable(drop_sizes_during_own_truncation(history)):
             yield f"the history of key={key} is not linearizable"
 
 

@@ -64,6 +64,17 @@ def test_invalid_history_is_rejected(name: str) -> None:
     assert not is_linearizable([LINK, *INVALID_HISTORIES[name]])
 
 
+@pytest.mark.parametrize(
+    ("client", "start_ns", "is_valid"), [(0, 35, True), (1, 35, False), (0, 41, False)]
+)
+def test_size_may_be_stale_only_during_a_truncation_on_the_same_mount(
+    client: int, start_ns: int, is_valid: bool
+) -> None:
+    truncation = Operation("t", 0, "test-key", "truncate", 30, 40, block_index=3)
+    stat = Operation("s", client, "test-key", "stat", start_ns, start_ns + 1, size=BLOCK_SIZE)
+    assert (not list(judge.check_linearizability([LINK, APPEND, truncation, stat]))) == is_valid
+
+
 def test_partial_blocks_are_rejected() -> None:
     first, second = make_block("a", 64), make_block("b", 64)
     content = first + first[:32] + second[32:] + second[:63]
