@@ -65,6 +65,10 @@ Result<NodeConfig> SelectNode(const ClusterConfig& config, const ServeArguments&
 Task<Result<FileDescriptor>> LockDataDirectory(Runtime& runtime,
                                                const std::string& data_directory) {
   CO_RETURN_IF_ERROR(CreateDirectoryTree(data_directory));
+  if (access(data_directory.c_str(), W_OK) != 0) {
+    co_return MakeSystemError(
+        errno, fmt::format("uid={} cannot write to data_directory={}", getuid(), data_directory));
+  }
   FileDescriptor lock(open(data_directory.c_str(), O_RDONLY | O_DIRECTORY));
   if (!lock.is_valid()) co_return MakeSystemError(errno, data_directory);
   const TimePoint deadline = runtime.GetTime() + kLockTimeout;

@@ -141,3 +141,20 @@ def test_quota_is_limited_to_the_disk(unstarted_cluster: Cluster) -> None:
     quotas = [node["quota_bytes"] for node in unstarted_cluster.get_status()["nodes"]]
     assert len(quotas) == 3 and max(quotas) < disk_bytes
     assert "limiting quota=" in (unstarted_cluster.log_directory / "storage-0.log").read_text()
+
+
+def test_failing_etcd_member_does_not_keep_another_from_rejoining(cluster: Cluster) -> None:
+    def restart_failing_member() -> str:
+        """Without etcd on its PATH, the member fails after it has replaced its id."""
+        arguments = ("serve", "--name", "etcd-0")
+        return cluster.run(*arguments, check=False, environment={"PATH": "/missing"}).stderr
+
+    def has_rejoined() -> bool:
+        restart_failing_member()
+        return read_etcd_member_ids(cluster, "etcd-2").get("etcd-1", previous_id) != previous_id
+
+    previous_id = read_etcd_member_ids(cluster, "etcd-2")["etcd-1"]
+    cluster.kill_nodes("etcd-0")
+    assert "removed the previous etcd member" in restart_failing_member()
+    cluster.restart_nodes("etcd-1")
+    wait_until(has_rejoined, "etcd-1 has rejoined", timeout_s=90)

@@ -171,11 +171,12 @@ class MemberAdmission {
     const ConsensusStore::Entry lock = entries.empty() ? ConsensusStore::Entry() : entries.front();
     const PeerState peer = co_await QueryPeer(node);  // At least as new as the linearizable read.
     if (peer.members.empty()) co_return MakeError(ErrorCode::kUnavailable, "no member list");
-    if (std::exchange(lock_revision_, lock.revision) != lock.revision) {
-      lock_deadline_ = runtime_.GetTime() + kJoinLockTimeout;
-    }
     const auto [previous_id, holder_url] =
         std::pair<std::string, std::string>(absl::StrSplit(lock.value, ' '));
+    // A member that fails after each acquisition must not extend the deadline.
+    if (std::exchange(lock_holder_url_, holder_url) != holder_url) {
+      lock_deadline_ = runtime_.GetTime() + kJoinLockTimeout;
+    }
     const bool has_holder_joined = std::ranges::any_of(peer.members, [&](const Member& member) {
       return member.peer_url == holder_url && member.has_run &&
              std::to_string(member.id) != previous_id;
@@ -234,7 +235,7 @@ class MemberAdmission {
   const NodeConfig& node_;
   const std::string peer_url_ = FormatEtcdUrl(node_.peer_address);
   const TimePoint minority_deadline_ = runtime_.GetTime() + kMaxWaitForMinority;
-  int64_t lock_revision_ = 0;
+  std::string lock_holder_url_;
   TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
 };
 
