@@ -60,8 +60,10 @@ class Host:
         """Sleep until `offset_s` after --start-time."""
         time.sleep(max(0, self.options.start_time + offset_s - time.time()))
 
-    def start_thread(self, function: Callable[..., Any], *arguments: Any) -> None:
-        self._futures.append(self._executor.submit(function, *arguments))
+    def start_thread(self, function: Callable[..., Any], *arguments: Any) -> Future[Any]:
+        future = self._executor.submit(function, *arguments)
+        self._futures.append(future)
+        return future
 
     def join_threads(self) -> None:
         while self._futures:

@@ -6,10 +6,11 @@ import shlex
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from harness import Node, wait_until
 from harness.program import Argument
@@ -21,6 +22,8 @@ EVICTION_INTERVAL_S = 3
 EPOCHS_PER_MINUTE = 200
 MOUNT_FILES_PER_S = 4  # Of each mount beside the main job.
 CONSUMER_NAMES = ("first", "second", "third")
+CONSUMER_STATES = ("none", "stopped", "catching_up")
+SETTLING_FRACTION = 0.15  # Of the time in each consumer state; it is not measured.
 CATCH_UP_RECORDS_PER_S = 500_000  # Of each consumer in the feed-cost scenarios.
 RECOVERY_TIMEOUT_S = 3600
 
@@ -188,9 +191,9 @@ def run_for_each_consumer(host: Host, command: str) -> None:
             host.cluster.run("feed", command, name)
 
 
-def start_consumer(host: Host, key: str, name: str, *options: Argument) -> None:
+def start_consumer(host: Host, key: str, name: str, *options: Argument) -> Future[Any]:
     command = ("scale_benchmark", "consume", name, *options)
-    host.start_thread(host.run_program, f"{key}_{name}", *command)
+    return host.start_thread(host.run_program, f"{key}_{name}", *command)
 
 
 def run_feed_backlog(host: Host) -> None:
@@ -231,47 +234,57 @@ def run_feed_catch_up(host: Host) -> None:
     run_for_each_consumer(host, "deregister")
 
 
-def create_files(host: Host, key: str, *load: Argument) -> None:
-    limits = ("--files", 10**12, "--seconds", host.options.seconds, "--read-seconds", 0.1)
-    host.run_clients(key, "populate", *load, *limits, is_shared=False)
+def count_feed_records(host: Host) -> tuple[int, float]:
+    """Return the records that all shards have committed, and the time of that count."""
+    return sum_metrics(host.all_nodes, "metadata")["feed_records_total"], time.monotonic()
 
 
-def measure_feed_cost(host: Host, run_load: Callable[..., None], states: Sequence[str]) -> None:
-    """Run the load in each of `states`, --count times. A run has --seconds and twice --warmup."""
+def measure_feed_cost(host: Host) -> None:
+    """Cycle --count times through CONSUMER_STATES, and report the commit rate in each."""
     options = host.options
-    load = ["--clients", options.clients // host.part_count]
-    interval_s = 2 * options.warmup + options.seconds
-    for index, state in enumerate(list(states) * options.count):
-        key = f"{state}_{index // len(states)}"
-        host.sleep_until(index * interval_s)
+    period_s = options.seconds / options.count / len(CONSUMER_STATES)
+    rates: dict[str, list[int]] = {state: [] for state in CONSUMER_STATES}
+    host.report["committed_records_per_s"] = rates
+    host.sleep_until(options.warmup)
+    for index, state in enumerate(CONSUMER_STATES * options.count):
         if state == "stopped":
             run_for_each_consumer(host, "register")
-        if state == "catching_up" and host.is_coordinator:
-            duration_s = options.warmup + options.seconds
-            for name in CONSUMER_NAMES:
-                pace = ("--repeat-seconds", duration_s, "--rate", CATCH_UP_RECORDS_PER_S)
-                start_consumer(host, key, name, *pace)
-        if host.is_client and state == "backlog":
-            create_files(host, key, *load, "--remove")
-        elif host.is_client:
-            run_load(host, key, *load, *shlex.split(options.bench_options))
-        host.join_threads()
+        consumers = []
         if state == "catching_up":
+            # The newer half of a short backlog may not be archived yet.
+            pace = ["--repeat-seconds", period_s, "--rate", CATCH_UP_RECORDS_PER_S]
+            for name in CONSUMER_NAMES:
+                key = f"round_{len(rates[state])}"
+                consumers.append(start_consumer(host, key, name, "--fraction", 0.5, *pace))
+        host.sleep_until(options.warmup + (index + SETTLING_FRACTION) * period_s)
+        start_count, start_time = count_feed_records(host)
+        host.sleep_until(options.warmup + (index + 1) * period_s)
+        end_count, end_time = count_feed_records(host)
+        rates[state].append(round((end_count - start_count) / (end_time - start_time)))
+        if consumers:
+            wait(consumers)
             run_for_each_consumer(host, "deregister")
 
 
 def run_feed_cost_creation(host: Host) -> None:
     """Saturated creation without consumers, with stopped ones, and while they catch up."""
-    measure_feed_cost(host, create_files, ("none", "stopped", "catching_up"))
+    options = host.options
+    host.sleep_until(0)
+    if host.is_coordinator:
+        host.start_thread(measure_feed_cost, host)
+    if host.is_client:
+        load = ["--clients", options.clients // host.part_count, "--files", 10**12]
+        load += ["--seconds", options.warmup + options.seconds, *shlex.split(options.bench_options)]
+        host.run_clients("populate", "populate", *load, is_shared=False)
+    host.sleep_until(options.warmup + options.seconds)
 
 
 def run_feed_cost_main_job(host: Host) -> None:
-    """The same for the main job. Saturated creation adds to the backlog before each catch-up."""
-
-    def run_load(host: Host, key: str, *load: Argument) -> None:
-        run_bench(host, key, *load, "--threads", host.options.threads, "--consumers", 0)
-
-    measure_feed_cost(host, run_load, ("none", "stopped", "backlog", "catching_up"))
+    """The same for the main job, without its own consumers."""
+    host.options.bench_options += " --consumers 0"
+    if host.is_coordinator:
+        host.start_thread(measure_feed_cost, host)
+    run_main_job(host)
 
 
 def populate_files(host: Host, max_duration_s: float) -> None:

@@ -1,5 +1,6 @@
 #include "shard/store/feed_journal.h"
 
+#include "base/metrics.h"
 #include "base/varint.h"
 #include "shard/keys.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 constexpr Partition kChunkPartition{Table::kFeedChunk};  // Keyed by first and last record.
 constexpr char kRecordTag = 0x0a;                        // Of FeedRecordBatch.records.
+
+const Counter kRecordCount("epochfs_feed_records_total", "Feed records committed.");
 
 }  // namespace
 
@@ -69,7 +72,10 @@ void FeedJournal::CompleteBatch(BatchBuilder& batch, pb::ShardCounters& counters
 
 void FeedJournal::HandleAcknowledgement() {
   SentBatch& batch = sent_batches_.front();
-  if (batch.chunk) buffer_.Append(*std::move(batch.chunk));
+  if (batch.chunk) {
+    kRecordCount.Increment(static_cast<double>(batch.chunk->last_record - buffer_.last_record()));
+    buffer_.Append(*std::move(batch.chunk));
+  }
   if (batch.released_record > buffer_.released_record()) buffer_.Release(batch.released_record);
   sent_batches_.pop_front();
 }
