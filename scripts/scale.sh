@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Runs this host's share of a scale scenario; see `scripts/scale.sh --help` and docs/sizing.md.
 # `scripts/scale.sh summary REPORT...` merges the reports of all hosts.
+# `scripts/scale.sh tail-latency DIRECTORY` measures the main job beside background work.
 set -euo pipefail
 tests_directory="$(dirname "$0")/../tests"
 export PYTHONPATH="$tests_directory:$tests_directory/integration"
-if [[ ${1-} == summary ]]; then
-  exec /usr/bin/python3 -m scale.summary "${@:2}"
+if [[ ${1-} == summary || ${1-} == tail-latency ]]; then
+  exec /usr/bin/python3 -m "scale.${1//-/_}" "${@:2}"
 fi
 exec /usr/bin/python3 -m scale "$@"
