@@ -9,7 +9,8 @@
 namespace epochfs {
 namespace {
 
-constexpr size_t kPageSize = 256 * kKiB;
+// With its alignment and reference count, a page fits the allocator's size class of 256 KiB.
+constexpr size_t kPageSize = 248 * kKiB;
 // Bounds the time for which a small append waits behind one write.
 constexpr size_t kMaxBatchSize = 2 * kMiB;
 // Until the marker follows it, a damaged last commit cannot be told from a torn one.
