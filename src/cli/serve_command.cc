@@ -1,7 +1,6 @@
 // `epochfs serve`: runs one node in the foreground.
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -12,6 +11,7 @@
 #include "base/size.h"
 #include "base/text_file.h"
 #include "cli/cluster/etcd_member.h"
+#include "cli/cluster/node_process.h"
 #include "cli/commands.h"
 #include "cli/termination.h"
 #include "cli/version.h"
@@ -31,10 +31,10 @@ namespace {
 // A killed predecessor releases its lock only once its disk requests have completed.
 constexpr Duration kLockTimeout = 3s;
 constexpr Duration kLockRetryInterval = 10ms;
-// Partly used huge pages cost 10 MiB or more, too much for hundreds of small nodes on one machine.
 constexpr uint64_t kMinHugePageMemoryBudget = 128 * kMiB;
 // The rest of a disk is for the local file system's own metadata.
 constexpr uint64_t kMaxQuotaPercent = 95;
+constexpr const char* kHugePageVariable = "MIMALLOC_LARGE_OS_PAGES";
 
 struct ServeArguments {
   std::string role;
@@ -139,6 +139,22 @@ Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
   co_return co_await server.Run();
 }
 
+uint64_t GetLocalMemoryBudget(const ClusterConfig& config, const NodeConfig& node) {
+  return GetMemoryBudget(config, node, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+}
+
+// A heap on huge pages never shrinks, which costs a small node as much as its caches. The allocator
+// reads its options before main, so such a node executes itself again. See journal/node-memory.md.
+Status RestartSmallNodeWithoutHugePages(const ClusterConfig& config, const NodeConfig& node) {
+  const bool has_budget = node.role == NodeRole::kStorage || node.role == NodeRole::kMetadata;
+  if (!has_budget || GetLocalMemoryBudget(config, node) >= kMinHugePageMemoryBudget ||
+      std::getenv(kHugePageVariable) != nullptr) {
+    return {};
+  }
+  setenv(kHugePageVariable, "0", /*replace=*/0);
+  return ExecuteProgram(MakeServeCommand(config, node));
+}
+
 Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const NodeConfig& node) {
   CO_ASSIGN_OR_RETURN(const ServerOptions options, LoadServerOptions(config, node));
   MetricsServer metrics_server(runtime);
@@ -146,9 +162,7 @@ Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const Node
     CO_RETURN_IF_ERROR(metrics_server.Listen(node.metrics_address));
 
   if (node.role == NodeRole::kMap) co_return co_await RunMapServer(runtime, config, options);
-  const uint64_t memory_budget_bytes =
-      GetMemoryBudget(config, node, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  if (memory_budget_bytes < kMinHugePageMemoryBudget) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  const uint64_t memory_budget_bytes = GetLocalMemoryBudget(config, node);
   if (node.role == NodeRole::kMetadata) {
     MetadataServer server(runtime, options, {.memory_budget_bytes = memory_budget_bytes});
     co_return co_await server.Run();
@@ -167,6 +181,7 @@ Task<Status> RunServe(SystemRuntime& runtime, const ServeArguments& arguments) {
   umask(S_IRWXG | S_IRWXO);  // A node's files hold the data of every user.
   CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(arguments.config_path));
   CO_ASSIGN_OR_RETURN(const NodeConfig node, SelectNode(config, arguments));
+  CO_RETURN_IF_ERROR(RestartSmallNodeWithoutHugePages(config, node));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock,
                       co_await LockDataDirectory(runtime, config.ResolvePath(node.data_directory)));
   LOG(kInfo, "starting name={} address={} version={}", node.name, node.address, GetVersion());

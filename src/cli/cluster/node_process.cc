@@ -124,6 +124,12 @@ Result<std::optional<pid_t>> FindNodePid(const ClusterConfig& config, const Node
   return lock.l_pid;
 }
 
+std::vector<std::string> MakeServeCommand(const ClusterConfig& config, const NodeConfig& node) {
+  return {std::filesystem::read_symlink("/proc/self/exe"), "serve",
+          std::string(GetNodeRoleName(node.role)), "--name=" + node.name,
+          "--config=" + config.path};
+}
+
 Status StartNodeProcess(const ClusterConfig& config, const NodeConfig& node) {
   RETURN_IF_ERROR(CreateDirectoryTree(config.ResolvePath("run")));
   RETURN_IF_ERROR(CreateDirectoryTree(config.ResolvePath("logs")));
@@ -132,9 +138,7 @@ Status StartNodeProcess(const ClusterConfig& config, const NodeConfig& node) {
                    OpenFile(GetLogPath(config, node), O_WRONLY | O_CREAT | O_APPEND));
   ASSIGN_OR_RETURN(const FileDescriptor lock,
                    OpenFile(GetLockPath(config, node), O_RDWR | O_CREAT));
-  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"), "serve",
-                                        std::string(GetNodeRoleName(node.role)),
-                                        "--name=" + node.name, "--config=" + config.path};
+  std::vector<std::string> arguments = MakeServeCommand(config, node);
   const std::vector<char*> argument_vector = MakeArgumentVector(arguments);
 
   std::array<int, 2> pipe_ends{};

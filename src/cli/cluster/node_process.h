@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "config/cluster_config.h"
@@ -17,6 +18,9 @@ namespace epochfs {
 
 // Returns the pid of the node's process, or nullopt if it is stopped.
 Result<std::optional<pid_t>> FindNodePid(const ClusterConfig& config, const NodeConfig& node);
+
+// Returns the arguments with which this program serves `node`.
+std::vector<std::string> MakeServeCommand(const ClusterConfig& config, const NodeConfig& node);
 
 // Runs `epochfs serve` for `node` in a new session, with its output appended to logs/<name>.log.
 // Has no effect if the node is running.
