@@ -30,6 +30,8 @@ class DiskFile {
   // Makes completed writes durable. After a failure their content is undefined.
   virtual Task<Status> Sync() = 0;
   virtual Task<Result<uint64_t>> GetSize() = 0;
+  // Returns the unused space of the file system that holds the file.
+  virtual Result<uint64_t> GetFreeBytes() = 0;
 };
 
 struct DiskFileOptions {

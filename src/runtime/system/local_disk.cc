@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -118,6 +119,12 @@ class LocalFile final : public DiskFile {
 
   Task<Result<uint64_t>> GetSize() override {
     return read_workers_.Evaluate(std::bind_front(&BlockingFile::GetSize, file_));
+  }
+
+  Result<uint64_t> GetFreeBytes() override {
+    struct statvfs usage{};
+    if (fstatvfs(file_->descriptor.get(), &usage) == 0) return usage.f_bavail * usage.f_frsize;
+    return MakeSystemError(errno, "statvfs " + file_->path);
   }
 
  private:

@@ -9,6 +9,7 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <shared_mutex>
 
 namespace epochfs {
@@ -20,6 +21,7 @@ constexpr size_t kDeletionTriggerCount = 8192;
 constexpr size_t kDeletionWindowSize = 16384;
 // The block cache is emptied once it exceeds this multiple of the compressed tables.
 constexpr uint64_t kMaxCacheToTableRatio = 8;
+constexpr uint64_t kMinFreeBytes = 256 * kKiB;
 constexpr double kBloomBitsPerKey = 10;
 constexpr uint64_t kVerificationMemoryBudget = 4 * kMiB;
 constexpr int kVerificationOpenFileCount = 20;
@@ -117,14 +119,26 @@ void EvictObsoleteBlocks(rocksdb::DB& database) {
   if (cache->GetUsage() > kMaxCacheToTableRatio * table_bytes) cache->EraseUnRefEntries();
 }
 
-Status FlushMemtables(rocksdb::DB& database) {
+// RocksDB may abort the process if a flush runs out of space.
+Status PrepareFlush(rocksdb::DB& database) {
   EvictObsoleteBlocks(database);
+  uint64_t memtable_bytes = 0;
+  database.GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+  std::error_code error;  // The result is then the maximum, and the flush reports the error.
+  const uint64_t free_bytes = std::filesystem::space(database.GetName(), error).available;
+  if (free_bytes >= memtable_bytes + kMinFreeBytes) return {};
+  return MakeError(ErrorCode::kNoSpace, "the disk of {} has free_bytes={}", database.GetName(),
+                   free_bytes);
+}
+
+Status FlushMemtables(rocksdb::DB& database) {
+  RETURN_IF_ERROR(PrepareFlush(database));
   return ConvertStatus(database.Flush(rocksdb::FlushOptions()));
 }
 
 Result<std::vector<CheckpointFile>> WriteCheckpoint(rocksdb::DB& database,
                                                     const std::string& directory) {
-  EvictObsoleteBlocks(database);
+  RETURN_IF_ERROR(PrepareFlush(database));
   rocksdb::Checkpoint* created_checkpoint = nullptr;
   RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(&database, &created_checkpoint)));
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created_checkpoint);

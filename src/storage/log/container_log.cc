@@ -80,7 +80,6 @@ void ContainerLog::OpenBatch() {
     const bool should_recycle = IsForegroundLog(kind_) || last_abandoned_id_ != ContainerId{};
     container_ = &containers_.Create(header, should_recycle);
     last_id_ = header.id;
-    recycled_size_ = container_->size;
     offset_ = 0;
     entry_count_ = 0;
     page_size_used_ = page_size_batched_ = page_.size();
@@ -152,6 +151,7 @@ Task<> ContainerLog::RunCommitLoop() {
     if (batches_.size() == 1) co_await runtime_.WaitForIdle();
     if (batches_.size() == 1 && is_batch_open_) CloseBatch();
     Batch& batch = batches_.front();
+    const bool is_extension = batch.offset >= batch.container->allocated_size;
     const TimePoint start_time = runtime_.GetTime();
     const Status status =
         co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
@@ -162,16 +162,16 @@ Task<> ContainerLog::RunCommitLoop() {
     kCommitLatency.Observe(runtime_.GetTime() - start_time);
     kWrittenBytes.Increment(batch.size);
     if (batch.has_records && batches_.size() == 1) ScheduleMarker();
-    AvoidSmallExtensions(batch);
+    AvoidSmallExtensions(batch, is_extension);
     FinishBatch(status);
   }
 }
 
 // A small commit takes about twice as long if it extends its file. So a log that is busy with such
 // commits moves to a file of zeros. Large commits never do: it would halve their bandwidth.
-void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch) {
-  if (!IsForegroundLog(kind_) || synced_batch.container != container_ ||
-      synced_batch.offset < recycled_size_ || synced_batch.size > kMaxSmallBatchSize) {
+void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch, bool is_extension) {
+  if (!IsForegroundLog(kind_) || synced_batch.container != container_ || !is_extension ||
+      synced_batch.size > kMaxSmallBatchSize) {
     small_extension_count_ = 0;
     return;
   }

@@ -65,7 +65,7 @@ class ContainerLog {
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
-  void AvoidSmallExtensions(const Batch& synced_batch);
+  void AvoidSmallExtensions(const Batch& synced_batch, bool is_extension);
 
   Runtime& runtime_;
   ContainerSet& containers_;
@@ -77,7 +77,6 @@ class ContainerLog {
   Container* container_ = nullptr;  // The open container.
   uint32_t offset_ = 0;             // Of the next byte in container_.
   uint32_t entry_count_ = 0;
-  uint64_t recycled_size_ = 0;  // Writes beyond it extend the file.
   uint32_t small_extension_count_ = 0;
   TimePoint first_small_extension_time_;
   ContainerId last_id_{};

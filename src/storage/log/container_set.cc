@@ -39,13 +39,14 @@ Task<Result<bool>> ContainerSet::LoadFile(uint64_t file_number) {
   CO_ASSIGN_OR_RETURN(const Bytes block, co_await file->Read(0, kDiskBlockSize));
   const std::optional<ContainerHeader> header = DecodeContainerHeader(block.view());
   if (!header || containers_.contains(header->id)) {
-    AddFreeFile(file_number, size, /*is_recyclable=*/false);
+    AddFreeFile(file_number, size, size, /*is_recyclable=*/false);
     // A crash before a new file's first sync leaves zeros.
     co_return block.view().find_first_not_of('\0') >= kContainerHeaderSize;
   }
   Container& container = containers_[header->id];
   container = {.header = *header,
                .file_number = file_number,
+               .allocated_size = size,
                .is_sealed = true,
                .last_write_time = runtime_.GetTime()};
   Extend(container, size);
@@ -57,6 +58,7 @@ Container& ContainerSet::Create(const ContainerHeader& header, bool should_recyc
   container.header = header;
   if (should_recycle && CanRecycle()) {
     container.file_number = free_files_.back().file_number;
+    container.allocated_size = free_files_.back().allocated_size;
     Extend(container, free_files_.back().size);
     free_bytes_ -= free_files_.back().size;
     free_files_.pop_back();
@@ -88,12 +90,14 @@ Task<> ContainerSet::RunFilePreparation() {
   free_bytes_ += container_size();
   const Status status = co_await FillWithZeros(file_number);
   free_bytes_ -= container_size();
-  AddFreeFile(file_number, container_size(), /*is_recyclable=*/status.has_value());
+  AddFreeFile(file_number, container_size(), container_size(),
+              /*is_recyclable=*/status.has_value());
   runtime_.ReachTracePoint("storage.file_prepared");
 }
 
 Task<Status> ContainerSet::FillWithZeros(uint64_t file_number) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/true));
+  CO_RETURN_IF_ERROR(CheckDiskReserve(*file, container_size(), LogKind::kData));
   const MutableBytes zeros(kZeroWriteSize, kDiskBlockSize);
   std::fill_n(zeros.data(), zeros.size(), 0);
   for (uint64_t offset = 0; offset < container_size(); offset += zeros.size()) {
@@ -111,16 +115,17 @@ void ContainerSet::Extend(Container& container, uint64_t end_offset) {
 void ContainerSet::Release(ContainerId id) {
   const Container container = containers_.extract(id).mapped();
   occupied_bytes_ -= container.size;
-  AddFreeFile(container.file_number, container.size,
+  AddFreeFile(container.file_number, container.size, container.allocated_size,
               container.size <= container_size() + (container_size() / kMaxExcessDivisor));
 }
 
-void ContainerSet::AddFreeFile(uint64_t file_number, uint64_t size, bool is_recyclable) {
+void ContainerSet::AddFreeFile(uint64_t file_number, uint64_t size, uint64_t allocated_size,
+                               bool is_recyclable) {
   free_bytes_ += size;
   if (is_recyclable) {
-    free_files_.push_back({file_number, size, runtime_.GetTime()});
+    free_files_.push_back({file_number, size, allocated_size, runtime_.GetTime()});
   } else {
-    free_files_.push_front({file_number, size, TimePoint::min()});
+    free_files_.push_front({file_number, size, allocated_size, TimePoint::min()});
   }
 }
 
@@ -141,15 +146,28 @@ Task<Status> ContainerSet::RemoveFreeFilesWhile(std::function<bool()> predicate)
   }
 }
 
-Task<Status> ContainerSet::WriteAndSync(const Container& container, uint64_t offset,
-                                        BytesList data) {
+Task<Status> ContainerSet::WriteAndSync(Container& container, uint64_t offset, BytesList data) {
   const auto exceeds_capacity = [this] {
     return occupied_bytes_ + reserved_bytes_ + free_bytes_ > options_.capacity_bytes;
   };
   if (exceeds_capacity()) CO_RETURN_IF_ERROR(co_await RemoveFreeFilesWhile(exceeds_capacity));
   CO_ASSIGN_OR_RETURN(const auto file,
                       co_await OpenFile(container.file_number, /*should_create=*/offset == 0));
-  co_return co_await file->WriteAndSync(offset, std::move(data));
+  const uint64_t end_offset = offset + GetTotalSize(data);
+  if (end_offset > container.allocated_size) {
+    CO_RETURN_IF_ERROR(CheckDiskReserve(*file, end_offset - offset, container.header.log));
+  }
+  CO_RETURN_IF_ERROR(co_await file->WriteAndSync(offset, std::move(data)));
+  container.allocated_size = std::max(container.allocated_size, end_offset);
+  co_return {};
+}
+
+Status ContainerSet::CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const {
+  ASSIGN_OR_RETURN(const uint64_t free_bytes, file.GetFreeBytes());
+  const uint64_t reserve_bytes = options_.disk_reserve_bytes / (log == LogKind::kData ? 1 : 2);
+  if (free_bytes >= reserve_bytes + size) return {};
+  return MakeError(ErrorCode::kNoSpace, "the disk of {} has free_bytes={} and reserve_bytes={}",
+                   options_.directory, free_bytes, reserve_bytes);
 }
 
 Task<Result<Bytes>> ContainerSet::ReadBlocks(ContainerRange range) {

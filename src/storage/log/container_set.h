@@ -20,6 +20,7 @@ struct Container {
   ContainerHeader header;
   uint64_t file_number = 0;
   uint64_t size = 0;            // Of the file, once the queued entries are written.
+  uint64_t allocated_size = 0;  // Writes beyond it extend the file.
   uint64_t unsynced_bytes = 0;  // Queued or being written.
   Lsn last_lsn = 0;
   bool is_sealed = false;  // It takes no more entries.
@@ -36,6 +37,9 @@ struct ContainerSetOptions {
   uint64_t capacity_bytes = 0;
   // A free file is recycled only while that keeps occupied_bytes() within this limit.
   uint64_t recycling_limit_bytes = 0;
+  // File data leaves this much of the disk unused, and the other logs half of it, so that files can
+  // still be deleted and the index written when other data fills the disk.
+  uint64_t disk_reserve_bytes = 0;
 };
 
 // The container files of a node. A released container's file is kept for recycling, because a
@@ -61,8 +65,9 @@ class ContainerSet {
   // Removes the free files that were released before `time`, or that are too large to recycle.
   Task<Status> RemoveUnusedFiles(TimePoint time);
 
-  // `offset` and the buffer sizes are multiples of kDiskBlockSize.
-  Task<Status> WriteAndSync(const Container& container, uint64_t offset, BytesList data);
+  // `offset` and the buffer sizes are multiples of kDiskBlockSize. Fails with kNoSpace
+  // rather than extend the file into the disk's reserve.
+  Task<Status> WriteAndSync(Container& container, uint64_t offset, BytesList data);
   // Returns the blocks that overlap `range`, up to the end of the file. If the container is
   // released meanwhile, they may have any content.
   Task<Result<Bytes>> ReadBlocks(ContainerRange range);
@@ -80,15 +85,18 @@ class ContainerSet {
   struct FreeFile {
     uint64_t file_number;
     uint64_t size;
-    TimePoint release_time;  // TimePoint::min() if the file must not be recycled.
+    uint64_t allocated_size;  // Less than size after a failed write.
+    TimePoint release_time;   // TimePoint::min() if the file must not be recycled.
   };
 
   Task<Result<bool>> LoadFile(uint64_t file_number);
   Task<> RunFilePreparation();
   Task<Status> FillWithZeros(uint64_t file_number);
-  void AddFreeFile(uint64_t file_number, uint64_t size, bool is_recyclable);
+  void AddFreeFile(uint64_t file_number, uint64_t size, uint64_t allocated_size,
+                   bool is_recyclable);
   Task<Status> RemoveFreeFilesWhile(std::function<bool()> predicate);
   Task<Result<std::shared_ptr<DiskFile>>> OpenFile(uint64_t file_number, bool should_create);
+  Status CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const;
   std::string GetPath(uint64_t file_number) const;
 
   Runtime& runtime_;

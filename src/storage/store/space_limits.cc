@@ -16,7 +16,8 @@ SpaceLimits::SpaceLimits(uint64_t quota_bytes)
     : capacity_(quota_bytes - std::min(quota_bytes / 32, 64 * kMiB)),
       container_size_(RoundUpToBlock(std::clamp(quota_bytes / 128, 256 * kKiB, 512 * kMiB))),
       garbage_allowance_(quota_bytes / 12),
-      class_reserve_(std::min(quota_bytes / 24, std::max(32 * kMiB, quota_bytes / 200))) {}
+      class_reserve_(std::min(quota_bytes / 24, std::max(32 * kMiB, quota_bytes / 200))),
+      disk_reserve_(std::min(quota_bytes / 16, 1 * kGiB)) {}
 
 uint64_t SpaceLimits::GetLiveLimit(pb::SpaceClass space_class) const {
   const uint64_t compaction_reserve = container_size_ + kMaxRecordSize + kControlEntryReserve;

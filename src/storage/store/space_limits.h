@@ -26,12 +26,15 @@ class SpaceLimits {
   uint64_t capacity() const { return capacity_; }
   uint64_t container_size() const { return container_size_; }
   uint64_t garbage_allowance() const { return garbage_allowance_; }
+  // Outside the quota: see ContainerSetOptions::disk_reserve_bytes.
+  uint64_t disk_reserve() const { return disk_reserve_; }
 
  private:
   uint64_t capacity_;
   uint64_t container_size_;
   uint64_t garbage_allowance_;
   uint64_t class_reserve_;
+  uint64_t disk_reserve_;
 };
 
 }  // namespace epochfs

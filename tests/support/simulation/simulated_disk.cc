@@ -68,6 +68,8 @@ class SimulatedDisk::OpenedFile final : public DiskFile {
     co_return file_->size();
   }
 
+  Result<uint64_t> GetFreeBytes() override { return disk_.faults_.free_bytes; }
+
  private:
   Task<Status> SyncThrough(SimulatedFile::SyncPoint sync_point) {
     CO_RETURN_IF_ERROR(co_await disk_.SimulateWrite(/*needs_space=*/false));

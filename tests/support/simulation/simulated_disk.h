@@ -17,6 +17,7 @@ struct DiskFaults {
   double read_error_probability = 0;   // kIo.
   double write_error_probability = 0;  // kIo from writes and syncs.
   bool is_full = false;                // kNoSpace when a file is created or extended.
+  uint64_t free_bytes = UINT64_MAX;    // Only reported, by GetFreeBytes.
 };
 
 // An in-memory disk, initially empty. As on a real one, a file's parent directory must exist.

@@ -211,6 +211,25 @@ TEST_F(LocalStoreTest, ContinuesAfterTheDiskWasFull) {
   });
 }
 
+TEST_F(LocalStoreTest, LeavesAReserveOnADiskThatOtherDataFills) {
+  RunInStore([&]() -> Task<> {
+    const auto append_to_journal = [&](uint64_t offset) {
+      return Append(2, offset, 100, pb::SPACE_CLASS_RECLAMATION, LogKind::kJournal);
+    };
+    disk().SetFaults({.free_bytes = 5 * kMiB});
+    EXPECT_OK(co_await Append(1, 0, 100));
+    disk().SetFaults({.free_bytes = 3 * kMiB});
+    for (int count = 0; count < 3; ++count) {  // A refused container must not count as recyclable.
+      EXPECT_ERROR(co_await Append(1, 100, 100), ErrorCode::kNoSpace);
+      EXPECT_TRUE(store().is_full());
+      co_await process().Sleep(11s);
+    }
+    EXPECT_OK(co_await append_to_journal(0));
+    disk().SetFaults({.free_bytes = 1 * kMiB});
+    EXPECT_ERROR(co_await append_to_journal(100), ErrorCode::kNoSpace);
+  });
+}
+
 TEST_F(LocalStoreTest, AdmitsNothingAfterAFailedSync) {
   RunInStore([&]() -> Task<> {
     CO_ASSERT_OK(co_await Append(1, 0, 100));
