@@ -5,8 +5,9 @@
 namespace epochfs {
 namespace {
 
-// All deletions of one interval share one sync.
 constexpr Duration kReleaseInterval = 100ms;
+// Deletions that release no container share one sync in this time.
+constexpr Duration kDeletionFlushInterval = 2s;
 constexpr Duration kIdleInterval = 5s;
 constexpr Duration kFreeFileLifetime = 30s;
 constexpr Duration kOldContainerAge = 30s;
@@ -42,7 +43,12 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
   }
   // The deletions must be durable before the containers are overwritten, or a restart would report
   // their records as lost. On a full disk that order cannot hold: the log needs the space.
-  const Status status = co_await writer_.FlushDeletions(dead_tail_ids);
+  Status status;
+  if (!dead_ids.empty() ||
+      (writer_.has_unlogged_deletions() && runtime_.GetTime() >= next_flush_time_)) {
+    next_flush_time_ = runtime_.GetTime() + kDeletionFlushInterval;
+    status = co_await writer_.FlushDeletions(dead_tail_ids);
+  }
   if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
   for (const ContainerId id : dead_ids) {
     containers_.Release(id);

@@ -60,6 +60,7 @@ class SpaceReclaimer {
   SegmentWriter& writer_;
   IndexCheckpointer& checkpointer_;
   ContainerCompactor compactor_;
+  TimePoint next_flush_time_ = TimePoint::min();
   bool is_compacting_ = false;
   absl::btree_map<ContainerId, TimePoint> retry_times_;  // For compactions that failed.
   Semaphore release_mutex_{1};
