@@ -18,7 +18,9 @@ constexpr Duration kMarkerDelay = 1s;
 // A log is busy with small commits after this many in a row, within this time.
 constexpr size_t kMaxSmallBatchSize = 16 * kKiB;
 constexpr uint32_t kSmallExtensionCount = 32;
-constexpr Duration kSmallExtensionWindow = 200ms;
+constexpr Duration kSmallExtensionWindow = 2s;
+// A file of zeros is sized to last this long, so zeros cost about as much as the log itself.
+constexpr Duration kPreparedFileDuration = 30s;
 constexpr std::array<char, kDiskBlockSize> kPadding{};
 
 const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
@@ -80,6 +82,7 @@ void ContainerLog::OpenBatch() {
     const bool should_recycle = IsForegroundLog(kind_) || last_abandoned_id_ != ContainerId{};
     container_ = &containers_.Create(header, should_recycle);
     last_id_ = header.id;
+    small_extension_count_ = 0;
     offset_ = 0;
     entry_count_ = 0;
     page_size_used_ = page_size_batched_ = page_.size();
@@ -175,14 +178,19 @@ void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch, bool is_exten
     small_extension_count_ = 0;
     return;
   }
-  if (small_extension_count_ == 0) first_small_extension_time_ = runtime_.GetTime();
+  if (small_extension_count_ == 0) {
+    first_small_extension_time_ = runtime_.GetTime();
+    first_small_extension_offset_ = synced_batch.offset;
+  }
   if (++small_extension_count_ < kSmallExtensionCount) return;
   small_extension_count_ = 0;
-  if (runtime_.GetTime() - first_small_extension_time_ > kSmallExtensionWindow) return;
+  const Duration elapsed = runtime_.GetTime() - first_small_extension_time_;
+  if (elapsed > kSmallExtensionWindow) return;
   if (containers_.CanRecycle()) {
     Seal(container_->header.id);
   } else {
-    containers_.PrepareFreeFile();
+    containers_.PrepareFreeFile(uint64_t{synced_batch.offset - first_small_extension_offset_} *
+                                (kPreparedFileDuration / std::max<Duration>(elapsed, 1ms)));
   }
 }
 

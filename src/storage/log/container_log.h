@@ -79,6 +79,7 @@ class ContainerLog {
   uint32_t entry_count_ = 0;
   uint32_t small_extension_count_ = 0;
   TimePoint first_small_extension_time_;
+  uint32_t first_small_extension_offset_ = 0;
   ContainerId last_id_{};
   ContainerId last_abandoned_id_{};
 

@@ -75,34 +75,33 @@ bool ContainerSet::CanRecycle() const {
              options_.recycling_limit_bytes;
 }
 
-void ContainerSet::PrepareFreeFile() {
-  if (preparation_.empty()) preparation_.Spawn(RunFilePreparation());
+void ContainerSet::PrepareFreeFile(uint64_t size) {
+  if (preparation_.empty())
+    preparation_.Spawn(RunFilePreparation(std::min(size, container_size())));
 }
 
-Task<> ContainerSet::RunFilePreparation() {
+Task<> ContainerSet::RunFilePreparation(uint64_t size) {
   // A write that needs the file's space waits for the mutex, and then removes the file.
   const Semaphore::Permit permit = co_await removal_mutex_.Acquire();
-  if (occupied_bytes_ + reserved_bytes_ + free_bytes_ + container_size() >
-      options_.recycling_limit_bytes) {
+  if (occupied_bytes_ + reserved_bytes_ + free_bytes_ + size > options_.recycling_limit_bytes) {
     co_return;
   }
   const uint64_t file_number = next_file_number_++;
-  free_bytes_ += container_size();
-  const Status status = co_await FillWithZeros(file_number);
-  free_bytes_ -= container_size();
-  AddFreeFile(file_number, container_size(), container_size(),
+  free_bytes_ += size;
+  const Status status = co_await FillWithZeros(file_number, size);
+  free_bytes_ -= size;
+  AddFreeFile(file_number, size, size,
               /*is_recyclable=*/status.has_value());
   runtime_.ReachTracePoint("storage.file_prepared");
 }
 
-Task<Status> ContainerSet::FillWithZeros(uint64_t file_number) {
+Task<Status> ContainerSet::FillWithZeros(uint64_t file_number, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/true));
-  CO_RETURN_IF_ERROR(CheckDiskReserve(*file, container_size(), LogKind::kData));
+  CO_RETURN_IF_ERROR(CheckDiskReserve(*file, size, LogKind::kData));
   const MutableBytes zeros(kZeroWriteSize, kDiskBlockSize);
   std::fill_n(zeros.data(), zeros.size(), 0);
-  for (uint64_t offset = 0; offset < container_size(); offset += zeros.size()) {
-    CO_RETURN_IF_ERROR(
-        co_await file->Write(offset, {zeros.Share().Slice(0, container_size() - offset)}));
+  for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
+    CO_RETURN_IF_ERROR(co_await file->Write(offset, {zeros.Share().Slice(0, size - offset)}));
   }
   co_return co_await file->Sync();
 }

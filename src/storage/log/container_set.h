@@ -57,7 +57,8 @@ class ContainerSet {
   Container& Create(const ContainerHeader& header, bool should_recycle);
   bool CanRecycle() const;
   // Adds a free file of zeros in the background, unless one is in progress or space is short.
-  void PrepareFreeFile();
+  // `size` is a multiple of kDiskBlockSize; the file has at most container_size().
+  void PrepareFreeFile(uint64_t size);
   // Accounts for entries that are queued up to `end_offset`.
   void Extend(Container& container, uint64_t end_offset);
   // Frees a complete container's file.
@@ -90,8 +91,8 @@ class ContainerSet {
   };
 
   Task<Result<bool>> LoadFile(uint64_t file_number);
-  Task<> RunFilePreparation();
-  Task<Status> FillWithZeros(uint64_t file_number);
+  Task<> RunFilePreparation(uint64_t size);
+  Task<Status> FillWithZeros(uint64_t file_number, uint64_t size);
   void AddFreeFile(uint64_t file_number, uint64_t size, uint64_t allocated_size,
                    bool is_recyclable);
   Task<Status> RemoveFreeFilesWhile(std::function<bool()> predicate);
