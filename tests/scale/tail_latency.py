@@ -23,7 +23,7 @@ FILE_COUNT = 4096
 CASES = ("none", "checkpoints", "compaction", "repair", "bulk-writes")
 
 
-def prepare_compaction(cluster: Cluster) -> Callable[[], object]:
+def prepare_compaction(cluster: Cluster) -> Callable[[], None]:
     """Write 1 GiB, and return a function that deletes 60% of it from every container."""
     mount = cluster.mount()
     paths = [mount / str(index) for index in range(FILE_COUNT)]

@@ -28,8 +28,6 @@ const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
 const LatencyHistogram kCommitLatency("epochfs_storage_commit_seconds",
                                       "Time to write and sync one group commit.");
 
-bool IsForegroundLog(LogKind kind) { return kind == LogKind::kJournal || kind == LogKind::kData; }
-
 }  // namespace
 
 Task<Status> WaitForCommit(CommitPtr commit) {
@@ -79,7 +77,8 @@ void ContainerLog::OpenBatch() {
                 sizeof(header.nonce));
     // The other logs would occupy a whole file with a few entries. They recycle only after the
     // disk has refused a write, because an overwrite needs no new blocks.
-    const bool should_recycle = IsForegroundLog(kind_) || last_abandoned_id_ != ContainerId{};
+    const bool should_recycle =
+        IsLatencyCritical(kind_) || HoldsFileData(kind_) || last_abandoned_id_ != ContainerId{};
     container_ = &containers_.Create(header, should_recycle);
     last_id_ = header.id;
     small_extension_count_ = 0;
@@ -173,7 +172,7 @@ Task<> ContainerLog::RunCommitLoop() {
 // A small commit takes about twice as long if it extends its file. So a log that is busy with such
 // commits moves to a file of zeros. Large commits never do: it would halve their bandwidth.
 void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch, bool is_extension) {
-  if (!IsForegroundLog(kind_) || synced_batch.container != container_ || !is_extension ||
+  if (!IsLatencyCritical(kind_) || synced_batch.container != container_ || !is_extension ||
       synced_batch.size > kMaxSmallBatchSize) {
     small_extension_count_ = 0;
     return;

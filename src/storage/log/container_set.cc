@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxOpenFileCount = 512;
 constexpr size_t kZeroWriteSize = 256 * kKiB;
+constexpr size_t kMinChunkSize = 192 * kKiB;  // A chunk is usually one write page.
+constexpr Duration kContentionDuration = 20ms;
+constexpr Duration kMaxSequentialGap = 5ms;
 constexpr size_t kLoadConcurrency = 8;
 // A file that exceeds container_size by more than this fraction would waste the excess.
 constexpr uint64_t kMaxExcessDivisor = 32;
@@ -101,9 +104,10 @@ Task<Status> ContainerSet::FillWithZeros(uint64_t file_number, uint64_t size) {
   const MutableBytes zeros(kZeroWriteSize, kDiskBlockSize);
   std::fill_n(zeros.data(), zeros.size(), 0);
   for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
-    CO_RETURN_IF_ERROR(co_await file->Write(offset, {zeros.Share().Slice(0, size - offset)}));
+    CO_RETURN_IF_ERROR(
+        co_await file->WriteAndSync(offset, {zeros.Share().Slice(0, size - offset)}));
   }
-  co_return co_await file->Sync();
+  co_return {};
 }
 
 void ContainerSet::Extend(Container& container, uint64_t end_offset) {
@@ -156,14 +160,44 @@ Task<Status> ContainerSet::WriteAndSync(Container& container, uint64_t offset, B
   if (end_offset > container.allocated_size) {
     CO_RETURN_IF_ERROR(CheckDiskReserve(*file, end_offset - offset, container.header.log));
   }
-  CO_RETURN_IF_ERROR(co_await file->WriteAndSync(offset, std::move(data)));
+  const LogKind log = container.header.log;
+  CO_RETURN_IF_ERROR(co_await (IsLatencyCritical(log)
+                                   ? WriteUrgently(*file, offset, std::move(data), log)
+                                   : WriteInChunks(*file, offset, std::move(data))));
   container.allocated_size = std::max(container.allocated_size, end_offset);
+  co_return {};
+}
+
+Task<Status> ContainerSet::WriteUrgently(DiskFile& file, uint64_t offset, BytesList data,
+                                         LogKind log) {
+  // Bulk writers cause an occasional journal commit themselves, which is no contention.
+  const bool is_contention =
+      log == LogKind::kData || runtime_.GetTime() < last_urgent_write_time_ + kMaxSequentialGap;
+  const Status status = co_await file.WriteAndSync(offset, std::move(data));
+  last_urgent_write_time_ = runtime_.GetTime();
+  if (is_contention) contention_end_time_ = last_urgent_write_time_ + kContentionDuration;
+  co_return status;
+}
+
+// A small commit's sync waits for all earlier writes to the disk. So while there are such commits,
+// a large write keeps only one chunk in flight. See journal/storage-tail-latency.md.
+Task<Status> ContainerSet::WriteInChunks(DiskFile& file, uint64_t offset, BytesList data) {
+  for (auto next = data.begin(); next != data.end();) {
+    const bool is_contended = runtime_.GetTime() < contention_end_time_;
+    BytesList chunk;
+    const uint64_t chunk_offset = offset;
+    while (next != data.end() && (!is_contended || offset - chunk_offset < kMinChunkSize)) {
+      offset += chunk.emplace_back(std::move(*next++)).size();
+    }
+    if (next != data.end()) runtime_.ReachTracePoint("storage.write_split");
+    CO_RETURN_IF_ERROR(co_await file.WriteAndSync(chunk_offset, std::move(chunk)));
+  }
   co_return {};
 }
 
 Status ContainerSet::CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const {
   ASSIGN_OR_RETURN(const uint64_t free_bytes, file.GetFreeBytes());
-  const uint64_t reserve_bytes = options_.disk_reserve_bytes / (log == LogKind::kData ? 1 : 2);
+  const uint64_t reserve_bytes = options_.disk_reserve_bytes / (HoldsFileData(log) ? 1 : 2);
   if (free_bytes >= reserve_bytes + size) return {};
   return MakeError(ErrorCode::kNoSpace, "the disk of {} has free_bytes={} and reserve_bytes={}",
                    options_.directory, free_bytes, reserve_bytes);

@@ -34,9 +34,17 @@ struct ContainerRange {
 };
 
 // Each log has its own containers and commit queue, so that records of similar lifetime share
-// containers and bulk data does not delay journals.
-enum class LogKind : uint8_t { kJournal, kData, kBackground, kDeletion };
-inline constexpr size_t kLogCount = 4;
+// containers and bulk data does not delay small commits.
+enum class LogKind : uint8_t { kJournal, kData, kBackground, kDeletion, kBulkData };
+inline constexpr size_t kLogCount = 5;
+
+// Small files and metadata wait for these logs, so the others yield the disk to them.
+constexpr bool IsLatencyCritical(LogKind log) {
+  return log == LogKind::kJournal || log == LogKind::kData;
+}
+constexpr bool HoldsFileData(LogKind log) {
+  return log == LogKind::kData || log == LogKind::kBulkData;
+}
 
 struct ContainerHeader {
   ContainerId id{};

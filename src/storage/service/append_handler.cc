@@ -6,6 +6,8 @@
 namespace epochfs {
 namespace {
 
+constexpr size_t kMinBulkRecordSize = 256 * kKiB;
+
 const Counter kAppendedBytes("epochfs_storage_appended_bytes_total",
                              "Payload bytes of acknowledged appends.");
 const LatencyHistogram kAppendLatency("epochfs_storage_append_seconds",
@@ -24,8 +26,10 @@ const Counter& GetRejectionCounter(ErrorCode code) {
 }
 
 // Feed blocks and checkpoints outlive most files, so they would keep data containers from dying.
-LogKind ChooseLog(PoolId pool_id, bool is_bulk) {
-  if (pool_id == PoolId::kData) return LogKind::kData;
+LogKind ChooseLog(PoolId pool_id, bool is_bulk, size_t payload_size) {
+  if (pool_id == PoolId::kData) {
+    return payload_size >= kMinBulkRecordSize ? LogKind::kBulkData : LogKind::kData;
+  }
   return pool_id == PoolId::kMetadata && !is_bulk ? LogKind::kJournal : LogKind::kBackground;
 }
 
@@ -133,8 +137,9 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
     return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),
                      map.epoch());
   }
-  ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(),
-                                                   ChooseLog(pool_id, request.is_bulk())));
+  ASSIGN_OR_RETURN(CommitPtr commit,
+                   store_.Append(segment, record, request.space_class(),
+                                 ChooseLog(pool_id, request.is_bulk(), record.payload.size())));
   return Admission{std::move(commit), node_epoch_.AdmitAppend()};
 }
 

@@ -82,9 +82,11 @@ class StoreModel : public StoreFixture {
     const size_t size = segments_[number]
                             .record_sizes.try_emplace(offset, 1 + random().DrawInteger(max_size))
                             .first->second;
+    constexpr std::array kLogs{LogKind::kJournal, LogKind::kData, LogKind::kBackground,
+                               LogKind::kBulkData};
     const Status status = co_await Append(
         number, offset, size, pb::SpaceClass(random().DrawInteger(pb::SpaceClass_ARRAYSIZE)),
-        static_cast<LogKind>(random().DrawInteger(ToInteger(LogKind::kDeletion))));
+        kLogs[random().DrawInteger(kLogs.size())]);
     const auto model = segments_.find(number);
     if (model == segments_.end()) {
       co_await Delete(number);  // The append may have come after the deletion.

@@ -144,6 +144,19 @@ TEST_F(LocalStoreTest, FillsFilesWithZerosOnlyForSmallCommits) {
   });
 }
 
+TEST_F(LocalStoreTest, SplitsBulkWritesOnlyBesideSmallCommits) {
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, kMiB, pb::SPACE_CLASS_FILE_DATA, LogKind::kBulkData));
+    EXPECT_EQ(simulator().GetTracePointCount("storage.write_split"), 0U);
+    CO_ASSERT_OK(co_await Append(2, 0, 100));
+    CO_ASSERT_OK(co_await Append(1, kMiB, kMiB, pb::SPACE_CLASS_FILE_DATA, LogKind::kBulkData));
+    EXPECT_GE(simulator().GetTracePointCount("storage.write_split"), 3U);
+  });
+  process().CutPower();
+  Reopen();
+  RunInStore([&]() -> Task<> { EXPECT_OK(co_await ReadAndCompare(1, 0, 2 * kMiB)); });
+}
+
 TEST_F(LocalStoreTest, ReturnsTheSpaceOfOldGarbage) {
   RunInStore([&]() -> Task<> {
     for (uint64_t number = 1; number <= 500; ++number)
