@@ -29,7 +29,7 @@ def prepare_compaction(cluster: Cluster) -> Callable[[], None]:
     paths = [mount / str(index) for index in range(FILE_COUNT)]
     content = os.urandom(FILE_SIZE)
     with ThreadPoolExecutor(max_workers=16) as executor:
-        list(executor.map(lambda path: path.write_bytes(content), paths))
+        list(executor.map(Path.write_bytes, paths, [content] * FILE_COUNT))
     time.sleep(COMPACTION_AGE_S - WARMUP_S)
 
     def delete_files() -> None:
