@@ -7,6 +7,7 @@
 #include "bench/run_context.h"
 #include "client/paths.h"
 #include "client_set.h"
+#include "map/map_follower.h"
 #include "runtime/for_each.h"
 
 namespace epochfs::bench {
@@ -23,6 +24,7 @@ struct PopulateArguments : ClientSetOptions {
   double seconds = 1e7;
   double lookup_seconds = 10;
   bool should_remove = false;
+  double files_per_s = 0;  // 0 is unlimited.
 };
 
 class PopulateScenario {
@@ -57,8 +59,13 @@ class PopulateScenario {
     return fmt::format("{}{:016x}.bam", kPopulateFilePrefix, GetRandomWord(0, number));
   }
 
+  TimePoint GetDueTime(uint64_t file_index) const {
+    if (arguments_.files_per_s == 0) return start_time_;
+    return start_time_ + FromSeconds(static_cast<double>(file_index) / arguments_.files_per_s);
+  }
+
   Task<Status> FillDirectories(size_t /*client_index*/, FileSystem& file_system) {
-    while (Clock::now() - start_time_ < FromSeconds(arguments_.seconds)) {
+    while (Clock::now() < end_time_ && GetDueTime(scheduled_count_) < end_time_) {
       const uint64_t first_number = next_number_.fetch_add(kFilesPerDirectory);
       if (first_number >= arguments_.file_count) break;
       const std::string directory = clients_.GetPath(first_number / kFilesPerDirectory);
@@ -74,6 +81,11 @@ class PopulateScenario {
   }
 
   Task<Status> CreateFile(FileSystem& file_system, std::string path, uint64_t number) {
+    if (const TimePoint due_time = GetDueTime(scheduled_count_++); due_time > Clock::now()) {
+      if (due_time >= end_time_) co_return {};
+      Runtime& runtime = file_system.GetLibraryClient()->map_follower().runtime();
+      co_await runtime.Sleep(due_time - Clock::now());
+    }
     if (const uint64_t size = arguments_.size_bytes; size > 0) {
       CO_RETURN_IF_ERROR(co_await WriteFile(file_system, path, {size, number}, size, false));
     } else {  // One request, without a write grant.
@@ -116,7 +128,9 @@ class PopulateScenario {
   ClientSet& clients_;
   const PopulateArguments& arguments_;
   const TimePoint start_time_ = Clock::now();
+  const TimePoint end_time_ = start_time_ + FromSeconds(arguments_.seconds);
   std::atomic<uint64_t> next_number_ = 0;
+  std::atomic<uint64_t> scheduled_count_ = 0;
   std::atomic<uint64_t> created_count_ = 0;
 };
 
@@ -130,7 +144,10 @@ void AddPopulateCommand(Command root) {
   command.AddSizeOption("--size", &arguments.size_bytes, "Bytes of each file");
   command.AddOption("--seconds", &arguments.seconds, "Ends the creation earlier");
   command.AddOption("--read-seconds", &arguments.lookup_seconds, "Duration of the random reads");
-  command.AddFlag("--remove", &arguments.should_remove, "Rename and remove each file at once");
+  const Option remove =
+      command.AddFlag("--remove", &arguments.should_remove, "Rename and remove each file at once");
+  command.AddOption("--rate", &arguments.files_per_s, "Files per second; 0 is unlimited")
+      .SetDependentOn(remove);
 }
 
 }  // namespace epochfs::bench

@@ -22,6 +22,7 @@ EVICTION_INTERVAL_S = 3
 EPOCHS_PER_MINUTE = 200
 MOUNT_FILES_PER_S = 4  # Of each mount beside the main job.
 CONSUMER_NAMES = ("first", "second", "third")
+POPULATE_RECORD_TYPES = ("CREATE", "RENAME", "UNLINK")  # One of each for a file of --remove.
 CONSUMER_STATES = ("none", "stopped", "catching_up")
 SETTLING_FRACTION = 0.15  # Of the time in each consumer state; it is not measured.
 CATCH_UP_RECORDS_PER_S = 500_000  # Of each consumer in the feed-cost scenarios.
@@ -229,9 +230,31 @@ def run_feed_catch_up(host: Host) -> None:
         counts: Counter[str] = Counter()
         for report in reports:
             counts.update(report.get("populate_records", {}))
-        if counts != dict.fromkeys(("CREATE", "RENAME", "UNLINK"), expected_count):
+        if counts != dict.fromkeys(POPULATE_RECORD_TYPES, expected_count):
             host.failures.append(f"{name} read {counts}; expected {expected_count} of each type")
     run_for_each_consumer(host, "deregister")
+
+
+def create_files(host: Host, duration_s: float, *arguments: Argument) -> None:
+    if host.is_client:
+        load = ["--clients", host.options.clients // host.part_count, "--seconds", duration_s]
+        load += ["--files", 10**12, *arguments]
+        host.run_clients("populate", "populate", *load, is_shared=False)
+
+
+def run_feed_lag(host: Host) -> None:
+    """The three live consumers of a light main job, beside --count more records per second."""
+    options = host.options
+    duration_s = 2 * options.warmup + options.seconds
+    rate = options.count / len(POPULATE_RECORD_TYPES) / host.part_count
+    host.sleep_until(0)
+    host.start_thread(create_files, host, duration_s, "--remove", "--rate", rate)
+    if host.is_coordinator:
+        host.sleep_until(options.warmup)
+        load = ["--rate", 100, "--warmup", 0, "--seconds", options.seconds, "--json"]
+        with count_events(host, "counters", "metadata"):
+            host.run_program("library", "epochfs", "bench", *load)
+    host.sleep_until(duration_s)
 
 
 def count_feed_records(host: Host) -> tuple[int, float]:
@@ -272,10 +295,7 @@ def run_feed_cost_creation(host: Host) -> None:
     host.sleep_until(0)
     if host.is_coordinator:
         host.start_thread(measure_feed_cost, host)
-    if host.is_client:
-        load = ["--clients", options.clients // host.part_count, "--files", 10**12]
-        load += ["--seconds", options.warmup + options.seconds, *shlex.split(options.bench_options)]
-        host.run_clients("populate", "populate", *load, is_shared=False)
+    create_files(host, options.warmup + options.seconds, *shlex.split(options.bench_options))
     host.sleep_until(options.warmup + options.seconds)
 
 
@@ -348,6 +368,7 @@ SCENARIOS = {
     "mount-storm": run_mount_storm,
     "eviction-storm": run_eviction_storm,
     "failover-storm": run_failover_storm,
+    "feed-lag": run_feed_lag,
     "feed-backlog": run_feed_backlog,
     "feed-catch-up": run_feed_catch_up,
     "feed-cost-creation": run_feed_cost_creation,
