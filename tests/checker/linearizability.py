@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 from checker.history import BLOCK_SIZE, HOLE_TOKEN, Operation
 
@@ -129,7 +130,14 @@ def list_unset_bits(mask: int, bit_count: int) -> Iterator[int]:
 
 def is_linearizable(history: Sequence[Operation]) -> bool:
     """Search depth-first over pairs of (bit mask of linearized operations, state)."""
-    operations = sorted(history, key=lambda operation: operation.start_ns)
+    read_indexes = {
+        token: index for operation in history for index, token in enumerate(operation.tokens or ())
+    }
+    # Blocks that no call has read are interchangeable, which merges the orders of their appends.
+    operations = [
+        operation if operation.token in read_indexes else replace(operation, token="unread")
+        for operation in sorted(history, key=lambda operation: operation.start_ns)
+    ]
     required_mask = sum(
         1 << index for index, operation in enumerate(operations) if not is_indeterminate(operation)
     )
@@ -147,6 +155,10 @@ def is_linearizable(history: Sequence[Operation]) -> bool:
                 break
             if operation.end_ns is not None and required_mask >> index & 1:
                 earliest_end_ns = min(earliest_end_ns, operation.end_ns)
+            if operation.kind == "append" and operation.token in read_indexes:
+                block_count = len(state[get_content_index(operation)] or ())
+                if block_count != read_indexes[operation.token]:
+                    continue  # Blocks never move, so a read has shown the offset of this append.
             next_state = get_next_state(state, operation)
             if next_state is not None and is_read_only(operation):
                 successors = [(mask | 1 << index, state)]  # Delaying it enables no other order.
