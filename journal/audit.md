@@ -1,0 +1,84 @@
+# The independent audit
+
+## Problem
+
+The checker (`promise-checker.md`) was written before most of the manual. An independent audit, with no
+part in the product's code, listed every promise of the requirements and of `docs/`, and looked for the
+recorded history that checks each while nodes fail under load. Many had none. It extended the checker,
+searched for violations, and then repeated every run on the final code.
+
+## The promises
+
+"History" means that every scenario of the checker judges it. **New** marks what the audit added.
+
+| Promise | Checked by |
+| --- | --- |
+| An acknowledged write or name change survives any two nodes, an old or empty disk, and its client's death | History; pairs of erased nodes; killed clients |
+| It survives a power loss of every node | Separate machines; **new:** also of a client, and with buffered container writes |
+| A damaged replica is not returned | **New:** two nodes with corrupted containers |
+| Draining, removing and losing a node, and a restore of etcd, lose nothing | **New:** three scenarios under recorded load |
+| Reads, writes, appends, truncations, holes, extended attributes, links and renames are linearizable, and apply once | History; **new:** `RWF_APPEND`, `O_EXCL`, `RENAME_NOREPLACE`, `mkdir` against `rmdir`, `chmod`, link counts, `listxattr` |
+| An open file works after any client unlinks it | **New:** history |
+| Cached data, attributes, entries and absences are never stale | **New:** history of rarely changed keys; a client isolated in both directions |
+| Operations on several shards are atomic | History; a crash at each of eight steps |
+| A listing has each unchanged entry once | **New:** history, with up to 20,000 entries through failovers |
+| All clients see the same times and inode numbers | **New:** history |
+| Locks exclude, through failovers, until an eviction | History; **new:** shared locks and byte ranges |
+| No storage node applies a blocklisted client's append | Audit trace; **new:** a storage node cut off from the map service during an eviction |
+| No grant is used before its barrier; each release has an epoch | Audit trace; **new:** a client whose map relay is cut off from the map service |
+| An outage or overload evicts nobody; every call returns after healing | History, in which only a deliberately evicted client may get `EIO` |
+| A write to a full pool is whole or absent; reads, mounts and deletions work; a full node fails no write | History and block contents over 90 cycles |
+| The feed has each change once, in order, without gaps, and resumes anywhere | History; **new:** its replay must equal a scan, and a consumer resumes after its host's power loss |
+| Stalls, the delay after a dead client, and the quota overshoot stay within their limits | `test_failure_targets` |
+
+These have tests, but no recorded history under faults:
+
+| Promise | Tests |
+| --- | --- |
+| An output is newer than its input under clock skew | `OutputIsNewerThanItsInputUnderClockSkew`. The checker's clients share a clock |
+| Held grants delay no other file; a writer's release epoch becomes the barrier | `EpochGateTest`, the `held-grants` scale scenario, `ReleaseEpochBecomesTheDurableBarrierOfOnlyThatFile` |
+| A lagging consumer delays no mutation; a full `feed` pool refuses new names | The `feed-backlog` scale scenario, `FullFeedPoolRefusesGrowthUntilConsumerAcknowledges` |
+| The libraries have a mount's guarantees | The main job verifies its bytes and records in each scenario, and so do the 40 MiB writes. The linearizability search sees only mounts |
+| Mappings, kernel copies, permissions, keys and roles | `test_mount*.py`, `test_security.py`, pjdfstest and fsx, without faults |
+| The indexer's tables equal the namespace | `test_index_equals_the_namespace_after_repeated_kills` |
+
+## Do the checks detect defects?
+
+`test_promise_checks*.py` gives each check a valid and an invalid history. These defects were also
+built into the program, one at a time, and run on real processes:
+
+| Defect | Result |
+| --- | --- |
+| A listing ends after its first page | Omitted entries |
+| The listing cache misses one change in 64 | Omitted and nonexistent entries |
+| A participant's feed record lacks its name | The replay differs |
+| `rmdir` removes a directory with entries | Not linearizable |
+| A shared write keeps the mtime | Times |
+| A client keeps a revoked `COMPLETE` grant | Calls never return |
+| A client uses its cache after its lease | A stale read, after the two corrections below |
+| A client ignores the barrier | Not detected, because it has no effect: each reply carries the missing deltas |
+| A client ignores those deltas | No violation: the gate holds the work |
+| Both | 1,714 violations once the client's map relay is cut off. Twenty evictions alone show none |
+
+The lease defect passed at first. The partition dropped only the client's outgoing packets, so it still
+received each revocation. Its recorded threads also block at their first cache miss. The scenario now
+drops both directions and reads a file that is certainly cached.
+
+## Violations found
+
+Most came from runs with only a few key types, two threads per mount and almost no pause between calls.
+
+| Violation | Rate | Outcome |
+| --- | --- | --- |
+| A file's mtime decreased: of two shared writes, the one with the older client timestamp committed second | Once in 15 scenarios | Fixed: the shard stamps a shared write |
+| A directory with entries was listed as empty. Another client had moved it during a rename onto its name, so the kernel marked it deleted | Once in 39,000 concentrated calls | The request names the expected directory and restarts on a mismatch. The kernel restarts once, so two such moves in one call still cause it |
+| `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05%; the rest is a documented exception |
+| `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | A few in 50,000 concentrated calls | A documented exception |
+
+The checker accepts three documented kernel exceptions, each narrowly: the size of a `stat` that overlaps
+a `truncate` by the same mount; `EEXIST` from `RENAME_NOREPLACE` whenever the destination exists; and it
+calls `fstat` before it links a descriptor.
+
+Concentrated runs made the search for a linearization exceed 5 GB. Three reductions that lose no
+valid order brought every key under a second: a query that fits is taken at once, blocks that nobody
+read are interchangeable, and an append that was read has a known offset.
