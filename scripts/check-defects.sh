@@ -42,7 +42,7 @@ check_defect 'acknowledging at two replicas' stream_test '*.TwoReplicasDoNotAckn
   src/stream/segment_appender.cc 'if (record.synced_replicas.set(replica_index).all())' \
   'if (record.synced_replicas.set(replica_index).count() >= 2 && record.synced_replicas.set().all())'
 check_defect 'skipping the sync' storage_test '*.KeepsAcknowledgedRecords*' \
-  src/storage/log/container_set.cc 'file->WriteAndSync(' 'file->Write('
+  src/storage/log/write_scheduler.cc 'file.WriteAndSync(offset' 'file.Write(offset'
 check_defect 'skipping the blocklist check on one replica' storage_test 'Fencing*' \
   src/storage/service/append_handler.cc 'if (map.IsBlocklisted(writer))' \
   'if (map.IsBlocklisted(writer) && node_epoch_.node_id() != NodeId{1})'

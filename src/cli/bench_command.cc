@@ -145,10 +145,13 @@ void AddLoadOptions(Command command, BenchOptions& options) {
                   "Commit epochs only in every second --interval");
   command.AddOption("--consumers", &options.consumer_count, "Feed consumers of the main job")
       .SetRange(0, 16);
-  command.AddFlag("--no-shared-directory", &options.is_shared_directory_disabled,
-                  "Give every task a directory of its own");
-  command.AddFlag("--only-shared-directory", &options.is_only_shared_directory,
-                  "Run every task in the shared output directory");
+  const Option no_shared_directory =
+      command.AddFlag("--no-shared-directory", &options.is_shared_directory_disabled,
+                      "Give every task a directory of its own");
+  command
+      .AddFlag("--only-shared-directory", &options.is_only_shared_directory,
+               "Run every task in the shared output directory")
+      .SetExclusiveWith(no_shared_directory);
   command.AddFlag("--no-shared-listing", &options.is_shared_listing_disabled,
                   "Do not list the shared output directory");
   command.AddSizeOption("--size", &options.size_bytes,

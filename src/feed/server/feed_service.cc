@@ -88,7 +88,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
       return MakeError(ErrorCode::kOutOfRange, "record={} is beyond last_record={} of shard={}",
                        request.through_record(), shard_.feed_buffer.last_record(), shard_.shard_id);
     }
-    RETURN_IF_ERROR(CheckOwnership(transaction, cursor, request, context.instance_id, deadline));
+    RETURN_IF_ERROR(ClaimCursor(transaction, cursor, request, context.instance_id, deadline));
     if (request.through_record() > cursor.acknowledged_record() ||
         request.index_id() != cursor.index_id()) {
       cursor.set_acknowledged_record(
@@ -103,9 +103,9 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
 }
 
 // Waits for the consumer's lease and acquires it. A cursor of an index database needs no lease.
-Status FeedService::CheckOwnership(Transaction& transaction, const pb::FeedCursor& cursor,
-                                   const pb::AcknowledgeFeedRequest& request,
-                                   InstanceId instance_id, TimePoint deadline) {
+Status FeedService::ClaimCursor(Transaction& transaction, const pb::FeedCursor& cursor,
+                                const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
+                                TimePoint deadline) {
   const std::string& name = request.consumer_name();
   if (cursor.index_id() != 0) {
     if (cursor.index_id() == request.index_id()) return {};

@@ -28,9 +28,9 @@ class FeedService {
                                              pb::GetFeedStatusRequest& request);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);
 
-  Status CheckOwnership(Transaction& transaction, const pb::FeedCursor& cursor,
-                        const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
-                        TimePoint deadline);
+  Status ClaimCursor(Transaction& transaction, const pb::FeedCursor& cursor,
+                     const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
+                     TimePoint deadline);
   Result<uint64_t> ResolveStartRecord(Transaction& transaction,
                                       const pb::ReadFeedRequest& request) const;
   Status SelectRecords(Transaction& transaction, const pb::ReadFeedRequest& request,

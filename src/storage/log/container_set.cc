@@ -11,9 +11,6 @@ namespace {
 
 constexpr size_t kMaxOpenFileCount = 512;
 constexpr size_t kZeroWriteSize = 256 * kKiB;
-constexpr size_t kMinChunkSize = 192 * kKiB;  // A chunk is usually one write page.
-constexpr Duration kContentionDuration = 20ms;
-constexpr Duration kMaxSequentialGap = 5ms;
 constexpr size_t kLoadConcurrency = 8;
 // A file that exceeds container_size by more than this fraction would waste the excess.
 constexpr uint64_t kMaxExcessDivisor = 32;
@@ -160,38 +157,9 @@ Task<Status> ContainerSet::WriteAndSync(Container& container, uint64_t offset, B
   if (end_offset > container.allocated_size) {
     CO_RETURN_IF_ERROR(CheckDiskReserve(*file, end_offset - offset, container.header.log));
   }
-  const LogKind log = container.header.log;
-  CO_RETURN_IF_ERROR(co_await (IsLatencyCritical(log)
-                                   ? WriteUrgently(*file, offset, std::move(data), log)
-                                   : WriteInChunks(*file, offset, std::move(data))));
+  CO_RETURN_IF_ERROR(
+      co_await scheduler_.WriteAndSync(*file, offset, std::move(data), container.header.log));
   container.allocated_size = std::max(container.allocated_size, end_offset);
-  co_return {};
-}
-
-Task<Status> ContainerSet::WriteUrgently(DiskFile& file, uint64_t offset, BytesList data,
-                                         LogKind log) {
-  // Bulk writers cause an occasional journal commit themselves, which is no contention.
-  const bool is_contention =
-      log == LogKind::kData || runtime_.GetTime() < last_urgent_write_time_ + kMaxSequentialGap;
-  const Status status = co_await file.WriteAndSync(offset, std::move(data));
-  last_urgent_write_time_ = runtime_.GetTime();
-  if (is_contention) contention_end_time_ = last_urgent_write_time_ + kContentionDuration;
-  co_return status;
-}
-
-// A small commit's sync waits for all earlier writes to the disk. So while there are such commits,
-// a large write keeps only one chunk in flight. See journal/storage-tail-latency.md.
-Task<Status> ContainerSet::WriteInChunks(DiskFile& file, uint64_t offset, BytesList data) {
-  for (auto next = data.begin(); next != data.end();) {
-    const bool is_contended = runtime_.GetTime() < contention_end_time_;
-    BytesList chunk;
-    const uint64_t chunk_offset = offset;
-    while (next != data.end() && (!is_contended || offset - chunk_offset < kMinChunkSize)) {
-      offset += chunk.emplace_back(std::move(*next++)).size();
-    }
-    if (next != data.end()) runtime_.ReachTracePoint("storage.write_split");
-    CO_RETURN_IF_ERROR(co_await file.WriteAndSync(chunk_offset, std::move(chunk)));
-  }
   co_return {};
 }
 

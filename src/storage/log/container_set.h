@@ -8,6 +8,7 @@
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
 #include "storage/log/entry_format.h"
+#include "storage/log/write_scheduler.h"
 
 namespace epochfs {
 
@@ -97,8 +98,6 @@ class ContainerSet {
                    bool is_recyclable);
   Task<Status> RemoveFreeFilesWhile(std::function<bool()> predicate);
   Task<Result<std::shared_ptr<DiskFile>>> OpenFile(uint64_t file_number, bool should_create);
-  Task<Status> WriteUrgently(DiskFile& file, uint64_t offset, BytesList data, LogKind log);
-  Task<Status> WriteInChunks(DiskFile& file, uint64_t offset, BytesList data);
   Status CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const;
   std::string GetPath(uint64_t file_number) const;
 
@@ -110,8 +109,7 @@ class ContainerSet {
   uint64_t occupied_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t free_bytes_ = 0;  // Includes a file that is being prepared or removed.
-  TimePoint last_urgent_write_time_ = TimePoint::min();
-  TimePoint contention_end_time_ = TimePoint::min();  // Until then, large writes are split.
+  WriteScheduler scheduler_{runtime_};
   Semaphore removal_mutex_{1};
   std::map<uint64_t, std::shared_ptr<DiskFile>> open_files_;
   TaskScope preparation_;
