@@ -10,7 +10,8 @@ must work with records of 1 MiB.
 
 - **One direct, synced write per group commit, and one in flight per log.** Several in flight would
   let more than the last commit be torn, and the replay could no longer tell a torn write from
-  corruption. One was enough to reach the disk's limit (below).
+  corruption. One was enough to reach the disk's limit (below). The journal log later got three, for
+  latency (`commit-latency.md`).
 - **The entry that reaches a container's nominal size seals it, and may overrun it.** Fixed
   containers would waste up to half of a small quota. Splitting records across containers would
   complicate reads, replay and compaction. Neither was built.

@@ -28,6 +28,10 @@ const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
 const LatencyHistogram kCommitLatency("epochfs_storage_commit_seconds",
                                       "Time to write and sync one group commit.");
 
+// Each shard has one journal batch in flight, which would otherwise wait for another shard's. File
+// data has many more writers, who gain more by sharing a sync. See journal/commit-latency.md.
+size_t GetMaxWriteCount(LogKind kind) { return kind == LogKind::kJournal ? 3 : 1; }
+
 }  // namespace
 
 Task<Status> WaitForCommit(CommitPtr commit) {
@@ -90,10 +94,15 @@ void ContainerLog::OpenBatch() {
                       .offset = offset_,
                       .first_entry_index = entry_count_,
                       .commit = std::make_shared<Commit>(kind_)});
+  // Its write may overlap those from this batch on, but no earlier one.
+  const Batch& overlapped = *(batches_.end() - std::min(batches_.size(), GetMaxWriteCount(kind_)));
+  Batch& batch = batches_.back();
+  batch.synced_entry_count = overlapped.container == container_ ? overlapped.first_entry_index : 0;
+  batch.needs_marker = batch.synced_entry_count < entry_count_;
   container_->last_write_time = runtime_.GetTime();
   is_batch_open_ = true;
   marker_timer_.Cancel();
-  batch_opened_.NotifyAll();
+  changed_.NotifyAll();
   if (offset_ == 0) AppendBytes(EncodeContainerHeader(container_->header));
 }
 
@@ -113,11 +122,11 @@ void ContainerLog::SealContainer() {
 void ContainerLog::AppendEntry(EntryHeader& header, std::string_view payload) {
   header.fields.nonce = container_->header.nonce;
   header.fields.index = entry_count_++;
-  header.fields.synced_entry_count = batches_.back().first_entry_index;
+  header.fields.synced_entry_count = batches_.back().synced_entry_count;
   std::array<char, kMaxEntryHeaderSize> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   AppendBytes(EncodeEntryHeader(header, offset_, buffer));
   AppendBytes(payload);
-  batches_.back().has_records |= header.fields.type == EntryType::kRecord;
+  batches_.back().needs_marker |= header.fields.type == EntryType::kRecord;
   container_->last_lsn = std::max(container_->last_lsn, header.fields.lsn);
   containers_.Extend(*container_, offset_);
 }
@@ -149,24 +158,48 @@ void ContainerLog::AddPageToBatch() {
 
 Task<> ContainerLog::RunCommitLoop() {
   while (true) {
-    while (batches_.empty()) co_await batch_opened_.Wait();
-    if (batches_.size() == 1) co_await runtime_.WaitForIdle();
-    if (batches_.size() == 1 && is_batch_open_) CloseBatch();
-    Batch& batch = batches_.front();
-    const bool is_extension = batch.offset >= batch.container->allocated_size;
-    const TimePoint start_time = runtime_.GetTime();
-    const Status status =
-        co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
-    if (!status) {
-      AbandonContainer(status);
-      continue;
+    if (started_count_ > 0 && batches_.front().status) {
+      const Batch& batch = batches_.front();
+      if (const Status status = *batch.status; !status) {
+        co_await writes_.Join();  // A late write must not reach the file's next use.
+        AbandonContainer(status);
+        continue;
+      }
+      if (batch.needs_marker && batches_.size() == 1) ScheduleMarker();
+      AvoidSmallExtensions(batch, batch.is_extension);
+      --started_count_;
+      FinishBatch({});
+    } else if (CanStartWrite()) {
+      if (started_count_ + 1 == batches_.size()) co_await runtime_.WaitForIdle();
+      if (!CanStartWrite()) continue;
+      if (started_count_ + 1 == batches_.size() && is_batch_open_) CloseBatch();
+      if (started_count_ > 0) runtime_.ReachTracePoint("storage.writes_overlapped");
+      writes_.Spawn(WriteBatch(batches_[started_count_++]));
+    } else {
+      co_await changed_.Wait();
     }
-    kCommitLatency.Observe(runtime_.GetTime() - start_time);
-    kWrittenBytes.Increment(batch.size);
-    if (batch.has_records && batches_.size() == 1) ScheduleMarker();
-    AvoidSmallExtensions(batch, is_extension);
-    FinishBatch(status);
   }
+}
+
+bool ContainerLog::CanStartWrite() const {
+  if (started_count_ >= std::min(batches_.size(), GetMaxWriteCount(kind_))) return false;
+  if (started_count_ == 0) return true;
+  // A container's header is synced after the previous container, and before its other commits. An
+  // extension runs alone, because only one of the concurrent syncs would get a metadata error.
+  const Batch& batch = batches_[started_count_];
+  return batches_.front().offset > 0 && batch.offset > 0 &&
+         batch.offset + batch.size <= batch.container->allocated_size;
+}
+
+Task<> ContainerLog::WriteBatch(Batch& batch) {
+  batch.is_extension = batch.offset >= batch.container->allocated_size;
+  const TimePoint start_time = runtime_.GetTime();
+  batch.status =
+      co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
+  changed_.NotifyAll();
+  if (!*batch.status) co_return;
+  kCommitLatency.Observe(runtime_.GetTime() - start_time);
+  kWrittenBytes.Increment(batch.size);
 }
 
 // A small commit takes about twice as long if it extends its file. So a log that is busy with such
@@ -208,6 +241,7 @@ void ContainerLog::AbandonContainer(const Status& error) {
   last_abandoned_id_ = batches_.back().container->header.id;
   container_ = nullptr;
   is_batch_open_ = false;
+  started_count_ = 0;
   while (!batches_.empty()) FinishBatch(error);
 }
 

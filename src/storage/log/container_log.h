@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "storage/log/container_set.h"
 #include "storage/log/range_cache.h"
@@ -22,9 +23,10 @@ Task<Status> WaitForCommit(CommitPtr commit);
 
 // Appends entries to a sequence of containers, with group commit.
 //
-// One write is in flight at a time, and it takes everything that was queued meanwhile. So only the
-// last commit of a log can be torn. A failed write also fails every later commit that is queued,
-// and the log continues in a new container: the failed range is never written or synced again.
+// A write takes everything that was queued meanwhile. One is in flight at a time, or a few in the
+// journal log, and they finish in order. Only those can be torn. A failed write also fails every
+// later commit that is queued, and the log continues in a new container: the failed range is never
+// written or synced again.
 class ContainerLog {
  public:
   struct Position {
@@ -52,7 +54,10 @@ class ContainerLog {
     CommitPtr commit;
     BytesList pages;
     uint32_t size = 0;
-    bool has_records = false;
+    uint32_t synced_entry_count = 0;  // See EntryFields.
+    bool needs_marker = false;  // It has records, or cannot prove that earlier ones are synced.
+    bool is_extension = false;
+    std::optional<Status> status;  // Set when its write has ended.
   };
 
   void OpenBatch();
@@ -62,6 +67,8 @@ class ContainerLog {
   void AppendBytes(std::string_view data);
   void AddPageToBatch();
   Task<> RunCommitLoop();
+  bool CanStartWrite() const;
+  Task<> WriteBatch(Batch& batch);
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
@@ -89,8 +96,10 @@ class ContainerLog {
 
   std::deque<Batch> batches_;
   bool is_batch_open_ = false;  // The last of batches_ takes more entries.
-  Condition batch_opened_;
+  size_t started_count_ = 0;    // The first of batches_ whose writes have started.
+  Condition changed_;           // A batch was opened or written.
   Timer marker_timer_;
+  TaskScope writes_;
   TaskScope tasks_;
 };
 
