@@ -17,6 +17,7 @@ systems. The package was installed and each command was typed as the manual had 
 | A new disk for a storage node, an etcd member and a metadata server; adding a server; reinstalling and purging the package | 0 errors in 600 s of the main job at 30 files/s. Data and keys were kept |
 | A rolling upgrade of five servers under that load | 0 errors; the longest sample took 1.1 s |
 | Every etcd disk erased, then a restore with a backup from before the first file | `fsck` passed on 1 GiB, and both feeds kept their last record and cursor |
+| `node drain`, `remove` and `lost` | As documented |
 | Every machine shut down; the client boots 100 s before the servers, and seven storage disks are mounted 3 minutes late | With `retry-seconds`, the mount waited, and read its file intact |
 
 ## What failed
@@ -24,7 +25,7 @@ systems. The package was installed and each command was typed as the manual had 
 | Finding | Change |
 | --- | --- |
 | With a `quota` above its disk, a node filled the disk, aborted inside RocksDB and could not start again. "2TiB" for a 2 TB disk is enough, and would stop every node at about the same time | The node lowers its quota to 95% of the disk. Refusing to start was rejected: test clusters often share a small disk |
-| `status` said "is full: 14.6 MiB of 2.0 TiB" for that node | It names the disk |
+| `status` said "is full: 14.6 MiB of 2.0 TiB" for that node | The resolution names the disk. A separate message below 75% of the quota was wrong: a 1 GiB node is full at 73% |
 | A client that booted over 30 s before the servers had no mount, so jobs would write to its local disk | `retry-seconds` in the documented fstab line |
 | An etcd member whose disk was not mounted failed and restarted every 2 s. Each start renewed the join lock, so another member, which had discarded its log, stayed out for 160 s | The lock's timeout restarts only for a new holder, and a node checks its directory first |
 | etcd exits with 0 when it finds its id removed, so systemd left it stopped | `Restart=always` |

@@ -59,19 +59,13 @@ void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
                       map.CountGroupsNeedingNode(node_id)),
           fmt::format("wait, then `epochfs node remove {0}`; to cancel: `epochfs node add {0}`",
                       name));
-    } else if (node.is_full() && !IsNearlyFull(used_bytes, node.quota_bytes())) {
-      problems.AddWarning(
-          pb::HealthProblem::NODE_FULL,
-          fmt::format("storage node {} is full at {}, below its quota of {}", name,
-                      FormatSize(used_bytes), FormatSize(node.quota_bytes())),
-          "if this persists, remove other data from its disk, or lower its quota in "
-          "epochfs.toml to the disk's size and restart it");
-    } else if (IsNearlyFull(used_bytes, node.quota_bytes())) {
+    } else if (node.is_full() || IsNearlyFull(used_bytes, node.quota_bytes())) {
       problems.AddWarning(
           node.is_full() ? pb::HealthProblem::NODE_FULL : pb::HealthProblem::NODE_NEARLY_FULL,
           fmt::format("storage node {} is {}full: {} of {}", name, node.is_full() ? "" : "nearly ",
                       FormatSize(used_bytes), FormatSize(node.quota_bytes())),
-          fmt::format("delete files, or {}", kAddStorageAdvice));
+          fmt::format("check that no other data fills its disk; then delete files, or {}",
+                      kAddStorageAdvice));
     }
     if (const uint64_t count = usage.GetReport(node_id).damaged_segment_count(); count > 0) {
       problems.AddWarning(
