@@ -265,11 +265,12 @@ def count_feed_records(host: Host) -> tuple[int, float]:
 def measure_feed_cost(host: Host) -> None:
     """Cycle --count times through CONSUMER_STATES, and report the commit rate in each."""
     options = host.options
-    period_s = options.seconds / options.count / len(CONSUMER_STATES)
-    rates: dict[str, list[int]] = {state: [] for state in CONSUMER_STATES}
+    states = CONSUMER_STATES[1:] if options.keep_backlog else CONSUMER_STATES
+    period_s = options.seconds / options.count / len(states)
+    rates: dict[str, list[int]] = {state: [] for state in states}
     host.report["committed_records_per_s"] = rates
     host.sleep_until(options.warmup)
-    for index, state in enumerate(CONSUMER_STATES * options.count):
+    for index, state in enumerate(states * options.count):
         if state == "stopped":
             run_for_each_consumer(host, "register")
         consumers = []
@@ -284,8 +285,8 @@ def measure_feed_cost(host: Host) -> None:
         host.sleep_until(options.warmup + (index + 1) * period_s)
         end_count, end_time = count_feed_records(host)
         rates[state].append(round((end_count - start_count) / (end_time - start_time)))
-        if consumers:
-            wait(consumers)
+        wait(consumers)
+        if consumers and not options.keep_backlog:
             run_for_each_consumer(host, "deregister")
 
 
