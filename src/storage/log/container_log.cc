@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kPageSize = 248 * kKiB;
 // Bounds the time for which a small append waits behind one write.
 constexpr size_t kMaxBatchSize = 2 * kMiB;
+// The deletion log is slow, and only a sealed container is released: a large one grows for hours.
+constexpr size_t kMaxDeletionContainerSize = 512 * kKiB;
 // Until the marker follows it, a damaged last commit cannot be told from a torn one.
 constexpr Duration kMarkerDelay = 1s;
 // A log is busy with small commits after this many in a row, within this time.
@@ -55,7 +57,8 @@ ContainerLog::Position ContainerLog::Append(EntryHeader header, std::string_view
   if (!is_batch_open_) OpenBatch();
   Position position{container_->header.id, offset_, batches_.back().commit};
   AppendEntry(header, payload);
-  if (offset_ >= containers_.container_size()) {
+  if (offset_ >= containers_.container_size() ||
+      (kind_ == LogKind::kDeletion && offset_ >= kMaxDeletionContainerSize)) {
     SealContainer();
   } else if (batches_.back().size >= kMaxBatchSize) {
     CloseBatch();

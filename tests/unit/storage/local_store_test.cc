@@ -133,6 +133,20 @@ TEST_F(LocalStoreTest, ShortLivedSegmentsNeedNoCompactionAndNoIndexRows) {
   EXPECT_LT(disk().GetUsedBytes(), 5 * kMiB);
 }
 
+TEST(LargeStoreTest, DeletionLogDoesNotGrowToTheContainerSize) {
+  StoreFixture fixture(/*seed=*/1, /*quota_bytes=*/4 * kGiB);
+  fixture.RunInStore([&]() -> Task<> {
+    for (uint64_t number = 1; number <= 200; ++number) {
+      CO_ASSERT_OK(co_await fixture.Append(number, 0, 1));
+      co_await fixture.Delete(number);
+      co_await fixture.process().Sleep(2500ms);
+    }
+    co_await fixture.process().Sleep(10s);
+  });
+  // The data log has 8 KiB for each append and its marker, and the deletion log wrote 800 KiB.
+  EXPECT_LT(fixture.disk().GetUsedBytes(), 2200 * kKiB);
+}
+
 TEST_F(LocalStoreTest, FillsFilesWithZerosOnlyForSmallCommits) {
   RunInStore([&]() -> Task<> {
     for (uint64_t index = 0; index < 200; ++index)
