@@ -51,7 +51,8 @@ that moves between stages on different clients hits exactly this. Options:
 After `rmdir` or a rename, the kernel marks the directory that it had at the target name as deleted. If another
 client had just moved that one away, its users on this mount saw it empty: once in 39,000 calls of a concentrated
 race. These requests now name the expected inode, and a mismatch restarts the call. The second attempt is
-unconditional, because there is no third.
+unconditional, because there is no third. Its lookup gets a node that no other process uses, so a second move
+harms nobody.
 
 ## Inodes deleted between two requests
 

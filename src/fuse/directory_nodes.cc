@@ -6,10 +6,11 @@
 
 namespace epochfs::fuse {
 
-Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location& location) {
+Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location& location,
+                                               bool is_private) {
   auto& nodes = directories_[directory].nodes;
   for (Node& node : nodes) {
-    if (node.location == location && IsIndexed(node)) {
+    if (!is_private && node.location == location && IsIndexed(node)) {
       ++node.lookup_count;
       return KernelNode(node.id);
     }
@@ -23,7 +24,7 @@ Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location
   }
   const KernelNode node(directory, index);
   nodes.insert(nodes.begin() + index, {.id = node.id, .location = location, .lookup_count = 1});
-  node_ids_by_location_[location] = node.id;
+  if (!is_private) node_ids_by_location_[location] = node.id;
   return node;
 }
 

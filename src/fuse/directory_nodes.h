@@ -28,8 +28,8 @@ class DirectoryNodes {
   using Location = std::pair<uint64_t, std::string>;  // A parent's node id and a name.
 
   // Returns the node for an entry reply, and counts that lookup. Fails if the kernel still uses
-  // KernelNode::kAliasCount other nodes of `directory`.
-  Result<KernelNode> AcquireNode(InodeId directory, const Location& location);
+  // KernelNode::kAliasCount other nodes of `directory`. No other lookup gets a private node.
+  Result<KernelNode> AcquireNode(InodeId directory, const Location& location, bool is_private);
   void ForgetLookups(KernelNode node, uint64_t lookup_count);
   // Call when the kernel removes or replaces its entry at `location`.
   void RemoveLocation(const Location& location) { node_ids_by_location_.erase(location); }

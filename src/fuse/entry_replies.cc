@@ -17,13 +17,16 @@ Task<Status> ReplyWithDirectory(Request& request, KernelNode parent, const std::
   MountState& mount = request.mount();
   DirectoryNodes& nodes = mount.directory_nodes;
   const InodeId directory{attributes.inode()};
-  CO_ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, {parent.id, name}));
+  const bool is_private = mount.restarted_calls.IsRestartedRemoval(request.thread_id(), name);
+  CO_ASSIGN_OR_RETURN(const KernelNode node,
+                      nodes.AcquireNode(directory, {parent.id, name}, is_private));
   mount.reported_attributes.Record(attributes);
   const fuse_entry_param entry{
       .ino = node.id,
       .attr = ToStat(attributes),
       .attr_timeout = ToSeconds(LeaseAttributes(request, attributes)),
-      .entry_timeout = ToSeconds(LeaseEntry(mount, parent.inode(), name, attributes))};
+      .entry_timeout =
+          is_private ? 0 : ToSeconds(LeaseEntry(mount, parent.inode(), name, attributes))};
   if (nodes.HasSeveralNodes(directory)) {
     // The kernel forgets the old nodes that no process uses, which allows leases again.
     for (const auto& [old_parent, old_name] :

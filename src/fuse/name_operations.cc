@@ -94,18 +94,26 @@ Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
   co_return co_await request.client().Unlink(request.caller(), parent.inode(), name);
 }
 
-// After rmdir or rename, the kernel treats the directory that it had at `name` as deleted. If
-// another client has moved that one meanwhile, the call must restart, or its users would see it
-// empty.
-InodeId GetExpectedDirectory(Request& request, KernelNode parent, const std::string& name) {
+// Runs `remove`, which removes or replaces `name`. The kernel then treats the directory that it had
+// there as deleted. If another client has moved that one meanwhile, the call must restart, or its
+// users would see it empty. The second attempt has a private node, so it needs no check.
+Task<Status> RunRemoval(Request& request, KernelNode parent, const std::string& name,
+                        absl::FunctionRef<Task<Status>(InodeId expected_inode)> remove) {
   MountState& mount = request.mount();
-  if (mount.restarted_calls.TakeRestart(request.thread_id())) return {};
-  return mount.directory_nodes.FindNode({parent.id, name}).value_or(0).inode();
+  const bool is_restarted = mount.restarted_calls.IsRestartedRemoval(request.thread_id(), name);
+  mount.restarted_calls.FinishCall(request.thread_id());
+  const KernelNode target = mount.directory_nodes.FindNode({parent.id, name}).value_or(0);
+  const Status status = co_await remove(is_restarted ? InodeId{} : target.inode());
+  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) {
+    mount.restarted_calls.RecordRemoval(request.thread_id(), name);
+  }
+  co_return status;
 }
 
 Task<Status> RemoveDirectory(Request& request, KernelNode parent, std::string name) {
-  CO_RETURN_IF_ERROR(co_await request.client().RemoveDirectory(
-      request.caller(), parent.inode(), name, GetExpectedDirectory(request, parent, name)));
+  CO_RETURN_IF_ERROR(co_await RunRemoval(request, parent, name, [&](InodeId expected_inode) {
+    return request.client().RemoveDirectory(request.caller(), parent.inode(), name, expected_inode);
+  }));
   request.mount().directory_nodes.RemoveLocation({parent.id, name});
   co_return {};
 }
@@ -118,9 +126,11 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   DirectoryNodes& nodes = request.mount().directory_nodes;
   // Read first, because a concurrent lookup can already show the result of this rename.
   const std::optional<KernelNode> source = nodes.FindNode({parent.id, name});
-  CO_RETURN_IF_ERROR(co_await request.client().Rename(
-      request.caller(), parent.inode(), name, new_parent.inode(), new_name, flags != 0,
-      GetExpectedDirectory(request, new_parent, new_name)));
+  CO_RETURN_IF_ERROR(
+      co_await RunRemoval(request, new_parent, new_name, [&](InodeId expected_inode) {
+        return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),
+                                       new_name, flags != 0, expected_inode);
+      }));
   if (!request.Reply(fuse_reply_err, 0)) co_return {};
   nodes.RemoveLocation({new_parent.id, new_name});
   if (source) nodes.MoveNode(*source, {new_parent.id, new_name});
