@@ -6,9 +6,6 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kPollDuration = kSessionLease / 4;
-// Idle polls end together at multiples of this, and so share wake-ups and system calls
-// (journal/session-polls.md).
-constexpr Duration kPollAlignment = 100ms;
 // A renewal waits for the journal, which the polls of a burst of revocations should not.
 constexpr Duration kMinRenewalInterval = 1s;
 constexpr int kMaxOpenInodeCount = 1 << 20;
@@ -79,9 +76,7 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   CO_RETURN_IF_ERROR(co_await RenewLeaseIfDue(*session, session_id));
 
   if (!request.is_immediate() && grants.revocations.empty() && poll_number == session->poll_count) {
-    const TimePoint deadline = arrival_time + kPollDuration;
-    co_await shard_.runtime.WaitUntil(grants.poll_wakeup,
-                                      deadline - deadline.time_since_epoch() % kPollAlignment);
+    co_await shard_.runtime.WaitUntil(grants.poll_wakeup, arrival_time + kPollDuration);
     co_await shard_.runtime.WaitForIdle();  // Collects the revocations of concurrent requests.
   }
   CO_RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), session_id));
