@@ -25,10 +25,19 @@ const Counter& GetRejectionCounter(ErrorCode code) {
   return code == ErrorCode::kNoSpace ? kNoSpaceCount : kOtherRejectionCount;
 }
 
+// The kernel splits a 1 MiB write from an unaligned buffer within its last page. As a small commit,
+// that remainder would make the WriteScheduler split the same writer's next record.
+bool IsBulkData(const Segment& segment, size_t payload_size) {
+  if (payload_size < kDiskBlockSize && !segment.records().empty()) {
+    payload_size = segment.records().back().payload_size;
+  }
+  return payload_size >= kMinBulkRecordSize;
+}
+
 // Feed blocks and checkpoints outlive most files, so they would keep data containers from dying.
-LogKind ChooseLog(PoolId pool_id, bool is_bulk, size_t payload_size) {
+LogKind ChooseLog(PoolId pool_id, bool is_bulk, const Segment& segment, size_t payload_size) {
   if (pool_id == PoolId::kData) {
-    return payload_size >= kMinBulkRecordSize ? LogKind::kBulkData : LogKind::kData;
+    return IsBulkData(segment, payload_size) ? LogKind::kBulkData : LogKind::kData;
   }
   return pool_id == PoolId::kMetadata && !is_bulk ? LogKind::kJournal : LogKind::kBackground;
 }
@@ -137,9 +146,9 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
     return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),
                      map.epoch());
   }
-  ASSIGN_OR_RETURN(CommitPtr commit,
-                   store_.Append(segment, record, request.space_class(),
-                                 ChooseLog(pool_id, request.is_bulk(), record.payload.size())));
+  ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(),
+                                                   ChooseLog(pool_id, request.is_bulk(), segment,
+                                                             record.payload.size())));
   return Admission{std::move(commit), node_epoch_.AdmitAppend()};
 }
 

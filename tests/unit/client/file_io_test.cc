@@ -31,6 +31,19 @@ TEST_F(FileIoTest, TruncationThatOvertakesItsCommitStillFollowsTheWrite) {
   EXPECT_EQ(simulator_.GetTracePointCount("client.setattr_overtook_commit"), 1U);
 }
 
+TEST_F(FileIoTest, RemainderOfALargeWriteDoesNotSplitTheNextOne) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(first_, "file", O_CREAT | O_WRONLY));
+    co_await Sleep(1s);  // The journal commits of the create no longer count as contention.
+    for (const size_t size : {kMiB - 32, size_t{32}, kMiB - 32, size_t{32}, kMiB - 32}) {
+      CO_ASSERT_OK(
+          co_await first_.Write(file, std::nullopt, Bytes::FromString(std::string(size, 'x'))));
+    }
+    EXPECT_EQ(simulator_.GetTracePointCount("storage.write_split"), 0);
+  });
+}
+
 TEST_F(FileIoTest, ReadsHolesAndSeeksInASparseFile) {
   constexpr uint64_t kDataOffset = 1024 * kGiB;
   simulator_.Run([&]() -> Task<> {
