@@ -73,7 +73,7 @@ Most came from runs with only a few key types, two threads per mount and almost 
 | A file's mtime decreased: of two shared writes, the one with the older client timestamp committed second | Once in 15 scenarios | Fixed: the shard stamps a shared write |
 | A directory with entries was listed as empty. Another client had moved it during a rename onto its name, so the kernel marked it deleted | Once in 39,000 concentrated calls | The request names the expected directory and restarts on a mismatch. The second attempt uses a node of its own |
 | `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05%; the rest is a documented exception |
-| `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | A few in 50,000 concentrated calls | A documented exception |
+| `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | Once in 98,000 concentrated calls, even after an `fstat` | A documented exception |
 
 The checker accepts three documented kernel exceptions, each narrowly: the size of a `stat` that overlaps
 a `truncate` by the same mount; `EEXIST` from `RENAME_NOREPLACE` whenever the destination exists; and it
