@@ -18,6 +18,7 @@ searched for violations, and then repeated every run on the final code.
 | A damaged replica is not returned | **New:** two nodes with corrupted containers |
 | Draining, removing and losing a node, and a restore of etcd, lose nothing | **New:** three scenarios under recorded load |
 | Reads, writes, appends, truncations, holes, extended attributes, links and renames are linearizable, and apply once | History; **new:** `RWF_APPEND`, `O_EXCL`, `RENAME_NOREPLACE`, `mkdir` against `rmdir`, `chmod`, link counts, `listxattr` |
+| The libraries have a mount's guarantees | **New:** a Python client takes part in the local histories, except for locks and large listings |
 | An open file works after any client unlinks it | **New:** history |
 | Cached data, attributes, entries and absences are never stale | **New:** history of rarely changed keys; a client isolated in both directions |
 | Operations on several shards are atomic | History; a crash at each of eight steps |
@@ -38,7 +39,6 @@ These have tests, but no recorded history under faults:
 | An output is newer than its input under clock skew | `OutputIsNewerThanItsInputUnderClockSkew`. The checker's clients share a clock |
 | Held grants delay no other file; a writer's release epoch becomes the barrier | `EpochGateTest`, the `held-grants` scale scenario, `ReleaseEpochBecomesTheDurableBarrierOfOnlyThatFile` |
 | A lagging consumer delays no mutation; a full `feed` pool refuses new names | The `feed-backlog` scale scenario, `FullFeedPoolRefusesGrowthUntilConsumerAcknowledges` |
-| The libraries have a mount's guarantees | The main job verifies its bytes and records in each scenario, and so do the 40 MiB writes. The linearizability search sees only mounts |
 | Mappings, kernel copies, permissions, keys and roles | `test_mount*.py`, `test_security.py`, pjdfstest and fsx, without faults |
 | The indexer's tables equal the namespace | `test_index_equals_the_namespace_after_repeated_kills` |
 
@@ -72,7 +72,7 @@ Most came from runs with only a few key types, two threads per mount and almost 
 | --- | --- | --- |
 | A file's mtime decreased: of two shared writes, the one with the older client timestamp committed second | Once in 15 scenarios | Fixed: the shard stamps a shared write |
 | A directory with entries was listed as empty. Another client had moved it during a rename onto its name, so the kernel marked it deleted | Once in 39,000 concentrated calls | The request names the expected directory and restarts on a mismatch. The second attempt uses a node of its own |
-| `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05%; the rest is a documented exception |
+| `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05% on an idle machine, but still 1.3% on an overloaded one; the rest is a documented exception |
 | `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | Once in 98,000 concentrated calls, even after an `fstat` | A documented exception |
 
 The checker accepts three documented kernel exceptions, each narrowly: the size of a `stat` that overlaps

@@ -4,12 +4,11 @@ import itertools
 import random
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 from checker.history import Operation
 from checker.linearizability import INITIAL_MODE, NAME_COUNT, QUERY_KINDS, is_indeterminate
 from checker.operation_log import OperationLog
-from checker.system_calls import SystemCaller
+from checker.system_calls import CallerFactory, SystemCaller
 
 OPERATIONS_PER_KEY = 60
 MAX_OPERATION_INTERVAL_S = 0.01
@@ -82,16 +81,16 @@ class FileWorkload:
     """Each method that takes `client` runs in a thread for each client. A key that is no longer
     used stays unchanged until the final reads."""
 
-    def __init__(self, mount_paths: Sequence[Path], prefix: str, log: OperationLog) -> None:
+    def __init__(self, factories: Sequence[CallerFactory], prefix: str, log: OperationLog) -> None:
         # Calls on shared keys, by client. A killed mount has no entry.
-        self.completed_counts = dict.fromkeys(range(len(mount_paths)), 0)
-        self._mount_paths = mount_paths
+        self.completed_counts = dict.fromkeys(range(len(factories)), 0)
+        self._caller_factories = factories
         self._prefix = prefix
         self._log = log
         self._shared_sequence = itertools.count()
 
     def create_keys(self) -> None:
-        caller = SystemCaller(self._mount_paths[0], self._prefix)
+        caller = self._caller_factories[0](self._prefix)
         for key_type in (DATA_KEY, *CACHED_KEY_TYPES):
             for name_index in range(NAME_COUNT):
                 caller.get_directory(key_type.directory_group, name_index).mkdir()
@@ -157,9 +156,9 @@ class FileWorkload:
     def _query_on_every_client(
         self, change: Operation, key_type: KeyType, generator: random.Random
     ) -> None:
-        for client, mount_path in enumerate(self._mount_paths):
+        for client, make_caller in enumerate(self._caller_factories):
             if client not in self._log.killed_clients:
-                caller = SystemCaller(mount_path, self._prefix)
+                caller = make_caller(self._prefix)
                 query = self._draw_cached_operation(client, key_type, generator, is_query=True)
                 query.name_index = generator.choice([change.name_index, query.name_index])
                 self._record_operation(query, caller)
@@ -169,7 +168,7 @@ class FileWorkload:
         self, client: int, max_interval_s: float
     ) -> Iterator[tuple[int, random.Random, SystemCaller]]:
         generator = random.Random(client)
-        caller = SystemCaller(self._mount_paths[client], self._prefix)
+        caller = self._caller_factories[client](self._prefix)
         for count in self._log.repeat_until_stopped(client, generator, max_interval_s):
             yield count, generator, caller
         caller.close_files()
@@ -203,6 +202,8 @@ class FileWorkload:
 
     def _record_operation(self, operation: Operation, caller: SystemCaller) -> None:
         """First open the file of an "inode" key if necessary. Skip `operation` if that fails."""
+        if not caller.supports_operation(operation):
+            return
         for name_index in range(NAME_COUNT):
             if caller.needs_descriptor(operation):
                 token = self._log.make_operation(operation.client, operation.key, "open").token

@@ -5,6 +5,7 @@ import os
 import secrets
 import threading
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from checker.feed_workload import FeedWorkload
@@ -14,6 +15,7 @@ from checker.history import FEED_FILE, OPERATIONS_FILE, SCAN_FILE, START_FILE, S
 from checker.listing_workload import ListingWorkload
 from checker.lock_workload import LockWorkload
 from checker.operation_log import OperationLog
+from checker.system_calls import CallerFactory, SystemCaller
 from harness import wait_until
 
 DEFAULT_STABLE_ENTRY_COUNT = 600  # Too many for a client to cache the whole directory.
@@ -54,22 +56,28 @@ class Recorder:
         mount_paths: Sequence[Path],
         history_directory: Path,
         stable_entry_count: int = DEFAULT_STABLE_ENTRY_COUNT,
+        library_factories: Sequence[CallerFactory] = (),
     ) -> None:
+        """The clients of `library_factories` follow the mounts, and use no locks or listings."""
+        factories: list[CallerFactory] = [partial(SystemCaller, path) for path in mount_paths]
+        factories += library_factories
         history_directory.mkdir(parents=True)
         self._prefix = f"checker-{secrets.token_hex(4)}"
         self._log = OperationLog(history_directory)
-        start = {"prefix": self._prefix, "client_count": len(mount_paths)}
+        start = {"prefix": self._prefix, "client_count": len(factories)}
         (history_directory / START_FILE).write_text(json.dumps(start))
-        self._files = FileWorkload(mount_paths, self._prefix, self._log)
+        self._files = FileWorkload(factories, self._prefix, self._log)
         completed_counts = self._files.completed_counts
         self._locks = LockWorkload(mount_paths, self._prefix, self._log, completed_counts)
         self._listings = ListingWorkload(mount_paths, self._prefix, self._log, stable_entry_count)
         self.feed = FeedWorkload(config_path, self._prefix, history_directory / FEED_FILE)
-        loops = (
+        file_loops = (
             self._files.use_shared_keys,
             self._files.use_own_log,
             self._files.poll_cached_keys,
             self._files.change_cached_keys,
+        )
+        mount_loops = (
             self._locks.use_locks,
             self._listings.change_entries,
             self._listings.list_entries,
@@ -77,7 +85,8 @@ class Recorder:
         # Daemon threads, because a call on a mount blocks for as long as the cluster is down.
         self._client_threads = [
             threading.Thread(target=run_loop, args=(client,), daemon=True)
-            for client in range(len(mount_paths))
+            for loops, clients in ((file_loops, factories), (mount_loops, mount_paths))
+            for client in range(len(clients))
             for run_loop in loops
         ]
 

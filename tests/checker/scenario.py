@@ -6,13 +6,16 @@ from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from checker.history import JsonObject
 from checker.judge import judge_history
+from checker.library_calls import LibraryCaller
 from checker.recorder import DEFAULT_STABLE_ENTRY_COUNT, Recorder
+from epochfs import Client
 from harness import Cluster, Mount
 from harness.waiting import DEFAULT_TIMEOUT_S
 
@@ -70,7 +73,11 @@ def check_promises(
     mounts = [*mounts, *(cluster.mount() for _ in range(MOUNT_COUNT - len(mounts)))]
     history_directory = cluster.log_directory / "history"
     mount_paths = [mount.path for mount in mounts]
-    recorder = Recorder(cluster.config_path, mount_paths, history_directory, stable_entry_count)
+    library_client = Client(cluster.config_path)
+    library_factories = [partial(LibraryCaller, library_client)]
+    recorder = Recorder(
+        cluster.config_path, mount_paths, history_directory, stable_entry_count, library_factories
+    )
     scenario = Scenario(recorder, mounts)
     stop_event = threading.Event()
     executor = ThreadPoolExecutor()
@@ -82,6 +89,7 @@ def check_promises(
             recorder.wait_for_progress()
             stop_event.set()
             recorder.finish_recording(cluster.mount().path)
+        library_client.close()  # It waits for its calls, which may never return after a failure.
     finally:
         stop_event.set()
         executor.shutdown(wait=False)  # Cluster.close kills a blocked main job.

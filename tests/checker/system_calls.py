@@ -12,6 +12,7 @@
 import errno
 import os
 import stat
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -48,6 +49,9 @@ class SystemCaller:
 
     def get_directory(self, directory_group: str, name_index: int) -> Path:
         return self._mount_path / f"{self._prefix}.{directory_group}.{name_index}"
+
+    def supports_operation(self, operation: Operation) -> bool:
+        return True
 
     def needs_descriptor(self, operation: Operation) -> bool:
         """Return whether an "open" of the key must succeed before `operation`."""
@@ -168,8 +172,7 @@ class SystemCaller:
                 path.rmdir()
 
     def _access_xattr(self, operation: Operation, name: str) -> None:
-        file_name = operation.key.replace(f"{self._prefix}-", f"{self._prefix}.")
-        path = self.get_directory(operation.directory_group, 0) / file_name
+        path = self._get_xattr_path(operation)
         match operation.kind:
             case "read":
                 operation.tokens = [os.getxattr(path, name).decode()]
@@ -182,9 +185,16 @@ class SystemCaller:
             case "unlink":
                 os.removexattr(path, name)
 
+    def _get_xattr_path(self, operation: Operation) -> Path:
+        file_name = operation.key.replace(f"{self._prefix}-", f"{self._prefix}.")
+        return self.get_directory(operation.directory_group, 0) / file_name
+
     def _get_path(self, operation: Operation, name_index: int) -> Path:
         if operation.object_type == "nested_directory" and name_index > 0:
             parent = self._get_path(operation, name_index - 1)
         else:
             parent = self.get_directory(operation.directory_group, name_index)
         return parent / get_file_name(operation.key, name_index)
+
+
+CallerFactory = Callable[[str], SystemCaller]  # Takes the name prefix.
