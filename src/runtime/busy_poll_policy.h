@@ -13,10 +13,9 @@ namespace epochfs {
 // ones share their wake-ups, so neither causes polling. See journal/commit-latency.md.
 class BusyPollPolicy {
   struct OperationFinisher {
-    void operator()(BusyPollPolicy* policy) const {
-      --policy->active_count_;
-      policy->RecordEvent();
-    }
+    void operator()(BusyPollPolicy* policy) const { policy->FinishOperation(start_time); }
+
+    TimePoint start_time;
   };
 
  public:
@@ -27,8 +26,9 @@ class BusyPollPolicy {
 
   Operation StartOperation() {
     ++active_count_;
-    RecordEvent();
-    return Operation(this);
+    const TimePoint now = runtime_.GetTime();
+    RecordEvent(now);
+    return {this, {now}};
   }
 
  private:
@@ -39,14 +39,25 @@ class BusyPollPolicy {
   static constexpr size_t kMaxActiveCount = 24;
   // The concurrency of a saturated process is briefly low after each group commit.
   static constexpr Duration kSaturationHoldTime = 100ms;
+  static constexpr Duration kMaxMeanDuration = 2ms;
+  static constexpr Duration kMaxDurationSample = 10ms;  // A lock wait may last for hours.
+  static constexpr int kSmoothingSampleCount = 32;
 
-  void RecordEvent() {
+  void FinishOperation(TimePoint start_time) {
+    --active_count_;
     const TimePoint now = runtime_.GetTime();
+    const Duration sample = std::min(now - start_time, kMaxDurationSample);
+    mean_duration_ += (sample - mean_duration_) / kSmoothingSampleCount;
+    RecordEvent(now);
+  }
+
+  void RecordEvent(TimePoint now) {
     const Duration interval = now - std::exchange(last_event_time_, now);
     credit_ += interval <= kMaxEventInterval ? interval : -interval;
     credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
     if (active_count_ > kMaxActiveCount) saturation_end_time_ = now + kSaturationHoldTime;
-    if (credit_ >= kMinCredit && now >= saturation_end_time_) {
+    if (credit_ >= kMinCredit && now >= saturation_end_time_ &&
+        mean_duration_ <= kMaxMeanDuration) {
       runtime_.ReachTracePoint("runtime.busy_poll");
       runtime_.BusyPollUntil(now + kMaxEventInterval);
     }
@@ -56,6 +67,7 @@ class BusyPollPolicy {
   size_t active_count_ = 0;
   // The recent time in intervals that polling would have covered, minus that in longer intervals.
   Duration credit_{};
+  Duration mean_duration_{};
   TimePoint last_event_time_;
   TimePoint saturation_end_time_;
 };
