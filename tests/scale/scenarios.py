@@ -37,13 +37,23 @@ def run_bench(host: Host, key: str, *arguments: Argument) -> None:
     host.run_program(key, "epochfs", "bench", *common, *arguments)
 
 
+def wait_for_writers(host: Host) -> None:
+    """Move --start-time to when the writers have connected, which may take tens of seconds."""
+    command = ("info", f"{host.run_name}-writers")
+    wait_until(lambda: host.cluster.run(*command, check=False).returncode == 0, "writers start")
+    host.options.start_time = time.time()
+
+
 def start_writers(host: Host) -> None:
     """Start this host's part of --clients writers, which end after --warmup and --seconds."""
     options = host.options
-    if host.is_client and options.clients > 0:
+    if options.clients == 0:
+        return
+    if host.is_client:
         load = ["--clients", options.clients // host.part_count]
         load += ["--seconds", options.warmup + options.seconds]
         host.start_thread(host.run_clients, "writers", "writers", *load)
+    wait_for_writers(host)
 
 
 def run_main_job(host: Host) -> None:
@@ -90,6 +100,8 @@ def run_map_churn(host: Host) -> None:
         schedule = ["--clients", options.clients + count, "--evictions", count, "--delay", 0]
         schedule += ["--interval", interval_s, "--seconds", options.warmup + options.seconds + 5]
         host.start_thread(host.run_clients, "writers", "writers", *schedule)
+    wait_for_writers(host)
+    if host.is_coordinator:
         host.sleep_until(options.warmup)
         with count_events(host, "counters", "map", "metadata"):
             time.sleep(options.seconds)
