@@ -54,6 +54,17 @@ race. These requests now name the expected inode, and a mismatch restarts the ca
 unconditional, because there is no third. Its lookup gets a node that no other process uses, so a second move
 harms nobody.
 
+## A mount's own changes
+
+Another client could see a directory renamed, removed or changed, and a thread of the changing mount then still saw
+the old state: the kernel keeps its lease until the reply. The soak found it once in 700,000 calls.
+
+- Expiring the entry first deadlocks, because the notification needs the parent's lock, which the caller holds.
+- Waiting for the lease's timeout would add 275 ms to most calls, since their own lookup takes a lease.
+- Restarting each call with `ESTALE`, to repeat its lookups without a lease, would use up the only restart.
+- Chosen: invalidate the parent's attributes, which takes no lock, and hold the resulting requests until the
+  kernel has applied the change (`fuse/own_directory_changes.h`).
+
 ## Inodes deleted between two requests
 
 `stat` is a lookup and a getattr. If another client replaces the file in between, `ESTALE` would be

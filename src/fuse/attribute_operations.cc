@@ -19,6 +19,7 @@ Task<> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attribut
 }
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* /*file_info*/) {
+  co_await request.mount().own_directory_changes.WaitUntilApplied(node.inode());
   const auto attributes =
       co_await request.client().GetAttributes(node.inode(), Freshness::kRecentDirectoryTimes);
   if (attributes) {
@@ -59,6 +60,9 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   if (file_info != nullptr && changes.has_size()) file = FileHandle{file_info->fh};
   MountState& mount = request.mount();
   if (changes.has_size()) mount.kernel_sizes.BeginTruncation(node);
+  if (mount.directory_nodes.IsDirectory(node.inode())) {
+    mount.own_directory_changes.BeginChange(node.inode(), request.thread_id());
+  }
   const auto attributes =
       co_await mount.client.SetAttributes(request.caller(), node.inode(), changes, file);
   if (changes.has_size()) co_await mount.kernel_sizes.EndTruncation(node);

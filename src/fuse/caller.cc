@@ -74,6 +74,11 @@ bool IsAsleepOrGone(pid_t thread_id) {
   return status->contains("\nState:\tS") || status->contains("\nState:\tZ");
 }
 
+Duration ReadCpuTime(pid_t thread_id) {
+  const std::string text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id)).value_or("");
+  return std::chrono::nanoseconds(std::strtoll(text.c_str(), nullptr, 10));
+}
+
 Task<Result<int>> ReadWriteCallFlags(Runtime& runtime, pid_t thread_id) {
   const std::string path = fmt::format("/proc/{}/syscall", thread_id);
   for (Duration delay = kMinSleepPollInterval; delay < kMaxSleepPollInterval; delay *= 2) {

@@ -30,6 +30,9 @@ bool HasFatalSignalPending(pid_t thread_id);
 // every reply that was sent to it before. Returns false for the id 0 of another PID namespace.
 bool IsAsleepOrGone(pid_t thread_id);
 
+// Returns 0 for a thread that this process cannot see.
+Duration ReadCpuTime(pid_t thread_id);
+
 // Returns the RWF_ flags of the pwritev2 call of a thread that waits for a write request. Returns 0
 // for any other call, and without ptrace access to the thread.
 Task<Result<int>> ReadWriteCallFlags(Runtime& runtime, pid_t thread_id);

@@ -44,6 +44,9 @@ class DirectoryNodes {
   std::vector<Location> ListLocations(InodeId directory) const;
   std::vector<Location> ListSubdirectoryLocations(KernelNode parent) const;
 
+  bool IsDirectory(InodeId inode) const {
+    return inode == kRootInodeId || directories_.contains(inode);
+  }
   bool HasSeveralNodes(InodeId directory) const;
   // Records that the kernel caches the attributes, the entry or an entry of `directory`.
   void RecordLease(InodeId directory, TimePoint now);

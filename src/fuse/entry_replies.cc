@@ -80,6 +80,7 @@ Duration LeaseAttributes(Request& request, const pb::Attributes& attributes) {
   if (mount.directory_nodes.HasSeveralNodes(inode)) return 0s;
   mount.directory_nodes.RecordLease(inode, mount.runtime.GetTime());
   mount.lease_expirer.RecordLease(inode, request.thread_id());  // Also for the entry in this reply.
+  if (mount.own_directory_changes.HasChange(inode)) return 0s;
   return mount.client.LeaseAttributes(attributes);
 }
 

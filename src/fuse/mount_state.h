@@ -13,6 +13,7 @@
 #include "fuse/kernel_sizes.h"
 #include "fuse/lease_expirer.h"
 #include "fuse/lookup_history.h"
+#include "fuse/own_directory_changes.h"
 #include "fuse/restarted_calls.h"
 #include "runtime/busy_poll_policy.h"
 
@@ -43,6 +44,7 @@ struct MountState {
   FileAttributeCache file_attributes{runtime, session};
   DirectoryNodes directory_nodes;
   LeaseExpirer lease_expirer{runtime, session, directory_nodes};
+  OwnDirectoryChanges own_directory_changes{runtime, session, directory_nodes};
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;
   CacheInvalidator cache_invalidator{runtime, client, session};

@@ -103,6 +103,7 @@ Task<Status> RunRemoval(Request& request, KernelNode parent, const std::string& 
   const bool is_restarted = mount.restarted_calls.IsRestartedRemoval(request.thread_id(), name);
   mount.restarted_calls.FinishCall(request.thread_id());
   const KernelNode target = mount.directory_nodes.FindNode({parent.id, name}).value_or(0);
+  if (target.id != 0) mount.own_directory_changes.BeginChange(parent.inode(), request.thread_id());
   const Status status = co_await remove(is_restarted ? InodeId{} : target.inode());
   if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) {
     mount.restarted_calls.RecordRemoval(request.thread_id(), name);
@@ -126,6 +127,8 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   DirectoryNodes& nodes = request.mount().directory_nodes;
   // Read first, because a concurrent lookup can already show the result of this rename.
   const std::optional<KernelNode> source = nodes.FindNode({parent.id, name});
+  if (source)
+    request.mount().own_directory_changes.BeginChange(parent.inode(), request.thread_id());
   CO_RETURN_IF_ERROR(
       co_await RunRemoval(request, new_parent, new_name, [&](InodeId expected_inode) {
         return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),

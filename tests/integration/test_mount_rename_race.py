@@ -189,3 +189,30 @@ def test_open_directory_survives_a_removal_of_its_former_name(
             replacement.result()
             assert os.listdir(descriptor) == ["child"]
             os.close(descriptor)
+
+
+@pytest.mark.parametrize("operation", ["rename", "rmdir", "chmod"])
+def test_mount_shows_its_own_change_once_another_client_has_seen_it(
+    mounted_directories: tuple[Path, Path], operation: str
+) -> None:
+    first, second = mounted_directories
+    change_directory: Callable[[Path], object] = {
+        "rename": lambda path: path.rename(path.with_suffix(".moved")),
+        "rmdir": Path.rmdir,
+        "chmod": lambda path: path.chmod(0o700),
+    }[operation]
+
+    def is_changed(path: Path) -> bool:
+        with suppress(FileNotFoundError):
+            return stat.S_IMODE(path.stat().st_mode) == 0o700
+        return True
+
+    with ThreadPoolExecutor(1) as executor:
+        for name in map(str, range(40)):
+            (first / name).mkdir(0o755)
+            assert not is_changed(first / name)
+            change = executor.submit(change_directory, first / name)
+            while not is_changed(second / name):
+                pass
+            assert is_changed(first / name)
+            change.result()
