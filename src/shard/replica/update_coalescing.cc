@@ -9,32 +9,22 @@
 namespace epochfs {
 namespace {
 
-constexpr size_t kUpdatesPerSlice = 1024;
-
 struct NetUpdate {
   JournalUpdate last_update;
   bool was_absent;  // Before the first batch.
 };
 
-}  // namespace
-
-Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches) {
+Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batches) {
   std::deque<NetUpdate> net_updates;
   absl::flat_hash_map<std::string_view, NetUpdate*> net_updates_by_key;
-  size_t slice_size = 0;
   for (const Bytes& batch : batches) {
-    CO_RETURN_IF_ERROR(VisitUpdates(batch, [&](const JournalUpdate& update) {
+    RETURN_IF_ERROR(VisitUpdates(batch, [&](const JournalUpdate& update) {
       NetUpdate*& net_update = net_updates_by_key[update.key];
       if (net_update == nullptr) {
         net_update = &net_updates.emplace_back(update, update.type == UpdateType::kInsert);
       }
       net_update->last_update = update;
-      ++slice_size;
     }));
-    if (slice_size >= kUpdatesPerSlice) {
-      slice_size = 0;
-      co_await runtime.Sleep(0s);
-    }
   }
 
   std::vector<KeyUpdate> updates;
@@ -44,9 +34,17 @@ Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vect
     if (is_deleted && was_absent) continue;
     updates.push_back({.key = std::string(update.key)});
     if (!is_deleted) updates.back().value.emplace(update.value);
-    if (updates.size() % kUpdatesPerSlice == 0) co_await runtime.Sleep(0s);
   }
-  co_return updates;
+  return updates;
+}
+
+}  // namespace
+
+Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches) {
+  const auto updates = std::make_shared<Result<std::vector<KeyUpdate>>>();
+  co_await runtime.RunOnWorker(
+      [updates, batches = std::move(batches)] { *updates = ComputeNetUpdates(batches); });
+  co_return std::move(*updates);
 }
 
 }  // namespace epochfs

@@ -7,7 +7,7 @@
 namespace epochfs {
 
 // Returns the net effect of consecutive journal batches: the last update of each key, except for
-// keys that were inserted and deleted again. Yields to the event loop between slices of the work.
+// keys that were inserted and deleted again. Runs on a worker thread.
 Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches);
 
 }  // namespace epochfs
