@@ -7,6 +7,10 @@ namespace {
 
 // Keeps the requests that waited through an outage from inflating later timeouts.
 constexpr Duration kMaxLatencySample = 1s;
+constexpr Duration kMinWindowDuration = 500ms;
+constexpr int64_t kMinWindowSampleCount = 16;  // Of each replica.
+// A slow replica's mean latency exceeds the fastest one's by half, and by this much more.
+constexpr Duration kSlowReplicaMargin = 1ms;
 constexpr double kRetriesPerSuccess = 0.1;
 constexpr double kRetriesPerSecond = 20;
 // Longer than the map service needs to mark a failed node down.
@@ -22,6 +26,24 @@ void LatencyEstimator::AddSample(Duration latency) {
 
 Duration LatencyEstimator::GetTimeout(Duration minimum) const {
   return std::max(minimum, 2 * mean_ + 4 * deviation_);
+}
+
+void SlowReplicaDetector::AddSample(size_t replica_index, TimePoint start_time,
+                                    TimePoint end_time) {
+  latency_sums_[replica_index] += end_time - start_time;
+  ++sample_counts_[replica_index];
+  window_start_time_ = std::min(window_start_time_, start_time);
+  if (end_time - window_start_time_ < kMinWindowDuration ||
+      std::ranges::min(sample_counts_) < kMinWindowSampleCount) {
+    return;
+  }
+  std::array<Duration, kReplicaCount> means{};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    means[index] = latency_sums_[index] / sample_counts_[index];
+  }
+  const auto [fastest, slowest] = std::ranges::minmax(means);
+  *this = {};
+  has_slow_replica_ = slowest > fastest * 3 / 2 + kSlowReplicaMargin;
 }
 
 void RetryBudget::RecordSuccess() { balance_ = std::min(kCapacity, balance_ + kRetriesPerSuccess); }

@@ -2,10 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "map/replica_group.h"
 
 namespace epochfs {
 
@@ -19,6 +21,21 @@ class LatencyEstimator {
  private:
   Duration mean_{};
   Duration deviation_{};
+};
+
+// Detects a replica that is persistently slower than its peers, which get the same appends at the
+// same times. Load and delays that affect all replicas alike do not trigger it.
+class SlowReplicaDetector {
+ public:
+  void AddSample(size_t replica_index, TimePoint start_time, TimePoint end_time);
+  // The result of the last complete window of samples.
+  bool has_slow_replica() const { return has_slow_replica_; }
+
+ private:
+  std::array<Duration, kReplicaCount> latency_sums_{};
+  std::array<int64_t, kReplicaCount> sample_counts_{};
+  TimePoint window_start_time_ = TimePoint::max();
+  bool has_slow_replica_ = false;
 };
 
 // Limits requests that duplicate a slow one to a burst plus a tenth of the completed requests and

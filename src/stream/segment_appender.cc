@@ -86,9 +86,11 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   const NodeId node_id = replicas_[replica_index];
   CallOptions options{.timeout = kAppendTimeout, .lane = lane_};
   options.payload.push_back(record.payload);
+  const TimePoint start_time = storage_.runtime().GetTime();
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
   if (response) {
     storage_.suspect_nodes().Remove(node_id);
+    slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());
     if (record.synced_replicas.set(replica_index).all()) changed_.NotifyAll();
   } else if (record.status) {
     record.status = std::unexpected(std::move(response).error());

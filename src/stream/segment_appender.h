@@ -50,6 +50,7 @@ class SegmentAppender {
   uint64_t record_count() const { return record_count_; }
   uint64_t max_sequence() const { return max_sequence_; }
   bool has_pending_records() const { return !records_.empty(); }
+  bool has_slow_replica() const { return slow_replica_detector_.has_slow_replica(); }
   // When the first pending record was sent or its predecessor became durable, whichever is later.
   TimePoint progress_time() const { return progress_time_; }
   // The status of the first pending record, so the records before a refused one finish here instead
@@ -74,6 +75,7 @@ class SegmentAppender {
   TimePoint progress_time_;
   TimePoint resend_time_;
   Backoff resend_backoff_;
+  SlowReplicaDetector slow_replica_detector_;
   TaskScope calls_;
 };
 

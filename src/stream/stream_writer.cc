@@ -27,6 +27,8 @@ constexpr Duration kSpaceRetryInterval = 1s;
 const Counter kAbandonedSegmentCount(
     "epochfs_stream_abandoned_segments_total",
     "Segments whose pending records were resent to another group.");
+const Counter kSlowSegmentCount("epochfs_stream_slow_segments_total",
+                                "Journal segments sealed early because one replica was slow.");
 const Counter kDeferredResendCount("epochfs_stream_deferred_resends_total",
                                    "Resends that the retry budget postponed.");
 
@@ -80,6 +82,7 @@ class StreamWriter::Impl {
   }
 
   void SealSegment() {
+    slow_segment_count_ = 0;
     if (!segments_.empty()) segments_.back().is_sealed = true;
   }
 
@@ -271,6 +274,7 @@ class StreamWriter::Impl {
   Status SendRecords() {
     if (unsent_records_.empty()) return {};
     SealUnhealthySegment();
+    SealSlowSegment();
     while (!unsent_records_.empty() && in_flight_bytes_ < kMaxInFlightBytes) {
       if ((segments_.empty() || segments_.back().is_sealed) && !OpenNextSegment()) {
         const Status status = spares_.RequestRequired();
@@ -300,6 +304,19 @@ class StreamWriter::Impl {
     }
   }
 
+  // The segment's pending records finish there, so nothing is sent twice.
+  void SealSlowSegment() {
+    if (slow_segment_count_ == options_.max_slow_segment_count || segments_.empty()) return;
+    OpenSegment& segment = segments_.back();
+    if (segment.is_sealed || !segment.appender.has_slow_replica()) return;
+    // The spares are a reserve for an outage of the allocator.
+    if (!spares_.is_replenished() || !spares_.HasHealthySpare()) return;
+    storage_.runtime().ReachTracePoint("stream.slow_segment_sealed");
+    kSlowSegmentCount.Increment();
+    ++slow_segment_count_;
+    segment.is_sealed = true;
+  }
+
   bool OpenNextSegment() {
     std::optional<pb::SegmentGrant> grant = spares_.TakeBest();
     if (!grant) return false;
@@ -327,6 +344,7 @@ class StreamWriter::Impl {
   uint64_t acknowledged_sequence_ = 0;
   uint64_t in_flight_bytes_ = 0;
   int timeout_doubling_count_ = 0;
+  uint32_t slow_segment_count_ = 0;
   Condition changed_;
   absl::btree_map<uint64_t, std::shared_ptr<PendingWrite>> pending_writes_;  // By sequence number.
   PendingRecordList unsent_records_;

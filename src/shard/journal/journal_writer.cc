@@ -15,7 +15,8 @@ constexpr size_t kLargeBatchSize = 512 * kKiB;
 constexpr StreamWriterOptions kStreamOptions{.lane = Lane::kControl,
                                              .segment_size = 256 * kMiB,
                                              .spare_count = 16,
-                                             .should_wait_for_space = true};
+                                             .should_wait_for_space = true,
+                                             .max_slow_segment_count = 8};
 // A segment holds a limited number of records, so fewer batches make the spares last longer then.
 constexpr Duration kOutageThreshold = 10s;
 constexpr Duration kOutageBatchInterval = 10ms;

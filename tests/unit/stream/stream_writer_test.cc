@@ -95,6 +95,58 @@ TEST(StreamWriterFaultTest, UniformlySlowDisksCauseFewResends) {
   EXPECT_LE(stream.simulator.GetTracePointCount("stream.segment_abandoned"), 5U);
 }
 
+class SlowReplicaTest : public testing::Test, public StreamFixture {
+ protected:
+  explicit SlowReplicaTest(size_t node_count = 12)
+      : StreamFixture(/*seed=*/1, node_count, {}, {.max_slow_segment_count = 4}) {}
+
+  // Returns the mean latency.
+  Duration WriteRecords(int record_count) {
+    const Duration start_time = simulator.elapsed();
+    for (int count = 0; count < record_count; ++count) {
+      const Result<StreamWrite> write = Write(100);
+      EXPECT_TRUE(write && CountReplicas(write->extents[0]) == kReplicaCount);
+    }
+    return (simulator.elapsed() - start_time) / record_count;
+  }
+  uint64_t CountSlowSegments() {
+    return simulator.GetTracePointCount("stream.slow_segment_sealed");
+  }
+};
+
+TEST_F(SlowReplicaTest, WriterLeavesOneSlowNode) {
+  ASSERT_OK(Write(100));
+  GetReplicas()[0]->disk().SetLatency({20ms, 30ms});
+  EXPECT_GT(WriteRecords(10), 20ms);
+  WriteRecords(200);
+  EXPECT_LT(WriteRecords(100), 10ms);
+  EXPECT_GT(CountSlowSegments(), 0);
+  EXPECT_EQ(simulator.GetTracePointCount("stream.segment_abandoned"), 0);
+}
+
+TEST_F(SlowReplicaTest, WriterStaysIfAllNodesAreSlow) {
+  ASSERT_OK(Write(100));
+  for (SimulatedProcess* node : cluster.nodes()) node->disk().SetLatency({20ms, 30ms});
+  WriteRecords(300);
+  EXPECT_EQ(CountSlowSegments(), 0);
+}
+
+// Every group has the slow node.
+class UnavoidableSlowReplicaTest : public SlowReplicaTest {
+ protected:
+  UnavoidableSlowReplicaTest() : SlowReplicaTest(/*node_count=*/3) {
+    cluster.nodes()[0]->disk().SetLatency({20ms, 30ms});
+  }
+};
+
+TEST_F(UnavoidableSlowReplicaTest, WriterLeavesALimitedNumberOfSegments) {
+  WriteRecords(300);
+  EXPECT_EQ(CountSlowSegments(), 4);
+  writer.SealSegment();
+  WriteRecords(300);
+  EXPECT_EQ(CountSlowSegments(), 8);
+}
+
 TEST(StreamWriterFaultTest, FullNodesFailOneWriteAndAllLaterOnes) {
   StreamFixture stream(/*seed=*/1, /*node_count=*/5, {.quota_bytes = 16 * kMiB});
   std::vector<StreamFixture::WriteResult> results(200);
