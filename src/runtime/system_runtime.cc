@@ -103,8 +103,7 @@ class LinuxRuntime final : public SystemRuntime {
   std::mt19937_64 generator_{std::hash<std::string>()(GetSecureRandomBytes(sizeof(uint64_t)))};
   WorkerPool workers_{*this, kMaxThreadCountPerPool};
   WorkerPool file_write_workers_{*this, kMaxThreadCountPerPool};
-  WorkerPool send_workers_{*this, /*max_thread_count=*/1};
-  std::unique_ptr<Network> network_ = CreateTcpNetwork(poller_, workers_, send_workers_);
+  std::unique_ptr<Network> network_ = CreateTcpNetwork(poller_, workers_);
   std::unique_ptr<Disk> disk_ = CreateLocalDisk(workers_, file_write_workers_);
 };
 

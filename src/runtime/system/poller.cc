@@ -62,7 +62,6 @@ void Poller::AddWakeupSource(const FileDescriptor& descriptor) {
 }
 
 bool Poller::Poll(TimePoint now, TimePoint deadline) {
-  ++poll_count_;
   const bool should_block = deadline > now && PrepareToBlock(now, deadline);
   std::array<epoll_event, kMaxEventCount> events;  // NOLINT(*-pro-type-member-init)
   int count = epoll_wait(epoll_.get(), events.data(), events.size(), should_block ? -1 : 0);

@@ -47,15 +47,12 @@ class Poller {
   // Queues `function` for Poll. This is the only thread-safe method.
   void Post(std::move_only_function<void()> function);
 
-  uint64_t poll_count() const { return poll_count_; }
-
  private:
   void AddWakeupSource(const FileDescriptor& descriptor);
   // Returns false if a posted function is queued.
   bool PrepareToBlock(TimePoint now, TimePoint deadline);
   bool RunPostedFunctions();
 
-  uint64_t poll_count_ = 0;
   FileDescriptor epoll_;
   FileDescriptor timer_;
   TimePoint timer_deadline_ = TimePoint::min();

@@ -60,71 +60,23 @@ void EnableOption(const FileDescriptor& socket, int level, int option) {
   setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
 
-// Returns the byte count sent without blocking, or the negated errno value.
-// Inlining it into a coroutine could move `vectors` from the stack into the frame.
-[[gnu::noinline]] ssize_t SendSome(const FileDescriptor& socket, std::span<const Bytes> buffers,
-                                   size_t first_offset) {
-  boost::container::static_vector<iovec, kMaxGatheredBufferCount> vectors;
-  for (const Bytes& buffer : buffers.first(std::min(buffers.size(), kMaxGatheredBufferCount))) {
-    const std::string_view data = buffer.view().substr(std::exchange(first_offset, 0));
-    vectors.push_back({.iov_base = const_cast<char*>(data.data()), .iov_len = data.size()});
-  }
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t size = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
-  return size >= 0 ? size : -errno;
-}
-
-// Moves the sends of a server that answers many connections at once off its event loop. The first
-// few of each iteration stay there, so a lightly loaded server pays for no thread wake-up.
-// See journal/scale-bottlenecks.md.
-class SendOffload {
- public:
-  SendOffload(Poller& poller, WorkerPool& workers) : poller_(poller), workers_(workers) {}
-
-  // Counts one send, and returns whether it should use Send.
-  bool CountSend() {
-    if (std::exchange(poll_count_, poller_.poll_count()) != poller_.poll_count()) send_count_ = 0;
-    return ++send_count_ > kMaxInlineSendCount;
-  }
-
-  // Like SendSome. The socket and the buffers stay alive even if the task is cancelled.
-  Task<ssize_t> Send(std::shared_ptr<const FileDescriptor> socket, std::span<const Bytes> buffers) {
-    return workers_.Evaluate(
-        [socket = std::move(socket), list = BytesList(buffers.begin(), buffers.end())] {
-          return SendSome(*socket, list, /*first_offset=*/0);
-        });
-  }
-
- private:
-  static constexpr size_t kMaxInlineSendCount = 4;
-
-  Poller& poller_;
-  WorkerPool& workers_;
-  uint64_t poll_count_ = 0;
-  size_t send_count_ = 0;
-};
-
 class TcpConnection final : public Connection {
  public:
-  // `offload` may be null.
-  TcpConnection(Poller& poller, FileDescriptor socket, Endpoint peer, SendOffload* offload)
-      : socket_(std::make_shared<FileDescriptor>(std::move(socket))),
-        peer_(peer),
-        offload_(offload),
-        watcher_(poller, socket_->get()) {
-    EnableOption(*socket_, IPPROTO_TCP, TCP_NODELAY);
-    EnableOption(*socket_, SOL_SOCKET, SO_KEEPALIVE);  // Frees the sockets of vanished machines.
+  TcpConnection(Poller& poller, FileDescriptor socket, Endpoint peer)
+      : socket_(std::move(socket)), peer_(peer), watcher_(poller, socket_.get()) {
+    EnableOption(socket_, IPPROTO_TCP, TCP_NODELAY);
+    EnableOption(socket_, SOL_SOCKET, SO_KEEPALIVE);  // Frees the sockets of vanished machines.
   }
 
   // Returns the errno value, or 0.
   Task<int> Connect() {
-    if (connect(socket_->get(), peer_.data(), peer_.size) != 0 && errno != EINPROGRESS) {
+    if (connect(socket_.get(), peer_.data(), peer_.size) != 0 && errno != EINPROGRESS) {
       co_return errno;
     }
     co_await watcher_.WaitUntilWritable();
     int error_number = 0;
     socklen_t size = sizeof(error_number);
-    getsockopt(socket_->get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
     co_return error_number;
   }
 
@@ -132,7 +84,7 @@ class TcpConnection final : public Connection {
 
   Result<size_t> Read(std::span<char> buffer) override {
     if (buffer.empty()) return 0;
-    const ssize_t size = recv(socket_->get(), buffer.data(), buffer.size(), 0);
+    const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size > 0) return size;
     const int error_number = errno;
     if (size == 0) {
@@ -144,15 +96,11 @@ class TcpConnection final : public Connection {
 
   Task<Status> Write(std::span<const Bytes> buffers) override {
     size_t sent_size = 0;  // Counted from the start of `buffers`.
-    bool should_offload = offload_ != nullptr && offload_->CountSend();
     while (!buffers.empty()) {
-      const ssize_t size = std::exchange(should_offload, false)
-                               ? co_await offload_->Send(socket_, buffers)
-                               : SendSome(*socket_, buffers, sent_size);
-      if (size >= 0) {
+      if (const ssize_t size = WriteSome(buffers, sent_size); size >= 0) {
         sent_size += size;
-      } else if (size != -EAGAIN) {
-        co_return MakeNetworkError(static_cast<int>(-size), "write to", GetPeerAddress());
+      } else if (const int error_number = errno; error_number != EAGAIN) {
+        co_return MakeNetworkError(error_number, "write to", GetPeerAddress());
       } else {
         co_await watcher_.WaitUntilWritable();
       }
@@ -166,17 +114,26 @@ class TcpConnection final : public Connection {
   Address GetPeerAddress() const override { return peer_.Format(); }
 
  private:
-  std::shared_ptr<const FileDescriptor> socket_;
+  // Inlining it into a coroutine could move `vectors` from the stack into the frame.
+  [[gnu::noinline]] ssize_t WriteSome(std::span<const Bytes> buffers, size_t first_offset) {
+    boost::container::static_vector<iovec, kMaxGatheredBufferCount> vectors;
+    for (const Bytes& buffer : buffers.first(std::min(buffers.size(), kMaxGatheredBufferCount))) {
+      const std::string_view data = buffer.view().substr(std::exchange(first_offset, 0));
+      vectors.push_back({.iov_base = const_cast<char*>(data.data()), .iov_len = data.size()});
+    }
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    return sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  }
+
+  FileDescriptor socket_;
   Endpoint peer_;
-  SendOffload* offload_;
   Poller::Watcher watcher_;
 };
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(Poller& poller, FileDescriptor socket, Endpoint endpoint, SendOffload& offload)
+  TcpListener(Poller& poller, FileDescriptor socket, Endpoint endpoint)
       : poller_(poller),
-        offload_(offload),
         socket_(std::move(socket)),
         endpoint_(endpoint),
         watcher_(poller, socket_.get()) {}
@@ -186,7 +143,7 @@ class TcpListener final : public Listener {
       Endpoint peer;
       FileDescriptor socket(accept4(socket_.get(), peer.data(), &peer.size, kSocketFlags));
       if (socket.is_valid()) {
-        co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer, &offload_);
+        co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer);
       }
       if (const int error_number = errno; error_number != EAGAIN && error_number != ECONNABORTED) {
         co_return MakeNetworkError(error_number, "accept at", GetAddress());
@@ -199,7 +156,6 @@ class TcpListener final : public Listener {
 
  private:
   Poller& poller_;
-  SendOffload& offload_;
   FileDescriptor socket_;
   Endpoint endpoint_;
   Poller::Watcher watcher_;
@@ -207,8 +163,7 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(Poller& poller, WorkerPool& workers, WorkerPool& send_workers)
-      : poller_(poller), workers_(workers), offload_(poller, send_workers) {}
+  TcpNetwork(Poller& poller, WorkerPool& workers) : poller_(poller), workers_(workers) {}
 
   Result<std::unique_ptr<Listener>> Listen(const Address& address) override {
     ASSIGN_OR_RETURN(Endpoint endpoint, ResolveAddress(address, /*flags=*/0));
@@ -220,7 +175,7 @@ class TcpNetwork final : public Network {
         getsockname(socket.get(), endpoint.data(), &endpoint.size) != 0) {
       return MakeNetworkError(errno, "listen at", address);
     }
-    return std::make_unique<TcpListener>(poller_, std::move(socket), endpoint, offload_);
+    return std::make_unique<TcpListener>(poller_, std::move(socket), endpoint);
   }
 
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
@@ -231,8 +186,7 @@ class TcpNetwork final : public Network {
     CO_RETURN_IF_ERROR(endpoint);
     FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
     if (!socket.is_valid()) co_return MakeNetworkError(errno, "connect to", address);
-    auto connection =
-        std::make_unique<TcpConnection>(poller_, std::move(socket), *endpoint, /*offload=*/nullptr);
+    auto connection = std::make_unique<TcpConnection>(poller_, std::move(socket), *endpoint);
     if (const int error_number = co_await connection->Connect()) {
       co_return MakeNetworkError(error_number, "connect to", address);
     }
@@ -242,14 +196,12 @@ class TcpNetwork final : public Network {
  private:
   Poller& poller_;
   WorkerPool& workers_;
-  SendOffload offload_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers,
-                                          WorkerPool& send_workers) {
-  return std::make_unique<TcpNetwork>(poller, workers, send_workers);
+std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers) {
+  return std::make_unique<TcpNetwork>(poller, workers);
 }
 
 }  // namespace epochfs

@@ -9,8 +9,7 @@
 namespace epochfs {
 
 // Returns TCP over IPv4. Its connections and listeners must be destroyed before `poller`.
-// `workers` resolve host names, and `send_workers` send for a busy server.
-std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers,
-                                          WorkerPool& send_workers);
+// `workers` resolve host names.
+std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers);
 
 }  // namespace epochfs

@@ -109,36 +109,6 @@ TEST_P(RuntimeContractTest, ConnectionDeliversAGatheredWriteAndThenEnds) {
   });
 }
 
-// The system runtime sends most of them on another thread.
-TEST_P(RuntimeContractTest, SimultaneousWritesOfAcceptedConnectionsArriveOrAreCancelled) {
-  constexpr size_t kConnectionCount = 24;
-  RunTest([&]() -> Task<> {
-    CO_ASSERT_OK_AND_ASSIGN(const auto listener, network().Listen("127.0.0.1:0"));
-    const Bytes content = Bytes::FromString(runtime().GetSecureRandomBytes(6 * kMiB));
-    std::vector<std::unique_ptr<Connection>> clients;
-    std::vector<std::unique_ptr<Connection>> servers;
-    while (clients.size() < kConnectionCount) {
-      CO_ASSERT_OK_AND_ASSIGN(clients.emplace_back(),
-                              co_await network().Connect(listener->GetAddress()));
-      CO_ASSERT_OK_AND_ASSIGN(servers.emplace_back(), co_await listener->Accept());
-    }
-    const auto write_content = [&](std::unique_ptr<Connection> connection) -> Task<> {
-      const BytesList buffers = {Bytes::Copy(content.view().substr(0, 100)), content.Slice(100)};
-      EXPECT_OK(co_await connection->Write(buffers));
-    };
-    TaskScope writes;
-    for (size_t index = 0; index < kConnectionCount; ++index) {
-      TaskScope cancelled_write;
-      (index % 2 == 0 ? writes : cancelled_write).Spawn(write_content(std::move(servers[index])));
-    }
-    for (size_t index = 0; index < kConnectionCount; ++index) {
-      const std::string received = co_await ReadToEnd(*clients[index]);
-      EXPECT_TRUE(content.view().starts_with(received)) << index;
-      if (index % 2 == 0) EXPECT_EQ(received.size(), content.size());
-    }
-  });
-}
-
 TEST_P(RuntimeContractTest, MetricsServerAnswersValidAndInvalidRequests) {
   Counter("test_scrapes_total", "Scrapes.").Increment();
   RunTest([&]() -> Task<> {
