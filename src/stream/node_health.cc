@@ -7,10 +7,6 @@ namespace {
 
 // Keeps the requests that waited through an outage from inflating later timeouts.
 constexpr Duration kMaxLatencySample = 1s;
-constexpr Duration kMinWindowDuration = 500ms;
-constexpr int64_t kMinWindowSampleCount = 16;  // Of each replica.
-// A slow replica's mean latency exceeds the fastest one's by half, and by this much more.
-constexpr Duration kSlowReplicaMargin = 1ms;
 constexpr double kRetriesPerSuccess = 0.1;
 constexpr double kRetriesPerSecond = 20;
 // Longer than the map service needs to mark a failed node down.
@@ -33,8 +29,8 @@ void SlowReplicaDetector::AddSample(size_t replica_index, TimePoint start_time,
   latency_sums_[replica_index] += end_time - start_time;
   ++sample_counts_[replica_index];
   window_start_time_ = std::min(window_start_time_, start_time);
-  if (end_time - window_start_time_ < kMinWindowDuration ||
-      std::ranges::min(sample_counts_) < kMinWindowSampleCount) {
+  if (end_time - window_start_time_ < policy_.min_window_duration ||
+      std::ranges::min(sample_counts_) < policy_.min_sample_count) {
     return;
   }
   std::array<Duration, kReplicaCount> means{};
@@ -42,8 +38,8 @@ void SlowReplicaDetector::AddSample(size_t replica_index, TimePoint start_time,
     means[index] = latency_sums_[index] / sample_counts_[index];
   }
   const auto [fastest, slowest] = std::ranges::minmax(means);
-  *this = {};
-  has_slow_replica_ = slowest > fastest * 3 / 2 + kSlowReplicaMargin;
+  *this = SlowReplicaDetector(policy_);
+  has_slow_replica_ = slowest > fastest * 3 / 2 + policy_.margin;
 }
 
 void RetryBudget::RecordSuccess() { balance_ = std::min(kCapacity, balance_ + kRetriesPerSuccess); }

@@ -23,15 +23,28 @@ class LatencyEstimator {
   Duration deviation_{};
 };
 
+// When a writer leaves a segment for a spare because one replica is slow. The default is never.
+struct SlowReplicaPolicy {
+  uint32_t max_segment_count = 0;  // Left between two calls of StreamWriter::SealSegment.
+  // A window of samples ends once it has both.
+  Duration min_window_duration{};
+  int64_t min_sample_count = 1;  // Of each replica.
+  // A slow replica's mean latency exceeds the fastest one's by half, and by this much more.
+  Duration margin{};
+};
+
 // Detects a replica that is persistently slower than its peers, which get the same appends at the
 // same times. Load and delays that affect all replicas alike do not trigger it.
 class SlowReplicaDetector {
  public:
+  explicit SlowReplicaDetector(const SlowReplicaPolicy& policy) : policy_(policy) {}
+
   void AddSample(size_t replica_index, TimePoint start_time, TimePoint end_time);
   // The result of the last complete window of samples.
   bool has_slow_replica() const { return has_slow_replica_; }
 
  private:
+  SlowReplicaPolicy policy_;
   std::array<Duration, kReplicaCount> latency_sums_{};
   std::array<int64_t, kReplicaCount> sample_counts_{};
   TimePoint window_start_time_ = TimePoint::max();

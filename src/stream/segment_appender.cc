@@ -13,12 +13,14 @@ constexpr Duration kAppendTimeout = 10s;
 }  // namespace
 
 SegmentAppender::SegmentAppender(StorageClient& storage, pb::SegmentGrant grant,
-                                 GroupMembers replicas, Lane lane, Condition& changed)
+                                 GroupMembers replicas, Lane lane,
+                                 const SlowReplicaPolicy& slow_replica_policy, Condition& changed)
     : storage_(storage),
       replicas_(replicas),
       lane_(lane),
       changed_(changed),
-      resend_backoff_(storage.runtime(), 20ms, 500ms) {
+      resend_backoff_(storage.runtime(), 20ms, 500ms),
+      slow_replica_detector_(slow_replica_policy) {
   *request_.mutable_grant() = std::move(grant);
   request_.set_is_bulk(lane == Lane::kData);
 }

@@ -30,7 +30,7 @@ using PendingRecordList = std::list<PendingRecord>;
 class SegmentAppender {
  public:
   SegmentAppender(StorageClient& storage, pb::SegmentGrant grant, GroupMembers replicas, Lane lane,
-                  Condition& changed);
+                  const SlowReplicaPolicy& slow_replica_policy, Condition& changed);
 
   // Moves the first element of `records` to the end of the segment, and sends it.
   void AppendFirst(PendingRecordList& records);

@@ -28,7 +28,7 @@ const Counter kAbandonedSegmentCount(
     "epochfs_stream_abandoned_segments_total",
     "Segments whose pending records were resent to another group.");
 const Counter kSlowSegmentCount("epochfs_stream_slow_segments_total",
-                                "Journal segments sealed early because one replica was slow.");
+                                "Segments sealed early because one replica was slow.");
 const Counter kDeferredResendCount("epochfs_stream_deferred_resends_total",
                                    "Resends that the retry budget postponed.");
 
@@ -121,7 +121,7 @@ class StreamWriter::Impl {
     OpenSegment(Impl& writer, pb::SegmentGrant grant, GroupMembers replicas)
         : was_healthy(writer.spares_.GetHealth(grant) == SegmentHealth::kHealthy),
           appender(writer.storage_, std::move(grant), replicas, writer.options_.lane,
-                   writer.changed_) {}
+                   writer.options_.slow_replica_policy, writer.changed_) {}
 
     bool was_healthy;
     bool is_sealed = false;  // True for every segment but the last.
@@ -306,7 +306,8 @@ class StreamWriter::Impl {
 
   // The segment's pending records finish there, so nothing is sent twice.
   void SealSlowSegment() {
-    if (slow_segment_count_ == options_.max_slow_segment_count || segments_.empty()) return;
+    if (slow_segment_count_ == options_.slow_replica_policy.max_segment_count || segments_.empty())
+      return;
     OpenSegment& segment = segments_.back();
     if (segment.is_sealed || !segment.appender.has_slow_replica()) return;
     // The spares are a reserve for an outage of the allocator.

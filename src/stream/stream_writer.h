@@ -15,8 +15,7 @@ struct StreamWriterOptions {
   uint64_t segment_size = 16 * kMiB;   // The stripe unit.
   uint32_t spare_count = 1;            // Unused segments to keep registered while writing.
   bool should_wait_for_space = false;  // Retries a write that no group has space for.
-  // How often the writer may leave a segment with a slow replica, between two calls of SealSegment.
-  uint32_t max_slow_segment_count = 0;
+  SlowReplicaPolicy slow_replica_policy;
 };
 
 // The one writer of a stream. Creating it starts no task and sends nothing.

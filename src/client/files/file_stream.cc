@@ -11,6 +11,9 @@ constexpr Duration kCommitInterval = 3s;
 constexpr size_t kMaxUncommittedExtentCount = 512;
 
 constexpr Duration kNoSpaceRetryDelay = 200ms;
+// Most files end after a few writes, so one write decides. A wrong decision costs a second segment.
+constexpr SlowReplicaPolicy kSlowReplicaPolicy{
+    .max_segment_count = 1, .min_sample_count = 1, .margin = 8ms};
 
 }  // namespace
 
@@ -23,7 +26,8 @@ FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCac
       id_(StreamId{grant.stream_id()}),
       is_shared_(grant.capability() == pb::CAPABILITY_SHARED_WRITE),
       barrier_epoch_(Epoch{grant.barrier_epoch()}),
-      writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()}) {}
+      writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()},
+              {.slow_replica_policy = kSlowReplicaPolicy}) {}
 
 FileStream::Use FileStream::AcquireUse() {
   CHECK(!is_closing_, "stream_id={}", id_);

@@ -11,12 +11,14 @@ namespace {
 // in flight would queue at the storage nodes and cost another sync (journal/server-speed.md).
 constexpr size_t kLargeBatchSize = 512 * kKiB;
 
+constexpr SlowReplicaPolicy kSlowReplicaPolicy{
+    .max_segment_count = 64, .min_window_duration = 500ms, .min_sample_count = 16, .margin = 4ms};
 // The spares keep the journal writable during an outage of the map service.
 constexpr StreamWriterOptions kStreamOptions{.lane = Lane::kControl,
                                              .segment_size = 256 * kMiB,
                                              .spare_count = 16,
                                              .should_wait_for_space = true,
-                                             .max_slow_segment_count = 8};
+                                             .slow_replica_policy = kSlowReplicaPolicy};
 // A segment holds a limited number of records, so fewer batches make the spares last longer then.
 constexpr Duration kOutageThreshold = 10s;
 constexpr Duration kOutageBatchInterval = 10ms;

@@ -98,7 +98,11 @@ TEST(StreamWriterFaultTest, UniformlySlowDisksCauseFewResends) {
 class SlowReplicaTest : public testing::Test, public StreamFixture {
  protected:
   explicit SlowReplicaTest(size_t node_count = 12)
-      : StreamFixture(/*seed=*/1, node_count, {}, {.max_slow_segment_count = 4}) {}
+      : StreamFixture(/*seed=*/1, node_count, {},
+                      {.slow_replica_policy = {.max_segment_count = 4,
+                                               .min_window_duration = 500ms,
+                                               .min_sample_count = 16,
+                                               .margin = 1ms}}) {}
 
   // Returns the mean latency.
   Duration WriteRecords(int record_count) {
