@@ -62,3 +62,29 @@ tells history.
 - Varints, the feed's JSON writer and the epoll loop are written by hand although a library has them.
   They are on hot paths; `event-loop.md` has the loop's figures.
 - "Victim" stays in the space reclaimer, where it is the standard term of log cleaning.
+
+## Second review: the changes since 746a7a4
+
+A model read every added line of `src/` and `proto/` that it had not written. Of the tests and
+benchmarks it read the list of new functions and five files. Searches covered repeated runs of six
+lines, names without a user, and the paths, links, test names, flags, metrics and problem codes that
+`docs/` mentions. The layering test passed throughout, and no new code was dead.
+
+| Kind | Finding | Change |
+| --- | --- | --- |
+| Defect | `check-defects.sh` patched the first `WriteAndSync` of `container_set.cc`. After a refactoring that was the zero fill, so a commit kept its sync | It patches the commit's call; all seven defects are detected |
+| Defect | `bench` accepted `--no-shared-directory` with `--only-shared-directory`, and ignored the second | They exclude each other |
+| Two jobs | `ContainerSet`: the container files, and sharing the disk between logs | `write_scheduler.cc` |
+| Two jobs | `serve_command.cc`: starting a role, and four checks of the disk and memory | `node_resources.cc` |
+| Duplicate | The checker's search for a mount's instance id | The harness's function |
+| Name | `CheckOwnership` waited for a lease and acquired it | `ClaimCursor` |
+| Redundant | A parameter of `AvoidSmallExtensions` repeated a field of its other one | Removed |
+
+Kept:
+
+- `CacheInvalidator`, `KernelSizes` and `LeaseExpirer` each have a stop flag and a scope for their
+  kernel notifications. That is three lines each, and each must wait for its own notifications only.
+- `LibraryCaller` and `SystemCaller` start with the same six lines. They are two backends of the
+  checker, and every call after that differs.
+- `ListingCache::size_bytes` is read only by the test of its memory budget.
+- The other 12 pairs of repeated lines are lists of constants, enumerators or includes.

@@ -16,9 +16,7 @@ def get_active_node(cluster: Cluster, role: str) -> str:
 
 def get_instance_id(cluster: Cluster, mount: Mount) -> int:
     def find_instance_id() -> int | None:
-        rows = cluster.run_json("client", "list")
-        ids = (row["instance_id"] for row in rows if row["mount_point"] == str(mount.path))
-        return max(ids, default=None)
+        return max(cluster.list_instance_ids(mount.path), default=None)
 
     return wait_until(find_instance_id, f"`client list` shows {mount.path}")
 

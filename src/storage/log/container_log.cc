@@ -169,7 +169,7 @@ Task<> ContainerLog::RunCommitLoop() {
         continue;
       }
       if (batch.needs_marker && batches_.size() == 1) ScheduleMarker();
-      AvoidSmallExtensions(batch, batch.is_extension);
+      AvoidSmallExtensions(batch);
       --started_count_;
       FinishBatch({});
     } else if (CanStartWrite()) {
@@ -207,9 +207,9 @@ Task<> ContainerLog::WriteBatch(Batch& batch) {
 
 // A small commit takes about twice as long if it extends its file. So a log that is busy with such
 // commits moves to a file of zeros. Large commits never do: it would halve their bandwidth.
-void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch, bool is_extension) {
-  if (!IsLatencyCritical(kind_) || synced_batch.container != container_ || !is_extension ||
-      synced_batch.size > kMaxSmallBatchSize) {
+void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch) {
+  if (!IsLatencyCritical(kind_) || synced_batch.container != container_ ||
+      !synced_batch.is_extension || synced_batch.size > kMaxSmallBatchSize) {
     small_extension_count_ = 0;
     return;
   }

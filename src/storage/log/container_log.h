@@ -72,7 +72,7 @@ class ContainerLog {
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
-  void AvoidSmallExtensions(const Batch& synced_batch, bool is_extension);
+  void AvoidSmallExtensions(const Batch& synced_batch);
 
   Runtime& runtime_;
   ContainerSet& containers_;
