@@ -16,6 +16,7 @@ searched for violations, and then repeated every run on the final code.
 | An acknowledged write or name change survives any two nodes, an old or empty disk, and its client's death | History; pairs of erased nodes; killed clients |
 | It survives a power loss of every node | Separate machines; **new:** also of a client, and with buffered container writes |
 | A damaged replica is not returned | **New:** two nodes with corrupted containers |
+| A writer that leaves a slow replica loses nothing | **New:** briefly paused storage nodes, then evictions and failovers |
 | Draining, removing and losing a node, and a restore of etcd, lose nothing | **New:** three scenarios under recorded load |
 | Reads, writes, appends, truncations, holes, extended attributes, links and renames are linearizable, and apply once | History; **new:** `RWF_APPEND`, `O_EXCL`, `RENAME_NOREPLACE`, `mkdir` against `rmdir`, `chmod`, link counts, `listxattr` |
 | The libraries have a mount's guarantees | **New:** a Python client takes part in the local histories, except for locks and large listings |
@@ -56,6 +57,7 @@ built into the program, one at a time, and run on real processes:
 | A shared write keeps the mtime | Times |
 | A client keeps a revoked `COMPLETE` grant | Calls never return |
 | A client uses its cache after its lease | A stale read, after the two corrections below |
+| A storage node skips the sync, and all machines lose power | With buffered containers: every file and feed record is lost, and the main job fails |
 | A client ignores the barrier | Not detected, because it has no effect: each reply carries the missing deltas |
 | A client ignores those deltas | No violation: the gate holds the work |
 | Both | 1,714 violations once the client's map relay is cut off. Twenty evictions alone show none |
@@ -72,6 +74,7 @@ Most came from runs with only a few key types, two threads per mount and almost 
 | --- | --- | --- |
 | A file's mtime decreased: of two shared writes, the one with the older client timestamp committed second | Once in 15 scenarios | Fixed: the shard stamps a shared write |
 | A directory with entries was listed as empty. Another client had moved it during a rename onto its name, so the kernel marked it deleted | Once in 39,000 concentrated calls | The request names the expected directory and restarts on a mismatch. The second attempt uses a node of its own |
+| A mount's other threads saw a directory's old name or owner during its own rename or `chown`, after another client had seen the new one: the kernel still had its lease | The rename once in 700,000 calls of a soak; 48 stale answers in 91 concentrated `chown` calls | Fixed: path walks wait for the change. Then 0 in 464 changes |
 | `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05% on an idle machine, but still 1.3% on an overloaded one; the rest is a documented exception |
 | `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | Once in 98,000 concentrated calls, even after an `fstat` | A documented exception |
 

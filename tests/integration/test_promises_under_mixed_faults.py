@@ -34,6 +34,7 @@ pytestmark = pytest.mark.long_scenario
 
 SEED_COUNT = int(os.environ.get("EPOCHFS_SEED_COUNT", 3))
 FAULT_ROUND_COUNT = 8
+SLOWDOWN_COUNT = 50
 LARGE_ENTRY_COUNT = 20_000  # A listing takes several requests to the shard.
 KILLED_HISTORY_SIZE = 5 << 20
 CORRUPTION_INTERVAL = 64 << 10
@@ -92,6 +93,24 @@ def test_node_partitioned_from_one_role(
         with drop_packets(cluster, group_id, cluster.list_node_names(destination_role)):
             cluster.spawn("client", "evict", instance_id)
             time.sleep(OUTAGE_DURATION_S)
+
+
+def test_slow_storage_nodes_with_evictions_and_failovers(cluster: Cluster) -> None:
+    """Writers leave a slow replica's segments, whose streams are then recovered."""
+    generator = random.Random(0)
+    with check_promises(cluster) as scenario:
+        scenario.evicted_clients.add(0)
+        for node in cluster.list_nodes("storage"):
+            assert node.pid is not None
+            for _ in range(SLOWDOWN_COUNT):
+                os.kill(node.pid, signal.SIGSTOP)
+                time.sleep(generator.uniform(0.01, 0.1))
+                os.kill(node.pid, signal.SIGCONT)
+                time.sleep(0.005)
+            cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[0]))
+            cluster.restart_nodes(node.name, generator.choice(cluster.list_node_names("metadata")))
+            scenario.recorder.wait_for_progress()
+            cluster.wait_until_healthy()
 
 
 def test_every_node_killed(cluster: Cluster) -> None:
