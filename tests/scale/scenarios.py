@@ -390,6 +390,6 @@ SCENARIOS = {
     "recovery": run_recovery,
     "map-outage": run_map_outage,
 }
-# These count map traffic, have periods in which no new process can join or reach a shard, or stop
-# the checker's consumer.
-SINGLE_HISTORY_SCENARIOS = ("map-churn", "recovery", "map-outage", "feed-backlog")
+# These count map traffic, compare latencies over time, have periods in which no new process can
+# join or reach a shard, or stop the checker's consumer.
+SINGLE_HISTORY_SCENARIOS = ("map-churn", "held-grants", "recovery", "map-outage", "feed-backlog")
