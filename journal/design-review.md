@@ -77,6 +77,8 @@ lines, names without a user, and the paths, links, test names, flags, metrics an
 | Two jobs | `ContainerSet`: the container files, and sharing the disk between logs | `write_scheduler.cc` |
 | Two jobs | `serve_command.cc`: starting a role, and four checks of the disk and memory | `node_resources.cc` |
 | Duplicate | The checker's search for a mount's instance id | The harness's function |
+| Duplicate | Returning a result from a worker thread (3 copies) | `ComputeOnWorker` |
+| Comment | `is_replenished` had been inserted between `is_pool_full` and its comment | Moved |
 | Name | `CheckOwnership` waited for a lease and acquired it | `ClaimCursor` |
 | Redundant | A parameter of `AvoidSmallExtensions` repeated a field of its other one | Removed |
 

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "client/client_types.h"
 #include "fuse/caller.h"
+#include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -73,10 +74,9 @@ Task<> LeaseExpirer::ExpireLocation(DirectoryNodes::Location location) {
   const auto expired = std::make_shared<Event>();
   if (!is_stopped_) {
     notifications_.Spawn([=, this, permit = std::move(permit)]() -> Task<> {
-      const auto is_expired = std::make_shared<bool>();
-      co_await runtime_.RunOnWorker(
-          [=, this] { *is_expired = session_.ExpireEntry(location.first, location.second); });
-      if (*is_expired) expired->Set();
+      const bool is_expired = co_await ComputeOnWorker(
+          runtime_, [=, this] { return session_.ExpireEntry(location.first, location.second); });
+      if (is_expired) expired->Set();
     });
   }
   co_await expired->Wait();

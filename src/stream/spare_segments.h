@@ -27,8 +27,8 @@ class SpareSegments {
 
   SegmentHealth GetHealth(const pb::SegmentGrant& grant) const;
   bool HasHealthySpare() const;
-  // True if the authority answered the latest request with kNoSpace.
   bool is_replenished() const { return grants_.size() >= target_count_; }
+  // True if the authority answered the latest request with kNoSpace.
   bool is_pool_full() const { return is_pool_full_; }
   // Removes and returns the healthiest spare that may accept appends.
   std::optional<pb::SegmentGrant> TakeBest();

@@ -4,6 +4,7 @@
 #include "feed/server/feed_tables.h"
 #include "map/segment_grant.h"
 #include "runtime/backoff.h"
+#include "runtime/compute_on_worker.h"
 #include "stream/stream_writer.h"
 
 namespace epochfs {
@@ -30,14 +31,14 @@ Task<std::vector<CompressedBlock>> CompressRun(Runtime& runtime, const FeedBuffe
     record =
         chunks_by_block.emplace_back(buffer.GetChunks(record, kBlockSize)).back().last_record + 1;
   }
-  const auto blocks = std::make_shared<std::vector<CompressedBlock>>();
-  co_await runtime.RunOnWorker([blocks, chunks_by_block = std::move(chunks_by_block)] {
+  return ComputeOnWorker(runtime, [chunks_by_block = std::move(chunks_by_block)] {
+    std::vector<CompressedBlock> blocks;
     for (const std::vector<FeedChunk>& chunks : chunks_by_block) {
-      CompressedBlock& block = blocks->emplace_back();
+      CompressedBlock& block = blocks.emplace_back();
       block.data = CompressFeedBlock(chunks, block.descriptor);
     }
+    return blocks;
   });
-  co_return std::move(*blocks);
 }
 
 }  // namespace

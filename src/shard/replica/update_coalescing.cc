@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "runtime/compute_on_worker.h"
 #include "shard/journal/batch_format.h"
 
 namespace epochfs {
@@ -41,10 +42,8 @@ Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batch
 }  // namespace
 
 Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches) {
-  const auto updates = std::make_shared<Result<std::vector<KeyUpdate>>>();
-  co_await runtime.RunOnWorker(
-      [updates, batches = std::move(batches)] { *updates = ComputeNetUpdates(batches); });
-  co_return std::move(*updates);
+  return ComputeOnWorker(runtime,
+                         [batches = std::move(batches)] { return ComputeNetUpdates(batches); });
 }
 
 }  // namespace epochfs
