@@ -137,6 +137,8 @@ void ClusterSimulation::ExpectLiveness() {
       simulator_.Run(CheckOutcome(*client, workload->VerifyState(*client)));
     }
   }
+  // A cancelled call may still wait for a dead client's lease, and would change the snapshot.
+  simulator_.RunFor(15s);
   fixture_.TakeSnapshot();  // Waits for the recovery of the files that dead clients were writing.
 }
 
