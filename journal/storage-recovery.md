@@ -24,6 +24,11 @@ A wrong guess: an index rebuild was first detected by a checkpoint LSN of 0. A n
 LSN too, so damage at the end of its first container passed as a torn write. The corruption tests
 found it, and the test is now the absence of a disk id.
 
+Another: on a full disk, containers were first released although the deletion log could not record it,
+to make room for that log. A crash soon afterwards looked like lost records, and in 2 of about 5,000
+simulator seeds the last intact replica stayed untrusted. A release now always waits for its entry, and
+the deletion log alone may use the whole reserve of the disk (`node-memory.md`).
+
 ## The disk check
 
 If the node increments its boot count and the map service compares it, an old disk passes after

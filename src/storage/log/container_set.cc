@@ -164,6 +164,7 @@ Task<Status> ContainerSet::WriteAndSync(Container& container, uint64_t offset, B
 }
 
 Status ContainerSet::CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const {
+  if (log == LogKind::kDeletion) return {};
   ASSIGN_OR_RETURN(const uint64_t free_bytes, file.GetFreeBytes());
   const uint64_t reserve_bytes = options_.disk_reserve_bytes / (HoldsFileData(log) ? 1 : 2);
   if (free_bytes >= reserve_bytes + size) return {};

@@ -38,8 +38,8 @@ struct ContainerSetOptions {
   uint64_t capacity_bytes = 0;
   // A free file is recycled only while that keeps occupied_bytes() within this limit.
   uint64_t recycling_limit_bytes = 0;
-  // File data leaves this much of the disk unused, and the other logs half of it, so that files can
-  // still be deleted and the index written when other data fills the disk.
+  // File data leaves this much of the disk unused, and the other logs except that of deletions half
+  // of it, so that files can still be deleted and the index written when other data fills the disk.
   uint64_t disk_reserve_bytes = 0;
 };
 

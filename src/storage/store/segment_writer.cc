@@ -81,14 +81,16 @@ void SegmentWriter::DeleteSegment(Segment& segment) {
 }
 
 Task<Status> SegmentWriter::FlushDeletions(std::span<const ContainerId> container_ids) {
-  for (const ContainerId id : container_ids) {
-    unlogged_deletions_.push_back(
-        {.type = EntryType::kRelease, .lsn = next_lsn_++, .object_id = ToInteger(id)});
-  }
+  ContainerLog& log = *logs_[ToInteger(LogKind::kDeletion)];
   const auto deletion_count = std::ssize(unlogged_deletions_);
   CommitPtr commit;
   for (const EntryFields& deletion : unlogged_deletions_) {
-    commit = logs_[ToInteger(LogKind::kDeletion)]->Append({.fields = deletion}, {}).commit;
+    commit = log.Append({.fields = deletion}, {}).commit;
+  }
+  for (const ContainerId id : container_ids) {
+    const EntryFields release{
+        .type = EntryType::kRelease, .lsn = next_lsn_++, .object_id = ToInteger(id)};
+    commit = log.Append({.fields = release}, {}).commit;
   }
   CO_RETURN_IF_ERROR(co_await WaitForCommit(commit));
   unlogged_deletions_.erase(unlogged_deletions_.begin(),

@@ -26,6 +26,7 @@ Task<Status> SpaceReclaimer::RunReleaseOnce() {
   const Status status = co_await ReleaseDeadContainers();
   CO_RETURN_IF_ERROR(
       co_await containers_.RemoveUnusedFiles(runtime_.GetTime() - kFreeFileLifetime));
+  if (!status) co_await runtime_.Sleep(kDeletionFlushInterval);  // Each failure leaves a container.
   co_return status;
 }
 
@@ -41,15 +42,13 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
     }
     dead_ids.push_back(id);
   }
-  // The deletions must be durable before the containers are overwritten, or a restart would report
-  // their records as lost. On a full disk that order cannot hold: the log needs the space.
-  Status status;
+  // The deletions must be durable before the containers are overwritten or removed, even on a full
+  // disk, or a restart would report their records as lost.
   if (!dead_ids.empty() ||
       (writer_.has_unlogged_deletions() && runtime_.GetTime() >= next_flush_time_)) {
     next_flush_time_ = runtime_.GetTime() + kDeletionFlushInterval;
-    status = co_await writer_.FlushDeletions(dead_tail_ids);
+    CO_RETURN_IF_ERROR(co_await writer_.FlushDeletions(dead_tail_ids));
   }
-  if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
   for (const ContainerId id : dead_ids) {
     containers_.Release(id);
     reader_.EvictContainer(id);
@@ -57,7 +56,7 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
   }
   space_released_.NotifyAll();
   RequestCompaction();
-  co_return status;
+  co_return {};
 }
 
 Task<Status> SpaceReclaimer::RunCompactionOnce() {

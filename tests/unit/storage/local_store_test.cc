@@ -238,6 +238,31 @@ TEST_F(LocalStoreTest, ContinuesAfterTheDiskWasFull) {
   });
 }
 
+TEST_F(LocalStoreTest, CrashAfterADeletionOnAFullDiskLosesNothing) {
+  const uint64_t disk_id = store().disk_id();
+  RunInStore([&]() -> Task<> {
+    for (const uint64_t number : {1, 2}) CO_ASSERT_OK(co_await Append(number, 0, 600 * kKiB));
+    disk().SetFaults({.is_full = true});
+    co_await Delete(1);
+    co_await process().Sleep(1min);
+  });
+  process().CutPower();
+  disk().SetFaults({});
+  Reopen();
+  EXPECT_EQ(store().disk_id(), disk_id);
+  RunInStore([&]() -> Task<> { EXPECT_OK(co_await ReadAndCompare(2, 0, 600 * kKiB)); });
+}
+
+TEST_F(LocalStoreTest, FreesContainersWithinTheDiskReserve) {
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, 600 * kKiB));
+    disk().SetFaults({.free_bytes = 64 * kKiB});
+    co_await Delete(1);
+    co_await process().Sleep(1s);
+    EXPECT_LT(disk().GetUsedBytes(kContainerDirectory), 64 * kKiB);
+  });
+}
+
 TEST_F(LocalStoreTest, LeavesAReserveOnADiskThatOtherDataFills) {
   RunInStore([&]() -> Task<> {
     const auto append_to_journal = [&](uint64_t offset) {
