@@ -39,18 +39,12 @@ are on separate hosts, and 4,000 mounts on 46 hosts start at once without that e
   offered, one of 47 hosts had a p99 of 11 s and the others 154 to 859 ms. That run verified 20,098
   files/s without the shared listing, with a p99 of 2.7 s. At 7,000 files/s with the listing, that
   host had 1.2 s, the others 93 to 128 ms, and all together 275 ms. Later runs omit it.
-- **One disk under 600 nodes.** At 1,112 files/s on one machine, the processors spend 14% of their
-  time in user code, 40% in the kernel and 45% waiting for the disk, which writes 300 MB/s for 45 MB/s
-  of files. Few appends share a commit, because each node gets only a few tens a second. The metadata
-  servers' CPU time fell by a third since `baseline`, and the rate did not change. Those runs had
-  quotas of 64 MiB; with 512 MiB, and so with larger containers, the rate holds but the p99 is 184 to
-  401 ms. A commit shared between processes was not tried, because it would not help a real cluster.
+- **One disk under 600 nodes.** Few appends share a commit, because each node gets only a few tens a
+  second. `storage-tail-latency.md` has the changes that lowered the p99 sixfold, and what remains. A
+  commit shared between processes was not tried, because it would not help a real cluster.
 - **Session polls.** 4,000 clients with sessions on 32 shards send 51,000 polls a second without doing
   any work. A session per server host, or a longer poll, would lower that; the latter shortens the
   margin of the lease.
-- **Catch-up lists a whole group before it copies.** With all 15 million segments in one group, the
-  node reached 1.5 GiB of memory on a budget of 1 GiB. In a cluster of the design size, a group has a
-  sixty-fourth of that.
 - **The promise checker's feed reader** is Python and reads about 125,000 records/s. It fell behind
   the 320,000 records/s of the backlog run and timed out, so only the file operations of its first
   history were judged.

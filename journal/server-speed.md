@@ -85,5 +85,5 @@ load average of 40 to 80, so even the first row is several times slower than on 
 
 The throttle lowered the median in each pair, and its effect on the tail is lost in the noise. Bulk writes
 hurt: six nodes share one disk queue here, and each of a commit's three device operations waits behind the
-other nodes' batches of up to 2 MiB. The effect of checkpoints and compaction was not isolated. Saturated
+other nodes' batches of up to 2 MiB. `storage-tail-latency.md` has the remedy. Saturated
 quiet runs of the main job had a p99.9 of 56 to 184 ms.

@@ -62,6 +62,13 @@ to the disk, and 55 are in flight on average.
 The random phases gained nothing and were dropped. The lower threshold needed files of zeros that are sized
 by the log's rate: a whole container has up to 512 MiB, and a journal moves to other nodes every 30 s.
 
+Both remaining changes, off and on alternately on a machine with a slower disk, 12 s after 30 s:
+
+| | Commits per s | p50 (ms) | p99 (ms) |
+| --- | --- | --- | --- |
+| Off | 11,236; 11,245; 10,512 | 169; 172; 228 | 663; 604; 948 |
+| On | 16,927; 16,814; 17,116 | 24; 24; 23 | 99; 98; 91 |
+
 What remains is the third request, the inode with its new mtime. On a loop device, an overwrite made 2.00
 requests on ext4 with a journal, and 2.8 to 2.9 without, `lazytime` or not. So it is a cost of this test
 disk's format. Two ways around it were rejected:
