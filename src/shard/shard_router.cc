@@ -1,20 +1,34 @@
 #include "shard/shard_router.h"
 
+#include "shard/journal/journal_writer.h"
+
 namespace epochfs {
 namespace {
 
 // Longer than the takeover by a standby, and shorter than the timeouts of callers.
 constexpr Duration kMaxParkingDuration = 1500ms;
+// Callers repeat a request every few seconds, and each copy waits in memory for the journal.
+constexpr Duration kMaxAcceptedStall = 15s;
 
 }  // namespace
 
-ShardRouter::Target::Target(ShardRouter& router, ShardId shard_id, ShardServices& services)
-    : router_(router), shard_id_(shard_id), services_(services) {
+ShardRouter::Target::Target(ShardRouter& router, ShardId shard_id, ShardServices& services,
+                            const JournalWriter& journal)
+    : router_(router), shard_id_(shard_id), services_(services), journal_(journal) {
   CHECK(router_.targets_.emplace(shard_id, this).second, "shard={}", shard_id);
   router_.target_added_.NotifyAll();
 }
 
 ShardRouter::Target::~Target() { router_.targets_.erase(shard_id_); }
+
+bool ShardRouter::Target::IsAcceptingRequests() const {
+  return journal_.GetPendingDuration() < kMaxAcceptedStall;
+}
+
+bool ShardRouter::IsAcceptingRequests(ShardId shard_id) const {
+  const auto entry = targets_.find(shard_id);
+  return entry != targets_.end() && entry->second->IsAcceptingRequests();
+}
 
 std::unexpected<Error> ShardRouter::MakeInactiveError(ShardId shard_id) {
   return MakeError(ErrorCode::kWrongServer, "this server is not active for shard={}", shard_id);
@@ -24,7 +38,7 @@ Task<Status> ShardRouter::WaitForTarget(ShardId shard_id) {
   Runtime& runtime = map_follower_.runtime();
   const ClusterMap& map = map_follower_.map();
   const TimePoint deadline = runtime.GetDeadline(kMaxParkingDuration);
-  while (!targets_.contains(shard_id)) {
+  while (!IsAcceptingRequests(shard_id)) {
     if (map.shard_count() > 0) CO_RETURN_IF_ERROR(map.CheckShardExists(shard_id));
     const pb::ShardAssignment* assignment = map.FindShard(shard_id);
     if (assignment == nullptr || assignment->active().name() != server_name_ ||

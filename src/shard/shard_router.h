@@ -18,6 +18,7 @@
 
 namespace epochfs {
 
+class JournalWriter;
 class ShardServices;
 
 class ShardRouter {
@@ -26,10 +27,13 @@ class ShardRouter {
   // whose callers get kWrongServer. It must be destroyed before the RpcServer.
   class Target {
    public:
-    Target(ShardRouter& router, ShardId shard_id, ShardServices& services);
+    Target(ShardRouter& router, ShardId shard_id, ShardServices& services,
+           const JournalWriter& journal);
     ~Target();
 
     ShardServices& services() const { return services_; }
+    // False during a long stall of the journal, in which the retries of requests would accumulate.
+    bool IsAcceptingRequests() const;
 
     template <typename Response>
     Task<Result<Response>> RunHandler(Task<Result<Response>> handler) {
@@ -52,6 +56,7 @@ class ShardRouter {
     ShardRouter& router_;
     ShardId shard_id_;
     ShardServices& services_;
+    const JournalWriter& journal_;
     TaskScope handlers_;
   };
 
@@ -65,7 +70,7 @@ class ShardRouter {
     server_.Register(
         method, [this, handler](CallContext& context, Request& request) -> Task<Result<Response>> {
           const ShardId shard_id = GetRequestShard(request);
-          if (!targets_.contains(shard_id)) CO_RETURN_IF_ERROR(co_await WaitForTarget(shard_id));
+          if (!IsAcceptingRequests(shard_id)) CO_RETURN_IF_ERROR(co_await WaitForTarget(shard_id));
           Target& target = *targets_.at(shard_id);
           co_return co_await target.RunHandler<Response>(
               handler(target.services(), context, request));
@@ -85,6 +90,7 @@ class ShardRouter {
     }
   }
 
+  bool IsAcceptingRequests(ShardId shard_id) const;
   // Parks a request briefly if the map assigns the shard to this server.
   Task<Status> WaitForTarget(ShardId shard_id);
 

@@ -53,6 +53,9 @@ Task<> Checkpointer::Run() {
 }
 
 void Checkpointer::ReportProblems(pb::ShardReport& report) const {
+  // Set here, because the journal grows most while Run waits for an upload or the map service.
+  const JournalManifest& manifest = shard_.manifest;
+  journal_size_gauge_.Set(static_cast<double>(manifest.end_offset() - manifest.begin_offset()));
   if (last_status_) return;
   *report.add_problems() =
       MakeHealthWarning(pb::HealthProblem::CHECKPOINT_FAILED,
@@ -75,7 +78,6 @@ Task<> Checkpointer::WaitUntilDue() {
   const TimePoint due_time = runtime_.GetDeadline(kMaxInterval);
   while (true) {
     co_await runtime_.WaitUntil(manifest.write_added(), runtime_.GetDeadline(1s));
-    journal_size_gauge_.Set(static_cast<double>(manifest.end_offset() - manifest.begin_offset()));
     const uint64_t new_bytes = manifest.end_offset() - manifest.checkpoint().journal_offset();
     if (new_bytes >= GetIntervalBytes() || manifest.last_sequence() >= due_sequence ||
         manifest.extent_count() >= kMaxExtentCount ||

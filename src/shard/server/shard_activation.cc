@@ -120,7 +120,7 @@ Task<Status> ShardActivation::Serve() {
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   CO_RETURN_IF_ERROR(co_await services->Start());
 
-  ShardRouter::Target target(server_.router, writer_.shard_id, *services);
+  ShardRouter::Target target(server_.router, writer_.shard_id, *services, journal);
   target_ = &target;
   const absl::Cleanup clear_target = [this] { target_ = nullptr; };
   const Duration takeover_duration = runtime.GetTime() - start_time_;

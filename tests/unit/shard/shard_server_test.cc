@@ -114,6 +114,20 @@ TEST_F(ShardServerTest, PredecessorAnswersNoReadOnceItsSuccessorServes) {
   server.Crash();
 }
 
+TEST_F(ShardServerTest, RefusesRequestsDuringALongStallOfTheJournal) {
+  simulator.RunFor(5s);
+  for (SimulatedProcess* node : cluster.nodes()) node->Pause();
+  SimulatedProcess& server = cluster.GetActiveServer(kShard);
+  server.Spawn([&]() -> Task<> {
+    EXPECT_OK(co_await store->Execute([](Transaction&) { return Status(); }));
+  });
+  simulator.RunFor(1min);
+  const Address address = cluster.map().FindShard(kShard)->active().address();
+  EXPECT_ERROR(simulator.Run(rpc.Call(kGetTakeoverEpoch, address, {})), ErrorCode::kWrongServer);
+  for (SimulatedProcess* node : cluster.nodes()) node->Resume();
+  EXPECT_OK(simulator.Run(CallSlowMethod(kShard)));
+}
+
 TEST_F(ShardServerTest, CountsAPauseButNoIdleTimeAsAStall) {
   simulator.RunFor(10s);
   EXPECT_EQ(store->GetStallDuration(), 0s);
