@@ -45,6 +45,3 @@ are on separate hosts, and 4,000 mounts on 46 hosts start at once without that e
 - **Session polls.** 4,000 clients with sessions on 32 shards send 51,000 polls a second without doing
   any work. A session per server host, or a longer poll, would lower that; the latter shortens the
   margin of the lease.
-- **The promise checker's feed reader** is Python and reads about 125,000 records/s. It fell behind
-  the 320,000 records/s of the backlog run and timed out, so only the file operations of its first
-  history were judged.
