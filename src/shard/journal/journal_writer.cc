@@ -48,7 +48,8 @@ Task<Status> JournalWriter::Run(Listener& listener) {
       co_await runtime_.Sleep(kOutageBatchInterval);
     }
     co_await listener.WaitForCapacity();
-    co_await runtime_.WaitForIdle();
+    // A batch that has waited for the previous one leaves ahead of that one's replies.
+    if (!std::exchange(has_queued_batch_, false)) co_await runtime_.WaitForIdle();
     writes.Spawn(WriteBatch(listener));
   }
   co_return stream_.status();
@@ -68,6 +69,7 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
   // A batch mixes all kinds of mutations, so growth is refused at admission and not here.
   const Result<StreamWrite> write =
       co_await stream_.Write(offset, /*mtime_ns=*/0, batch, pb::SPACE_CLASS_RECLAMATION);
+  has_queued_batch_ = is_write_requested();
   changed_.NotifyAll();
   if (!write) co_return;
 

@@ -70,6 +70,7 @@ class JournalWriter {
   uint64_t open_batch_offset_;
   std::deque<PendingBatch> pending_batches_;  // The sent ones, then the open one if requested.
   size_t sent_batch_count_ = 0;
+  bool has_queued_batch_ = false;  // The open batch was requested before the last acknowledgement.
   TimePoint lease_expiry_time_ = TimePoint::min();
   Condition changed_;
 };
