@@ -90,6 +90,7 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
   kernel_sizes.RecordSize(entry.ino, file.attributes.size());
   kernel_sizes.RecordOpen(entry.ino, file.attributes.size(), flags);
   ReplyWithFile(request, entry.ino, file, &entry);
+  request.mount().rename_prefetcher.RecordCreate(request.caller(), parent.inode(), name);
   co_return {};
 }
 

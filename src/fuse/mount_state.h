@@ -14,6 +14,7 @@
 #include "fuse/lease_expirer.h"
 #include "fuse/lookup_history.h"
 #include "fuse/own_directory_changes.h"
+#include "fuse/rename_prefetcher.h"
 #include "fuse/restarted_calls.h"
 #include "runtime/busy_poll_policy.h"
 
@@ -47,6 +48,7 @@ struct MountState {
   OwnDirectoryChanges own_directory_changes{runtime, session, directory_nodes};
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;
+  RenamePrefetcher rename_prefetcher{client};
   CacheInvalidator cache_invalidator{runtime, client, session};
   KernelSizes kernel_sizes{runtime, client, session};
 

@@ -135,6 +135,7 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
                                        new_name, flags != 0, expected_inode);
       }));
   if (!request.Reply(fuse_reply_err, 0)) co_return {};
+  if (parent.id == new_parent.id) request.mount().rename_prefetcher.RecordRename(name, new_name);
   nodes.RemoveLocation({new_parent.id, new_name});
   if (source) nodes.MoveNode(*source, {new_parent.id, new_name});
   co_return {};
