@@ -55,11 +55,14 @@ class BusyPollPolicy {
     const Duration interval = now - std::exchange(last_event_time_, now);
     credit_ += interval <= kMaxEventInterval ? interval : -interval;
     credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
+    if (active_count_ > 1) last_overlap_time_ = now;
     if (active_count_ > kMaxActiveCount) saturation_end_time_ = now + kSaturationHoldTime;
     if (credit_ >= kMinCredit && now >= saturation_end_time_ &&
         mean_duration_ <= kMaxMeanDuration) {
       runtime_.ReachTracePoint("runtime.busy_poll");
-      runtime_.BusyPollUntil(now + kMaxEventInterval);
+      // One sequential caller keeps only one thread busy, so the polling ones delay no work.
+      runtime_.BusyPollUntil(now + kMaxEventInterval,
+                             /*can_share_core=*/now >= last_overlap_time_ + kMaxCredit);
     }
   }
 
@@ -69,6 +72,7 @@ class BusyPollPolicy {
   Duration credit_{};
   Duration mean_duration_{};
   TimePoint last_event_time_;
+  TimePoint last_overlap_time_;
   TimePoint saturation_end_time_;
 };
 

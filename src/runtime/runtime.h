@@ -66,7 +66,8 @@ class Runtime {
   virtual void RecordAuditEvent(const AuditEvent& event) = 0;
 
   // A hint that input will arrive before `deadline`, and that its latency is worth a busy core.
-  virtual void BusyPollUntil(TimePoint /*deadline*/) {}
+  // With `can_share_core`, it also applies while there are more runnable threads than cores.
+  virtual void BusyPollUntil(TimePoint /*deadline*/, bool /*can_share_core*/) {}
 
   // Returns GetTime() + timeout, without overflow.
   TimePoint GetDeadline(Duration timeout);

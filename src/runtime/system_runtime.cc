@@ -76,9 +76,10 @@ class LinuxRuntime final : public SystemRuntime {
     return bytes;
   }
 
-  void BusyPollUntil(TimePoint deadline) override {
+  void BusyPollUntil(TimePoint deadline, bool can_share_core) override {
     if (!is_busy_poll_enabled_) return;
     busy_poll_deadline_ = deadline;
+    busy_waiter_.set_can_share_core(can_share_core);
     file_write_workers_.PollAfterNextJob();
   }
   Network& network() override { return *network_; }
