@@ -40,7 +40,7 @@ overtake the reply that carries the lease.
 
 Medians of 10 on tmpfs, in ms: `chmod` 276 to 1.9, rename 277 to 1.6, move to another shard 280 to 4.6, `rmdir` 257 to
 2.2. The move had also waited for the mover's own lease, and now gets a grant on the new name with one lookup. With three
-threads resolving the same paths in a loop, about two of a round's five changes still took the fallback.
+threads resolving the same paths in a loop, a round of five changes took 0.65 s, so the fallback is common then.
 
 ## Operations on two shards
 
