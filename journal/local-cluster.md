@@ -59,3 +59,6 @@ member never trusts its data if it can avoid that: if a linearizable read succee
 discards the data and joins under a new id, as an erased member does. The cost is one membership
 change and one snapshot per restart. When a majority starts together, no quorum exists and each uses
 its data; the storage nodes' persisted epochs then detect a rollback.
+
+The probe for a quorum was first a single read. A leader that restarted at once got "leader changed" from it, and
+so kept its data. A test on two cores exposed that; the probe now repeats while a majority answers.

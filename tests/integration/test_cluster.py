@@ -158,3 +158,17 @@ def test_failing_etcd_member_does_not_keep_another_from_rejoining(cluster: Clust
     assert "removed the previous etcd member" in restart_failing_member()
     cluster.restart_nodes("etcd-1")
     wait_until(has_rejoined, "etcd-1 has rejoined", timeout_s=90)
+
+
+def test_restarted_etcd_leader_rejoins_under_a_new_id(cluster: Cluster) -> None:
+    """The leader restarts during the election of its successor, and its disk could be old."""
+    member_ids = read_etcd_member_ids(cluster, "etcd-0")
+    url = f"https://{cluster.get_node('etcd-0').address}/v3/maintenance/status"
+    status = json.loads(fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory)))
+    leader = next(name for name, member_id in member_ids.items() if member_id == status["leader"])
+    follower = next(name for name in member_ids if name != leader)
+    cluster.restart_nodes(leader)
+    wait_until(
+        lambda: read_etcd_member_ids(cluster, follower).get(leader) not in (None, status["leader"]),
+        f"{leader} has rejoined",
+    )

@@ -25,6 +25,7 @@ constexpr const char* kJoinLockKey = "member-join-lock";
 // Limits the wait for a lock holder that has failed.
 constexpr Duration kJoinLockTimeout = 20s;
 constexpr Duration kMaxWaitForFollowers = 5s;
+constexpr Duration kMaxWaitForElection = 15s;
 // A member that does not answer yet may be starting with data, which forbids a bootstrap.
 constexpr Duration kMaxWaitForMinority = 10s;
 
@@ -72,16 +73,24 @@ class MemberAdmission {
         node_(context.node) {}
 
   Task<bool> HasQuorumWithoutMember() {
-    std::vector<PeerState> peers = co_await QueryPeers();
-    std::erase_if(peers, [](const PeerState& peer) { return peer.members.empty(); });
-    if (peers.size() <= etcd_nodes_.size() / 2) co_return false;  // A read would only time out.
-    std::vector<Task<Result<std::string>>> reads;
-    reads.reserve(peers.size());
-    for (const PeerState& peer : peers) {
-      reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
+    // Reads fail during an election, which the end of this member's previous process can cause.
+    const TimePoint deadline = runtime_.GetDeadline(kMaxWaitForElection);
+    Backoff backoff(runtime_, 20ms, 200ms);
+    while (runtime_.GetTime() < deadline) {
+      std::vector<PeerState> peers = co_await QueryPeers();
+      std::erase_if(peers, [](const PeerState& peer) { return peer.members.empty(); });
+      if (peers.size() <= etcd_nodes_.size() / 2) co_return false;  // A read would only time out.
+      std::vector<Task<Result<std::string>>> reads;
+      reads.reserve(peers.size());
+      for (const PeerState& peer : peers) {
+        reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
+      }
+      for (const auto& read : co_await WaitForAll(std::move(reads))) {
+        if (read) co_return true;
+      }
+      co_await backoff.Wait();
     }
-    co_return std::ranges::any_of(co_await WaitForAll(std::move(reads)),
-                                  [](const auto& read) { return read.has_value(); });
+    co_return false;
   }
 
   Task<Result<InitialCluster>> Run() {
