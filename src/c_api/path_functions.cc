@@ -63,17 +63,25 @@ int SetAttributes(epochfs_client* client, const char* path, const pb::AttributeC
 // Calls `visit_page` on the calling thread with each page of the directory at `path`.
 int VisitPages(epochfs_client* client, const char* path, bool should_prefetch,
                const std::function<Status(InodeId, const DirectoryPage&)>& visit_page) {
-  epochfs_attributes attributes{};
-  if (const int result = epochfs_stat(client, path, &attributes); result < 0) return result;
-  const InodeId directory{attributes.inode};
-  for (uint64_t cookie = 0;;) {
-    const auto page = client->executor.RunForValue<DirectoryPage>([&] {
-      return client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
-    });
-    if (!page) return ReportError(page.error());
-    const Status status = visit_page(directory, *page);
-    if (!status || page->is_end) return ToReturnValue(status);
-    if (!page->entries.empty()) cookie = page->entries.back().cookie;
+  InodeId directory{};
+  uint64_t cookie = 0;
+  const auto read_page = [&] {
+    return client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
+  };
+  DirectoryPage page;
+  const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
+    directory = inode;
+    return StoreValue(read_page(), page);
+  });
+  if (result < 0) return result;
+  while (true) {
+    const Status status = visit_page(directory, page);
+    if (!status || page.is_end) return ToReturnValue(status);
+    if (!page.entries.empty()) cookie = page.entries.back().cookie;
+    auto next_page = client->executor.RunForValue<DirectoryPage>(read_page);
+    if (HasErrorCode(next_page, ErrorCode::kStale)) return 0;  // A deleted directory is empty.
+    if (!next_page) return ReportError(next_page.error());
+    page = *std::move(next_page);
   }
 }
 
@@ -88,7 +96,9 @@ Task<Result<std::vector<epochfs_entry>>> LookUpEntries(epochfs_client* client, I
   const auto results = co_await WaitForAll(std::move(lookups));
   std::vector<epochfs_entry> entries;
   for (size_t index = 0; index < results.size(); ++index) {
-    if (HasErrorCode(results[index], ErrorCode::kNotFound)) continue;
+    if (HasErrorCode(results[index], ErrorCode::kNotFound) ||
+        HasErrorCode(results[index], ErrorCode::kStale))
+      continue;
     CO_RETURN_IF_ERROR(results[index]);
     entries.push_back({.attributes = ConvertAttributes(*results[index])});
     page.entries[index].name.copy(entries.back().name, sizeof(epochfs_entry::name) - 1);
