@@ -321,3 +321,20 @@ def test_keyboard_interrupt_ends_calls_while_servers_are_paused(cluster: Cluster
             reader.open_raw("/locked", os.O_RDWR).set_lock(fcntl.F_WRLCK)
             with reader.open("/log") as file:
                 assert file.read() in ("", "line\n")
+
+
+def test_listing_succeeds_while_the_directory_is_replaced(
+    client: Client, shared_cluster: Cluster
+) -> None:
+    def replace_directory() -> None:
+        with Client(shared_cluster.config_path) as writer:
+            for _ in range(200):
+                writer.mkdir("/replacement")
+                writer.rename("/replacement", "/replaced")
+
+    client.mkdir("/replaced")
+    with ThreadPoolExecutor(1) as executor:
+        replacement = executor.submit(replace_directory)
+        while not replacement.done():
+            assert client.listdir("/replaced") == []
+        replacement.result()
