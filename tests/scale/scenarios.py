@@ -8,7 +8,6 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +26,7 @@ CONSUMER_STATES = ("none", "stopped", "catching_up")
 SETTLING_FRACTION = 0.15  # Of the time in each consumer state; it is not measured.
 CATCH_UP_RECORDS_PER_S = 500_000  # Of each consumer in the feed-cost scenarios.
 RECOVERY_TIMEOUT_S = 3600
+MIN_HEALTHY_S = 2
 
 
 def run_bench(host: Host, key: str, *arguments: Argument) -> None:
@@ -336,7 +336,7 @@ def run_populate(host: Host) -> None:
 def restart_and_time_recovery(
     host: Host, nodes: Sequence[Node], kind: str, duration_s: float
 ) -> None:
-    """After --warmup, keep `nodes` down for `duration_s`. Times count from the end of that."""
+    """After --warmup, keep `nodes` down for `duration_s`. recovery_s counts from then."""
     host.sleep_until(host.options.warmup - 1)
     # The start of a storage node or a metadata server commits an epoch.
     min_epoch = host.cluster.get_status()["epoch"] + any(node.role != "map" for node in nodes)
@@ -346,14 +346,16 @@ def restart_and_time_recovery(
         list(executor.map(lambda node: faults.apply_fault(host, node, kind, duration_s), nodes))
     time.sleep(max(0, end_time - time.time()))
 
-    def has_health(health_values: Sequence[str]) -> bool:
+    def is_recovered() -> bool:
+        """The first status after a fault may not show it yet."""
+        elapsed_s = time.time() - end_time
         status = json.loads(host.cluster.run("status", "--json", check=False).stdout or "{}")
-        return status.get("health") in health_values and status["epoch"] >= min_epoch
+        if status.get("health") != "ok" or status["epoch"] < min_epoch:
+            host.report.pop("recovery_s", None)
+            return False
+        return bool(elapsed_s - host.report.setdefault("recovery_s", elapsed_s) >= MIN_HEALTHY_S)
 
-    for key, health_values in (("available_s", ("warning", "ok")), ("recovery_s", ("ok",))):
-        description = f"the cluster's health is in {health_values}"
-        wait_until(partial(has_health, health_values), description, RECOVERY_TIMEOUT_S)
-        host.report[key] = time.time() - end_time
+    wait_until(is_recovered, "the cluster's health stays ok", RECOVERY_TIMEOUT_S)
 
 
 def run_recovery(host: Host) -> None:
