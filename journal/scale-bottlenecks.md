@@ -11,6 +11,32 @@ here is from one run.
 | Separate commands for load, faults and sampling | A scenario is then a sequence that someone has to time |
 | **The same command on every host** | Hosts need roughly equal clocks. Each derives the fault schedule from one seed and applies it to its own nodes |
 
+## Checking that nothing healthy fails
+
+At first only two storms looked for evicted clients, and nothing looked at servers.
+
+| Option | Problem |
+| --- | --- |
+| Search the servers' logs | They are on many hosts, and a reworded message would disable the check |
+| Poll `epochfs status` | A node was later seen down for 0.1 s |
+| Counters on the map leader | They have no names or times to compare with the injected faults |
+| **Apply every map delta, one by one** | The blocklist does not tell an eviction from a clean exit, so evictions are one counter: those that a shard requested |
+
+The storms passed. One restore of the large shard did not; see `large-shard.md`.
+
+## The checker beside every scenario
+
+Map churn, held grants, populate and recovery first ran without the promise checker. Each of its feed
+acknowledgements starts a process, which registers, fetches a snapshot and ends in an epoch: up to 16 a
+second on 32 shards, against the 3.3 epochs that map churn counts. Judging a history takes a core, which
+disturbs a comparison of latencies, and neither can start while the shard or the map service is down.
+Those scenarios now record one history without acknowledgements. With it, the map servers committed 100
+epochs for 100 evictions, and the shards sent 100 snapshots.
+
+A first failover storm failed because its times were fixed, and 4,000 clients on one host needed 17 s
+to fetch their snapshots. The warm-up now counts from when they have connected. `populate` needed no
+change: 1,081,296 calls were judged beside 94 million creations.
+
 ## Fixed
 
 | Symptom | Cause | Change | Gain |
@@ -42,6 +68,7 @@ are on separate hosts, and 4,000 mounts on 46 hosts start at once without that e
 - **One disk under 600 nodes.** Few appends share a commit, because each node gets only a few tens a
   second. `storage-tail-latency.md` has the changes that lowered the p99 sixfold, and what remains. A
   commit shared between processes was not tried, because it would not help a real cluster.
-- **Session polls.** 4,000 clients with sessions on 32 shards send 51,000 polls a second without doing
-  any work. A session per server host, or a longer poll, would lower that; the latter shortens the
-  margin of the lease.
+- **Session polls.** They take about 5% of the processor time; see `session-polls.md`.
+- **A restart under load lists much of a huge group.** An idle node with 15 million segments was healthy
+  0.9 s after SIGKILL, and one with 40 writers after 15 s. By the code, each of the 61 digests that
+  differs costs a listing of 246,000 segments; this was not profiled. With 64 groups it is 3,800.
