@@ -72,7 +72,7 @@ lines, names without a user, and the paths, links, test names, flags, metrics an
 
 | Kind | Finding | Change |
 | --- | --- | --- |
-| Defect | `check-defects.sh` patched the first `WriteAndSync` of `container_set.cc`. After a refactoring that was the zero fill, so a commit kept its sync | It patches the commit's call; all seven defects are detected |
+| Defect | `check-defects.sh` patched the first `WriteAndSync` of `container_set.cc`. After a refactoring that was the zero fill, so a commit kept its sync | It patches the commit's call; all seven defects were detected at 91aa4b4 |
 | Defect | `bench` accepted `--no-shared-directory` with `--only-shared-directory`, and ignored the second | They exclude each other |
 | Two jobs | `ContainerSet`: the container files, and sharing the disk between logs | `write_scheduler.cc` |
 | Two jobs | `serve_command.cc`: starting a role, and four checks of the disk and memory | `node_resources.cc` |
@@ -89,4 +89,6 @@ Kept:
 - `LibraryCaller` and `SystemCaller` start with the same six lines. They are two backends of the
   checker, and every call after that differs.
 - `ListingCache::size_bytes` is read only by the test of its memory budget.
+- `Checkpointer::ReportProblems` also sets a gauge, because it is the one function of that class that
+  runs while an upload waits.
 - The other 12 pairs of repeated lines are lists of constants, enumerators or includes.

@@ -15,10 +15,12 @@ systems. The package was installed and each command was typed as the manual had 
 | Installation, `cluster init`, units, the fstab mount | Ready 2 s after the units started |
 | Eviction; a full data pool; a lagging consumer that fills the feed pool | As documented |
 | A new disk for a storage node, an etcd member and a metadata server; adding a server; reinstalling and purging the package | 0 errors in 600 s of the main job at 30 files/s. Data and keys were kept |
-| A rolling upgrade of five servers under that load | 0 errors; the longest sample took 1.1 s |
+| A rolling upgrade of five servers under that load, to the same program with a higher package version | 0 errors; the longest sample took 1.1 s |
 | Every etcd disk erased, then a restore with a backup from before the first file | `fsck` passed on 1 GiB, and both feeds kept their last record and cursor |
 | `node drain`, `remove` and `lost` | As documented |
 | Every machine shut down; the client boots 100 s before the servers, and seven storage disks are mounted 3 minutes late | With `retry-seconds`, the mount waited, and read its file intact |
+
+systemd ignores disks in `/etc/fstab` inside a container, so the unit's `RequiresMountsFor` was not tested.
 
 ## What failed
 
