@@ -50,6 +50,22 @@ The option must be off before the first segment is mapped, which is before `main
 Larger nodes keep huge pages for their tenth of CPU time, and so keep their peak. No soak was run with
 them.
 
+## The full soaks
+
+| Soak | Storage memory after minute 6, per node | Storage disk, GiB | Checker |
+| --- | --- | --- | --- |
+| Before | +0.17 MiB a minute, steadily | 10.3 to 11.0 | 2 findings |
+| With the changes above | +0.09 | 22 to 29, then back to 22 | 3 findings in 582,253 calls |
+| With deletion containers of 512 KiB | +0.08, and +0.02 in the last 6 minutes | 19.4 to 19.9 | None in 358,847 |
+
+The second soak's sawtooth matched the deletion log: only a sealed container is released, and at 12 KB a
+second, one of 16 MiB takes 23 minutes to fill. Its findings were two mtimes that went backwards and a
+directory's old name during the mount's own rename. Both causes were fixed before the third.
+
+The remaining growth is outside the caches and is not explained. The soak's eviction victims append to
+their files throughout, so a node's live data grows from 4.3 to 5.7 MiB, and its index with it. The heaps of
+nine worker threads, 0.4 to 1 MiB each, are another candidate. The clients were not profiled.
+
 ## Catch-up
 
 It listed the whole group from the source and then copied. It now lists a page of at most 4,096
