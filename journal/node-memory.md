@@ -71,7 +71,8 @@ nine worker threads, 0.4 to 1 MiB each, are another candidate. The clients were 
 It listed the whole group from the source and then copied. It now lists a page of at most 4,096
 segments, compares that range of the local index, copies, and goes on. Each page carries the current
 digests, so a retry still skips the buckets that are equal. Segments are copied in the order of their
-buckets rather than of their ids, which gives up some read locality at the source.
+buckets rather than of their ids, which gives up some read locality at the source. The repair of 15 million
+segments then took 590 MiB and 17 minutes, against 1.5 GiB and 18 minutes on other machines before.
 
 ## A disk that other data fills
 
