@@ -65,8 +65,12 @@ int VisitPages(epochfs_client* client, const char* path, bool should_prefetch,
                const std::function<Status(InodeId, const DirectoryPage&)>& visit_page) {
   InodeId directory{};
   uint64_t cookie = 0;
-  const auto read_page = [&] {
-    return client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
+  const auto read_page = [&]() -> Task<Result<DirectoryPage>> {
+    auto result =
+        co_await client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
+    // The directory was deleted after its resolution.
+    if (HasErrorCode(result, ErrorCode::kNotFound)) result.error().code = ErrorCode::kStale;
+    co_return result;
   };
   DirectoryPage page;
   const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {
@@ -96,9 +100,7 @@ Task<Result<std::vector<epochfs_entry>>> LookUpEntries(epochfs_client* client, I
   const auto results = co_await WaitForAll(std::move(lookups));
   std::vector<epochfs_entry> entries;
   for (size_t index = 0; index < results.size(); ++index) {
-    if (HasErrorCode(results[index], ErrorCode::kNotFound) ||
-        HasErrorCode(results[index], ErrorCode::kStale))
-      continue;
+    if (HasErrorCode(results[index], ErrorCode::kNotFound)) continue;
     CO_RETURN_IF_ERROR(results[index]);
     entries.push_back({.attributes = ConvertAttributes(*results[index])});
     page.entries[index].name.copy(entries.back().name, sizeof(epochfs_entry::name) - 1);
