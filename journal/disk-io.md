@@ -51,4 +51,5 @@ A synced overwrite was expected to cost a write and a flush. A test program that
 switches showed three waits (2.98 per write), and the profile has `ext4_sync_inode_metadata` under each
 commit. Without a journal, ext4 also writes the inode whenever the write has changed its mtime, and
 `fdatasync` does the same. A process cannot suppress that update. Flushing the device through another,
-unchanged file would avoid it, but is durable only on some file systems, so it was not built.
+unchanged file would avoid it, but is durable only on some file systems, so it was not built. The device's own counters later showed
+two operations per commit after all (`commit-latency.md`).

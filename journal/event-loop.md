@@ -65,7 +65,7 @@ Six hundred idle storage nodes used 0.14 cores in all when blocking, 0.15 with t
 unconditional polling (one run of 4 s each).
 
 The append runs had the policy for appends only; it was then added to a mount's and
-a shard's requests.
+a shard's requests. `commit-latency.md` extends it to a few concurrent callers.
 
 ## Receive buffers
 
