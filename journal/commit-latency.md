@@ -25,8 +25,9 @@ write. Means in microseconds, for the shared directory; "before" is on a new clu
 | **Two lookups at the shard**, at the mount; at the shard | **637**; 20 | **250**; 12 |
 | **A cached lookup, a getattr, and the kernel between requests** | **436** | **212** |
 
-So half of the time was thread wake-ups, at 50 to 100 us each and nine per commit. Three suspects were cleared: no lookup
-waited for unacknowledged state, nothing was revoked, and the closing commit shares the next mutation's batch.
+So half of the time was thread wake-ups, at 50 to 100 us each and nine per commit. Lookups did not wait for
+unacknowledged state. A mutation took one and a half batches, which leaves no time for revocations or for a separate
+closing commit.
 
 The disk is one queue. A synced overwrite is two device operations, not the three that `disk-io.md` counted: the inode
 is written only when the clock tick changes its mtime. `fio` took 153 us per synced 4 KiB with 1 job, 243 with 3 and 380
