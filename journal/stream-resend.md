@@ -81,3 +81,10 @@ A `StreamTailer` let a standby poll the journal's segments and use the acknowled
 in later records. It passed its tests, but it polled every spare and was always one write behind.
 Standbys get acknowledged extents from the active server instead, which shares its code with replay.
 The tailer is in the commit "Implement stream writing, reading, tailing and recovery".
+
+## Copies of a large write
+
+On an overloaded machine, a 40 MiB write into an empty pool of 83 MiB got `ENOSPC`. Timeouts had resent it until
+it had 64 records in 7 segments, and an abandoned copy keeps its space until the write commits. The retry budget
+counts resends, not bytes. Timeouts may now duplicate about one window of 8 MiB per write; after that the writer
+waits for an error or for the map. Freeing the copies earlier would need a commit in the middle of the write.

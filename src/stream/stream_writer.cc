@@ -16,6 +16,9 @@ namespace {
 
 // Bounds the bytes that one resend repeats, and the tail that recovery may have to copy.
 constexpr uint64_t kMaxInFlightBytes = 8 * kMiB;
+// An abandoned copy keeps its space until the write commits. So once timeouts have duplicated this
+// much of one write, it waits for slow replicas rather than fill a small pool with its own copies.
+constexpr uint64_t kMaxDuplicatedBytes = kMaxInFlightBytes / 2;
 constexpr Duration kMinResendTimeout = 250ms;
 // Applies if a replica was suspect before the segment's first append.
 constexpr Duration kMinSuspectResendTimeout = 10ms;
@@ -30,7 +33,7 @@ const Counter kAbandonedSegmentCount(
 const Counter kSlowSegmentCount("epochfs_stream_slow_segments_total",
                                 "Segments sealed early because one replica was slow.");
 const Counter kDeferredResendCount("epochfs_stream_deferred_resends_total",
-                                   "Resends that the retry budget postponed.");
+                                   "Resends that a budget postponed.");
 
 bool IsEarlierRecord(const PendingRecord& left, const PendingRecord& right) {
   return std::pair(left.header.sequence(), left.header.part_index()) <
@@ -202,6 +205,7 @@ class StreamWriter::Impl {
   void AcknowledgeWrites() {
     while (!pending_writes_.empty() && pending_writes_.begin()->second->remaining_part_count == 0) {
       ++acknowledged_sequence_;
+      duplicated_bytes_ = 0;
       pending_writes_.begin()->second->finished.NotifyAll();
       pending_writes_.erase(pending_writes_.begin());
     }
@@ -248,27 +252,33 @@ class StreamWriter::Impl {
     if (!is_unusable && !should_fail && !spares_.HasHealthySpare()) {
       spares_.RequestReplacement();
       if (!status && now >= appender.resend_time()) appender.Resend();
-    } else if (is_only_slow && !storage_.retry_budget().TryConsume(now)) {
+    } else if (is_only_slow && (duplicated_bytes_ >= kMaxDuplicatedBytes ||
+                                !storage_.retry_budget().TryConsume(now))) {
       kDeferredResendCount.Increment();
     } else {
       if (is_only_slow && timeout_doubling_count_ < kMaxTimeoutDoublingCount) {
         ++timeout_doubling_count_;
       }
-      AbandonSegment(segment);
+      const uint64_t abandoned_bytes = AbandonSegment(segment);
+      if (is_only_slow) duplicated_bytes_ += abandoned_bytes;
     }
     return {};
   }
 
-  void AbandonSegment(OpenSegment& segment) {
+  // Returns the size of the records that must be sent again.
+  uint64_t AbandonSegment(OpenSegment& segment) {
     storage_.runtime().ReachTracePoint("stream.segment_abandoned");
     kAbandonedSegmentCount.Increment();
     segment.is_sealed = true;
     PendingRecordList records = segment.appender.Abandon();
+    uint64_t size = 0;
     for (PendingRecord& record : records) {
       record.header.set_attempt(record.header.attempt() + 1);
-      in_flight_bytes_ -= record.payload.size();
+      size += record.payload.size();
     }
+    in_flight_bytes_ -= size;
     unsent_records_.merge(records, IsEarlierRecord);
+    return size;
   }
 
   Status SendRecords() {
@@ -344,6 +354,7 @@ class StreamWriter::Impl {
   uint64_t last_sequence_ = 0;
   uint64_t acknowledged_sequence_ = 0;
   uint64_t in_flight_bytes_ = 0;
+  uint64_t duplicated_bytes_ = 0;  // By timeouts, since the last acknowledged write.
   int timeout_doubling_count_ = 0;
   uint32_t slow_segment_count_ = 0;
   Condition changed_;

@@ -95,6 +95,14 @@ TEST(StreamWriterFaultTest, UniformlySlowDisksCauseFewResends) {
   EXPECT_LE(stream.simulator.GetTracePointCount("stream.segment_abandoned"), 5U);
 }
 
+TEST(StreamWriterFaultTest, TimeoutsDuplicateOnlyOneWindowOfALargeWrite) {
+  StreamFixture stream;
+  ASSERT_OK(stream.Write(100));
+  for (SimulatedProcess* node : stream.cluster.nodes()) node->disk().SetLatency({400ms, 500ms});
+  ASSERT_OK(stream.Write(40 * kMiB));
+  EXPECT_EQ(stream.simulator.GetTracePointCount("stream.segment_abandoned"), 1U);
+}
+
 class SlowReplicaTest : public testing::Test, public StreamFixture {
  protected:
   explicit SlowReplicaTest(size_t node_count = 12)
