@@ -56,7 +56,11 @@ needed. The blocks are copied into the response; that is under 3% of the loop, s
 
 The second row is limited by the tasks in flight. At a fixed 2,000 files/s, the shard sent 5.4 million
 entries a second at 7.8 bytes each, scanned 1.5% as many, and spent 5% of a core on them. The design size
-went from 9,243 files/s, saturated, to 19,776 with churn; `scale-bottlenecks.md` continues from there.
+went from 9,243 files/s, saturated, to 25,192, with the changes of `tail-latency.md` and a fifth more vCPUs.
+With the blocks alone, and about as many vCPUs as before, it verified 19,776 of 20,800 offered with churn.
+
+`ListingModelTest` compares each page with the history in the feed. It fails if one change in 64 is not
+logged, or if a listing does not wait for the journal.
 
 ## Creating
 

@@ -53,14 +53,10 @@ are on separate hosts, and 4,000 mounts on 46 hosts start at once without that e
 
 ## Not fixed
 
-- **Listing the shared output directory.** At R files/s it has about R entries and is listed R/80
-  times a second, by one shard. That shard's event loop was saturated at 9,200 files/s, while the
-  mean of all metadata servers was 0.33 cores. 20,000 files/s needs 5 million entries a second, at
-  least 150 MB/s from one host, which is about what one test machine can send at all. A client's
-  cached listing would not help: each client lists once in 16 s, and entries live for 10 s. Splitting
-  a directory over shards would; the entry keys allow it, but it is not built.
-- **The latency of a 64 KiB file.** It is nine durable operations in sequence. One takes 6.7 ms on an
-  idle cluster of these machines, which leaves little of the 100 ms limit for queueing.
+- **The shard of the shared output directory.** Its listings saturated it at 9,243 files/s, while the mean
+  of all metadata servers was 0.33 cores. With the blocks of `large-directories.md`, the cluster reaches
+  25,192. From about 18,000, that shard's ordinary requests keep its loop busy and decide the p99;
+  `tail-latency.md` has its profile. Splitting a directory over shards is not built.
 - **One slow client host decides the p99.** A host has 2% of the samples. With 20,000 files/s
   offered, one of 47 hosts had a p99 of 11 s and the others 154 to 859 ms. That run verified 20,098
   files/s without the shared listing, with a p99 of 2.7 s. At 7,000 files/s with the listing, that

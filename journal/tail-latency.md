@@ -41,6 +41,18 @@ and a busy client or a uniformly slow cluster does not trigger it. It seals the 
 its spare; nothing is resent. A file does so once, at the cost of a second segment and a request for a new
 spare. On one overloaded machine, that added about a tenth to the segments.
 
+## At the design size
+
+With these changes and 4 vCPUs for each storage machine, the p50 at 20,000 files/s fell from 36 to 28 ms and
+the p99 from 176 to 149 ms. The first run had churn and the second only epochs, so neither the hardware's
+share nor the code's is known. The shared directory's server used 1.0 cores at 20,000 files/s, 0.9 at 18,500
+and 0.8 at 16,000. Moving it to 6 vCPUs cannot help a single loop, and the feed's lag, which involves no file
+data, follows the same curve: 136, 95 and 63 ms. So that loop is what remains, at about 45 us a request.
+
+Slow client machines come second. At 18,500 files/s the best ones had a p99 of 90 to 100 ms, six had 135 to
+277 ms, and all together 120 ms. The run at 16,000 left those six out. The machine time allowed one run of
+10 minutes, so the highest rate with a p99 below 100 ms is only known to be at least 15,336 files/s.
+
 ## What did not work
 
 | Attempt | Result |
