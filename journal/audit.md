@@ -68,19 +68,25 @@ drops both directions and reads a file that is certainly cached.
 
 ## Violations found
 
-Most came from runs with only a few key types, two threads per mount and almost no pause between calls.
+Several came from runs with only a few key types, two threads per mount and almost no pause between calls.
 
 | Violation | Rate | Outcome |
 | --- | --- | --- |
 | A file's mtime decreased: of two shared writes, the one with the older client timestamp committed second | Once in 15 scenarios | Fixed: the shard stamps a shared write |
 | A directory with entries was listed as empty. Another client had moved it during a rename onto its name, so the kernel marked it deleted | Once in 39,000 concentrated calls | The request names the expected directory and restarts on a mismatch. The second attempt uses a node of its own |
 | A mount's other threads saw a directory's old name or owner during its own rename or `chown`, after another client had seen the new one: the kernel still had its lease | The rename once in 700,000 calls of a soak; 48 stale answers in 91 concentrated `chown` calls | Fixed: path walks wait for the change. Then 0 in 464 changes |
+| A storage node reported lost entries after a plain crash, so the only running replica was untrusted and its groups stayed unavailable. On a full disk it had freed a container whose release entry had failed | Simulator seeds 665 and 4134 | Fixed: a release waits for its entry |
+| The library's `listdir` returned `ENOENT` for a name that always existed, because a rename replaced the directory after its resolution | Two of the first 50 scenarios on 2cdef8d | Fixed at the second attempt: it resolves the path again |
+| An empty pool of 83 MiB refused a 40 MiB write. At a load average of 220, timeouts had resent it as 64 records in seven segments. No answer was wrong | One of 72 scenarios on 2f9330e | The bytes that timeouts duplicate for one write are now bounded. Whether that overload recurs in a run is chance, so a pass alone does not prove the fix |
 | `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05% on an idle machine, but still 1.3% on an overloaded one; the rest is a documented exception |
 | `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | Once in 98,000 concentrated calls, even after an `fstat` | A documented exception |
 
 The checker accepts three documented kernel exceptions, each narrowly: the size of a `stat` that overlaps
 a `truncate` by the same mount; `EEXIST` from `RENAME_NOREPLACE` whenever the destination exists; and it
 calls `fstat` before it links a descriptor.
+
+Simulator seed 5367 failed because of the test: a cancelled rename, which may still apply, did so between
+the final snapshot's listing and its lookup. The snapshot now waits 15 s; a review accepted that.
 
 Concentrated runs made the search for a linearization exceed 5 GB. Three reductions that lose no
 valid order brought every key under a second: a query that fits is taken at once, blocks that nobody
