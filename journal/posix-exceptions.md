@@ -102,5 +102,5 @@ budget, the peak stays at 136 MiB from 600,000 entries on.
 
 `tar` on the second `ceph-fuse` client failed with "file changed as we read it" for directories, whose size
 is by default their recursive byte count. `client_dirsize_rbytes = false` cured that. With two SQLite
-writers, the final table lacked 200 of the 400 rows in both complete runs, and no call failed. The cause was
+writers, the final table lacked 200 of the 400 rows in both complete runs (14.9 and 12.8 s), and no call failed. The cause was
 not investigated; the mount options were not tuned for it.

@@ -72,6 +72,8 @@ stays for the batches that it saves.
 
 The first guess was a hidden cost in `tar x`. There is none: per file it makes a create, 1.75 writes (its buffer is
 10 KiB), and three attribute changes, and all other requests take 0.1 ms together. The compile makes 4,001 writes and
-Snakemake 6,511, which CephFS buffers. Only weaker durability would remove those.
+Snakemake 6,511, which CephFS buffers. Only weaker durability would remove those. In the end the compile took 8.6, 7.0
+and 6.5 s against 7.1, 7.8 and 7.1 s on CephFS. Snakemake did not improve: 12.3, 11.2 and 12.2 s against 10.1, 10.3 and
+10.0 s, and 10.8 and 11.4 s in two earlier runs of older code on another machine of the same type.
 
 Not built: skip the `fchown` to the same owner, one of the 5.8. It must change the ctime and appear in the feed.
