@@ -91,3 +91,31 @@ the final snapshot's listing and its lookup. The snapshot now waits 15 s; a revi
 Concentrated runs made the search for a linearization exceed 5 GB. Three reductions that lose no
 valid order brought every key under a second: a query that fits is taken at once, blocks that nobody
 read are interchangeable, and an append that was read has a known offset.
+
+## The final audit
+
+It started three times before it ran through on the last product code, 14742af:
+
+| Commit | Outcome |
+| --- | --- |
+| 2cdef8d | Two scenarios failed on `listdir`. Three more ended when a rebuild removed the running program; their histories had no violation |
+| 7b09d45 | Abandoned: the first fix of `listdir` tested the wrong error code. Both power-loss runs passed |
+| 2f9330e | 71 of 72 scenarios passed; the empty pool refused a write |
+
+| Run on 14742af | Result |
+| --- | --- |
+| `scripts/check-promises.sh`: 72 fault scenarios, nine at a time beside the simulation | 71 passed, with 961,220 calls, 1.4 million feed records and 38 million trace events in 58 histories, and 90 cycles of a full pool. One deadlocked in the test; see below |
+| `-k test_failure_targets` | 18 of 18 passed; `docs/guarantees.md` has the figures |
+| `scripts/simulate.sh 10000` | Every seed passed |
+| `scripts/check-defects.sh` | 7 of 7 detected |
+| Power loss on eleven machines, with direct and with buffered containers | 245,469 calls in six histories, no violation; no error in the main job; `fsck` clean |
+| Concentrated directory calls by three mounts and the library | 30,050 calls, no violation |
+
+`test_etcd_erased_and_restored` timed out without a verdict. It had killed every node, and the child that
+should start them was blocked in closing the recorder's descriptors, as its kernel stack showed: a mount
+waits while the cluster is down. That child is now created beforehand. The faults and checks are the same,
+and both tests that use it then passed their first run on the same program.
+
+Not covered: torn writes on real disks, a reboot of the kernel, and skewed clocks outside the simulation.
+On separate machines no library client was recorded, and the history was on storage that kept its writes.
+The three long memory tests that share the scenarios' marker were not part of this audit.

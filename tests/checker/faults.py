@@ -3,7 +3,8 @@
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
-from harness import Cluster, Mount, wait_until
+from harness import EPOCHFS, Cluster, Mount, wait_until
+from harness.program import DeferredCommand
 
 OUTAGE_DURATION_S = 15  # Exceeds the lease, and the failover timeout of every role.
 
@@ -23,6 +24,18 @@ def get_instance_id(cluster: Cluster, mount: Mount) -> int:
 
 def has_problem(cluster: Cluster, code: str) -> bool:
     return any(problem["code"] == code for problem in cluster.get_status()["problems"])
+
+
+def prepare_full_restart(cluster: Cluster) -> DeferredCommand:
+    """Return a command that kills and starts every node.
+
+    A new child closes the recorder's descriptors, which can wait for the cluster. So the child
+    that restarts the cluster must already exist.
+    """
+    pids = " ".join(str(node.pid) for node in cluster.list_nodes())
+    script = f'kill -KILL {pids}; "$0" cluster stop "$@"; "$0" cluster start "$@"'
+    names = cluster.list_node_names()
+    return DeferredCommand("sh", "-c", script, EPOCHFS, cluster.directory, *names)
 
 
 @contextmanager

@@ -17,6 +17,7 @@ from checker.faults import (
     get_instance_id,
     has_problem,
     interrupt_nodes,
+    prepare_full_restart,
 )
 from checker.history import OPERATIONS_FILE
 from checker.partition import (
@@ -42,6 +43,8 @@ CORRUPTION_INTERVAL = 64 << 10
 
 @pytest.fixture
 def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Cluster:
+    # A child may block in closing a file, and vfork would hold the interpreter lock meanwhile.
+    monkeypatch.setattr("subprocess._USE_VFORK", False)
     enable_audit_trace(unstarted_cluster, monkeypatch)
     unstarted_cluster.start_all()
     return unstarted_cluster
@@ -114,10 +117,9 @@ def test_slow_storage_nodes_with_evictions_and_failovers(cluster: Cluster) -> No
 
 
 def test_every_node_killed(cluster: Cluster) -> None:
-    names = cluster.list_node_names()
     with check_promises(cluster) as scenario:
         for _ in range(3):
-            cluster.restart_nodes(*names)
+            prepare_full_restart(cluster).run()
             scenario.recorder.wait_for_progress()
 
 
@@ -160,8 +162,9 @@ def test_etcd_erased_and_restored(cluster: Cluster) -> None:
         with interrupt_nodes(cluster, "erase", cluster.list_node_names("etcd")):
             pass
         wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+        restart = prepare_full_restart(cluster)
         cluster.run("map", "restore", cluster.directory / "map.backup")
-        cluster.restart_nodes(*cluster.list_node_names())
+        restart.run()
         recorder.wait_for_progress()
         recorder.finish_recording(cluster.mount().path)
     assert_no_violation(cluster, history_directory, evicted_clients=range(MOUNT_COUNT))
