@@ -5,12 +5,10 @@ import stat
 from contextlib import suppress
 from pathlib import Path
 
-from checker.history import BLOCK_SIZE, Operation, get_temporary_name, make_block, parse_blocks
+from checker.history import BLOCK_SIZE, Operation, make_block, parse_blocks
 from checker.linearizability import DESCRIPTOR_KINDS, INITIAL_MODE
-from checker.system_calls import MAX_READ_SIZE, SystemCaller, require_name
+from checker.system_calls import CREATION_FLAGS, MAX_READ_SIZE, SystemCaller, require_name
 from epochfs import Client, RawFile
-
-CREATION_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
 class LibraryCaller(SystemCaller):
@@ -36,9 +34,7 @@ class LibraryCaller(SystemCaller):
 
     def execute_operation(self, operation: Operation) -> None:
         client = self._client
-        path = self._get_path(operation, operation.name_index)
-        source_path = self._get_path(operation, operation.source_index)
-        temporary_path = source_path.with_name(get_temporary_name(operation))
+        path, source_path, temporary_path = self._get_operation_paths(operation)
         match operation.object_type, operation.kind:
             case "xattr", _:
                 self._access_xattr(operation, f"user.{path.name}")

@@ -27,6 +27,7 @@ from checker.history import (
 from checker.linearizability import DESCRIPTOR_KINDS, INITIAL_MODE
 from harness.system_calls import RENAME_NOREPLACE, link_descriptor, punch_hole, renameat2
 
+CREATION_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 MAX_READ_SIZE = 1_000_000  # Above every file's size, and below the limit of one FUSE request.
 
 
@@ -69,9 +70,7 @@ class SystemCaller:
 
     def execute_operation(self, operation: Operation) -> None:
         """Store the result in `operation`, or raise OSError."""
-        path = self._get_path(operation, operation.name_index)
-        source_path = self._get_path(operation, operation.source_index)
-        temporary_path = source_path.with_name(get_temporary_name(operation))
+        path, source_path, temporary_path = self._get_operation_paths(operation)
         match operation.object_type, operation.kind:
             case "xattr", _:
                 self._access_xattr(operation, f"user.{path.name}")
@@ -90,6 +89,12 @@ class SystemCaller:
             case _:
                 self._access_file(operation, path, temporary_path)
 
+    def _get_operation_paths(self, operation: Operation) -> tuple[Path, Path, Path]:
+        """Return the paths of the name, the rename's source and the temporary name."""
+        path = self._get_path(operation, operation.name_index)
+        source_path = self._get_path(operation, operation.source_index)
+        return path, source_path, source_path.with_name(get_temporary_name(operation))
+
     def _open_file(self, operation: Operation, path: Path, flags: int) -> int:
         entry = operation.key, path, flags
         if entry not in self._descriptors:
@@ -99,7 +104,6 @@ class SystemCaller:
     def _access_file(self, operation: Operation, path: Path, temporary_path: Path) -> None:
         """A short write leaves a block that parse_blocks rejects."""
         block, offset = make_block(operation.token), operation.block_index * BLOCK_SIZE
-        creation_flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
         match operation.kind:
             case "read":
                 content = os.pread(self._open_file(operation, path, os.O_RDONLY), MAX_READ_SIZE, 0)
@@ -123,9 +127,9 @@ class SystemCaller:
             case "punch":
                 punch_hole(self._open_file(operation, path, os.O_WRONLY), offset, BLOCK_SIZE)
             case "create":
-                os.close(os.open(path, creation_flags, INITIAL_MODE))
+                os.close(os.open(path, CREATION_FLAGS, INITIAL_MODE))
             case "link" | "replace":
-                os.write(self._open_file(operation, temporary_path, creation_flags), block)
+                os.write(self._open_file(operation, temporary_path, CREATION_FLAGS), block)
                 if operation.kind == "link":
                     os.link(temporary_path, path)
                 else:
