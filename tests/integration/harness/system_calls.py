@@ -1,7 +1,11 @@
 """Linux system calls that Python's os module lacks. Each raises OSError."""
 
 import ctypes
+import errno
+import functools
 import os
+import struct
+import threading
 from pathlib import Path
 
 FALLOC_FL_KEEP_SIZE = 0x01
@@ -11,6 +15,9 @@ RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 AT_FDCWD = -100
 AT_SYMLINK_FOLLOW = 0x400
+IOCB_CMD_PWRITE = 1
+# Of linux/aio_abi.h: aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset.
+IOCB_STRUCT = struct.Struct("<12xiH2xIQQq16x")
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -35,3 +42,31 @@ def link_descriptor(descriptor: int, path: Path) -> None:
 
 def renameat2(source: Path, target: Path, flags: int) -> None:
     check_result(libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags))
+
+
+def check_aio_result(result: int) -> int:
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
+
+
+@functools.cache
+def get_aio_context(thread_id: int) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
+    """Return libaio and the context of `thread_id`, which lasts until the process exits."""
+    libaio, context = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p()
+    check_aio_result(libaio.io_setup(1, ctypes.byref(context)))
+    return libaio, context
+
+
+def write_with_aio(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:
+    """Perform pwritev2 through io_submit, and wait for it. An EINTR result is not retried."""
+    libaio, context = get_aio_context(threading.get_native_id())
+    buffer = ctypes.create_string_buffer(data)
+    fields = flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data), offset
+    request = ctypes.c_char_p(IOCB_STRUCT.pack(*fields))
+    count, event = ctypes.c_long(1), (ctypes.c_int64 * 4)()
+    check_aio_result(libaio.io_submit(context, count, ctypes.byref(request)))
+    while (result := libaio.io_getevents(context, count, count, event, None)) == -errno.EINTR:
+        pass
+    check_aio_result(result)
+    return check_aio_result(event[2])  # io_event.res
