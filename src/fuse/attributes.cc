@@ -59,25 +59,13 @@ pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mas
 }
 
 void ReportedAttributes::Record(const pb::Attributes& attributes) {
-  if (current_generation_.size() == kGenerationSize) {
-    previous_generation_ = std::exchange(current_generation_, {});
-    current_generation_.reserve(kGenerationSize);
-  }
   const InodeId inode{attributes.inode()};
-  current_generation_[inode] = attributes;
+  attributes_.Store(inode, attributes);
   if (GetSetIdBits(attributes.mode()) != 0) {
     set_id_inodes_.insert(inode);
   } else {
     set_id_inodes_.erase(inode);
   }
-}
-
-std::optional<pb::Attributes> ReportedAttributes::Find(InodeId inode) const {
-  for (const auto* generation : {&current_generation_, &previous_generation_}) {
-    if (const auto entry = generation->find(inode); entry != generation->end())
-      return entry->second;
-  }
-  return std::nullopt;
 }
 
 }  // namespace epochfs::fuse

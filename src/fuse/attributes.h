@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <optional>
 
+#include "base/generational_map.h"
 #include "base/ids.h"
 #include "proto/metadata.pb.h"
 
@@ -21,15 +21,12 @@ pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mas
 class ReportedAttributes {
  public:
   void Record(const pb::Attributes& attributes);
-  // Finds at least the kGenerationSize most recently recorded inodes.
-  std::optional<pb::Attributes> Find(InodeId inode) const;
+  // Finds only recently recorded inodes.
+  std::optional<pb::Attributes> Find(InodeId inode) const { return attributes_.Find(inode); }
   bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
 
  private:
-  static constexpr size_t kGenerationSize = 14'000;
-
-  absl::flat_hash_map<InodeId, pb::Attributes> current_generation_;
-  absl::flat_hash_map<InodeId, pb::Attributes> previous_generation_;
+  GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;
   absl::flat_hash_set<InodeId> set_id_inodes_;
 };
 

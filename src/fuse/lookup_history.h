@@ -6,13 +6,13 @@
 // For directories, see directory_nodes.h.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/hash/hash.h>
 #include <sys/types.h>
 
 #include <string_view>
 #include <utility>
 
+#include "base/generational_map.h"
 #include "fuse/kernel_node.h"
 
 namespace epochfs::fuse {
@@ -39,27 +39,7 @@ class LookupHistory {
   uint64_t previous_node_id_ = 0;
 };
 
-// Holds histories between requests. Two generations bound the entries that exited threads leave.
-class LookupHistoryTable {
- public:
-  LookupHistory TakeHistory(pid_t thread_id) {
-    auto entry = current_generation_.extract(thread_id);
-    if (!entry) entry = previous_generation_.extract(thread_id);
-    return entry ? entry.mapped() : LookupHistory{};
-  }
-
-  void StoreHistory(pid_t thread_id, const LookupHistory& history) {
-    if (current_generation_.size() == kGenerationSize) {
-      previous_generation_ = std::exchange(current_generation_, {});
-    }
-    current_generation_[thread_id] = history;
-  }
-
- private:
-  static constexpr size_t kGenerationSize = 16384;
-
-  absl::flat_hash_map<pid_t, LookupHistory> current_generation_;
-  absl::flat_hash_map<pid_t, LookupHistory> previous_generation_;
-};
+// Holds each thread's history between its requests. The limit is for the threads that have exited.
+using LookupHistoryTable = GenerationalMap<pid_t, LookupHistory, 14'000>;
 
 }  // namespace epochfs::fuse

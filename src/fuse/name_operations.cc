@@ -46,7 +46,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   history.BeginLookup(parent, name);
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
-  mount.lookup_histories.StoreHistory(request.thread_id(), history);
+  mount.lookup_histories.Store(request.thread_id(), history);
   if (!is_file) co_return co_await ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;

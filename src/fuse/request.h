@@ -45,7 +45,8 @@ class Request {
   pid_t thread_id_ = fuse_req_ctx(handle_)->pid;
   Event interrupted_;
   Timer signal_check_timer_;
-  LookupHistory lookup_history_ = mount_.lookup_histories.TakeHistory(thread_id_);
+  LookupHistory lookup_history_ =
+      mount_.lookup_histories.Extract(thread_id_).value_or(LookupHistory{});
 };
 
 // Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.

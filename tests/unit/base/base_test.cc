@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/generational_map.h"
 #include "base/metrics.h"
 #include "base/result.h"
 
@@ -9,6 +10,16 @@ namespace epochfs {
 namespace {
 
 using testing::HasSubstr;
+
+TEST(GenerationalMapTest, KeepsTheLatestValuesOfRecentKeys) {
+  GenerationalMap<int, int, 2> map;
+  for (const int key : {1, 2, 3, 4, 5}) map.Store(key, key);
+  map.Store(3, 30);
+  EXPECT_EQ(map.Find(2), std::nullopt);
+  EXPECT_EQ(map.Find(4), 4);
+  EXPECT_EQ(map.Extract(3), 30);
+  EXPECT_EQ(map.Find(3), std::nullopt);
+}
 
 TEST(BytesTest, SliceKeepsItsBufferAlive) {
   const Bytes slice = Bytes::Copy("0123456789").Slice(2, 3);

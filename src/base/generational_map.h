@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <utility>
+
+namespace epochfs {
+
+// A hash map that keeps at least the `GenerationSize` most recently stored keys, and at most twice
+// as many. Unlike an LRU list, it needs no memory or work per entry to decide what to drop.
+template <typename Key, typename Value, size_t GenerationSize>
+class GenerationalMap {
+ public:
+  void Store(const Key& key, const Value& value) {
+    if (current_generation_.size() == GenerationSize) {
+      previous_generation_ = std::exchange(current_generation_, {});
+      current_generation_.reserve(GenerationSize);
+    }
+    current_generation_[key] = value;
+  }
+
+  std::optional<Value> Find(const Key& key) const {
+    for (const auto* generation : {&current_generation_, &previous_generation_}) {
+      if (const auto entry = generation->find(key); entry != generation->end())
+        return entry->second;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Value> Extract(const Key& key) {
+    std::optional<Value> value = Find(key);
+    if (value) {
+      current_generation_.erase(key);
+      previous_generation_.erase(key);
+    }
+    return value;
+  }
+
+ private:
+  absl::flat_hash_map<Key, Value> current_generation_;
+  absl::flat_hash_map<Key, Value> previous_generation_;
+};
+
+}  // namespace epochfs
