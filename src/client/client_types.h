@@ -43,6 +43,7 @@ enum class Freshness : uint8_t {
 inline constexpr Duration kDirectoryCacheTimeout = 250ms;
 // The kernel counts a timeout from the arrival of the reply, and rounds it up to its clock tick.
 inline constexpr Duration kKernelCacheMargin = 25ms;
+inline constexpr Duration kMaxKernelLeaseDuration = kDirectoryCacheTimeout + kKernelCacheMargin;
 
 struct OpenedFile {
   FileHandle handle{};

@@ -102,7 +102,7 @@ bool DirectoryNodes::HasSeveralNodes(InodeId directory) const {
 void DirectoryNodes::RecordLease(InodeId directory, TimePoint now) {
   const auto entry = directories_.find(directory);
   if (entry == directories_.end()) return;  // The root cannot move.
-  entry->second.lease_expiry = now + kDirectoryCacheTimeout + kKernelCacheMargin;
+  entry->second.lease_expiry = now + kMaxKernelLeaseDuration;
 }
 
 TimePoint DirectoryNodes::GetLeaseExpiry(InodeId directory) const {

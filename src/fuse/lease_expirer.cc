@@ -20,7 +20,7 @@ const Counter kExpiryCount("epochfs_mount_expired_leases_total",
 void LeaseExpirer::RecordLease(InodeId directory, pid_t thread_id) {
   const TimePoint now = runtime_.GetTime();
   leases_.push_back({.time = now, .directory = directory, .thread_id = thread_id});
-  while (leases_.front().time + kDirectoryCacheTimeout + kKernelCacheMargin < now) {
+  while (leases_.front().time + kMaxKernelLeaseDuration < now) {
     leases_.pop_front();
   }
 }

@@ -18,7 +18,7 @@ void OwnDirectoryChanges::BeginChange(InodeId directory, pid_t thread_id) {
   const auto& change = changes_.emplace_back(std::make_shared<Change>());
   change->directory = directory;
   change->thread_id = thread_id;
-  change->lease_expiry = runtime_.GetDeadline(kDirectoryCacheTimeout + kKernelCacheMargin);
+  change->lease_expiry = runtime_.GetDeadline(kMaxKernelLeaseDuration);
   // The kernel ignores the attributes in a reply that this notification overtakes.
   for (const KernelNode node : nodes_.ListNodes(directory)) session_.InvalidateAttributes(node);
 }
