@@ -65,12 +65,8 @@ int VisitPages(epochfs_client* client, const char* path, bool should_prefetch,
                const std::function<Status(InodeId, const DirectoryPage&)>& visit_page) {
   InodeId directory{};
   uint64_t cookie = 0;
-  const auto read_page = [&]() -> Task<Result<DirectoryPage>> {
-    auto result =
-        co_await client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
-    // The directory was deleted after its resolution.
-    if (HasErrorCode(result, ErrorCode::kNotFound)) result.error().code = ErrorCode::kStale;
-    co_return result;
+  const auto read_page = [&] {
+    return client->core->ReadDirectory(client->caller, directory, cookie, should_prefetch);
   };
   DirectoryPage page;
   const int result = RunOnInode(client, path, Symlink::kFollow, [&](InodeId inode, const auto&) {

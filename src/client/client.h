@@ -60,6 +60,7 @@ class Client {
 
   // Returns the entries after `cookie` (0 at first), without "." and "..". An entry that exists
   // throughout a listing appears exactly once. `should_prefetch` also caches their attributes.
+  // Fails with kStale if the directory is deleted.
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
                                             uint64_t cookie, bool should_prefetch = false);
   Task<Result<std::string>> ReadSymlink(InodeId inode);

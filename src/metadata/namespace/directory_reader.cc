@@ -50,18 +50,17 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
                                  const pb::ReadDirectoryRequest& request,
                                  pb::ReadDirectoryResponse& response) {
   const InodeId directory_id{request.inode()};
-  ASSIGN_OR_RETURN(const auto directory, inodes_.Find(transaction, directory_id));
-  if (!directory) return MakeRemovedInodeError(directory_id);
-  RETURN_IF_ERROR(CheckDirectoryAccess(context.credentials(), directory->attributes(), R_OK));
-  const uint64_t entry_count = directory->entry_count();
+  ASSIGN_OR_RETURN(const pb::StoredInode directory, inodes_.Load(transaction, directory_id));
+  RETURN_IF_ERROR(CheckDirectoryAccess(context.credentials(), directory.attributes(), R_OK));
+  const uint64_t entry_count = directory.entry_count();
   const bool has_states =
       (request.should_include_states() || entry_count <= kMaxSmallDirectorySize) &&
-      CheckAccess(context.credentials(), directory->attributes(), X_OK);
+      CheckAccess(context.credentials(), directory.attributes(), X_OK);
   const size_t page_size = has_states ? kPageSizeWithStates : kMaxCompleteDirectorySize;
 
   GrantHolder& holder = context.session.grants;
   pb::InodeState& state = *response.mutable_directory();
-  RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, *directory, state));
+  RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, directory, state));
   const bool is_complete = request.cookie() == 0 && entry_count > 0 && entry_count <= page_size &&
                            capabilities_.GrantComplete(transaction, holder, state);
   if (!has_states && !is_complete) {

@@ -49,6 +49,16 @@ TEST_P(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChang
   EXPECT_THAT(listing_counts, testing::Each(testing::Pair(testing::_, 1)));
 }
 
+TEST(DeletedDirectoryTest, ListingFailsAsStale) {
+  NamespaceFixture fixture(/*shard_count=*/1);
+  fixture.ExpectSuccess({MakeDirectory("/a/deleted")});
+  const InodeId parent = fixture.GetInodeId("/a");
+  const InodeId directory = fixture.GetInodeId("/a/deleted");
+  ASSERT_OK(fixture.simulator().Run(fixture.clients()[0]->RemoveDirectory({}, parent, "deleted")));
+  EXPECT_ERROR(fixture.simulator().Run(fixture.clients()[1]->ReadDirectory({}, directory, 0)),
+               ErrorCode::kStale);
+}
+
 TEST(DirectoryPlacementTest, SpreadsTopLevelsAndKeepsDeeperOnesWithTheirParents) {
   NamespaceFixture fixture(/*shard_count=*/4);
   std::vector<int> directory_counts(4);
