@@ -35,7 +35,7 @@ last `open` or `stat`. At first this was only documented.
   page. It drops the cached pages first, because the last one has zeros after the old size.
 
 Each notification advances the inode's `attr_version`, after which `fuse_change_attributes` ignores the reply to an
-earlier request, and `SEEK_END` would use an old size. So the first `getattr` after a notification raises the size again.
+earlier request. See "Seeking to the end" for the consequence.
 
 What remains never reaches the daemon: `vfs_copy_file_range` returns 0 for an empty range, and `filemap_splice_read`
 serves cached pages and the cached end. Only a notification from every reader before each write returns could make
@@ -51,9 +51,50 @@ descriptor's flags. The first estimate was that most writes would have to read `
 - The offset is the true size and the stream is exclusive, so both meanings agree. That covers sequential writers.
 - The offset is below the end of an earlier write, and no reply has lowered the size since. That covers most overwrites.
 
-Appends to a contended file always read it. The flags of io_uring and AIO are not in a thread's registers, and a mount
-without ptrace access cannot read those. Refusing such writes would break `pwrite` at the cached size, which is far
-more common, so they remain an exception.
+Appends to a contended file always read it.
+
+### Writes whose flags cannot be read
+
+The flags of io_uring and AIO are not in a thread's registers, and a mount without ptrace access cannot read those.
+At first such a write counted as positional, and the manual said that it could overwrite another client's append.
+That loses acknowledged data, so it had to go. The sequences `lseek(SEEK_END)`, remote append, `write` and
+`lseek(SEEK_END)`, remote append, `pwritev2(RWF_APPEND)` send identical requests, so one of them must fail or be wrong.
+
+- Not built: read the `iocb` array from the caller's memory. It covers AIO only; an io_uring entry may be reused at once.
+- Not built: a BPF probe in `generic_write_checks`. It needs root, type information and a new dependency.
+- Not built: keep the cached size beyond the largest file, so that an append has an unmistakable offset. Every
+  `stat` lowers it again, and the file position after an append would be absurd.
+- Not built: refuse only a write that would overwrite data. Strided writers would never fail, but an append after
+  a remote truncation would still succeed at a wrong offset.
+- Chosen: if the offset is the true end, both meanings agree, and the shard checks that in the commit. If the kernel
+  cannot have cached that size, the write is positional. Otherwise it fails with `EINTR`, which means "no effect" and
+  which Python, Go, Rust, htslib and SQLite repeat. The cached size is raised first, so a repeated positional write
+  succeeds. The price: C stdio does not repeat, and two clients that write alternate records at the end of one
+  file get `EINTR` for each.
+
+The first version kept an interval of possible cached sizes. A program that alternated `fstat` and `write` after a
+remote truncation then failed forever, because its offset stayed inside the interval. It is now a set. A second
+version also used a bound from the open for callers whose flags can be read. But the reply to an earlier `setattr` is
+applied whenever its thread next runs, so only a bound that was proven under the inode lock may skip reading them.
+For the same reason `O_TRUNC` is now a separate `setattr`: `FUSE_ATOMIC_O_TRUNC` resets the cached size without that lock.
+
+Reading `fuse_direct_IO` for this showed a second loss of data. After a failed asynchronous write beyond the cached
+size, for example with `ENOSPC`, the kernel truncates the file to that size, which removed other clients' appends. The
+request equals that of `ftruncate`. It now changes nothing if the caller is in AIO or io_uring, or if the caller cannot
+be inspected and the node's last write failed. Treating every uninspectable `ftruncate` that way failed the usual
+sequence for a PID file. One case remains undetectable: no ptrace access, and a write that fails in the kernel
+because its buffer address is invalid.
+
+### Seeking to the end
+
+`lseek` sends a `getattr`, but returns the cached size. The kernel ignores the reply if another reply, a short page read or
+a notification changes the inode first. For a growing file, 4 of 558 calls beside `sendfile` were too small. The
+adapter now raises the size before it replies. With the usual timeout of 200 ms for that notification, 3 of 380 were
+still too small, because it waited for a page whose read waited for it.
+
+No notification lowers the size. Beside `sendfile` and remote truncations, 650 of 39,940 calls returned the offset of a
+page beyond the end, which `fuse_short_read` had stored. Failing such a read would give `sendfile` an error instead of the
+end of the file. Holding it cannot help, because the `getattr` may already be queued when the reply is sent.
 
 ### `stat` during a truncation
 
@@ -68,6 +109,9 @@ to 0.04 to 0.07% in five runs and 0.51% in a sixth, on a loaded machine. A first
 
 `vfs_link` refuses an inode whose cached link count is 0, without a request, and `fuse_entry_unlinked` decrements that
 count after an unlink, even if another client has added a link meanwhile. No notification can set it.
+
+`RENAME_NOREPLACE` returning `EEXIST` after another client moved the source onto the destination was first listed as an
+exception. At that time both errors apply, and POSIX leaves their order undefined.
 
 ## What found faults
 

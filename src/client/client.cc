@@ -35,15 +35,6 @@ Task<T> MutateNamespace(InstanceSupervisor& supervisor, Task<T> (NamespaceWriter
       });
 }
 
-Task<Result<uint64_t>> WriteFile(InstanceSupervisor& supervisor, FileHandle file,
-                                 std::optional<uint64_t> offset, Bytes data, bool is_end_required) {
-  return supervisor.RunMutation(
-      BindFile(supervisor, file,
-               [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
-                 return instance.file_writer().Write(open_file, offset, data, is_end_required);
-               }));
-}
-
 }  // namespace
 
 Client::Client(ConnectionPool& pool, ClientOptions options)
@@ -229,12 +220,13 @@ Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t 
       }));
 }
 
-Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset, Bytes data) {
-  return WriteFile(*supervisor_, file, offset, std::move(data), /*is_end_required=*/false);
-}
-
-Task<Result<uint64_t>> Client::WriteAtEnd(FileHandle file, uint64_t offset, Bytes data) {
-  return WriteFile(*supervisor_, file, offset, std::move(data), /*is_end_required=*/true);
+Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
+                                     WriteCondition condition) {
+  return supervisor_->RunMutation(
+      BindFile(*supervisor_, file,
+               [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
+                 return instance.file_writer().Write(open_file, offset, data, condition);
+               }));
 }
 
 Task<Result<uint64_t>> Client::Seek(FileHandle file, uint64_t offset, int whence) {

@@ -103,11 +103,9 @@ class Client {
   // The result is shorter than `length` only at the end of the file.
   Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
   // Applies all of `data` or, on kNoSpace, none of it. An `offset` of nullopt appends atomically.
-  // Returns the offset of the first byte.
-  Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, Bytes data);
-  // The same, if no other client can append and `offset` is the file's size, so that the write is
-  // both positional and an append. Otherwise fails with kVersionMismatch, without effect.
-  Task<Result<uint64_t>> WriteAtEnd(FileHandle file, uint64_t offset, Bytes data);
+  // Returns the offset of the first byte. A `condition` requires an `offset`.
+  Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
+                               WriteCondition condition = WriteCondition::kNone);
   // `whence` is SEEK_DATA or SEEK_HOLE.
   Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
   // Returns all extents in ascending order.

@@ -45,6 +45,15 @@ inline constexpr Duration kDirectoryCacheTimeout = 250ms;
 inline constexpr Duration kKernelCacheMargin = 25ms;
 inline constexpr Duration kMaxKernelLeaseDuration = kDirectoryCacheTimeout + kKernelCacheMargin;
 
+// A write whose condition is false fails with kVersionMismatch, without effect.
+enum class WriteCondition : uint8_t {
+  kNone,
+  // The offset is the file's size, so that the write is both positional and an append.
+  kAtEnd,
+  // The same, and no other client can write. This is known before any data is sent.
+  kAtEndOfExclusiveStream,
+};
+
 struct OpenedFile {
   FileHandle handle{};
   pb::Attributes attributes;

@@ -1,5 +1,6 @@
 #include <linux/xattr.h>
 
+#include "fuse/end_of_file_calls.h"
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "protocol/limits.h"
@@ -10,19 +11,22 @@ namespace {
 
 constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
 
-Task<> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attributes& attributes,
-                           Duration timeout) {
+// Returns false if the kernel no longer waits.
+Task<bool> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attributes& attributes,
+                               Duration timeout) {
   co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
   request.mount().reported_attributes.Record(attributes);
   const struct stat values = ToStat(attributes);
-  request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
+  co_return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
 }
 
-Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* /*file_info*/) {
+Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
+  const bool is_seek = file_info != nullptr;  // stat sends no handle.
   co_await request.mount().own_directory_changes.WaitUntilApplied(node.inode());
   const auto attributes =
       co_await request.client().GetAttributes(node.inode(), Freshness::kRecentDirectoryTimes);
   if (attributes) {
+    if (is_seek) co_await request.mount().kernel_sizes.PrepareSeekReply(node, attributes->size());
     co_await ReplyWithAttributes(request, node, *attributes, LeaseAttributes(request, *attributes));
     co_return {};
   }
@@ -49,25 +53,41 @@ bool IsSetIdRemovalByWriter(const Request& request, InodeId inode,
          changes.mode() == (attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
 }
 
+Task<Status> TruncateFile(Request& request, KernelNode node, const pb::AttributeChanges& changes,
+                          std::optional<FileHandle> file) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  kernel_sizes.BeginTruncation(node);
+  const auto attributes =
+      co_await (file ? TruncateOpenFile(request, *file, node, changes)
+                     : request.client().SetAttributes(request.caller(), node.inode(), changes));
+  co_await kernel_sizes.EndTruncation(node);
+  CO_RETURN_IF_ERROR(attributes);
+  if (co_await ReplyWithAttributes(request, node, *attributes, 0s)) {
+    kernel_sizes.RecordTruncation(node, attributes->size());
+  }
+  co_return {};
+}
+
 Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
   const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
+  MountState& mount = request.mount();
+  mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
   if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
     co_return co_await GetAttributes(request, node, nullptr);
   }
-  std::optional<FileHandle> file;
-  if (file_info != nullptr && changes.has_size()) file = FileHandle{file_info->fh};
-  MountState& mount = request.mount();
-  if (changes.has_size()) mount.kernel_sizes.BeginTruncation(node);
+  if (changes.has_size()) {
+    std::optional<FileHandle> file;
+    if (file_info != nullptr) file = FileHandle{file_info->fh};
+    co_return co_await TruncateFile(request, node, changes, file);
+  }
   if (mount.directory_nodes.IsDirectory(node.inode())) {
     mount.own_directory_changes.BeginChange(node.inode(), request.thread_id());
   }
-  const auto attributes =
-      co_await mount.client.SetAttributes(request.caller(), node.inode(), changes, file);
-  if (changes.has_size()) co_await mount.kernel_sizes.EndTruncation(node);
-  CO_RETURN_IF_ERROR(attributes);
-  co_await ReplyWithAttributes(request, node, *attributes, LeaseAttributes(request, *attributes));
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await mount.client.SetAttributes(request.caller(), node.inode(), changes));
+  co_await ReplyWithAttributes(request, node, attributes, LeaseAttributes(request, attributes));
   co_return {};
 }
 

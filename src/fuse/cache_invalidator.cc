@@ -5,15 +5,26 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 
+auto GetContentVersion(const pb::Attributes& attributes) {
+  return std::pair(attributes.content_version(), attributes.mtime_ns());
+}
+
 }  // namespace
 
-Task<Status> CacheInvalidator::WatchFile(FileHandle file, InodeId inode) {
-  if (pollers_.contains(file)) co_return {};
-  CO_ASSIGN_OR_RETURN(pb::Attributes attributes, co_await client_.GetAttributes(inode));
-  CO_RETURN_IF_ERROR(client_.GetInodeId(file));  // The caller may have been killed meanwhile.
-  if (const auto [entry, is_new] = pollers_.try_emplace(file); is_new) {
-    entry->second.Spawn(PollFile(std::move(attributes)));
-  }
+void CacheInvalidator::WatchFile(FileHandle file, KernelNode node) {
+  WatchedFile& watched_file = watched_files_[file];
+  watched_file.poller.Spawn(PollFile(node, watched_file.page_version));
+}
+
+Task<Status> CacheInvalidator::WatchPages(FileHandle file, InodeId inode) {
+  // The caller may be killed, and its file closed, during the request.
+  const auto is_version_missing = [&] {
+    const auto entry = watched_files_.find(file);
+    return entry != watched_files_.end() && !entry->second.page_version;
+  };
+  if (!is_version_missing()) co_return {};
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client_.GetAttributes(inode));
+  if (is_version_missing()) watched_files_.at(file).page_version = GetContentVersion(attributes);
   co_return {};
 }
 
@@ -29,20 +40,19 @@ Task<> CacheInvalidator::Stop() {
   co_await entry_invalidations_.Join();
 }
 
-Task<> CacheInvalidator::PollFile(pb::Attributes cached_attributes) {
-  const InodeId inode{cached_attributes.inode()};
+Task<> CacheInvalidator::PollFile(KernelNode node, std::optional<ContentVersion>& page_version) {
   while (true) {
     co_await runtime_.Sleep(kPollInterval);
     co_await page_invalidations_.Join();
-    const Result<pb::Attributes> attributes = co_await client_.GetAttributes(inode);
+    const Result<pb::Attributes> attributes = co_await client_.GetAttributes(node.inode());
     if (is_stopped_) co_return;
-    if (!attributes || (attributes->content_version() == cached_attributes.content_version() &&
-                        attributes->mtime_ns() == cached_attributes.mtime_ns())) {
-      continue;
+    if (!attributes) continue;  // The error concerns no caller.
+    if (page_version && *page_version != GetContentVersion(*attributes)) {
+      page_version = GetContentVersion(*attributes);
+      page_invalidations_.Spawn(
+          runtime_.RunOnWorker([this, node] { session_.InvalidatePages(node.inode()); }));
     }
-    cached_attributes = *attributes;
-    page_invalidations_.Spawn(
-        runtime_.RunOnWorker([this, inode] { session_.InvalidatePages(inode); }));
+    co_await kernel_sizes_.FollowGrowth(node, attributes->size(), /*should_drop_pages=*/true);
   }
 }
 

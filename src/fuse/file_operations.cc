@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "fuse/end_of_file_calls.h"
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 
@@ -10,32 +11,36 @@ namespace {
 
 // __FMODE_EXEC: the kernel sets it in the flags of the open for execve, and a caller cannot.
 constexpr int kExecOpenFlag = 0x20;
-// RWF_NOAPPEND of Linux 6.9.
-constexpr int kNoAppendWriteFlag = 0x20;
 // copy_file_range returns a short count beyond this size.
 constexpr size_t kMaxCopySize = 16 * kMiB;
 
+void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
+  mount.file_attributes.RecordClose(node.inode());
+  mount.kernel_sizes.RecordClose(node, flags);
+  mount.cache_invalidator.UnwatchFile(file);
+}
+
 // `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
-// The caller has recorded the open in kernel_sizes.
-void ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file,
-                   const fuse_entry_param* entry) {
+Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, int flags,
+                     const fuse_entry_param* entry) {
+  MountState& mount = request.mount();
+  co_await mount.kernel_sizes.PrepareOpenReply(node, file.attributes.size(), flags,
+                                               request.thread_id());
+  mount.file_attributes.RecordOpen(node.inode());
+  if ((flags & O_ACCMODE) != O_WRONLY) mount.cache_invalidator.WatchFile(file.handle, node);
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
-  FileAttributeCache& file_attributes = request.mount().file_attributes;
-  const InodeId inode{file.attributes.inode()};
-  file_attributes.RecordOpen(inode);
   const bool is_delivered = request.Reply([&](fuse_req_t handle) {
-    request.mount().session.AllowParallelWritesInNextReply();
+    mount.session.AllowParallelWritesInNextReply();
     return entry != nullptr ? fuse_reply_create(handle, entry, &file_info)
                             : fuse_reply_open(handle, &file_info);
   });
   if (!is_delivered) {
-    file_attributes.RecordClose(inode);
-    request.mount().kernel_sizes.RecordClose(node);
-    std::ignore = request.client().Close(file.handle);
+    RecordClose(mount, node, file.handle, flags);
+    std::ignore = mount.client.Close(file.handle);
   } else if (entry != nullptr) {
-    file_attributes.RecordLookup(inode);
+    mount.file_attributes.RecordLookup(node.inode());
   }
 }
 
@@ -53,13 +58,9 @@ Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
 }
 
 Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_info) {
-  MountState& mount = request.mount();
   const int flags = file_info->flags;
-  const auto reported_attributes = mount.reported_attributes.Find(node.inode());
   CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await OpenInode(request, node.inode(), flags));
-  if ((flags & O_TRUNC) != 0) co_await mount.kernel_sizes.PrepareAttributesReply(node, 0);
-  mount.kernel_sizes.RecordOpen(node, reported_attributes ? reported_attributes->size() : 0, flags);
-  ReplyWithFile(request, node, file, nullptr);
+  co_await ReplyWithFile(request, node, file, flags, /*entry=*/nullptr);
   co_return {};
 }
 
@@ -86,20 +87,17 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
-  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
-  kernel_sizes.RecordSize(entry.ino, file.attributes.size());
-  kernel_sizes.RecordOpen(entry.ino, file.attributes.size(), flags);
-  ReplyWithFile(request, entry.ino, file, &entry);
+  request.mount().kernel_sizes.RecordSize(entry.ino, file.attributes.size());
+  request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id());
+  co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
   request.mount().rename_prefetcher.RecordCreate(request.caller(), parent.inode(), name);
   co_return {};
 }
 
 Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
-  request.mount().file_attributes.RecordClose(node.inode());
-  request.mount().kernel_sizes.RecordClose(node);
   const FileHandle file{file_info->fh};
+  RecordClose(request.mount(), node, file, file_info->flags);
   co_await ReleaseFileLocks(request.mount(), *file_info);
-  request.mount().cache_invalidator.UnwatchFile(file);
   co_return request.client().Close(file);
 }
 
@@ -109,7 +107,7 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   const FileHandle file{file_info->fh};
   const bool is_page_read = file_info->lock_owner == 0;  // Only that has no owner.
   if (is_page_read) {
-    CO_RETURN_IF_ERROR(co_await mount.cache_invalidator.WatchFile(file, node.inode()));
+    CO_RETURN_IF_ERROR(co_await mount.cache_invalidator.WatchPages(file, node.inode()));
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, offset, size));
   }
   CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
@@ -131,29 +129,6 @@ Task<Result<uint64_t>> WritePages(Client& client, FileHandle file, InodeId inode
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(inode));
   const uint64_t max_size = attributes.size() - std::min(offset, attributes.size());
   co_return co_await client.Write(file, offset, data.Slice(0, std::min(data.size(), max_size)));
-}
-
-// The offset of an append is the kernel's cached size, which another client may have outdated. The
-// request has O_APPEND, but not the flags of pwritev2, which override it.
-Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
-                                     uint64_t offset, Bytes data, bool has_append_flag) {
-  MountState& mount = request.mount();
-  CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
-  if (!has_append_flag && !mount.kernel_sizes.MayBeCachedSize(node, offset)) {
-    co_return co_await mount.client.Write(file, offset, std::move(data));
-  }
-  const Result<uint64_t> result = co_await mount.client.WriteAtEnd(file, offset, data);
-  if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
-  CO_ASSIGN_OR_RETURN(const int flags,
-                      co_await ReadWriteCallFlags(mount.runtime, request.thread_id()));
-  if (request.is_answered()) {
-    co_return MakeError(ErrorCode::kIo, "thread_id={} was killed before its write flags were read",
-                        request.thread_id());
-  }
-  const bool is_append =
-      (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendWriteFlag) == 0);
-  co_return co_await mount.client.Write(file, is_append ? std::nullopt : std::optional(offset),
-                                        std::move(data));
 }
 
 void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, size_t size) {

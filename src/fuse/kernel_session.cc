@@ -73,9 +73,9 @@ Status KernelSession::Mount(const std::string& mount_point, const std::vector<st
 
 void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connection) {
   // Without FUSE_CAP_ASYNC_DIO, the parts of a split write run in sequence, so a short count is
-  // exact.
-  connection->want = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                     FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  // exact. Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC changes the cached size under the inode lock.
+  connection->want =
+      FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
   static_cast<KernelSession*>(session)->patch_next_reply_ = PatchInitReply;

@@ -1,91 +1,168 @@
 #include "fuse/kernel_sizes.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+
+#include "fuse/caller.h"
 
 namespace epochfs::fuse {
 namespace {
 
-constexpr Duration kPollInterval = 1s;
 // A notification may block on a page that stays locked until the calling request is answered.
 constexpr Duration kNotificationTimeout = 200ms;
+// lseek locks no page. Its inode lock can only keep other notifications from freeing a worker.
+constexpr Duration kSeekNotificationTimeout = 30s;
+
+bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 }  // namespace
 
-void KernelSizes::RecordOpen(KernelNode node, uint64_t size, int open_flags) {
-  OpenNode& state = nodes_[node.id];
-  ++state.open_count;
-  const bool is_truncating = (open_flags & O_TRUNC) != 0;
-  state.is_truncated |= is_truncating;
-  if (state.open_count == 1 || is_truncating) RecordSize(node, is_truncating ? 0 : size);
-  if ((open_flags & O_ACCMODE) != O_WRONLY && state.poller.empty()) {
-    state.poller.Spawn(PollSize(node, state));
+// Removes the sizes from before another client's writes. Without a writer, no append has taken one.
+Task<> KernelSizes::PrepareOpenReply(KernelNode node, uint64_t size, int open_flags,
+                                     pid_t thread_id) {
+  OpenNode& state = AcquireNode(node);
+  if (!IsWritable(open_flags)) co_return;
+  const std::optional<pid_t> changing_thread = state.sizes.changing_thread;
+  if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
+      (!changing_thread || (changing_thread == thread_id && thread_id != 0) ||
+       IsAsleepOrGone(*changing_thread))) {
+    // The kernel drops the pages after the reply.
+    const uint64_t min_size = co_await EnforceMinSize(node, size, /*should_drop_pages=*/false);
+    if (state.writer_count == 0) state.sizes.possible.RaiseTo(min_size);
   }
+  ++state.writer_count;
 }
 
-void KernelSizes::RecordClose(KernelNode node) {
-  if (--nodes_.at(node.id).open_count == 0) nodes_.erase(node.id);
+void KernelSizes::RecordClose(KernelNode node, int open_flags) {
+  if (IsWritable(open_flags)) --open_nodes_.at(node.id).writer_count;
+  ReleaseNode(node);
+}
+
+void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id) {
+  AcquireNode(node).sizes.changing_thread = thread_id;
+  ReleaseNode(node);
 }
 
 void KernelSizes::BeginTruncation(KernelNode node) {
-  OpenNode& state = nodes_[node.id];
-  ++state.open_count;
+  OpenNode& state = AcquireNode(node);
   state.is_size_frozen = true;
-  state.size = state.min_size;  // The kernel may already have ignored the last reply.
+  state.sizes.last = state.min_size;  // The kernel may already have ignored the last reply.
 }
 
 Task<> KernelSizes::EndTruncation(KernelNode node) {
-  OpenNode& state = nodes_.at(node.id);
-  state.is_size_frozen = false;
-  if (state.was_raised) co_await WaitForNotifications();  // A later one would undo the truncation.
-  RecordClose(node);
+  open_nodes_.at(node.id).is_size_frozen = false;
+  // A later notification would undo the truncation.
+  co_await WaitForNotifications(node, kNotificationTimeout);
+  ReleaseNode(node);
 }
 
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
-  OpenNode* state = FindNode(node);
-  if (state == nullptr) return;
-  state->size = state->is_size_frozen ? std::min(state->size, size) : size;
-  state->size_time = runtime_.GetTime();
-  state->min_size = std::min(state->min_size, size);
+  OpenNode& state = AcquireNode(node);
+  if (size < state.raised_size) ++state.decrease_count;
+  state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
+  state.sizes.possible.Add(size);
+  state.min_size = std::min(state.min_size, size);
+  state.inflated_size.reset();
+  ReleaseNode(node);
 }
 
 void KernelSizes::RecordShortPageRead(KernelNode node, uint64_t end_offset) {
-  if (const OpenNode* state = FindNode(node)) RecordSize(node, std::min(state->size, end_offset));
+  if (OpenNode* state = FindNode(node)) {
+    state->sizes.possible.Add(end_offset);
+    RecordSize(node, std::min(state->sizes.last, end_offset));
+  }
 }
 
 void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
-  OpenNode* state = FindNode(node);
-  if (state == nullptr) return;
-  state->size = std::max(state->size, end_offset);
-  state->min_size = std::max(state->min_size, end_offset);
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.last = std::max(state.sizes.last, end_offset);
+  state.sizes.changing_thread.reset();
+  state.has_unfinished_write = false;
+  RecordMinSize(node, end_offset);
+}
+
+void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
+  OpenNode& state = AcquireNode(node);
+  if (!state.notifications_sent || state.notifications_sent->is_set()) state.sizes.possible = {};
+  RecordMinSize(node, size);
+  ReleaseNode(node);
+}
+
+void KernelSizes::RecordWriteRequest(KernelNode node) {
+  open_nodes_.at(node.id).has_unfinished_write = true;
+}
+
+bool KernelSizes::TakeFailedWrite(KernelNode node) {
+  return std::exchange(open_nodes_.at(node.id).has_unfinished_write, false);
+}
+
+bool KernelSizes::IsBelowCachedSize(KernelNode node, uint64_t offset) const {
+  return offset < open_nodes_.at(node.id).min_size;
 }
 
 bool KernelSizes::MayBeCachedSize(KernelNode node, uint64_t offset) const {
-  const auto entry = nodes_.find(node.id);
-  return entry == nodes_.end() || entry->second.is_truncated || offset >= entry->second.min_size;
+  return !IsBelowCachedSize(node, offset) &&
+         open_nodes_.at(node.id).sizes.possible.Contains(offset);
 }
 
-// A notification makes the kernel ignore the reply to a request that started before it, and lseek
-// with SEEK_END would then use the notification's size. So a second one repeats the reply's size.
-// During a truncation, Linux 7.3 also limits the size that stat returns to the cached one.
+Task<Result<uint64_t>> KernelSizes::RaiseBeyondOffset(KernelNode node, uint64_t offset) {
+  OpenNode& state = AcquireNode(node);  // A killed caller's file may be closed meanwhile.
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await client_.GetAttributes(node.inode()));
+  if (attributes.size() <= offset) {
+    if (state.inflated_size == offset) {
+      co_return MakeError(ErrorCode::kStale, "the cached size={} of inode={} exceeds its size={}",
+                          offset, node.inode(), attributes.size());
+    }
+    state.inflated_size = offset + 1;
+  }
+  co_return co_await EnforceMinSize(node, std::max(attributes.size(), offset + 1),
+                                    /*should_drop_pages=*/true);
+}
+
+void KernelSizes::RecordMinSize(KernelNode node, uint64_t min_size) {
+  OpenNode& state = open_nodes_.at(node.id);
+  state.min_size = std::max(state.min_size, min_size);
+  state.sizes.possible.RaiseTo(min_size);
+}
+
+// During a truncation, Linux 7.3 limits the size that stat returns to the cached one.
 Task<> KernelSizes::PrepareAttributesReply(KernelNode node, uint64_t size) {
-  if (const OpenNode* state = FindNode(node);
-      state != nullptr && (state->was_raised || state->is_size_frozen)) {
-    co_await RaiseSize(node, size, /*should_drop_pages=*/true);
-    if (OpenNode* remaining_state = FindNode(node)) remaining_state->was_raised = false;
+  if (const OpenNode* state = FindNode(node); state != nullptr && state->is_size_frozen) {
+    co_await FollowGrowth(node, size, /*should_drop_pages=*/true);
   }
   RecordSize(node, size);
 }
 
+// The kernel may ignore the reply. A notification that changes nothing does not cause that.
+Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  if (state != nullptr && state->sizes.possible.HasValueBelow(size)) {
+    StartRaise(node, size, /*should_drop_pages=*/size > state->sizes.last);
+  }
+  co_await WaitForNotifications(node, kSeekNotificationTimeout);
+}
+
 // The cached last page has zeros after the old size.
 Task<Status> KernelSizes::PrepareCopyReply(KernelNode node) {
-  return RaiseToCurrentSize(node, /*should_drop_pages=*/true);
+  return FollowCurrentSize(node, /*should_drop_pages=*/true);
 }
 
 // Only a read of the last page can be the end of a call, and it replaces that page's content.
 Task<Status> KernelSizes::PreparePageRead(KernelNode node, uint64_t offset, uint64_t length) {
   const OpenNode* state = FindNode(node);
-  if (state == nullptr || state->size <= offset || state->size > offset + length) co_return {};
-  co_return co_await RaiseToCurrentSize(node, /*should_drop_pages=*/false);
+  if (state == nullptr || state->sizes.last <= offset || state->sizes.last > offset + length) {
+    co_return {};
+  }
+  co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/false);
+}
+
+Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages) {
+  if (const OpenNode* state = FindNode(node); state != nullptr && size > state->sizes.last) {
+    StartRaise(node, size, should_drop_pages);
+    co_await WaitForNotifications(node, kNotificationTimeout);
+  }
 }
 
 Task<> KernelSizes::Stop() {
@@ -93,48 +170,69 @@ Task<> KernelSizes::Stop() {
   co_await notifications_.Join();
 }
 
+KernelSizes::OpenNode& KernelSizes::AcquireNode(KernelNode node) {
+  OpenNode& state = open_nodes_[node.id];
+  if (++state.open_count == 1) state.sizes = closed_nodes_.Find(node.id).value_or(ReportedSizes{});
+  return state;
+}
+
+void KernelSizes::ReleaseNode(KernelNode node) {
+  const auto entry = open_nodes_.find(node.id);
+  if (--entry->second.open_count > 0) return;
+  closed_nodes_.Store(node.id, entry->second.sizes);
+  open_nodes_.erase(entry);
+}
+
 KernelSizes::OpenNode* KernelSizes::FindNode(KernelNode node) {
-  const auto entry = nodes_.find(node.id);
-  return entry == nodes_.end() ? nullptr : &entry->second;
+  const auto entry = open_nodes_.find(node.id);
+  return entry == open_nodes_.end() ? nullptr : &entry->second;
 }
 
-// Costs no request while the client has a grant on the file.
-Task<> KernelSizes::PollSize(KernelNode node, const OpenNode& state) {
-  Duration delay = kPollInterval;
-  while (true) {
-    co_await runtime_.Sleep(delay);
-    delay = state.size_time + kPollInterval - runtime_.GetTime();
-    if (delay > 0s) continue;
-    // An error concerns no caller, and the next poll tries again.
-    std::ignore = co_await RaiseToCurrentSize(node, /*should_drop_pages=*/true);
-    co_await notifications_.Join();
-    delay = kPollInterval;
-  }
-}
-
-Task<Status> KernelSizes::RaiseToCurrentSize(KernelNode node, bool should_drop_pages) {
+Task<Status> KernelSizes::FollowCurrentSize(KernelNode node, bool should_drop_pages) {
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await client_.GetAttributes(node.inode()));
-  co_await RaiseSize(node, attributes.size(), should_drop_pages);
+  co_await FollowGrowth(node, attributes.size(), should_drop_pages);
   co_return {};
 }
 
-Task<> KernelSizes::RaiseSize(KernelNode node, uint64_t size, bool should_drop_pages) {
-  OpenNode* state = FindNode(node);
-  if (state == nullptr || is_stopped_) co_return;
-  if (size > state->size) {
-    state->size = size;
-    state->was_raised = true;
-    notifications_.Spawn(runtime_.RunOnWorker([this, node, size, should_drop_pages] {
-      if (should_drop_pages) session_.InvalidatePages(node.inode());
-      session_.RaiseSize(node, size);
-    }));
-  }
-  if (state->was_raised) co_await WaitForNotifications();
+Task<uint64_t> KernelSizes::EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages) {
+  const OpenNode& state = open_nodes_.at(node.id);
+  const uint64_t decrease_count = state.decrease_count;
+  session_.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
+  StartRaise(node, size, should_drop_pages);
+  const bool is_raised = co_await WaitForNotifications(node, kNotificationTimeout) && !is_stopped_;
+  co_return (is_raised && state.decrease_count == decrease_count) ? size : 0;
 }
 
-Task<> KernelSizes::WaitForNotifications() {
-  co_await RunUntil(notifications_.Join(), runtime_.Sleep(kNotificationTimeout));
+void KernelSizes::StartRaise(KernelNode node, uint64_t size, bool should_drop_pages) {
+  if (is_stopped_) return;
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.possible.Add(size);
+  state.raised_size = std::max(state.raised_size, size);
+  auto earlier_sent = std::exchange(state.notifications_sent, std::make_shared<Event>());
+  notifications_.Spawn(
+      SendRaise(node, size, should_drop_pages, std::move(earlier_sent), state.notifications_sent));
+}
+
+Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
+                              std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent) {
+  OpenNode& state = AcquireNode(node);
+  const uint64_t decrease_count = state.decrease_count;
+  co_await runtime_.RunOnWorker([this, node, size, should_drop_pages] {
+    if (should_drop_pages) session_.InvalidatePages(node.inode());
+    session_.RaiseSize(node, size);
+  });
+  if (state.decrease_count == decrease_count) state.sizes.last = std::max(state.sizes.last, size);
+  ReleaseNode(node);
+  if (earlier_sent) co_await earlier_sent->Wait();
+  sent->Set();
+}
+
+Task<bool> KernelSizes::WaitForNotifications(KernelNode node, Duration timeout) {
+  const OpenNode* state = FindNode(node);
+  const std::shared_ptr<Event> event = state != nullptr ? state->notifications_sent : nullptr;
+  if (!event || event->is_set()) co_return true;
+  co_return co_await RunUntil(event->Wait(), runtime_.Sleep(timeout));
 }
 
 }  // namespace epochfs::fuse

@@ -2,8 +2,12 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <memory>
+
+#include "base/generational_map.h"
 #include "client/client.h"
 #include "fuse/kernel_session.h"
+#include "fuse/size_set.h"
 
 namespace epochfs::fuse {
 
@@ -11,62 +15,95 @@ namespace epochfs::fuse {
 // grown through another client. Without any request, the kernel ends copy_file_range, sendfile and
 // splice at that size, and makes it the offset of an append. See journal/posix-exceptions.md.
 //
-// The other methods ignore a node that is neither open nor being truncated.
+// The kernel ignores a reply that another one or a notification overtakes, and an append takes its
+// offset some time before its request arrives. So only the possible offsets are known. Only a
+// caller that excludes appends, usually through the kernel's inode lock, may remove any.
 class KernelSizes {
  public:
   KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
       : runtime_(runtime), client_(client), session_(session) {}
 
-  // `size` is from the last reply with attributes. While the node is open for reading, the cached
-  // size follows the file's growth within about a second.
-  void RecordOpen(KernelNode node, uint64_t size, int open_flags);
-  void RecordClose(KernelNode node);
+  // Call before the reply to an open or a create.
+  Task<> PrepareOpenReply(KernelNode node, uint64_t size, int open_flags, pid_t thread_id);
+  void RecordClose(KernelNode node, int open_flags);
+  // Call for a setattr or a create, whose reply the kernel never ignores.
+  void RecordChangingThread(KernelNode node, pid_t thread_id);
   // Enclose the change of a setattr request that sets the size. The node need not be open.
   void BeginTruncation(KernelNode node);
   Task<> EndTruncation(KernelNode node);
+
   // Call with each reply that makes the kernel replace the cached size.
   void RecordSize(KernelNode node, uint64_t size);
   // The kernel lowers the cached size to the end of a short read into the page cache.
   void RecordShortPageRead(KernelNode node, uint64_t end_offset);
-  // Call after the kernel has accepted the reply to a write or a copy into the node.
+  // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
   void RecordWrite(KernelNode node, uint64_t end_offset);
-  // Returns false if a write at `offset` is certainly not at the cached size.
-  bool MayBeCachedSize(KernelNode node, uint64_t offset) const;
+  void RecordTruncation(KernelNode node, uint64_t size);
 
-  // Call before a reply to getattr, setattr or a truncating open. Includes RecordSize.
+  // These are for a request that holds the inode lock of an open node.
+  void RecordWriteRequest(KernelNode node);
+  // Returns whether RecordWriteRequest came after the last RecordWrite and the last such call.
+  bool TakeFailedWrite(KernelNode node);
+  bool IsBelowCachedSize(KernelNode node, uint64_t offset) const;
+  bool MayBeCachedSize(KernelNode node, uint64_t offset) const;
+  // Raises the cached size to the file's size, but at least beyond `offset`, and returns a lower
+  // bound for RecordMinSize. No notification can lower the cached size, so this fails with kStale
+  // if an earlier call has raised it to `offset`, beyond the file's size.
+  Task<Result<uint64_t>> RaiseBeyondOffset(KernelNode node, uint64_t offset);
+  void RecordMinSize(KernelNode node, uint64_t min_size);
+
+  // Call before a reply to getattr or setattr. Includes RecordSize.
   Task<> PrepareAttributesReply(KernelNode node, uint64_t size);
+  // Call before that for the getattr of lseek, which then returns the cached size.
+  Task<> PrepareSeekReply(KernelNode node, uint64_t size);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
   Task<Status> PreparePageRead(KernelNode node, uint64_t offset, uint64_t length);
+  // Raises the cached size if `size` exceeds the last that the kernel was told.
+  Task<> FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages);
 
   // Call before the session is destroyed, while it still serves requests.
   Task<> Stop();
 
  private:
+  struct ReportedSizes {
+    uint64_t last = 0;
+    SizeSet possible;
+    std::optional<pid_t> changing_thread;  // It may not have applied its reply yet.
+  };
   struct OpenNode {
     uint32_t open_count = 0;
-    uint64_t size = 0;  // The last that the kernel was told. It ignores a reply that is overtaken.
-    TimePoint size_time;        // Of the last RecordSize.
-    uint64_t min_size = 0;      // A lower bound of the cached size while an append holds the inode.
-    bool is_truncated = false;  // O_TRUNC takes no inode lock, which invalidates min_size.
+    uint32_t writer_count = 0;
+    ReportedSizes sizes;
+    uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
+    uint64_t raised_size = 0;               // The largest in a notification.
+    uint64_t decrease_count = 0;            // Of the replies with a size below that.
+    std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
-    bool was_raised = false;      // Since the last reply with attributes.
-    TaskScope poller;
+    bool has_unfinished_write = false;
+    std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
   };
 
+  OpenNode& AcquireNode(KernelNode node);
+  void ReleaseNode(KernelNode node);
   OpenNode* FindNode(KernelNode node);
-  Task<> PollSize(KernelNode node, const OpenNode& state);
-  Task<Status> RaiseToCurrentSize(KernelNode node, bool should_drop_pages);
-  Task<> RaiseSize(KernelNode node, uint64_t size, bool should_drop_pages);
-  Task<> WaitForNotifications();
+  Task<Status> FollowCurrentSize(KernelNode node, bool should_drop_pages);
+  // Returns `size` if the cached size is now certainly at least that, and otherwise 0.
+  Task<uint64_t> EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages);
+  void StartRaise(KernelNode node, uint64_t size, bool should_drop_pages);
+  Task<> SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
+                   std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent);
+  // Returns false after the timeout.
+  Task<bool> WaitForNotifications(KernelNode node, Duration timeout);
 
   SystemRuntime& runtime_;
   Client& client_;
   const KernelSession& session_;
   bool is_stopped_ = false;
   TaskScope notifications_;
-  absl::node_hash_map<uint64_t, OpenNode> nodes_;
+  absl::node_hash_map<uint64_t, OpenNode> open_nodes_;
+  GenerationalMap<uint64_t, ReportedSizes, 14'000> closed_nodes_;
 };
 
 }  // namespace epochfs::fuse

@@ -49,8 +49,9 @@ struct MountState {
   LookupHistoryTable lookup_histories;
   RestartedCalls restarted_calls;
   RenamePrefetcher rename_prefetcher{client};
-  CacheInvalidator cache_invalidator{runtime, client, session};
   KernelSizes kernel_sizes{runtime, client, session};
+  CacheInvalidator cache_invalidator{runtime, client, session, kernel_sizes};
+  TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   uint64_t last_directory_handle = 0;

@@ -5,16 +5,17 @@ import random
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, wait_until
+from harness.system_calls import RWF_NOAPPEND
 
 Directories = tuple[Path, Path]
 CopyCall = Callable[[int, int], int]
 MIB = 1024 * 1024
-RWF_NOAPPEND = 0x20
 
 
 def call_copy_file_range(source: int, target: int) -> int:
@@ -79,6 +80,27 @@ def test_seek_to_the_end_is_exact_after_a_copy(mounted_directories: Directories)
                 os.copy_file_range(source.fileno(), target.fileno(), MIB, 0, 0)
                 writer.truncate(size)
                 assert source.seek(0, os.SEEK_END) == size
+
+
+def test_seek_to_the_end_includes_appends_while_other_threads_call_stat(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    is_finished = threading.Event()
+
+    def repeat_stat() -> None:
+        while not is_finished.is_set():
+            os.stat(second / "file")
+
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
+        with ThreadPoolExecutor(4) as executor, ExitStack() as cleanup:
+            cleanup.callback(is_finished.set)
+            futures = [executor.submit(repeat_stat) for _ in range(4)]
+            for size in range(1, 500):
+                writer.write(b"x")
+                assert reader.seek(0, os.SEEK_END) == size
+    for future in futures:
+        future.result()
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")

@@ -195,16 +195,21 @@ class AppendWorkload final : public Workload {
     const uint64_t value = ++last_value_;
     CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path_, O_WRONLY));
     const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
-    const auto offset =
-        co_await client.Write(file, std::nullopt, Bytes::FromString(EncodeRecord(value)));
-    if (HasErrorCode(offset, ErrorCode::kNoSpace)) refused_values_.insert(value);
+    const Bytes record = Bytes::FromString(EncodeRecord(value));
+    const bool is_conditional = random_.DrawInteger(4) == 0;
+    const auto offset = co_await (
+        is_conditional ? client.Write(file, GetKnownSize(), record, WriteCondition::kAtEnd)
+                       : client.Write(file, std::nullopt, record));
+    const bool is_mismatch = is_conditional && HasErrorCode(offset, ErrorCode::kVersionMismatch);
+    if (is_mismatch || HasErrorCode(offset, ErrorCode::kNoSpace)) refused_values_.insert(value);
+    if (is_mismatch) co_return {};
     CO_RETURN_IF_ERROR(offset);
     ObserveRecord(*offset, value);
     co_return {};
   }
 
   Task<Status> VerifyState(Client& client) override {
-    const uint64_t min_size = values_by_offset_.rbegin()->first + kRecordSize;
+    const uint64_t min_size = GetKnownSize();
     CO_ASSIGN_OR_RETURN(const std::string content, co_await ReadFile(client, path_));
     EXPECT_GE(content.size(), min_size) << "lost append to path=" << path_;
     std::set<uint64_t> values;
@@ -218,6 +223,8 @@ class AppendWorkload final : public Workload {
   }
 
  private:
+  uint64_t GetKnownSize() const { return values_by_offset_.rbegin()->first + kRecordSize; }
+
   void ObserveRecord(uint64_t offset, uint64_t value) {
     EXPECT_EQ(values_by_offset_.emplace(offset, value).first->second, value) << "offset=" << offset;
   }
@@ -225,7 +232,7 @@ class AppendWorkload final : public Workload {
   std::string path_;
   uint64_t last_value_ = 0;
   std::map<uint64_t, uint64_t> values_by_offset_ = {{0, 0}};
-  std::set<uint64_t> refused_values_;  // Their writes returned kNoSpace.
+  std::set<uint64_t> refused_values_;  // Their writes failed without effect.
 };
 
 // Unaligned writes, appends, truncations and holes by one client at a time, against a model.

@@ -47,7 +47,7 @@ std::optional<uint64_t> FileStream::GetAppendOffset() const {
 }
 
 Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes data,
-                                         Semaphore::Permit write_permit) {
+                                         bool is_end_required, Semaphore::Permit write_permit) {
   if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
     co_await CommitAcknowledgedWrites(/*should_close=*/false);
   }
@@ -65,7 +65,8 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
                       co_await writer_.Write(stream_offset, context_.clock.GenerateTimestamp(),
                                              std::move(data), pb::SPACE_CLASS_FILE_DATA));
   completed_sequence_ = write.sequence;
-  if (is_shared_) co_return co_await CommitSharedWrite(write, /*is_append=*/!offset);
+  if (is_shared_)
+    co_return co_await CommitSharedWrite(write, /*is_append=*/!offset, is_end_required);
   for (const pb::Extent& extent : write.extents) inode_->layout.AddWrite(extent, write.mtime_ns);
   if (!commit_timer_.is_armed()) ScheduleCommit();
   co_return stream_offset;
@@ -154,11 +155,13 @@ Task<> FileStream::CommitAcknowledgedWrites(bool should_close) {
   inode_->changed.NotifyAll();
 }
 
-Task<Result<uint64_t>> FileStream::CommitSharedWrite(const StreamWrite& write, bool is_append) {
+Task<Result<uint64_t>> FileStream::CommitSharedWrite(const StreamWrite& write, bool is_append,
+                                                     bool is_end_required) {
   pb::CommitStreamRequest request =
       MakeCommitRequest(write.sequence, /*should_finish_segments=*/use_count_ == 1);
   request.mutable_extents()->Add(write.extents.begin(), write.extents.end());
   request.set_is_append(is_append);
+  if (is_end_required) request.set_expected_size(write.offset());
   PendingMutation mutation(cache_, session_);
   mutation.DeclareChangedInode(inode_);
   CO_ASSIGN_OR_RETURN(const auto reply,

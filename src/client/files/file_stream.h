@@ -29,8 +29,9 @@ class FileStream final : private SegmentAllocator {
   // Returns the file's size after the writes in flight, or nullopt if the stream is shared.
   std::optional<uint64_t> GetAppendOffset() const;
   // Releases `write_permit` once the write has its position in the stream. After an error the
-  // caller must close the stream before it reports the error, which cancels the write.
-  Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, Bytes data,
+  // caller must close the stream before it reports the error, which cancels the write. With
+  // `is_end_required`, a shared stream's commit fails unless `offset` is the file's size.
+  Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, Bytes data, bool is_end_required,
                                Semaphore::Permit write_permit);
   // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
   std::optional<pb::StreamPosition> GetNextCommitPosition() const;
@@ -45,7 +46,8 @@ class FileStream final : private SegmentAllocator {
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
   void ScheduleCommit();
   Task<> CommitAcknowledgedWrites(bool should_close);
-  Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append);
+  Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append,
+                                           bool is_end_required);
   pb::CommitStreamRequest MakeCommitRequest(uint64_t through_sequence, bool should_finish_segments);
 
   InstanceContext& context_;

@@ -17,18 +17,20 @@ const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
 
 Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
                                          std::optional<uint64_t> offset, Bytes data,
-                                         bool is_end_required) {
+                                         WriteCondition condition) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   const size_t length = data.size();
   if (length == 0) co_return offset.value_or(0);
   Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
   CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(*file));
-  if (is_end_required && offset != used.stream->GetAppendOffset()) {
+  const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
+  const bool should_check_at_shard = condition == WriteCondition::kAtEnd && !end_offset;
+  if (condition != WriteCondition::kNone && !should_check_at_shard && offset != end_offset) {
     co_return MakeError(ErrorCode::kVersionMismatch, "offset={} may not be the end of inode={}",
                         *offset, file->inode().id);
   }
-  const Result<uint64_t> result =
-      co_await used.stream->Write(offset, std::move(data), std::move(permit));
+  const Result<uint64_t> result = co_await used.stream->Write(
+      offset, std::move(data), should_check_at_shard, std::move(permit));
   used.use.reset();
   if (result) {
     kWrittenBytes.Increment(static_cast<double>(length));

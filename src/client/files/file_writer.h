@@ -22,9 +22,9 @@ class FileWriter {
   FileWriter(InstanceContext& context, ShardSessions& sessions, InodeCache& cache)
       : context_(context), sessions_(sessions), cache_(cache) {}
 
-  // See Client::Write and WriteAtEnd. Only the end of the instance may cancel the task.
+  // See Client::Write. Only the end of the instance may cancel the task.
   Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, std::optional<uint64_t> offset,
-                               Bytes data, bool is_end_required);
+                               Bytes data, WriteCondition condition);
   // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
   UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp);
   // Commits every write that has started. The caller holds the file's write_mutex.

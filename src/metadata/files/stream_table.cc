@@ -59,6 +59,10 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
                      stream.stream_id());
   }
   pb::Attributes& attributes = *inode.mutable_attributes();
+  if (commit.has_expected_size() && commit.expected_size() != attributes.size()) {
+    return MakeError(ErrorCode::kVersionMismatch, "inode={} has size={}, not expected_size={}",
+                     attributes.inode(), attributes.size(), commit.expected_size());
+  }
   const uint64_t base_offset = commit.is_append() ? attributes.size() : 0;
   for (pb::Extent extent : commit.extents()) {
     ASSIGN_OR_RETURN(const pb::SegmentGrant* segment, ValidateExtent(stream, extent, base_offset));

@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import subprocess
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -69,13 +70,16 @@ class Cluster:
         return json.loads(self.run(*arguments, "--json").stdout)
 
     def spawn(
-        self, *arguments: Argument, environment: Environment | None = None
+        self,
+        *arguments: Argument,
+        environment: Environment | None = None,
+        command_prefix: Sequence[str] = (),
     ) -> subprocess.Popen[str]:
         """Start `epochfs` in the background, with stdout on a pipe and stderr in a log file."""
         self._process_count += 1
         with open(self.log_directory / f"{arguments[0]}-{self._process_count}.log", "w") as log:
             process = subprocess.Popen(
-                make_command(*arguments),
+                [*command_prefix, *make_command(*arguments)],
                 env=make_environment(self._add_config(environment)),
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
@@ -86,11 +90,11 @@ class Cluster:
         self._cleanup.callback(process.kill)
         return process
 
-    def mount(self, *options: Argument, environment: Environment | None = None) -> Mount:
+    def mount(self, *options: Argument, **spawn_options: Any) -> Mount:
         """Mount a new client on a new directory."""
         path = self.client_directory / f"mount-{self._process_count + 1}"
         path.mkdir()
-        mount = Mount(path, self.spawn("mount", path, *options, environment=environment))
+        mount = Mount(path, self.spawn("mount", path, *options, **spawn_options))
         self._cleanup.callback(mount.kill)
         mount.wait_until_mounted()
         return mount

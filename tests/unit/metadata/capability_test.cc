@@ -133,6 +133,25 @@ TEST_F(CapabilityTest, ConcurrentAppendsOfSeveralClientsAreAtomic) {
   EXPECT_EQ(simulator.GetTracePointCount("capability.shared_write_granted"), 3U);
 }
 
+TEST_F(CapabilityTest, ConditionalWriteToASharedFileAppliesOnlyAtItsEnd) {
+  Client& first = cluster.AddClient();
+  Client& second = cluster.AddClient();
+  ASSERT_OK(RunTask(WriteFile(first, "/log", "")));
+  ASSERT_OK_AND_ASSIGN(const auto first_file, RunTask(OpenFileHandle(first, "/log", O_WRONLY)));
+  ASSERT_OK_AND_ASSIGN(const auto second_file, RunTask(OpenFileHandle(second, "/log", O_WRONLY)));
+  const auto write = [&](uint64_t offset, WriteCondition condition) {
+    return RunTask(first.Write(first_file, offset, Bytes::Copy("a"), condition));
+  };
+  EXPECT_ERROR(write(1, WriteCondition::kAtEnd), ErrorCode::kVersionMismatch);
+  ASSERT_OK(write(0, WriteCondition::kAtEndOfExclusiveStream));
+  ASSERT_OK(RunTask(second.Write(second_file, std::nullopt, Bytes::Copy("b"))));
+  EXPECT_ERROR(write(2, WriteCondition::kAtEndOfExclusiveStream), ErrorCode::kVersionMismatch);
+  EXPECT_ERROR(write(1, WriteCondition::kAtEnd), ErrorCode::kVersionMismatch);
+  EXPECT_ERROR(write(3, WriteCondition::kAtEnd), ErrorCode::kVersionMismatch);
+  ASSERT_OK(write(2, WriteCondition::kAtEnd));
+  EXPECT_EQ(RunTask(ReadFile(second, "/log")), "aba");
+}
+
 TEST_F(CapabilityTest, ReleaseEpochBecomesTheDurableBarrierOfOnlyThatFile) {
   RawSession& session = AddRawSession();
   ASSERT_OK_AND_ASSIGN(const auto file, CreateWithStream(session, "released"));

@@ -1,0 +1,96 @@
+#include "fuse/end_of_file_calls.h"
+
+#include <sys/uio.h>
+
+#include "fuse/operations.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// RWF_NOAPPEND of Linux 6.9.
+constexpr int kNoAppendWriteFlag = 0x20;
+constexpr Duration kWarningInterval = 1min;
+
+Task<Result<WriteCall>> ReadCall(Request& request) {
+  const auto call = co_await ReadWriteCall(request.mount().runtime, request.thread_id());
+  if (!request.is_answered()) co_return call;
+  co_return MakeError(ErrorCode::kIo, "thread_id={} was killed before its call was read",
+                      request.thread_id());
+}
+
+Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
+                                                   uint64_t offset) {
+  MountState& mount = request.mount();
+  if (const TimePoint now = mount.runtime.GetTime(); now >= mount.next_refusal_warning_time) {
+    mount.next_refusal_warning_time = now + kWarningInterval;
+    LOG(kWarning,
+        "refusing a call of thread_id={} at offset={}, a former end of inode={}: it may be an "
+        "append, and it uses AIO or io_uring, or this mount has no ptrace access to the thread",
+        request.thread_id(), offset, node.inode());
+  }
+  KernelSizes& kernel_sizes = mount.kernel_sizes;
+  const Result<uint64_t> min_size = co_await kernel_sizes.RaiseBeyondOffset(node, offset);
+  if (!min_size) co_return std::unexpected(min_size.error());
+  if (!request.is_answered()) kernel_sizes.RecordMinSize(node, *min_size);
+  co_return MakeError(ErrorCode::kInterrupted, "offset={} may stand for the end of inode={}",
+                      offset, node.inode());
+}
+
+Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t size) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  const bool follows_failed_write = kernel_sizes.TakeFailedWrite(node);
+  if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
+  CO_ASSIGN_OR_RETURN(const WriteCall call, co_await ReadCall(request));
+  if (call.type != WriteCall::Type::kUnknown) co_return call.type == WriteCall::Type::kAsynchronous;
+  // A fatal signal can fail a write before its request arrives.
+  co_return follows_failed_write || HasFatalSignalPending(request.thread_id());
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
+                                     uint64_t offset, Bytes data, bool has_append_flag) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  kernel_sizes.RecordWriteRequest(node);
+  const bool is_below_cached_size = kernel_sizes.IsBelowCachedSize(node, offset);
+  const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);
+  CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
+  const auto write = [&](bool is_append, WriteCondition condition = WriteCondition::kNone) {
+    return request.client().Write(file, is_append ? std::nullopt : std::optional(offset), data,
+                                  condition);
+  };
+  if (!has_append_flag && is_below_cached_size) co_return co_await write(/*is_append=*/false);
+  Result<uint64_t> result =
+      co_await write(/*is_append=*/false, WriteCondition::kAtEndOfExclusiveStream);
+  if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
+
+  CO_ASSIGN_OR_RETURN(const WriteCall call, co_await ReadCall(request));
+  if (call.type == WriteCall::Type::kSynchronous) {
+    co_return co_await write(/*is_append=*/(call.flags & RWF_APPEND) != 0 ||
+                             (has_append_flag && (call.flags & kNoAppendWriteFlag) == 0));
+  }
+  if (has_append_flag) {
+    if (may_be_cached_size) co_return co_await write(/*is_append=*/true);
+    co_return MakeError(ErrorCode::kUnsupported, "cannot confirm RWF_NOAPPEND at offset={}",
+                        offset);
+  }
+  if (!may_be_cached_size) co_return co_await write(/*is_append=*/false);
+  result = co_await write(/*is_append=*/false, WriteCondition::kAtEnd);
+  if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
+  co_return co_await RefuseAmbiguousOffset(request, node, offset);
+}
+
+Task<Result<pb::Attributes>> TruncateOpenFile(Request& request, FileHandle file, KernelNode node,
+                                              const pb::AttributeChanges& changes) {
+  Client& client = request.client();
+  CO_ASSIGN_OR_RETURN(const bool may_be_rollback,
+                      co_await MayBeRollback(request, node, changes.size()));
+  if (!may_be_rollback) {
+    co_return co_await client.SetAttributes(request.caller(), node.inode(), changes, file);
+  }
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(node.inode()));
+  if (attributes.size() == changes.size()) co_return attributes;
+  co_return co_await RefuseAmbiguousOffset(request, node, changes.size());
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+
+namespace epochfs::fuse {
+
+// The values that a size may have. To bound its memory, it can also contain values between them.
+class SizeSet {
+ public:
+  bool Contains(uint64_t size) const {
+    return std::ranges::any_of(
+        ranges_, [size](const Range& range) { return range.first <= size && size <= range.last; });
+  }
+
+  bool HasValueBelow(uint64_t size) const {
+    return std::ranges::any_of(ranges_, [size](const Range& range) { return range.first < size; });
+  }
+
+  void Add(uint64_t size) {
+    if (Contains(size)) return;
+    ranges_.push_back({.first = size, .last = size});
+    if (ranges_.size() <= kMaxRangeCount) return;
+    ranges_ = {{.first = std::ranges::min(ranges_, {}, &Range::first).first,
+                .last = std::ranges::max(ranges_, {}, &Range::last).last}};
+  }
+
+  // Replaces each value below `min_size` by it.
+  void RaiseTo(uint64_t min_size) {
+    const auto removed =
+        std::ranges::remove_if(ranges_, [&](const Range& range) { return range.last < min_size; });
+    const bool is_raised = !removed.empty() || ranges_.empty();
+    ranges_.erase(removed.begin(), removed.end());
+    for (Range& range : ranges_) range.first = std::max(range.first, min_size);
+    if (is_raised) Add(min_size);
+  }
+
+ private:
+  struct Range {
+    uint64_t first;
+    uint64_t last;
+  };
+  static constexpr size_t kMaxRangeCount = 16;
+
+  absl::InlinedVector<Range, 1> ranges_;
+};
+
+}  // namespace epochfs::fuse

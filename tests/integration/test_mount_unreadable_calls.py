@@ -1,0 +1,173 @@
+"""Calls whose flags the mount cannot read, so that it cannot tell an append from an overwrite."""
+
+import ctypes
+import errno
+import os
+import random
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+from harness.io_uring import write_with_io_uring
+from harness.system_calls import RWF_NOAPPEND, libc, write_with_aio
+
+Directories = tuple[Path, Path]
+WriteCall = Callable[[int, bytes, int, int], int]
+
+with_each_write_call = pytest.mark.parametrize("write", [write_with_aio, write_with_io_uring])
+with_and_without_direct_io = pytest.mark.parametrize("open_flags", [0, os.O_DIRECT])
+
+
+@contextmanager
+def open_descriptor(path: Path, flags: int = 0) -> Iterator[int]:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags), "wb", 0) as file:
+        yield file.fileno()
+
+
+@with_each_write_call
+@with_and_without_direct_io
+@pytest.mark.parametrize(
+    "write_flags, expected", [(os.RWF_APPEND, b"abcdefX"), (0, b"abcXef")], ids=["append", "offset"]
+)
+def test_write_at_an_outdated_end_fails_once(
+    mounted_directories: Directories,
+    write: WriteCall,
+    open_flags: int,
+    write_flags: int,
+    expected: bytes,
+) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as other:
+        other.write(b"abc")
+        with open_descriptor(second / "file", open_flags) as file:
+            other.write(b"def")
+            mtime_ns = os.fstat(other.fileno()).st_mtime_ns
+            with pytest.raises(InterruptedError):
+                write(file, b"X", 3, write_flags)
+            assert os.fstat(other.fileno()).st_mtime_ns == mtime_ns
+            assert (first / "file").read_bytes() == b"abcdef"
+            assert write(file, b"X", 3, write_flags) == 1
+    assert (first / "file").read_bytes() == expected
+
+
+@with_each_write_call
+@with_and_without_direct_io
+def test_append_after_a_remote_truncation_needs_a_stat(
+    mounted_directories: Directories, write: WriteCall, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"abcdef")
+    with open_descriptor(second / "file", open_flags) as file:
+        os.truncate(first / "file", 2)
+        for expected_error in (errno.EINTR, errno.ESTALE):
+            with pytest.raises(OSError) as error:
+                write(file, b"X", 0, os.RWF_APPEND)
+            assert error.value.errno == expected_error
+        assert os.fstat(file).st_size == 2
+        write(file, b"X", 0, os.RWF_APPEND)
+    assert (first / "file").read_bytes() == b"abX"
+
+
+@with_each_write_call
+def test_descriptor_with_o_append_never_overwrites(
+    mounted_directories: Directories, write: WriteCall
+) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "ab", 0) as other:
+        other.write(b"abc")
+        with open_descriptor(second / "file", os.O_APPEND) as file:
+            other.write(b"def")
+            write(file, b"X", 0, 0)
+            with pytest.raises(OSError) as error:
+                write(file, b"Y", 0, RWF_NOAPPEND)
+            assert error.value.errno == errno.EOPNOTSUPP
+    assert (first / "file").read_bytes() == b"abcdefX"
+
+
+@with_each_write_call
+@with_and_without_direct_io
+def test_sole_writer_gets_no_error(
+    mounted_directories: Directories, write: WriteCall, open_flags: int
+) -> None:
+    """Another mount changes the size between the opens, and reads during them."""
+    first, second = mounted_directories
+    generator = random.Random(1)
+    for _ in range(10):
+        content = bytearray(generator.randbytes(generator.randrange(100)))
+        (first / "file").write_bytes(content)
+        truncation_flag = generator.choice([0, os.O_TRUNC])
+        with open_descriptor(second / "file", open_flags | truncation_flag) as file:
+            if truncation_flag:
+                content.clear()
+            for _ in range(10):
+                data = generator.randbytes(generator.randrange(1, 20))
+                write_flags = generator.choice([0, 0, os.RWF_APPEND])
+                offset = generator.randrange(len(content) + 1)
+                write(file, data, offset, write_flags)
+                offset = len(content) if write_flags else offset
+                content[offset:offset + len(data)] = data
+                assert (generator.choice(mounted_directories) / "file").read_bytes() == content
+
+
+@with_each_write_call
+@with_and_without_direct_io
+def test_concurrent_appends_lose_nothing(
+    mounted_directories: Directories, write: WriteCall, open_flags: int
+) -> None:
+    def append_lines(writer_index: int) -> list[bytes]:
+        lines = []
+        with open_descriptor(mounted_directories[writer_index % 2] / "file", open_flags) as file:
+            for line_index in range(50):
+                line = f"{writer_index} {line_index}\n".encode()
+                try:
+                    write(file, line, 0, os.RWF_APPEND)
+                    lines.append(line)
+                except InterruptedError:
+                    os.fstat(file)
+        return lines
+
+    with ThreadPoolExecutor(4) as executor:
+        expected_lines = [line for lines in executor.map(append_lines, range(4)) for line in lines]
+    lines = (mounted_directories[0] / "file").read_bytes().splitlines(keepends=True)
+    assert expected_lines and sorted(lines) == sorted(expected_lines)
+
+
+@with_each_write_call
+def test_failed_write_keeps_the_appends_of_another_mount(
+    mounted_directories: Directories, write: WriteCall
+) -> None:
+    """The kernel truncates the file to its cached size after an extending write has failed."""
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as other:
+        with open_descriptor(second / "file", os.O_DIRECT) as file:
+            other.write(b"acknowledged")
+            with pytest.raises(OSError) as error:
+                write(file, b"X", 2**62, 0)
+            assert error.value.errno == errno.EFBIG
+    assert (first / "file").read_bytes() == b"acknowledged"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability requires root")
+def test_mount_without_ptrace_access_is_correct_for_callers_that_retry(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    """Python repeats a call after EINTR."""
+    path = mounted_directories[0] / "file"
+    mount = shared_cluster.mount(command_prefix=["setpriv", "--bounding-set=-sys_ptrace"])
+    with open(path, "ab", 0) as other, open_descriptor(mount / path.parent.name / "file") as file:
+        other.write(b"removed")
+        assert libc.ftruncate(file, 0) == 0  # Without a retry.
+        other.write(b"abc")
+        assert libc.write(file, b"X", 1) == -1 and ctypes.get_errno() == errno.EINTR
+        other.write(b"def")
+        os.pwritev(file, [b"g"], 0, os.RWF_APPEND)
+        other.write(b"hij")
+        os.pwrite(file, b"H", 7)
+        assert path.read_bytes() == b"abcdefgHij"
+        other.truncate(8)
+        os.pwrite(file, b"k", 10)
+    assert path.read_bytes() == b"abcdefgH\0\0k"
