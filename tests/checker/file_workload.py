@@ -16,6 +16,12 @@ MAX_POLL_INTERVAL_S = 0.04
 # Most cached keys then stay unchanged for longer than a shard treats them as contended.
 MAX_CACHED_CHANGE_INTERVAL_S = 1.5
 MAX_BLOCK_INDEX = 5
+VARIANTS_BY_KIND = {
+    "append": ["", "", "flag", "aio"],
+    "overwrite": ["", "aio"],
+    "stat": ["", "", "seek"],
+    "truncate": ["", "", "open"],
+}
 
 
 @dataclass(frozen=True)
@@ -187,6 +193,9 @@ class FileWorkload:
         kind = generator.choice(key_type.kinds)
         operation = self._make_operation(client, key_suffix, key_type, kind)
         operation.block_index = generator.randint(0, MAX_BLOCK_INDEX)
+        operation.variant = generator.choice(VARIANTS_BY_KIND.get(kind, [""]))
+        if operation.variant == "open":
+            operation.block_index = 0
         if key_type.changes_names:
             operation.name_index, operation.source_index = generator.sample(range(NAME_COUNT), 2)
         if kind == "chmod":

@@ -40,6 +40,7 @@ class Operation:
     object_type: str = "file"  # "entry" in listing_workload; otherwise see system_calls.
     directory_group: str = "busy"  # Selects the directories of the key's names.
     block_index: int = 0  # The offset of "overwrite" and "punch", and the length of "truncate".
+    variant: str = ""  # Selects another system call with the same effect; see system_calls.
     size: int | None = None  # This and the next five fields are results of "stat".
     inode: int | None = None
     mtime_ns: int | None = None

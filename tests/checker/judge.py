@@ -24,12 +24,18 @@ from checker.history import (
     read_json_lines,
     read_operations,
 )
-from checker.linearizability import is_indeterminate, is_linearizable
+from checker.linearizability import (
+    UPPER_BOUND_VARIANT,
+    get_max_effect_ns,
+    is_indeterminate,
+    is_linearizable,
+)
 from checker.listing_checks import check_listings
 from checker.time_checks import check_times
 
 # From an evicted mount, and from one whose process was killed.
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
+REFUSAL_ERRORS = {"EINTR", "ESTALE"}
 
 
 @dataclass(frozen=True)
@@ -45,7 +51,7 @@ class Report:
 def check_completion(
     operations: Iterable[Operation], evicted_clients: Collection[int]
 ) -> Iterator[str]:
-    for operation in operations:
+    for operation in drop_refused_writes(operations):
         is_eviction_error = (
             operation.error in EVICTION_ERRORS and operation.client in evicted_clients
         )
@@ -53,28 +59,43 @@ def check_completion(
             yield f"unfinished call or unexpected error: {operation}"
 
 
-def drop_sizes_during_own_truncation(history: Sequence[Operation]) -> list[Operation]:
-    """The kernel reports its cached size while the same mount truncates; see docs/posix.md."""
-    truncations = [call for call in history if call.kind == "truncate"]
-
-    def overlaps_own_truncation(call: Operation) -> bool:
-        return any(
-            truncation.client == call.client
-            and truncation.start_ns < (call.end_ns or math.inf)
-            and call.start_ns < (truncation.end_ns or math.inf)
-            for truncation in truncations
-        )
-
+def drop_refused_writes(operations: Iterable[Operation]) -> list[Operation]:
+    """A mount may refuse a write whose flags it cannot read. That write must have no effect."""
     return [
-        replace(call, size=None) if call.kind == "stat" and overlaps_own_truncation(call) else call
-        for call in history
+        call for call in operations if call.variant != "aio" or call.error not in REFUSAL_ERRORS
     ]
+
+
+def are_concurrent(first: Operation, second: Operation) -> bool:
+    end_ns = min(first.end_ns or math.inf, second.end_ns or math.inf)
+    return max(first.start_ns, second.start_ns) < end_ns
+
+
+def relax_size(query: Operation, history: Sequence[Operation]) -> Operation:
+    """Allow the kernel's two exceptions to the size that `query` returns; see docs/posix.md."""
+    own_calls = [
+        call
+        for call in history
+        if call.client == query.client and call is not query and are_concurrent(call, query)
+    ]
+    if query.variant != "seek":
+        is_truncating = any(call.kind == "truncate" for call in own_calls)
+        return replace(query, size=None) if is_truncating else query
+    is_remotely_truncated = any(
+        call.kind == "truncate"
+        and call.client != query.client
+        and call.start_ns < get_max_effect_ns(query)
+        for call in history
+    )
+    is_upper_bound = own_calls and is_remotely_truncated
+    return replace(query, variant=UPPER_BOUND_VARIANT) if is_upper_bound else query
 
 
 def check_linearizability(operations: Iterable[Operation]) -> Iterator[str]:
     """Detect stale reads and, through the final reads, lost, partial and repeated writes."""
     for key, history in group_by_key(operations).items():
-        if not is_linearizable(drop_sizes_during_own_truncation(history)):
+        calls = [call if call.size is None else relax_size(call, history) for call in history]
+        if not is_linearizable(drop_refused_writes(calls)):
             yield f"the history of key={key} is not linearizable"
 
 
@@ -106,7 +127,7 @@ def judge_history(
     violations = [
         *check_completion(operations, evicted_clients),
         *check_linearizability(file_calls),
-        *check_times(file_calls),
+        *check_times(drop_refused_writes(file_calls)),
         *check_listings(entry_calls),
         *check_lock_exclusion(operation for operation in operations if operation.kind == "lock"),
     ]

@@ -91,6 +91,8 @@ class LibraryCaller(SystemCaller):
                 self._get_file(operation, path).append(block)
             case "overwrite":
                 self._get_file(operation, path).pwrite(block, offset)
+            case "truncate" if (operation.object_type, operation.variant) == ("file", "open"):
+                client.open_raw(path, os.O_WRONLY | os.O_TRUNC).close()
             case "truncate":
                 self._get_file(operation, path).truncate(offset)
             case "create":

@@ -11,6 +11,7 @@ DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
 QUERY_KINDS = {"read", "stat", "open", "list"}
 KINDS_THAT_NEED_NO_SPACE = {*QUERY_KINDS, "truncate", "punch", "unlink", "chmod"}
 INITIAL_MODE = 0o700
+UPPER_BOUND_VARIANT = "upper_bound"  # Of a "stat" whose size may exceed the file's.
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist. The names of
 # an "inode" key are links to one file, whose blocks and mode are in two further elements. The only
@@ -113,7 +114,9 @@ def get_next_state(state: State, operation: Operation) -> State | None:
     blocks = state[get_content_index(operation)] or ()
     if operation.tokens is not None and tuple(operation.tokens) != blocks:
         return None
-    if operation.size not in (None, len(blocks) * BLOCK_SIZE):
+    size = len(blocks) * BLOCK_SIZE
+    is_size_bounded = operation.variant == UPPER_BOUND_VARIANT and size < (operation.size or 0)
+    if operation.size not in (None, size) and not is_size_bounded:
         return None
     if operation.object_type == "inode" and operation.link_count is not None:
         is_mode_current = state[MODE_INDEX] == (str(operation.mode),)

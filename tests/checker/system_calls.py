@@ -7,6 +7,13 @@
 | "directory"        | A directory with one constant entry, so no rename replaces it |
 | "empty_directory"  | An empty directory                                           |
 | "nested_directory" | A directory within the previous name                         |
+
+| Kind        | Variant   | System call                    |
+| "append"    | "flag"    | pwritev2 with RWF_APPEND       |
+| "append"    | "aio"     | io_submit with RWF_APPEND      |
+| "overwrite" | "aio"     | io_submit                      |
+| "stat"      | "seek"    | lseek with SEEK_END            |
+| "truncate"  | "open"    | open with O_TRUNC              |
 """
 
 import errno
@@ -25,7 +32,13 @@ from checker.history import (
     parse_blocks,
 )
 from checker.linearizability import DESCRIPTOR_KINDS, INITIAL_MODE
-from harness.system_calls import RENAME_NOREPLACE, link_descriptor, punch_hole, renameat2
+from harness.system_calls import (
+    RENAME_NOREPLACE,
+    link_descriptor,
+    punch_hole,
+    renameat2,
+    write_with_aio,
+)
 
 CREATION_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 MAX_READ_SIZE = 1_000_000  # Above every file's size, and below the limit of one FUSE request.
@@ -108,6 +121,9 @@ class SystemCaller:
             case "read":
                 content = os.pread(self._open_file(operation, path, os.O_RDONLY), MAX_READ_SIZE, 0)
                 operation.tokens = parse_blocks(content)
+            case "stat" if operation.variant == "seek":
+                descriptor = self._open_file(operation, path, os.O_RDONLY)
+                operation.size = os.lseek(descriptor, 0, os.SEEK_END)
             case "stat":
                 status = os.stat(path)
                 operation.size, operation.inode = status.st_size, status.st_ino
@@ -115,13 +131,18 @@ class SystemCaller:
                 operation.link_count, operation.mode = status.st_nlink, stat.S_IMODE(status.st_mode)
             case "chmod":
                 os.chmod(path, operation.mode or 0)
-            case "append" if operation.block_index % 2 and os.geteuid() == 0:
+            case "append" | "overwrite" if operation.variant == "aio":
+                flags = os.RWF_APPEND if operation.kind == "append" else 0
+                write_with_aio(self._open_file(operation, path, os.O_WRONLY), block, offset, flags)
+            case "append" if operation.variant == "flag" and os.geteuid() == 0:
                 # The mount needs ptrace access to this thread to see the flag.
                 os.pwritev(self._open_file(operation, path, os.O_WRONLY), [block], 0, os.RWF_APPEND)
             case "append":
                 os.write(self._open_file(operation, path, os.O_WRONLY | os.O_APPEND), block)
             case "overwrite":
                 os.pwrite(self._open_file(operation, path, os.O_WRONLY), block, offset)
+            case "truncate" if operation.variant == "open":
+                os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
             case "truncate":
                 os.ftruncate(self._open_file(operation, path, os.O_WRONLY), offset)
             case "punch":

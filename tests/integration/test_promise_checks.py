@@ -15,12 +15,14 @@ from checker.history import (
     make_block,
     parse_blocks,
 )
-from checker.linearizability import is_linearizable
 
 LINK = Operation("a", 0, "test-key", "link", 0, 1)
 APPEND = Operation("b", 0, "test-key", "append", 10, 20)
 UNLINK = Operation("c", 0, "test-key", "unlink", 10, 20)
 RENAME = Operation("d", 0, "test-key", "rename", 10, 20, name_index=1, source_index=0)
+REFUSED_APPEND = replace(APPEND, variant="aio", error="EINTR")
+TRUNCATING_OPEN = replace(APPEND, kind="truncate", variant="open")
+SEEK = Operation("s", 0, "test-key", "stat", 30, 31, variant="seek", size=BLOCK_SIZE)
 
 
 def make_read(start_ns: int, tokens: str, name_index: int = 0) -> Operation:
@@ -37,6 +39,10 @@ VALID_HISTORIES = {
     "sparse_write": [replace(APPEND, kind="overwrite", block_index=2), make_read(30, "a0b")],
     "hole": [replace(APPEND, kind="punch"), make_read(30, "0")],
     "atomic_rename": [RENAME, make_read(11, "a"), make_read(15, "a", name_index=1)],
+    "refused_append": [REFUSED_APPEND, make_read(30, "a")],
+    "refused_overwrite": [replace(REFUSED_APPEND, kind="overwrite"), make_read(30, "a")],
+    "truncating_open": [TRUNCATING_OPEN, make_read(30, "")],
+    "seek_to_end": [APPEND, replace(SEEK, size=2 * BLOCK_SIZE)],
 }
 INVALID_HISTORIES = {
     "lost_write": [APPEND, make_read(30, "a")],
@@ -51,17 +57,22 @@ INVALID_HISTORIES = {
     "unlink_without_space": [replace(UNLINK, error="ENOSPC")],
     "lost_file": [replace(APPEND, error="ENOENT")],
     "read_after_unlink": [UNLINK, make_read(30, "a")],
+    "append_after_eintr": [REFUSED_APPEND, make_read(30, "ab")],
+    "overwrite_after_eintr": [replace(REFUSED_APPEND, kind="overwrite"), make_read(30, "b")],
+    "append_that_overwrites": [replace(APPEND, variant="aio"), make_read(30, "b")],
+    "lost_truncating_open": [TRUNCATING_OPEN, make_read(30, "a")],
+    "stale_seek_to_end": [APPEND, SEEK],
 }
 
 
 @pytest.mark.parametrize("name", VALID_HISTORIES)
 def test_valid_history_is_accepted(name: str) -> None:
-    assert is_linearizable([LINK, *VALID_HISTORIES[name]])
+    assert not list(judge.check_linearizability([LINK, *VALID_HISTORIES[name]]))
 
 
 @pytest.mark.parametrize("name", INVALID_HISTORIES)
 def test_invalid_history_is_rejected(name: str) -> None:
-    assert not is_linearizable([LINK, *INVALID_HISTORIES[name]])
+    assert list(judge.check_linearizability([LINK, *INVALID_HISTORIES[name]]))
 
 
 @pytest.mark.parametrize(
@@ -73,6 +84,24 @@ def test_size_may_be_stale_only_during_a_truncation_on_the_same_mount(
     truncation = Operation("t", 0, "test-key", "truncate", 30, 40, block_index=3)
     stat = Operation("s", client, "test-key", "stat", start_ns, start_ns + 1, size=BLOCK_SIZE)
     assert (not list(judge.check_linearizability([LINK, APPEND, truncation, stat]))) == is_valid
+
+
+@pytest.mark.parametrize(
+    ("truncating_client", "reading_client", "block_count", "is_valid"),
+    [(1, 0, 3, True), (1, 0, 1, False), (0, 0, 3, False), (1, 1, 3, False), (1, 1, 2, True)],
+)
+def test_seek_may_exceed_the_size_only_beside_another_call_after_a_remote_truncation(
+    truncating_client: int, reading_client: int, block_count: int, is_valid: bool
+) -> None:
+    truncation = replace(APPEND, client=truncating_client, kind="truncate", block_index=2)
+    read = replace(make_read(30, "a0"), client=reading_client)
+    history = [LINK, truncation, read, replace(SEEK, size=block_count * BLOCK_SIZE)]
+    assert (not list(judge.check_linearizability(history))) == is_valid
+
+
+def test_only_an_aio_write_may_be_refused() -> None:
+    assert not list(judge.check_completion([REFUSED_APPEND], set()))
+    assert list(judge.check_completion([replace(APPEND, error="EINTR")], set()))
 
 
 def test_partial_blocks_are_rejected() -> None:
