@@ -22,7 +22,8 @@ Function names are those of Linux 6.12; the tests ran on 7.3.
 
 `generic_copy_file_checks` and `filemap_splice_read` clamp a range to the cached size of the source. So a loop of
 `copy_file_range`, `sendfile` or `splice` ended early, without an error, if another client had appended after the
-last `open` or `stat`. At first this was only documented.
+last `open` or `stat`. At first this was only documented. `fuse_direct_IO` likewise returns 0 for an AIO read at
+or beyond that size, which only a search for each use of `i_size_read` revealed.
 
 - Failed: an empty `FUSE_NOTIFY_STORE` at the new end. `fuse_write_update_attr` ignores a write of 0 bytes.
 - Not built: store the real last byte. It could overwrite a byte of a dirty mapped page.
@@ -31,8 +32,8 @@ last `open` or `stat`. At first this was only documented.
 - Not built: keep the cached size too large, so that every call reaches the daemon. `SEEK_END` would return it.
 - Useless: an errno that makes tools fall back. The call that wrongly returns 0 sends no request.
 - Chosen: a store of one byte from a null buffer. `fuse_notify_store` raises the size and then fails with `EFAULT`,
-  so it changes no page. The adapter sends it from a worker thread before it answers a copy or a read of the last
-  page. It drops the cached pages first, because the last one has zeros after the old size.
+  so it changes no page. The adapter sends it from a worker thread before it answers a copy or a read that reaches the
+  cached end. It drops the cached pages first, because the last one has zeros after the old size.
 
 Each notification advances the inode's `attr_version`, after which `fuse_change_attributes` ignores the reply to an
 earlier request. See "Seeking to the end" for the consequence.
@@ -84,6 +85,24 @@ request equals that of `ftruncate`. It now changes nothing if the caller is in A
 be inspected and the node's last write failed. Treating every uninspectable `ftruncate` that way failed the usual
 sequence for a PID file. One case remains undetectable: no ptrace access, and a write that fails in the kernel
 because its buffer address is invalid.
+
+A concentrated race found one misplaced append in 70,000 calls in a third version. A notification that had timed out
+restored its size after that size had left the set. Nothing leaves it now while a notification is pending.
+
+### io_uring
+
+`fuse_direct_IO` does not advance `ki_pos`, and Linux 7.3 sends every io_uring call on a `direct_io` file through it. On
+one client, reading 35 bytes of the file `0123456789` returned those digits three and a half times, because io_uring
+continues a short read at the same offset. Two writes at the file position (offset -1) both went to offset 0.
+
+- Not built: `FUSE_ASYNC_DIO`. It avoids the repetition, but not the lost position, and makes short counts inexact.
+- Not built: recognize the repeated read by its offset and size. No request shows that an offset was -1.
+- Not built: read `/proc` for every request, which every program would pay for.
+- Chosen: `EOPNOTSUPP`, at the price of the programs that use explicit offsets and have no fallback. io_uring
+  polls a file for exactly one event before a call, unless it has `O_NONBLOCK`, so only those files need `/proc`.
+
+io_uring can also run a call when its thread leaves an unrelated one, such as a `read` of an eventfd. So a
+call counts as synchronous only if one of its descriptors refers to the inode.
 
 ### Seeking to the end
 

@@ -1,8 +1,6 @@
 #include "fuse/caller.h"
 
-#include <absl/strings/str_split.h>
 #include <sched.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -16,15 +14,6 @@ namespace {
 
 constexpr Duration kCacheTimeout = 1s;
 constexpr int kInitialGroupCapacity = 64;
-constexpr Duration kMinSleepPollInterval = 10us;
-constexpr Duration kMaxSleepPollInterval = 30s;
-// The fields of /proc/TID/syscall: the number, six arguments, the stack and instruction pointers.
-constexpr size_t kCallFieldCount = 9;
-constexpr size_t kFlagsFieldIndex = 6;
-// No 32-bit call with one of these numbers, or with that of pwritev2, changes a file's content.
-constexpr std::array kCallsWithoutFlags{SYS_write,     SYS_pwrite64,       SYS_writev,
-                                        SYS_pwritev,   SYS_sendfile,       SYS_splice,
-                                        SYS_ftruncate, SYS_copy_file_range};
 
 // Returns no groups for a thread outside this process's PID namespace.
 std::vector<gid_t> ReadGroups(fuse_req_t request) {
@@ -36,23 +25,6 @@ std::vector<gid_t> ReadGroups(fuse_req_t request) {
   }
   groups.resize(std::max(group_count, 0));
   return groups;
-}
-
-WriteCall ParseWriteCall(const std::string& call) {
-  const std::vector<std::string> fields = absl::StrSplit(call, ' ');
-  if (fields.size() != kCallFieldCount) return {};
-  const int call_number = std::stoi(fields.front());
-  // A worker of io_uring has no instruction pointer, and the arguments of an unrelated call.
-  if (fields.back() == "0x0\n" || call_number == SYS_io_submit ||
-      call_number == SYS_io_uring_enter) {
-    return {.type = WriteCall::Type::kAsynchronous};
-  }
-  if (call_number == SYS_pwritev2) {
-    return {.type = WriteCall::Type::kSynchronous,
-            .flags = static_cast<int>(std::stoull(fields[kFlagsFieldIndex], nullptr, 16))};
-  }
-  if (std::ranges::count(kCallsWithoutFlags, call_number) == 0) return {};
-  return {.type = WriteCall::Type::kSynchronous};
 }
 
 }  // namespace
@@ -100,16 +72,6 @@ bool IsAsleepOrGone(pid_t thread_id) {
 Duration ReadCpuTime(pid_t thread_id) {
   const std::string text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id)).value_or("");
   return std::chrono::nanoseconds(std::strtoll(text.c_str(), nullptr, 10));
-}
-
-Task<Result<WriteCall>> ReadWriteCall(Runtime& runtime, pid_t thread_id) {
-  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
-  for (Duration delay = kMinSleepPollInterval; delay < kMaxSleepPollInterval; delay *= 2) {
-    const std::string call = ReadTextFile(path).value_or("");
-    if (!call.starts_with("running")) co_return ParseWriteCall(call);
-    co_await runtime.Sleep(delay);  // The thread has yet to block.
-  }
-  co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request", thread_id);
 }
 
 }  // namespace epochfs::fuse

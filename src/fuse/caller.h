@@ -33,18 +33,4 @@ bool IsAsleepOrGone(pid_t thread_id);
 // Returns 0 for a thread that this process cannot see.
 Duration ReadCpuTime(pid_t thread_id);
 
-struct WriteCall {
-  enum class Type : uint8_t {
-    kSynchronous,
-    kAsynchronous,  // AIO or io_uring.
-    kUnknown,       // The thread is 32-bit, or this process has no ptrace access to it.
-  };
-
-  Type type = Type::kUnknown;
-  int flags = 0;  // The RWF_ flags of a synchronous call.
-};
-
-// Describes the system call of a thread that waits for a write or a truncation.
-Task<Result<WriteCall>> ReadWriteCall(Runtime& runtime, pid_t thread_id);
-
 }  // namespace epochfs::fuse

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include "fuse/operations.h"
+#include "fuse/system_call.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -11,13 +12,6 @@ namespace {
 constexpr int kNoAppendWriteFlag = 0x20;
 constexpr Duration kWarningInterval = 1min;
 
-Task<Result<WriteCall>> ReadCall(Request& request) {
-  const auto call = co_await ReadWriteCall(request.mount().runtime, request.thread_id());
-  if (!request.is_answered()) co_return call;
-  co_return MakeError(ErrorCode::kIo, "thread_id={} was killed before its call was read",
-                      request.thread_id());
-}
-
 Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
                                                    uint64_t offset) {
   MountState& mount = request.mount();
@@ -25,7 +19,7 @@ Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode 
     mount.next_refusal_warning_time = now + kWarningInterval;
     LOG(kWarning,
         "refusing a call of thread_id={} at offset={}, a former end of inode={}: it may be an "
-        "append, and it uses AIO or io_uring, or this mount has no ptrace access to the thread",
+        "append, and it uses AIO, or this mount has no ptrace access to the thread",
         request.thread_id(), offset, node.inode());
   }
   KernelSizes& kernel_sizes = mount.kernel_sizes;
@@ -40,8 +34,9 @@ Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t siz
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const bool follows_failed_write = kernel_sizes.TakeFailedWrite(node);
   if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
-  CO_ASSIGN_OR_RETURN(const WriteCall call, co_await ReadCall(request));
-  if (call.type != WriteCall::Type::kUnknown) co_return call.type == WriteCall::Type::kAsynchronous;
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  if (call.type != SystemCall::Type::kUnknown)
+    co_return call.type != SystemCall::Type::kSynchronous;
   // A fatal signal can fail a write before its request arrives.
   co_return follows_failed_write || HasFatalSignalPending(request.thread_id());
 }
@@ -50,8 +45,7 @@ Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t siz
 
 Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
                                      uint64_t offset, Bytes data, bool has_append_flag) {
-  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
-  kernel_sizes.RecordWriteRequest(node);
+  const KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const bool is_below_cached_size = kernel_sizes.IsBelowCachedSize(node, offset);
   const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);
   CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
@@ -64,10 +58,10 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
       co_await write(/*is_append=*/false, WriteCondition::kAtEndOfExclusiveStream);
   if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
 
-  CO_ASSIGN_OR_RETURN(const WriteCall call, co_await ReadCall(request));
-  if (call.type == WriteCall::Type::kSynchronous) {
-    co_return co_await write(/*is_append=*/(call.flags & RWF_APPEND) != 0 ||
-                             (has_append_flag && (call.flags & kNoAppendWriteFlag) == 0));
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  if (call.type == SystemCall::Type::kSynchronous) {
+    co_return co_await write(/*is_append=*/(call.write_flags & RWF_APPEND) != 0 ||
+                             (has_append_flag && (call.write_flags & kNoAppendWriteFlag) == 0));
   }
   if (has_append_flag) {
     if (may_be_cached_size) co_return co_await write(/*is_append=*/true);

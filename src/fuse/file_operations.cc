@@ -18,6 +18,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.file_attributes.RecordClose(node.inode());
   mount.kernel_sizes.RecordClose(node, flags);
   mount.cache_invalidator.UnwatchFile(file);
+  mount.io_uring_files.erase(file);
 }
 
 // `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
@@ -109,10 +110,15 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   if (is_page_read) {
     CO_RETURN_IF_ERROR(co_await mount.cache_invalidator.WatchPages(file, node.inode()));
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, offset, size));
+  } else {
+    CO_RETURN_IF_ERROR(co_await RefuseIoUring(request, file, node.inode(), file_info->flags));
   }
   CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
-  if (is_page_read && GetTotalSize(data) < size) {
-    mount.kernel_sizes.RecordShortPageRead(node, offset + GetTotalSize(data));
+  const uint64_t end_offset = offset + GetTotalSize(data);
+  const bool is_short = end_offset < offset + size;
+  if (is_page_read && is_short) mount.kernel_sizes.RecordShortPageRead(node, end_offset);
+  if (!is_page_read && !is_short) {
+    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, end_offset));
   }
   if (data.size() >= IOV_MAX) data = {Concatenate(data)};
   absl::InlinedVector<iovec, 8> parts;
@@ -146,8 +152,11 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
         co_await WritePages(request.client(), file, node.inode(), offset, std::move(data)));
     request.Reply(fuse_reply_write, size);
   } else {
+    const int flags = file_info->flags;
+    request.mount().kernel_sizes.RecordWriteRequest(node);
+    CO_RETURN_IF_ERROR(co_await RefuseIoUring(request, file, node.inode(), flags));
     CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
-                                              (file_info->flags & O_APPEND) != 0));
+                                              (flags & O_APPEND) != 0));
     ReplyWithWrittenSize(request, node, offset, size);
   }
   co_return {};

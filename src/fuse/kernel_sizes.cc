@@ -28,7 +28,9 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, uint64_t size, int open_fl
        IsAsleepOrGone(*changing_thread))) {
     // The kernel drops the pages after the reply.
     const uint64_t min_size = co_await EnforceMinSize(node, size, /*should_drop_pages=*/false);
-    if (state.writer_count == 0) state.sizes.possible.RaiseTo(min_size);
+    if (state.writer_count == 0 && !state.HasPendingNotification()) {
+      state.sizes.possible.RaiseTo(min_size);
+    }
   }
   ++state.writer_count;
 }
@@ -83,7 +85,7 @@ void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
 
 void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
-  if (!state.notifications_sent || state.notifications_sent->is_set()) state.sizes.possible = {};
+  if (!state.HasPendingNotification()) state.sizes.possible = {};
   RecordMinSize(node, size);
   ReleaseNode(node);
 }
@@ -124,7 +126,11 @@ Task<Result<uint64_t>> KernelSizes::RaiseBeyondOffset(KernelNode node, uint64_t 
 void KernelSizes::RecordMinSize(KernelNode node, uint64_t min_size) {
   OpenNode& state = open_nodes_.at(node.id);
   state.min_size = std::max(state.min_size, min_size);
-  state.sizes.possible.RaiseTo(min_size);
+  if (state.HasPendingNotification()) {
+    state.sizes.possible.Add(min_size);
+  } else {
+    state.sizes.possible.RaiseTo(min_size);
+  }
 }
 
 // During a truncation, Linux 7.3 limits the size that stat returns to the cached one.
@@ -156,6 +162,12 @@ Task<Status> KernelSizes::PreparePageRead(KernelNode node, uint64_t offset, uint
     co_return {};
   }
   co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/false);
+}
+
+Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t end_offset) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || end_offset < state->sizes.last) co_return {};
+  co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/true);
 }
 
 Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages) {
@@ -230,8 +242,8 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
 
 Task<bool> KernelSizes::WaitForNotifications(KernelNode node, Duration timeout) {
   const OpenNode* state = FindNode(node);
-  const std::shared_ptr<Event> event = state != nullptr ? state->notifications_sent : nullptr;
-  if (!event || event->is_set()) co_return true;
+  if (state == nullptr || !state->HasPendingNotification()) co_return true;
+  const std::shared_ptr<Event> event = state->notifications_sent;
   co_return co_await RunUntil(event->Wait(), runtime_.Sleep(timeout));
 }
 

@@ -12,8 +12,9 @@
 namespace epochfs::fuse {
 
 // Tracks the size that the kernel has cached for each open file, and raises it when the file has
-// grown through another client. Without any request, the kernel ends copy_file_range, sendfile and
-// splice at that size, and makes it the offset of an append. See journal/posix-exceptions.md.
+// grown through another client. Without any request, the kernel ends copy_file_range, sendfile,
+// splice and asynchronous reads at that size, and makes it the offset of an append. See
+// journal/posix-exceptions.md.
 //
 // The kernel ignores a reply that another one or a notification overtakes, and an append takes its
 // offset some time before its request arrives. So only the possible offsets are known. Only a
@@ -60,6 +61,8 @@ class KernelSizes {
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
   Task<Status> PreparePageRead(KernelNode node, uint64_t offset, uint64_t length);
+  // The same before the reply to a direct read that was not short.
+  Task<Status> PrepareReadReply(KernelNode node, uint64_t end_offset);
   // Raises the cached size if `size` exceeds the last that the kernel was told.
   Task<> FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages);
 
@@ -73,6 +76,11 @@ class KernelSizes {
     std::optional<pid_t> changing_thread;  // It may not have applied its reply yet.
   };
   struct OpenNode {
+    // A pending notification can restore its size at any later time, so none may be removed.
+    bool HasPendingNotification() const {
+      return notifications_sent && !notifications_sent->is_set();
+    }
+
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
     ReportedSizes sizes;

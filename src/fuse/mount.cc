@@ -14,6 +14,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::BindDirectoryOperations(operations);
   fuse::BindFileOperations(operations);
   fuse::BindLockOperations(operations);
+  fuse::BindPollOperation(operations);
 
   // Without default_permissions, nothing would check the search permission of a cached directory.
   std::vector<std::string>& fuse_options = options.fuse_options;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "fuse/attributes.h"
@@ -51,6 +52,7 @@ struct MountState {
   RenamePrefetcher rename_prefetcher{client};
   KernelSizes kernel_sizes{runtime, client, session};
   CacheInvalidator cache_invalidator{runtime, client, session, kernel_sizes};
+  absl::flat_hash_set<FileHandle> io_uring_files;  // The open files that io_uring has polled.
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

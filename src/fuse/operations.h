@@ -12,6 +12,10 @@ void BindAttributeOperations(fuse_lowlevel_ops& operations);
 void BindDirectoryOperations(fuse_lowlevel_ops& operations);
 void BindFileOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
+void BindPollOperation(fuse_lowlevel_ops& operations);
+
+// Fails with kUnsupported if a direct read or write of `file` comes from io_uring.
+Task<Status> RefuseIoUring(Request& request, FileHandle file, InodeId inode, int open_flags);
 
 // Clears the set-user-ID and set-group-ID bits of a file whose content a caller other than root
 // changes.

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from harness.system_calls import RWF_NOAPPEND
+from harness.system_calls import RWF_NOAPPEND, read_with_aio
 
 Directories = tuple[Path, Path]
 CopyCall = Callable[[int, int], int]
@@ -33,13 +33,18 @@ def call_splice(source: int, target: int) -> int:
         return os.write(target, pipe_reader.read(size)) if size > 0 else 0
 
 
+def call_aio_read(source: int, target: int) -> int:
+    data = read_with_aio(source, 4096, os.lseek(target, 0, os.SEEK_CUR))
+    return os.write(target, data)
+
+
 def copy_to_end(copy: CopyCall, source: int, target: int) -> None:
     while copy(source, target) > 0:
         pass
 
 
 with_each_copy_call = pytest.mark.parametrize(
-    "copy", [call_copy_file_range, call_sendfile, call_splice]
+    "copy", [call_copy_file_range, call_sendfile, call_splice, call_aio_read]
 )
 
 

@@ -4,7 +4,8 @@ import ctypes
 import errno
 import os
 import random
-from collections.abc import Callable, Iterator
+import select
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,13 +13,11 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
-from harness.io_uring import write_with_io_uring
+from harness.io_uring import IORING_OP_READ, IORING_OP_WRITE, IOSQE_ASYNC, run_io_uring
 from harness.system_calls import RWF_NOAPPEND, libc, write_with_aio
 
 Directories = tuple[Path, Path]
-WriteCall = Callable[[int, bytes, int, int], int]
 
-with_each_write_call = pytest.mark.parametrize("write", [write_with_aio, write_with_io_uring])
 with_and_without_direct_io = pytest.mark.parametrize("open_flags", [0, os.O_DIRECT])
 
 
@@ -28,14 +27,12 @@ def open_descriptor(path: Path, flags: int = 0) -> Iterator[int]:
         yield file.fileno()
 
 
-@with_each_write_call
 @with_and_without_direct_io
 @pytest.mark.parametrize(
     "write_flags, expected", [(os.RWF_APPEND, b"abcdefX"), (0, b"abcXef")], ids=["append", "offset"]
 )
 def test_write_at_an_outdated_end_fails_once(
     mounted_directories: Directories,
-    write: WriteCall,
     open_flags: int,
     write_flags: int,
     expected: bytes,
@@ -47,17 +44,16 @@ def test_write_at_an_outdated_end_fails_once(
             other.write(b"def")
             mtime_ns = os.fstat(other.fileno()).st_mtime_ns
             with pytest.raises(InterruptedError):
-                write(file, b"X", 3, write_flags)
+                write_with_aio(file, b"X", 3, write_flags)
             assert os.fstat(other.fileno()).st_mtime_ns == mtime_ns
             assert (first / "file").read_bytes() == b"abcdef"
-            assert write(file, b"X", 3, write_flags) == 1
+            assert write_with_aio(file, b"X", 3, write_flags) == 1
     assert (first / "file").read_bytes() == expected
 
 
-@with_each_write_call
 @with_and_without_direct_io
 def test_append_after_a_remote_truncation_needs_a_stat(
-    mounted_directories: Directories, write: WriteCall, open_flags: int
+    mounted_directories: Directories, open_flags: int
 ) -> None:
     first, second = mounted_directories
     (first / "file").write_bytes(b"abcdef")
@@ -65,34 +61,28 @@ def test_append_after_a_remote_truncation_needs_a_stat(
         os.truncate(first / "file", 2)
         for expected_error in (errno.EINTR, errno.ESTALE):
             with pytest.raises(OSError) as error:
-                write(file, b"X", 0, os.RWF_APPEND)
+                write_with_aio(file, b"X", 0, os.RWF_APPEND)
             assert error.value.errno == expected_error
         assert os.fstat(file).st_size == 2
-        write(file, b"X", 0, os.RWF_APPEND)
+        write_with_aio(file, b"X", 0, os.RWF_APPEND)
     assert (first / "file").read_bytes() == b"abX"
 
 
-@with_each_write_call
-def test_descriptor_with_o_append_never_overwrites(
-    mounted_directories: Directories, write: WriteCall
-) -> None:
+def test_descriptor_with_o_append_never_overwrites(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other:
         other.write(b"abc")
         with open_descriptor(second / "file", os.O_APPEND) as file:
             other.write(b"def")
-            write(file, b"X", 0, 0)
+            write_with_aio(file, b"X", 0, 0)
             with pytest.raises(OSError) as error:
-                write(file, b"Y", 0, RWF_NOAPPEND)
+                write_with_aio(file, b"Y", 0, RWF_NOAPPEND)
             assert error.value.errno == errno.EOPNOTSUPP
     assert (first / "file").read_bytes() == b"abcdefX"
 
 
-@with_each_write_call
 @with_and_without_direct_io
-def test_sole_writer_gets_no_error(
-    mounted_directories: Directories, write: WriteCall, open_flags: int
-) -> None:
+def test_sole_writer_gets_no_error(mounted_directories: Directories, open_flags: int) -> None:
     """Another mount changes the size between the opens, and reads during them."""
     first, second = mounted_directories
     generator = random.Random(1)
@@ -107,24 +97,21 @@ def test_sole_writer_gets_no_error(
                 data = generator.randbytes(generator.randrange(1, 20))
                 write_flags = generator.choice([0, 0, os.RWF_APPEND])
                 offset = generator.randrange(len(content) + 1)
-                write(file, data, offset, write_flags)
+                write_with_aio(file, data, offset, write_flags)
                 offset = len(content) if write_flags else offset
                 content[offset:offset + len(data)] = data
                 assert (generator.choice(mounted_directories) / "file").read_bytes() == content
 
 
-@with_each_write_call
 @with_and_without_direct_io
-def test_concurrent_appends_lose_nothing(
-    mounted_directories: Directories, write: WriteCall, open_flags: int
-) -> None:
+def test_concurrent_appends_lose_nothing(mounted_directories: Directories, open_flags: int) -> None:
     def append_lines(writer_index: int) -> list[bytes]:
         lines = []
         with open_descriptor(mounted_directories[writer_index % 2] / "file", open_flags) as file:
             for line_index in range(50):
                 line = f"{writer_index} {line_index}\n".encode()
                 try:
-                    write(file, line, 0, os.RWF_APPEND)
+                    write_with_aio(file, line, 0, os.RWF_APPEND)
                     lines.append(line)
                 except InterruptedError:
                     os.fstat(file)
@@ -136,17 +123,14 @@ def test_concurrent_appends_lose_nothing(
     assert expected_lines and sorted(lines) == sorted(expected_lines)
 
 
-@with_each_write_call
-def test_failed_write_keeps_the_appends_of_another_mount(
-    mounted_directories: Directories, write: WriteCall
-) -> None:
+def test_failed_write_keeps_the_appends_of_another_mount(mounted_directories: Directories) -> None:
     """The kernel truncates the file to its cached size after an extending write has failed."""
     first, second = mounted_directories
     with open(first / "file", "wb", 0) as other:
         with open_descriptor(second / "file", os.O_DIRECT) as file:
             other.write(b"acknowledged")
             with pytest.raises(OSError) as error:
-                write(file, b"X", 2**62, 0)
+                write_with_aio(file, b"X", 2**62, 0)
             assert error.value.errno == errno.EFBIG
     assert (first / "file").read_bytes() == b"acknowledged"
 
@@ -171,3 +155,23 @@ def test_mount_without_ptrace_access_is_correct_for_callers_that_retry(
         other.truncate(8)
         os.pwrite(file, b"k", 10)
     assert path.read_bytes() == b"abcdefgH\0\0k"
+
+
+@pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE])
+@pytest.mark.parametrize("submission_flags", [0, IOSQE_ASYNC])
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT, os.O_NONBLOCK])
+def test_io_uring_is_refused_and_other_calls_still_work(
+    mounted_directories: Directories, opcode: int, submission_flags: int, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as other:
+        with open(os.open(second / "file", os.O_RDWR | open_flags), "r+b", 0) as file:
+            other.write(b"a")
+            assert file.seek(0, os.SEEK_END) == 1
+            other.write(b"bc")
+            with pytest.raises(OSError) as error:
+                run_io_uring(opcode, submission_flags, file.fileno(), bytearray(10), offset=0)
+            assert error.value.errno == errno.EOPNOTSUPP
+            assert select.select([file], [file], [file], 0) == ([file], [file], [])
+            assert file.write(b"B") == 1
+            assert os.pread(file.fileno(), 10, 0) == b"aBc"

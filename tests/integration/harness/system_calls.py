@@ -16,7 +16,7 @@ RENAME_EXCHANGE = 2
 RWF_NOAPPEND = 0x20
 AT_FDCWD = -100
 AT_SYMLINK_FOLLOW = 0x400
-IOCB_CMD_PWRITE = 1
+IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 # Of linux/aio_abi.h: aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset.
 IOCB_STRUCT = struct.Struct("<12xiH2xIQQq16x")
 
@@ -59,11 +59,14 @@ def get_aio_context(thread_id: int) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
     return libaio, context
 
 
-def write_with_aio(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:
-    """Perform pwritev2 through io_submit, and wait for it. An EINTR result is not retried."""
+def get_address(data: bytearray) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(data))
+
+
+def run_aio(opcode: int, descriptor: int, data: bytearray, offset: int, flags: int) -> int:
+    """Call io_submit, and wait for the result. An EINTR result is not retried."""
     libaio, context = get_aio_context(threading.get_native_id())
-    buffer = ctypes.create_string_buffer(data)
-    fields = flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data), offset
+    fields = flags, opcode, descriptor, get_address(data), len(data), offset
     request = ctypes.c_char_p(IOCB_STRUCT.pack(*fields))
     count, event = ctypes.c_long(1), (ctypes.c_int64 * 4)()
     check_aio_result(libaio.io_submit(context, count, ctypes.byref(request)))
@@ -71,3 +74,12 @@ def write_with_aio(descriptor: int, data: bytes, offset: int, flags: int = 0) ->
         pass
     check_aio_result(result)
     return check_aio_result(event[2])  # io_event.res
+
+
+def write_with_aio(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:
+    return run_aio(IOCB_CMD_PWRITE, descriptor, bytearray(data), offset, flags)
+
+
+def read_with_aio(descriptor: int, length: int, offset: int) -> bytes:
+    data = bytearray(length)
+    return bytes(data[:run_aio(IOCB_CMD_PREAD, descriptor, data, offset, flags=0)])

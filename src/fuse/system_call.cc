@@ -1,0 +1,66 @@
+#include "fuse/system_call.h"
+
+#include <absl/strings/str_split.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/text_file.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kMinSleepPollInterval = 10us;
+constexpr Duration kMaxSleepPollInterval = 30s;
+// The fields of /proc/TID/syscall: the number, six arguments, the stack and instruction pointers.
+constexpr size_t kFieldCount = 9;
+constexpr size_t kFlagsFieldIndex = 6;
+// The descriptors are among the first three arguments. No 32-bit call with one of these numbers
+// accesses a file's content.
+constexpr std::array kSynchronousCalls{
+    SYS_read,     SYS_pread64,  SYS_readv,           SYS_preadv,   SYS_preadv2,
+    SYS_write,    SYS_pwrite64, SYS_writev,          SYS_pwritev,  SYS_pwritev2,
+    SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_ftruncate};
+constexpr size_t kDescriptorArgumentCount = 3;
+
+uint64_t ParseField(const std::string& field) { return std::stoull(field, nullptr, 0); }
+
+SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode) {
+  using enum SystemCall::Type;
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  if (fields.size() != kFieldCount) return {};
+  const uint64_t number = ParseField(fields.front());
+  // A worker of io_uring has no instruction pointer, and the arguments of an unrelated call.
+  if (number == SYS_io_uring_enter || ParseField(fields.back()) == 0) return {.type = kIoUring};
+  if (number == SYS_io_submit) return {.type = kAio};
+  const auto refers_to_inode = [&](const std::string& argument) {
+    const auto descriptor = static_cast<int>(ParseField(argument));
+    const auto info = ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+    return info && info->contains(fmt::format("\nino:\t{}\n", ToInteger(inode)));
+  };
+  if (std::ranges::count(kSynchronousCalls, number) == 0 ||
+      std::ranges::none_of(std::span(fields).subspan(1, kDescriptorArgumentCount),
+                           refers_to_inode)) {
+    return {};
+  }
+  const uint64_t flags = number == SYS_pwritev2 ? ParseField(fields[kFlagsFieldIndex]) : 0;
+  return {.type = kSynchronous, .write_flags = static_cast<int>(flags)};
+}
+
+}  // namespace
+
+Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode) {
+  const pid_t thread_id = request.thread_id();
+  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
+  for (Duration delay = kMinSleepPollInterval;
+       delay < kMaxSleepPollInterval && !request.is_answered(); delay *= 2) {
+    const std::string text = ReadTextFile(path).value_or("");
+    if (!text.starts_with("running")) co_return ParseSystemCall(text, thread_id, inode);
+    co_await request.mount().runtime.Sleep(delay);  // The thread has yet to block.
+  }
+  co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request", thread_id);
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,25 @@
+// The system call behind a read, a write or a truncation, read from /proc.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace epochfs::fuse {
+
+struct SystemCall {
+  enum class Type : uint8_t {
+    kSynchronous,
+    kAio,
+    kIoUring,
+    // This process has no ptrace access to the thread, the thread is 32-bit, or io_uring has
+    // interrupted it in an unrelated call.
+    kUnknown,
+  };
+
+  Type type = Type::kUnknown;
+  int write_flags = 0;  // The RWF_ flags of a synchronous write.
+};
+
+// `request` must be for the content of `inode`. Fails if its caller is killed meanwhile.
+Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode);
+
+}  // namespace epochfs::fuse
