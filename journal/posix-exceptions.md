@@ -101,6 +101,8 @@ continues a short read at the same offset. Two writes at the file position (offs
 - Chosen: `EOPNOTSUPP`, at the price of the programs that use explicit offsets and have no fallback. io_uring
   polls a file for exactly one event before a call, unless it has `O_NONBLOCK`, so only those files need `/proc`.
 
+A cached read with `O_NONBLOCK` takes 62 to 70 us instead of 25 to 30 (three alternating runs); other calls did not change.
+
 io_uring can also run a call when its thread leaves an unrelated one, such as a `read` of an eventfd. So a
 call counts as synchronous only if one of its descriptors refers to the inode.
 
@@ -131,6 +133,22 @@ count after an unlink, even if another client has added a link meanwhile. No not
 
 `RENAME_NOREPLACE` returning `EEXIST` after another client moved the source onto the destination was first listed as an
 exception. At that time both errors apply, and POSIX leaves their order undefined.
+
+## Stores and writes to one page
+
+The kernel drops the cached pages of a direct write before it sends the request. A mapping can load such a page again
+before the write is applied, and its next writeback then restores the old bytes: on one mount, 1,247 of 1,250 writes
+beside a loop of stores were lost. fsx has one thread and cannot see this.
+
+- Not built: hold page reads during a write. The read can be answered before the write's request arrives.
+- Not built: keep a copy of each page that was read, and write back only the difference. It would also make stores on
+  several clients safe, but needs as much memory as the page cache.
+- Chosen: drop the pages again before the reply, and omit the write's range from writebacks until then
+  (`fuse/page_writes.h`). Only a file with page reads pays for the notification. Then 0 of 742 writes were lost.
+
+After `copy_file_range`, the kernel discards the target's pages, which lost 794 of 6,521 concurrent stores. For a
+target with page reads the adapter now lets the kernel fall back to writes. `SEEK_DATA` missed dirty pages, and now has
+them written back first. Pages were watched per descriptor, although they outlive it; they are now watched per inode.
 
 ## What found faults
 

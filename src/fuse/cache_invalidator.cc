@@ -1,5 +1,7 @@
 #include "fuse/cache_invalidator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace epochfs::fuse {
 namespace {
 
@@ -11,48 +13,64 @@ auto GetContentVersion(const pb::Attributes& attributes) {
 
 }  // namespace
 
-void CacheInvalidator::WatchFile(FileHandle file, KernelNode node) {
-  WatchedFile& watched_file = watched_files_[file];
-  watched_file.poller.Spawn(PollFile(node, watched_file.page_version));
+void CacheInvalidator::WatchFile(InodeId inode) {
+  WatchedFile& file = watched_files_[inode];
+  if (++file.open_count == 1) file.poller.Spawn(PollFile(inode, file.page_version));
 }
 
-Task<Status> CacheInvalidator::WatchPages(FileHandle file, InodeId inode) {
-  // The caller may be killed, and its file closed, during the request.
-  const auto is_version_missing = [&] {
-    const auto entry = watched_files_.find(file);
-    return entry != watched_files_.end() && !entry->second.page_version;
-  };
-  if (!is_version_missing()) co_return {};
+void CacheInvalidator::UnwatchFile(InodeId inode) {
+  if (--watched_files_.at(inode).open_count == 0) watched_files_.erase(inode);
+}
+
+Task<Status> CacheInvalidator::WatchPages(InodeId inode) {
+  WatchFile(inode);  // The caller may be killed, and its file closed, during the request.
+  const absl::Cleanup unwatch_file = [&] { UnwatchFile(inode); };
+  WatchedFile& file = watched_files_.at(inode);
+  file.may_have_pages = true;
+  if (file.page_version) co_return {};
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client_.GetAttributes(inode));
-  if (is_version_missing()) watched_files_.at(file).page_version = GetContentVersion(attributes);
+  if (!file.page_version) file.page_version = GetContentVersion(attributes);
   co_return {};
+}
+
+bool CacheInvalidator::MayHavePages(InodeId inode) const {
+  const auto entry = watched_files_.find(inode);
+  return entry != watched_files_.end() && entry->second.may_have_pages;
+}
+
+Task<> CacheInvalidator::DropPages(InodeId inode, uint64_t offset, uint64_t length) {
+  if (is_stopped_ || !MayHavePages(inode)) co_return;
+  const auto dropped = std::make_shared<Event>();
+  notifications_.Spawn([=, this]() -> Task<> {
+    co_await runtime_.RunOnWorker([=, this] { session_.InvalidatePages(inode, offset, length); });
+    dropped->Set();
+  });
+  co_await RunUntil(dropped->Wait(), runtime_.Sleep(kWorkerDeadlockTimeout));
 }
 
 void CacheInvalidator::StartEntryInvalidation(KernelNode parent, std::string name) {
   if (is_stopped_) return;
-  entry_invalidations_.Spawn(
+  notifications_.Spawn(
       runtime_.RunOnWorker([this, parent, name] { session_.InvalidateEntry(parent, name); }));
 }
 
 Task<> CacheInvalidator::Stop() {
   is_stopped_ = true;
-  co_await page_invalidations_.Join();
-  co_await entry_invalidations_.Join();
+  co_await notifications_.Join();
 }
 
-Task<> CacheInvalidator::PollFile(KernelNode node, std::optional<ContentVersion>& page_version) {
-  while (true) {
+Task<> CacheInvalidator::PollFile(InodeId inode, std::optional<ContentVersion>& page_version) {
+  while (!is_stopped_) {
     co_await runtime_.Sleep(kPollInterval);
-    co_await page_invalidations_.Join();
-    const Result<pb::Attributes> attributes = co_await client_.GetAttributes(node.inode());
-    if (is_stopped_) co_return;
+    const Result<pb::Attributes> attributes = co_await client_.GetAttributes(inode);
     if (!attributes) continue;  // The error concerns no caller.
+    for (const KernelNode node : ListFileNodes(inode)) {
+      co_await kernel_sizes_.FollowGrowth(node, attributes->size(), /*should_drop_pages=*/true);
+    }
     if (page_version && *page_version != GetContentVersion(*attributes)) {
       page_version = GetContentVersion(*attributes);
-      page_invalidations_.Spawn(
-          runtime_.RunOnWorker([this, node] { session_.InvalidatePages(node.inode()); }));
+      co_await DropPages(inode);
     }
-    co_await kernel_sizes_.FollowGrowth(node, attributes->size(), /*should_drop_pages=*/true);
   }
 }
 

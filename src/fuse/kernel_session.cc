@@ -112,9 +112,9 @@ bool KernelSession::InvalidateAttributes(KernelNode node) const {
   return fuse_lowlevel_notify_inval_inode(session_, node.id, /*off=*/-1, /*len=*/0) != -ENOENT;
 }
 
-void KernelSession::InvalidatePages(InodeId inode) const {
-  for (const KernelNode node : {KernelNode(inode, 0), KernelNode(inode, 1)}) {
-    fuse_lowlevel_notify_inval_inode(session_, node.id, /*off=*/0, /*len=*/0);
+void KernelSession::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) const {
+  for (const KernelNode node : ListFileNodes(inode)) {
+    fuse_lowlevel_notify_inval_inode(session_, node.id, offset, length);
   }
 }
 

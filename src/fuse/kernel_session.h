@@ -15,6 +15,10 @@ namespace epochfs::fuse {
 
 struct MountState;
 
+// For a notification that a request awaits under an inode lock. Only notifications that need that
+// lock and occupy every worker thread, or an outage, can make it take so long.
+inline constexpr Duration kWorkerDeadlockTimeout = 30s;
+
 // The connection to the kernel: libfuse's session, served on the event loop.
 class KernelSession {
  public:
@@ -35,7 +39,7 @@ class KernelSession {
   bool InvalidateAttributes(KernelNode node) const;
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
-  void InvalidatePages(InodeId inode) const;
+  void InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0) const;
   // Does nothing if the cached size is at least `size`, which must be positive.
   void RaiseSize(KernelNode node, uint64_t size) const;
   void InvalidateEntry(KernelNode parent, const std::string& name) const;

@@ -10,8 +10,6 @@ namespace {
 
 // A notification may block on a page that stays locked until the calling request is answered.
 constexpr Duration kNotificationTimeout = 200ms;
-// lseek locks no page. Its inode lock can only keep other notifications from freeing a worker.
-constexpr Duration kSeekNotificationTimeout = 30s;
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
@@ -147,7 +145,7 @@ Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
   if (state != nullptr && state->sizes.possible.HasValueBelow(size)) {
     StartRaise(node, size, /*should_drop_pages=*/size > state->sizes.last);
   }
-  co_await WaitForNotifications(node, kSeekNotificationTimeout);
+  co_await WaitForNotifications(node, kWorkerDeadlockTimeout);  // lseek locks no page.
 }
 
 // The cached last page has zeros after the old size.

@@ -13,6 +13,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::BindAttributeOperations(operations);
   fuse::BindDirectoryOperations(operations);
   fuse::BindFileOperations(operations);
+  fuse::BindWriteOperations(operations);
   fuse::BindLockOperations(operations);
   fuse::BindPollOperation(operations);
 

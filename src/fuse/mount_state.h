@@ -15,6 +15,7 @@
 #include "fuse/lease_expirer.h"
 #include "fuse/lookup_history.h"
 #include "fuse/own_directory_changes.h"
+#include "fuse/page_writes.h"
 #include "fuse/rename_prefetcher.h"
 #include "fuse/restarted_calls.h"
 #include "runtime/busy_poll_policy.h"
@@ -52,6 +53,7 @@ struct MountState {
   RenamePrefetcher rename_prefetcher{client};
   KernelSizes kernel_sizes{runtime, client, session};
   CacheInvalidator cache_invalidator{runtime, client, session, kernel_sizes};
+  PageWrites page_writes{client, cache_invalidator};
   absl::flat_hash_set<FileHandle> io_uring_files;  // The open files that io_uring has polled.
   TimePoint next_refusal_warning_time;
 

@@ -11,6 +11,7 @@ void BindNameOperations(fuse_lowlevel_ops& operations);
 void BindAttributeOperations(fuse_lowlevel_ops& operations);
 void BindDirectoryOperations(fuse_lowlevel_ops& operations);
 void BindFileOperations(fuse_lowlevel_ops& operations);
+void BindWriteOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
 void BindPollOperation(fuse_lowlevel_ops& operations);
 

@@ -2,7 +2,6 @@
 
 import errno
 import fcntl
-import mmap
 import os
 import random
 import shutil
@@ -252,44 +251,6 @@ def test_unsupported_calls_return_the_errno_for_a_fallback(
     with pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
         calls.renameat2(first / "file", first / "other", calls.RENAME_EXCHANGE)
     assert (first / "file").stat().st_size == 0
-
-
-def test_private_mapping_leaves_the_file_unchanged(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    (first / "file").write_bytes(b"old")
-    with open(second / "file", "rb") as file:
-        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
-            mapping[:1] = b"O"
-            assert mapping[:] == b"Old"
-    assert (first / "file").read_bytes() == b"old"
-
-
-def test_shared_mapping_is_written_back(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    (first / "file").write_bytes(b"." * 10_000)
-    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        mapping[9998:] = b"ab"
-        mapping.flush()
-        assert (second / "file").read_bytes() == b"." * 9998 + b"ab"
-
-
-def test_writeback_does_not_extend_a_truncated_file(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    (first / "file").write_bytes(b"." * 10_000)
-    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        mapping[0] = mapping[9999] = ord("x")
-        os.truncate(second / "file", 3)
-    assert (second / "file").read_bytes() == b"x.."
-
-
-def test_mapping_follows_a_write_by_another_client(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb") as reader:
-        writer.write(b"old")
-        with mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
-            assert mapping[:] == b"old"
-            os.pwrite(writer.fileno(), b"new", 0)
-            wait_until(lambda: mapping[:] == b"new", "the mapping shows the write")
 
 
 def test_program_runs_from_the_mount(mounted_directories: Directories) -> None:

@@ -1,0 +1,87 @@
+#include "fuse/end_of_file_calls.h"
+#include "fuse/operations.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// copy_file_range returns a short count beyond this size.
+constexpr size_t kMaxCopySize = 16 * kMiB;
+
+void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, size_t size) {
+  if (request.Reply(fuse_reply_write, size) && size > 0) {
+    request.mount().kernel_sizes.RecordWrite(node, offset + size);
+  }
+}
+
+Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
+                       uint64_t offset, fuse_file_info* file_info) {
+  const FileHandle file{file_info->fh};
+  Bytes data = Bytes::Copy({buffer, size});
+  PageWrites& page_writes = request.mount().page_writes;
+  if (file_info->writepage != 0) {
+    CO_RETURN_IF_ERROR(co_await page_writes.WriteBack(file, node.inode(), offset, std::move(data)));
+    request.Reply(fuse_reply_write, size);
+  } else {
+    const int flags = file_info->flags;
+    request.mount().kernel_sizes.RecordWriteRequest(node);
+    CO_RETURN_IF_ERROR(co_await RefuseIoUring(request, file, node.inode(), flags));
+    CO_RETURN_IF_ERROR(co_await page_writes.RunDirectWrite(
+        node.inode(), size,
+        WriteOrAppend(request, file, node, offset, std::move(data), (flags & O_APPEND) != 0)));
+    ReplyWithWrittenSize(request, node, offset, size);
+  }
+  co_return {};
+}
+
+// After a copy, the kernel discards the target's pages with their stores. Its fallback keeps them.
+Status CheckCopyTarget(const MountState& mount, InodeId inode) {
+  if (!mount.cache_invalidator.MayHavePages(inode)) return {};
+  return MakeError(ErrorCode::kUnsupported, "the copy's target inode={} may be mapped", inode);
+}
+
+// The kernel's fallback would make one durable write per 64 KiB.
+Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t source_offset,
+                           fuse_file_info* source_info, KernelNode target_node,
+                           uint64_t target_offset, fuse_file_info* target_info, size_t size,
+                           int /*flags*/) {
+  const FileHandle source{source_info->fh};
+  const FileHandle target{target_info->fh};
+  CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
+  CO_ASSIGN_OR_RETURN(
+      const BytesList data,
+      co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
+  const size_t copied_size = GetTotalSize(data);
+  if (copied_size > 0) {
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, target_node.inode()));
+    CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, Concatenate(data)));
+  }
+  // The copy has taken effect, so only a later call may report an error. The fallback repeats it.
+  std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);
+  CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
+  ReplyWithWrittenSize(request, target_node, target_offset, copied_size);
+  co_return {};
+}
+
+// Every write takes new space, so no mode that promises to reserve space is supported.
+Task<Status> PunchHole(Request& request, fuse_ino_t inode, int mode, uint64_t offset,
+                       uint64_t length, fuse_file_info* file_info) {
+  if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
+    co_return MakeError(ErrorCode::kUnsupported, "unsupported fallocate mode={:#x}", mode);
+  }
+  pb::AttributeChanges changes;
+  changes.set_hole_offset(offset);
+  changes.set_hole_length(length);
+  CO_RETURN_IF_ERROR(co_await request.client().SetAttributes(request.caller(), InodeId{inode},
+                                                             changes, FileHandle{file_info->fh}));
+  co_return {};
+}
+
+}  // namespace
+
+void BindWriteOperations(fuse_lowlevel_ops& operations) {
+  BindHandler<WriteFile>(operations.write, "write");
+  BindHandler<CopyFileRange>(operations.copy_file_range, "copy_file_range");
+  BindHandler<PunchHole>(operations.fallocate, "fallocate");
+}
+
+}  // namespace epochfs::fuse
