@@ -150,6 +150,9 @@ After `copy_file_range`, the kernel discards the target's pages, which lost 794 
 target with page reads the adapter now lets the kernel fall back to writes. `SEEK_DATA` missed dirty pages, and now has
 them written back first. Pages were watched per descriptor, although they outlive it; they are now watched per inode.
 
+The second node id that protects a rename (`fuse/lookup_history.h`) has its own page cache. After `readlink(a)`, an `open`
+of another link got it, and the two mappings overwrote each other. Opening that node now restarts the call.
+
 ## What found faults
 
 pjdfstest and fsx found nothing. They use one mount, and fsx one user. These faults came from combining features:
@@ -183,5 +186,5 @@ budget, the peak stays at 136 MiB from 600,000 entries on.
 
 `tar` on the second `ceph-fuse` client failed with "file changed as we read it" for directories, whose size
 is by default their recursive byte count. `client_dirsize_rbytes = false` cured that. With two SQLite
-writers, the final table lacked 200 of the 400 rows in both complete runs (14.9 and 12.8 s), and no call failed. The cause was
+writers, the final table lacked 200 of the 400 rows in all five complete runs (12.8 to 16.2 s), and no call failed. The cause was
 not investigated; the mount options were not tuned for it.

@@ -64,9 +64,8 @@ Task<> CacheInvalidator::PollFile(InodeId inode, std::optional<ContentVersion>& 
     co_await runtime_.Sleep(kPollInterval);
     const Result<pb::Attributes> attributes = co_await client_.GetAttributes(inode);
     if (!attributes) continue;  // The error concerns no caller.
-    for (const KernelNode node : ListFileNodes(inode)) {
-      co_await kernel_sizes_.FollowGrowth(node, attributes->size(), /*should_drop_pages=*/true);
-    }
+    co_await kernel_sizes_.FollowGrowth(ToInteger(inode), attributes->size(),
+                                        /*should_drop_pages=*/true);
     if (page_version && *page_version != GetContentVersion(*attributes)) {
       page_version = GetContentVersion(*attributes);
       co_await DropPages(inode);

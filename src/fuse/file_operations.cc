@@ -58,6 +58,10 @@ Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
 }
 
 Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_info) {
+  // An alias has its own pages. ESTALE makes the kernel repeat the lookup, with a new history.
+  if (node.id != ToInteger(node.inode())) {
+    co_return MakeError(ErrorCode::kStale, "node_id={} is an alias", node.id);
+  }
   const int flags = file_info->flags;
   CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await OpenInode(request, node.inode(), flags));
   co_await ReplyWithFile(request, node, file, flags, /*entry=*/nullptr);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -22,10 +21,6 @@ struct KernelNode {
 
   uint64_t id;
 };
-
-inline std::array<KernelNode, 2> ListFileNodes(InodeId file) {
-  return {KernelNode(file, 0), KernelNode(file, 1)};
-}
 
 static_assert(KernelNode(MakeInodeId(ShardId{kMaxShardCount - 1}, kMaxInodeCounter), 1).inode() ==
               MakeInodeId(ShardId{kMaxShardCount - 1}, kMaxInodeCounter));

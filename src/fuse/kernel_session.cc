@@ -113,9 +113,7 @@ bool KernelSession::InvalidateAttributes(KernelNode node) const {
 }
 
 void KernelSession::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) const {
-  for (const KernelNode node : ListFileNodes(inode)) {
-    fuse_lowlevel_notify_inval_inode(session_, node.id, offset, length);
-  }
+  fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), offset, length);
 }
 
 // FUSE_NOTIFY_STORE raises the size before it copies the data. A null buffer ends it there with

@@ -3,7 +3,7 @@
 // rename(a, b) looks up a, then b. If another client moves a to b in between, both lookups return
 // one inode, and the kernel reports success without a request, as it does for two hard links. So
 // the second of a thread's consecutive lookups of one file gets another node id for that inode.
-// For directories, see directory_nodes.h.
+// That alias is never opened. For directories, see directory_nodes.h.
 #pragma once
 
 #include <absl/hash/hash.h>

@@ -70,6 +70,20 @@ def test_mapping_follows_a_write_to_pages_that_a_closed_descriptor_loaded(
             wait_until(lambda: mapping[:] == b"new", "the mapping shows the write")
 
 
+def test_mappings_through_two_links_share_their_pages(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "a").write_bytes(b"..")
+    os.link(first / "a", first / "b")
+    for expected in (b"AB", b"CD"):
+        with open(first / "a", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            os.close(os.open(first / "a", os.O_PATH))  # Only a lookup, like that of a rename.
+            with open(first / "b", "r+b") as link, mmap.mmap(link.fileno(), 0) as link_mapping:
+                mapping[0], link_mapping[1] = expected
+                mapping.flush()
+                link_mapping.flush()
+        assert (second / "a").read_bytes() == expected
+
+
 def test_seek_finds_a_store_that_is_not_written_back(mounted_directories: Directories) -> None:
     with open(mounted_directories[0] / "file", "w+b", 0) as file:
         file.truncate(10 * mmap.PAGESIZE)
