@@ -5,7 +5,8 @@
 The checker (`promise-checker.md`) was written before most of the manual. An independent audit, with no
 part in the product's code, listed every promise of the requirements and of `docs/`, and looked for the
 recorded history that checks each while nodes fail under load. Many had none. It extended the checker,
-searched for violations, and then repeated every run on the final code.
+searched for violations, and then repeated every run on the final code. A second audit did the same
+after the last changes to the mount.
 
 ## The promises
 
@@ -18,13 +19,15 @@ searched for violations, and then repeated every run on the final code.
 | A damaged replica is not returned | **New:** two nodes with corrupted containers |
 | A writer that leaves a slow replica loses nothing | **New:** briefly paused storage nodes, then evictions and failovers |
 | Draining, removing and losing a node, and a restore of etcd, lose nothing | **New:** three scenarios under recorded load |
-| Reads, writes, appends, truncations, holes, extended attributes, links and renames are linearizable, and apply once | History; **new:** `RWF_APPEND`, `O_EXCL`, `RENAME_NOREPLACE`, `mkdir` against `rmdir`, `chmod`, link counts, `listxattr` |
+| Reads, writes, appends, truncations, holes, extended attributes, links and renames are linearizable, and apply once | History; **new:** `RWF_APPEND`, `O_EXCL`, `RENAME_NOREPLACE`, `mkdir` against `rmdir`, `chmod`, link counts, `listxattr`, `O_TRUNC`, appends and overwrites through AIO |
+| A write that the mount refuses, because it cannot read its flags, has no effect | **New:** history, of the content and the mtime |
+| `SEEK_END` includes every completed write | **New:** history |
 | The libraries have a mount's guarantees | **New:** a Python client takes part in the local histories, except for locks and large listings |
 | An open file works after any client unlinks it | **New:** history |
 | Cached data, attributes, entries and absences are never stale | **New:** history of rarely changed keys; a client isolated in both directions |
 | Operations on several shards are atomic | History; a crash at each of eight steps |
 | A listing has each unchanged entry once | **New:** history, with up to 20,000 entries through failovers |
-| All clients see the same times and inode numbers | **New:** history |
+| All clients see the same times and inode numbers | **New:** history, also with skewed clocks |
 | Locks exclude, through failovers, until an eviction | History; **new:** shared locks and byte ranges |
 | No storage node applies a blocklisted client's append | Audit trace; **new:** a storage node cut off from the map service during an eviction |
 | No grant is used before its barrier; each release has an epoch | Audit trace; **new:** a client whose map relay is cut off from the map service |
@@ -37,10 +40,10 @@ These have tests, but no recorded history under faults:
 
 | Promise | Tests |
 | --- | --- |
-| An output is newer than its input under clock skew | `OutputIsNewerThanItsInputUnderClockSkew`. The checker's clients share a clock |
+| An output is newer than its input under clock skew | `OutputIsNewerThanItsInputUnderClockSkew`, and four assertions in the run with skewed clocks |
 | Held grants delay no other file; a writer's release epoch becomes the barrier | `EpochGateTest`, the `held-grants` scale scenario, `ReleaseEpochBecomesTheDurableBarrierOfOnlyThatFile` |
 | A lagging consumer delays no mutation; a full `feed` pool refuses new names | The `feed-backlog` scale scenario, `FullFeedPoolRefusesGrowthUntilConsumerAcknowledges` |
-| Mappings, kernel copies, permissions, keys and roles | `test_mount*.py`, `test_security.py`, pjdfstest and fsx, without faults |
+| Mappings, kernel copies, the refusal of io_uring, permissions, keys and roles | `test_mount*.py`, `test_security.py`, pjdfstest and fsx, without faults. One run read back stores and writes to one page on another mount, through crashes and a 33 s storage outage |
 | The indexer's tables equal the namespace | `test_index_equals_the_namespace_after_repeated_kills` |
 
 ## Do the checks detect defects?
@@ -81,9 +84,36 @@ Several came from runs with only a few key types, two threads per mount and almo
 | `stat` returned an old size while the same mount truncated the file. A trace showed that the mount's reply was correct, and that the kernel substituted its own size | 0.6 to 1.8% of a tight loop | Narrowed to 0.05% on an idle machine, but still 1.3% on an overloaded one; the rest is a documented exception |
 | `link` returned `ENOENT` for a file that had a name: the kernel had decremented a stale link count to 0 | Once in 98,000 concentrated calls, even after an `fstat` | A documented exception |
 
-The checker accepts three documented kernel exceptions, each narrowly: the size of a `stat` that overlaps
-a `truncate` by the same mount; `EEXIST` from `RENAME_NOREPLACE` whenever the destination exists; and it
-calls `fstat` before it links a descriptor.
+The second audit raced every way to write, truncate and query one file: two to four processes on each of up to
+three mounts, one of them without ptrace access, beside mappings, `sendfile` and copies. The checker's model
+judged these histories. It also compared random calls on one mount with ext4.
+
+| Violation | Rate | Outcome |
+| --- | --- | --- |
+| A write was undone by a store to other bytes of its page, on the same mount | 1,247 of 1,250 writes | Fixed: writebacks omit the range of a running write |
+| `copy_file_range` discarded concurrent stores to its target page | 794 of 6,521 stores | Fixed: the kernel's fallback copies into a mapped file |
+| Two mappings on one mount undid each other. After `readlink` of one hard link, `open` of another got the alias node, with its own pages | Always | Fixed: an alias is never opened |
+| `SEEK_DATA` skipped dirty mapped pages | Always | Fixed: they are written first |
+| An AIO append landed at offset 18,000 of an empty file: a late notification restored a size that the mount had ruled out | Once in 54,000 changes, and not again in 180,000. Always, once a preloaded library delayed that notification by 1 s | Fixed: no size is ruled out while a notification is pending |
+| `SEEK_END` missed a completed append, because its notification timed out beside `sendfile` | 4 of 558 calls | Fixed: it waits |
+| A refused AIO write changed the mtime, through the truncation with which the kernel undoes it | 63 reports for 1,900 refusals | Fixed |
+| Without ptrace access, a plain `ftruncate` got `EINTR`, and a write after each `fstat` never succeeded | Always, after another client's change of the size | Fixed. One `EINTR` for a write at a former end is a documented exception |
+| `SEEK_END` was too large after another client's truncation, often a page multiple that the file never had | 650 of 39,940 calls beside `sendfile`; none alone | A documented exception: no notification lowers the kernel's size |
+| On a full pool, a read of a file with dirty mapped pages gave `ENOSPC` | Always | A documented exception: the kernel writes them first |
+| A store was dropped although it followed a load of a running write's data in the same bytes | 2 of 1,068 | A documented exception |
+| After an eviction, an old mapping wrote again once the file was mapped anew | Always | A documented limit: the kernel writes through any mapping's descriptor |
+
+The checker accepts five documented exceptions, each narrowly:
+
+- Any size from a `stat` that overlaps a truncation by the same mount.
+- Too large a `SEEK_END`, if another client has truncated the file and another call of the same mount overlaps.
+- `EINTR` or `ESTALE` from an AIO write, which must then have no effect.
+- `EEXIST` from `RENAME_NOREPLACE` whenever the destination exists.
+- It calls `fstat` before it links a descriptor. With several threads per mount that is not enough, so the
+  concentrated runs also ignore `ENOENT` from a `link` that overlaps an `unlink` by the same mount.
+
+libfaketime could not skew the clocks: `cluster start` never returned under it. A preloaded `clock_gettime`
+that shifts only the real-time clock worked.
 
 Simulator seed 5367 failed because of the test: a cancelled rename, which may still apply, did so between
 the final snapshot's listing and its lookup. The snapshot now waits 15 s; a review accepted that.
@@ -92,9 +122,9 @@ Concentrated runs made the search for a linearization exceed 5 GB. Three reducti
 valid order brought every key under a second: a query that fits is taken at once, blocks that nobody
 read are interchangeable, and an append that was read has a known offset.
 
-## The final audit
+## The first audit's final runs
 
-It started three times before it ran through on the last product code, 14742af:
+They started three times before they ran through on 14742af:
 
 | Commit | Outcome |
 | --- | --- |
@@ -116,6 +146,35 @@ should start them was blocked in closing the recorder's descriptors, as its kern
 waits while the cluster is down. That child is now created beforehand. The faults and checks are the same,
 and both tests that use it then passed their first run on the same program.
 
-Not covered: torn writes on real disks, a reboot of the kernel, and skewed clocks outside the simulation.
-On separate machines no library client was recorded, and the history was on storage that kept its writes.
-The three long memory tests that share the scenarios' marker were not part of this audit.
+## The final audit
+
+It ran once on the last product code, 9dd93e2. No history had a violation. One stall exceeded its limit.
+
+| Run on 9dd93e2 | Result |
+| --- | --- |
+| `scripts/check-promises.sh`: 72 fault scenarios and three memory tests, nine at a time, at a load average of up to 225 | All passed, with 960,960 calls, 1.7 million feed records and 46 million trace events in 59 histories, and 90 cycles of a full pool |
+| `-k test_failure_targets` | **17 of 18 passed.** One killed storage node stalled a call for 589 ms; the limit is 500 ms |
+| `scripts/simulate.sh 10000` | Every seed passed |
+| `scripts/check-defects.sh` | 7 of 7 detected |
+| Power loss on eleven machines, with direct and with buffered containers, and with a library client | 260,396 calls in eight histories, no violation; no error in the main job; `fsck` clean |
+| Mounts at +8, -8 and 0 h and metadata servers at +3 to -3 h, each server killed in turn | 12,417 calls, no violation |
+| Concentrated calls on data, links, directories and names, by three mounts and the library | 119,298 calls, no violation |
+| The races on one file, partly with delayed notifications | 237,551 calls, of which 39,360 were changes; no violation |
+| Random calls on one mount beside ext4, and the reproduction of each fixed violation | 8,022 calls without a difference; none recurred |
+
+The failed case was not repeated on that machine, and its cause is not proven. With equal CPU load, the main
+job's p99 was 39 to 99 ms in the storage cases, against 24 to 34 ms on 14742af, which suggests a slower disk.
+The start of the power-loss machines also overlapped that case. To look for a regression, both versions then
+ran the cases with a killed storage node alternately, on another idle 32-vCPU machine with Linux 6.18:
+
+| Product code | Longest stall of each run, ms | p99, ms |
+| --- | --- | --- |
+| 14742af | 123, 96, 36, 47, 40, 30, 38, 42, 66 | 9 to 23 |
+| 9dd93e2 | 36, 32, 44, 42, 35, 33, 48, 43, 49 | 10 to 13 |
+
+That shows no regression, but does not explain the 589 ms.
+
+Not covered: torn writes on real disks, a reboot of the kernel, and histories on any kernel but Linux 7.3,
+although several fixes depend on its internals. On separate machines the clocks were not skewed, and the history was on storage
+that kept its writes. Mappings are in no recorded history. The races, the comparison with ext4 and the run with
+skewed clocks used temporary scripts; `test_mount*.py` has the regression tests.
