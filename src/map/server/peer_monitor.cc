@@ -18,6 +18,12 @@ pb::HealthProblem DescribeDownPeer(const MonitoredPeer& peer) {
       DescribeStart(peer.name));
 }
 
+// A change of etcd's leader fails the reads in progress on every healthy member.
+Task<Status> ProbeWithRetry(const MonitoredPeer& peer, RpcClient rpc) {
+  if (const Status status = co_await peer.probe(rpc)) co_return status;
+  co_return co_await peer.probe(rpc);
+}
+
 }  // namespace
 
 PeerMonitor::PeerMonitor(RpcClient rpc, const std::vector<MonitoredPeer>& peers)
@@ -60,7 +66,7 @@ std::vector<pb::HealthProblem> PeerMonitor::FindProblems() const {
 
 Task<bool> PeerMonitor::ProbePeer(PeerState& state, Duration timeout) {
   const std::optional<Status> status =
-      co_await rpc_.runtime().RunWithTimeout(state.peer.probe(rpc_), timeout);
+      co_await rpc_.runtime().RunWithTimeout(ProbeWithRetry(state.peer, rpc_), timeout);
   if (status) state.is_down = !status->has_value();
   co_return status && status->has_value();
 }

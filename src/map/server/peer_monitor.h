@@ -17,7 +17,7 @@ class PeerMonitor {
   Task<> Run();
   // Probes every peer once, with a short timeout. Returns a problem for each that did not answer.
   Task<std::vector<pb::HealthProblem>> ProbeAllPeers();
-  // Returns a problem for each peer that has refused its last probe or been silent for long.
+  // Returns a problem for each peer that has refused two probes in a row or been silent for long.
   std::vector<pb::HealthProblem> FindProblems() const;
 
  private:
