@@ -33,7 +33,9 @@ def run_command(*command: Argument, **environment: str) -> str:
 def prefix(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The package's /usr. The wheel's content is in its subdirectory `python`."""
     root = tmp_path_factory.mktemp("package")
-    run_command(REPOSITORY_DIRECTORY / "scripts" / "package.sh", root / "output")
+    script_path = REPOSITORY_DIRECTORY / "scripts" / "package.sh"
+    # Each pytest worker runs this fixture, and the runs share apt and the build directory.
+    run_command("flock", script_path, script_path, root / "output")
     package_path, wheel_path = sorted((root / "output").iterdir(), key=lambda path: path.suffix)
     version = run_command("dpkg-deb", "--field", package_path, "Version").strip()
     assert wheel_path.name == f"epochfs-{version}-py3-none-any.whl"
