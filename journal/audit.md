@@ -103,6 +103,11 @@ judged these histories. It also compared random calls on one mount with ext4.
 | A store was dropped although it followed a load of a running write's data in the same bytes | 2 of 1,068 | A documented exception |
 | After an eviction, an old mapping wrote again once the file was mapped anew | Always | A documented limit: the kernel writes through any mapping's descriptor |
 
+One wrong answer came from `test_named_command_restarts_a_node_of_each_role` under ThreadSanitizer, after the
+runs on 9dd93e2. A change of etcd's leader fails the reads in progress, so `status` briefly named a healthy member as
+down. The probe now retries once within the same timeout (41ac9b0). A review found no defect in that
+change, and `OneFailedReadDoesNotMarkAMemberAsDown` tests it. The checker does not judge the output of `status`.
+
 The checker accepts five documented exceptions, each narrowly:
 
 - Any size from a `stat` that overlaps a truncation by the same mount.
@@ -146,9 +151,9 @@ should start them was blocked in closing the recorder's descriptors, as its kern
 waits while the cluster is down. That child is now created beforehand. The faults and checks are the same,
 and both tests that use it then passed their first run on the same program.
 
-## The final audit
+## The second audit's first attempt
 
-It ran once on the last product code, 9dd93e2. No history had a violation. One stall exceeded its limit.
+It ran once on 9dd93e2. No history had a violation. One stall exceeded its limit.
 
 | Run on 9dd93e2 | Result |
 | --- | --- |
@@ -173,6 +178,33 @@ ran the cases with a killed storage node alternately, on another idle 32-vCPU ma
 | 9dd93e2 | 36, 32, 44, 42, 35, 33, 48, 43, 49 | 10 to 13 |
 
 That shows no regression, but does not explain the 589 ms.
+
+## The final audit
+
+The fix of `status` changed the product, so every run was repeated once, on one build of 41ac9b0. All passed.
+
+| Run on 41ac9b0 | Result |
+| --- | --- |
+| `scripts/check-promises.sh`: 72 fault scenarios and three memory tests, nine at a time, at a load average of up to 160 | All passed, with 985,739 calls, 1.5 million feed records and 40 million trace events in 59 histories, and 90 cycles of a full pool |
+| `-k test_failure_targets`, on the otherwise idle machine | 18 of 18 passed. A killed storage node stalled a call for 301, 203 and 153 ms |
+| `scripts/simulate.sh 10000` | Every seed passed |
+| `scripts/check-defects.sh` | 7 of 7 detected |
+| Power loss on eleven machines, with direct and with buffered containers, and with a library client | 295,905 calls in eight histories, no violation; no error in the main job; `fsck` clean |
+| Mounts at +8, -8 and 0 h and metadata servers at +3 to -3 h, each server killed in turn | 14,410 calls, no violation |
+| Concentrated calls on data, links, directories and names, by three mounts and the library | 103,912 calls, no violation |
+| The races on one file, partly with delayed notifications | 354,352 calls, of which 51,593 were changes; no violation |
+| Random calls on one mount beside ext4, and the reproductions of the fixed violations | 4,167 calls without a difference; none recurred |
+
+This pass does not explain the 589 ms either: the fix does not touch the data path, so that stall can recur.
+This time `vmstat` ran beside the failure targets, and the main job's p99 tended to rise with the CPU time that the
+hypervisor withheld. That is a possible cause, but the failed run has no such record.
+
+| Cases | Highest steal time over 5 s | p99, ms |
+| --- | --- | --- |
+| Storage node paused | 0% | 27 to 42 |
+| Metadata server killed | 3% | 35 to 71 |
+| Storage node killed | 9% | 47 to 67 |
+| Metadata server paused | 14% | 67 to 153 |
 
 Not covered: torn writes on real disks, a reboot of the kernel, and histories on any kernel but Linux 7.3,
 although several fixes depend on its internals. On separate machines the clocks were not skewed, and the history was on storage
