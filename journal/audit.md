@@ -179,9 +179,10 @@ ran the cases with a killed storage node alternately, on another idle 32-vCPU ma
 
 That shows no regression, but does not explain the 589 ms.
 
-## The final audit
+## The latest audit
 
 The fix of `status` changed the product, so every run was repeated once, on one build of 41ac9b0. All passed.
+The mount has changed since, for callers that it cannot inspect, and that change is not audited.
 
 | Run on 41ac9b0 | Result |
 | --- | --- |

@@ -81,10 +81,10 @@ For the same reason `O_TRUNC` is now a separate `setattr`: `FUSE_ATOMIC_O_TRUNC`
 
 Reading `fuse_direct_IO` for this showed a second loss of data. After a failed asynchronous write beyond the cached
 size, for example with `ENOSPC`, the kernel truncates the file to that size, which removed other clients' appends. The
-request equals that of `ftruncate`. It now changes nothing if the caller is in AIO or io_uring, or if the caller cannot
-be inspected and the node's last write failed. Treating every uninspectable `ftruncate` that way failed the usual
-sequence for a PID file. One case remains undetectable: no ptrace access, and a write that fails in the kernel
-because its buffer address is invalid.
+request equals that of `ftruncate`. It now changes nothing if the caller is in AIO or io_uring. Treating every
+uninspectable `ftruncate` that way failed the usual sequence for a PID file. Requiring a failed write before it missed a
+write from an invalid address, which sends no request. A real `ftruncate` is now recognized by the `getxattr` of
+`security.capability` that precedes it.
 
 A concentrated race found one misplaced append in 70,000 calls in a third version. A notification that had timed out
 restored its size after that size had left the set. Nothing leaves it now while a notification is pending.
@@ -100,6 +100,8 @@ continues a short read at the same offset. Two writes at the file position (offs
 - Not built: read `/proc` for every request, which every program would pay for.
 - Chosen: `EOPNOTSUPP`, at the price of the programs that use explicit offsets and have no fallback. io_uring
   polls a file for exactly one event before a call, unless it has `O_NONBLOCK`, so only those files need `/proc`.
+  Without ptrace access, the poll before a repeated call still reveals writes and short reads with `O_NONBLOCK`.
+  A complete read leaves no trace.
 
 A cached read with `O_NONBLOCK` takes 62 to 70 us instead of 25 to 30 (three alternating runs); other calls did not change.
 

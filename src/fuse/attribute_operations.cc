@@ -112,6 +112,9 @@ Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_si
 
 Task<Status> GetXattr(Request& request, fuse_ino_t inode, std::string name, size_t buffer_size) {
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
+  if (name == XATTR_NAME_CAPS) {
+    request.mount().capability_queries.Store(request.thread_id(), InodeId{inode});
+  }
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await request.client().GetXattr(request.caller(), InodeId{inode}, name));
   co_return ReplyWithXattr(request, value, buffer_size);

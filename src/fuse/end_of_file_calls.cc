@@ -31,14 +31,12 @@ Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode 
 }
 
 Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t size) {
-  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
-  const bool follows_failed_write = kernel_sizes.TakeFailedWrite(node);
-  if (!kernel_sizes.MayBeCachedSize(node, size)) co_return false;
+  if (!request.mount().kernel_sizes.MayBeCachedSize(node, size)) co_return false;
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
   if (call.type != SystemCall::Type::kUnknown)
     co_return call.type != SystemCall::Type::kSynchronous;
-  // A fatal signal can fail a write before its request arrives.
-  co_return follows_failed_write || HasFatalSignalPending(request.thread_id());
+  // Before ftruncate, but not before a rollback, the kernel looks for capabilities to remove.
+  co_return !request.FollowsCapabilityQuery(node.inode());
 }
 
 }  // namespace

@@ -9,12 +9,18 @@
 namespace epochfs::fuse {
 namespace {
 
-// io_uring polls a file for exactly one event before it reads or writes, unless the file has
-// O_NONBLOCK. poll, select and epoll always add the error events.
+// io_uring polls a file for exactly one event before a call, unless the file has O_NONBLOCK. Before
+// it repeats a call, such as a short read or any write without O_DIRECT, it adds POLLERR. With that
+// event, poll and epoll also request POLLHUP, and select POLLHUP or POLLWRBAND.
+bool IsIoUringPoll(uint32_t events) {
+  return events == POLLIN || events == POLLOUT ||
+         (events & (POLLERR | POLLHUP | POLLWRBAND)) == POLLERR;
+}
+
 Task<Status> PollFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
                       fuse_pollhandle* poll_handle) {
   if (poll_handle != nullptr) fuse_pollhandle_destroy(poll_handle);
-  if (file_info->poll_events == POLLIN || file_info->poll_events == POLLOUT) {
+  if (IsIoUringPoll(file_info->poll_events)) {
     request.mount().io_uring_files.insert(FileHandle{file_info->fh});
   }
   request.Reply(fuse_reply_poll, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
@@ -28,7 +34,7 @@ Task<Status> RefuseIoUring(Request& request, FileHandle file, InodeId inode, int
   if (!was_polled && (open_flags & O_NONBLOCK) == 0) co_return {};
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
   if (call.type == SystemCall::Type::kIoUring ||
-      (call.type == SystemCall::Type::kUnknown && was_polled)) {
+      (call.type == SystemCall::Type::kUnknown && (was_polled || (open_flags & O_DIRECT) != 0))) {
     co_return MakeError(ErrorCode::kUnsupported, "thread_id={} uses io_uring for inode={}",
                         request.thread_id(), inode);
   }

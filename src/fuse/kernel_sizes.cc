@@ -77,7 +77,6 @@ void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
   OpenNode& state = open_nodes_.at(node.id);
   state.sizes.last = std::max(state.sizes.last, end_offset);
   state.sizes.changing_thread.reset();
-  state.has_unfinished_write = false;
   RecordMinSize(node, end_offset);
 }
 
@@ -86,14 +85,6 @@ void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
   if (!state.HasPendingNotification()) state.sizes.possible = {};
   RecordMinSize(node, size);
   ReleaseNode(node);
-}
-
-void KernelSizes::RecordWriteRequest(KernelNode node) {
-  open_nodes_.at(node.id).has_unfinished_write = true;
-}
-
-bool KernelSizes::TakeFailedWrite(KernelNode node) {
-  return std::exchange(open_nodes_.at(node.id).has_unfinished_write, false);
 }
 
 bool KernelSizes::IsBelowCachedSize(KernelNode node, uint64_t offset) const {

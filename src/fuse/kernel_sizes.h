@@ -42,9 +42,6 @@ class KernelSizes {
   void RecordTruncation(KernelNode node, uint64_t size);
 
   // These are for a request that holds the inode lock of an open node.
-  void RecordWriteRequest(KernelNode node);
-  // Returns whether RecordWriteRequest came after the last RecordWrite and the last such call.
-  bool TakeFailedWrite(KernelNode node);
   bool IsBelowCachedSize(KernelNode node, uint64_t offset) const;
   bool MayBeCachedSize(KernelNode node, uint64_t offset) const;
   // Raises the cached size to the file's size, but at least beyond `offset`, and returns a lower
@@ -89,7 +86,6 @@ class KernelSizes {
     uint64_t decrease_count = 0;            // Of the replies with a size below that.
     std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
-    bool has_unfinished_write = false;
     std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
   };
 

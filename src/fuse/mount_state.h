@@ -49,6 +49,7 @@ struct MountState {
   LeaseExpirer lease_expirer{runtime, session, directory_nodes};
   OwnDirectoryChanges own_directory_changes{runtime, session, directory_nodes};
   LookupHistoryTable lookup_histories;
+  GenerationalMap<pid_t, InodeId, 14'000> capability_queries;  // Each lasts one request.
   RestartedCalls restarted_calls;
   RenamePrefetcher rename_prefetcher{client};
   KernelSizes kernel_sizes{runtime, client, session};

@@ -34,6 +34,8 @@ class Request {
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
   // The calling thread's history. It ends with this request unless the handler stores it again.
   LookupHistory& lookup_history() { return lookup_history_; }
+  // Returns whether the thread's previous request read the file capabilities of `inode`.
+  bool FollowsCapabilityQuery(InodeId inode) const { return capability_query_ == inode; }
 
  private:
   static void HandleInterrupt(fuse_req_t handle, void* request);
@@ -47,6 +49,7 @@ class Request {
   Timer signal_check_timer_;
   LookupHistory lookup_history_ =
       mount_.lookup_histories.Extract(thread_id_).value_or(LookupHistory{});
+  std::optional<InodeId> capability_query_ = mount_.capability_queries.Extract(thread_id_);
 };
 
 // Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.

@@ -23,7 +23,6 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
     request.Reply(fuse_reply_write, size);
   } else {
     const int flags = file_info->flags;
-    request.mount().kernel_sizes.RecordWriteRequest(node);
     CO_RETURN_IF_ERROR(co_await RefuseIoUring(request, file, node.inode(), flags));
     CO_RETURN_IF_ERROR(co_await page_writes.RunDirectWrite(
         node.inode(), size,

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import mmap
 import os
 import random
 import select
@@ -14,7 +15,15 @@ import pytest
 
 from harness import Cluster
 from harness.io_uring import IORING_OP_READ, IORING_OP_WRITE, IOSQE_ASYNC, run_io_uring
-from harness.system_calls import RWF_NOAPPEND, libc, write_with_aio
+from harness.system_calls import (
+    IOCB_CMD_PWRITE,
+    RWF_NOAPPEND,
+    check_result,
+    get_address,
+    libc,
+    run_aio,
+    write_with_aio,
+)
 
 Directories = tuple[Path, Path]
 
@@ -135,14 +144,52 @@ def test_failed_write_keeps_the_appends_of_another_mount(mounted_directories: Di
     assert (first / "file").read_bytes() == b"acknowledged"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability requires root")
+@pytest.fixture
+def paths_without_ptrace(shared_cluster: Cluster, mounted_directories: Directories) -> Directories:
+    """One file's path on an ordinary mount, and on a mount without ptrace access."""
+    if os.geteuid() != 0:
+        pytest.skip("dropping a capability requires root")
+    mount = shared_cluster.mount(command_prefix=["setpriv", "--bounding-set=-sys_ptrace"])
+    return mounted_directories[0] / "file", mount / mounted_directories[0].name / "file"
+
+
+def test_write_from_an_invalid_address_truncates_nothing(paths_without_ptrace: Directories) -> None:
+    path, restricted_path = paths_without_ptrace
+    unreadable_page = mmap.mmap(-1, mmap.PAGESIZE)
+    address = ctypes.c_void_p(get_address(unreadable_page))
+    check_result(libc.mprotect(address, mmap.PAGESIZE, 0))
+    with open(path, "ab", 0) as other, open_descriptor(restricted_path, os.O_DIRECT) as file:
+        other.write(b"acknowledged")
+        with pytest.raises(OSError) as error:
+            run_aio(IOCB_CMD_PWRITE, file, unreadable_page, offset=0, flags=0)
+        assert error.value.errno == errno.EFAULT
+    assert path.read_bytes() == b"acknowledged"
+
+
+@pytest.mark.parametrize("submission_flags", [0, IOSQE_ASYNC])
+@with_and_without_direct_io
+def test_nonblocking_io_uring_write_is_refused_without_ptrace_access(
+    paths_without_ptrace: Directories, submission_flags: int, open_flags: int
+) -> None:
+    path, restricted_path = paths_without_ptrace
+    with open_descriptor(restricted_path, os.O_NONBLOCK) as file:
+        assert select.select([file], [file], [file], 0) == ([file], [file], [])
+        os.write(file, b"abc")
+    with open_descriptor(restricted_path, os.O_NONBLOCK | open_flags) as file:
+        with pytest.raises(OSError) as error:
+            run_io_uring(IORING_OP_WRITE, submission_flags, file, bytearray(1), offset=-1)
+        assert error.value.errno == errno.EOPNOTSUPP
+    assert path.read_bytes() == b"abc"
+    with open(os.open(restricted_path, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        assert run_io_uring(IORING_OP_READ, 0, reader.fileno(), bytearray(10), offset=0) == 3
+
+
 def test_mount_without_ptrace_access_is_correct_for_callers_that_retry(
-    shared_cluster: Cluster, mounted_directories: Directories
+    paths_without_ptrace: Directories,
 ) -> None:
     """Python repeats a call after EINTR."""
-    path = mounted_directories[0] / "file"
-    mount = shared_cluster.mount(command_prefix=["setpriv", "--bounding-set=-sys_ptrace"])
-    with open(path, "ab", 0) as other, open_descriptor(mount / path.parent.name / "file") as file:
+    path, restricted_path = paths_without_ptrace
+    with open(path, "ab", 0) as other, open_descriptor(restricted_path) as file:
         other.write(b"removed")
         assert libc.ftruncate(file, 0) == 0  # Without a retry.
         other.write(b"abc")

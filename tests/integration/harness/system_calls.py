@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import functools
+import mmap
 import os
 import struct
 import threading
@@ -19,6 +20,8 @@ AT_SYMLINK_FOLLOW = 0x400
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 # Of linux/aio_abi.h: aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset.
 IOCB_STRUCT = struct.Struct("<12xiH2xIQQq16x")
+
+Buffer = bytearray | mmap.mmap
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -59,11 +62,11 @@ def get_aio_context(thread_id: int) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
     return libaio, context
 
 
-def get_address(data: bytearray) -> int:
+def get_address(data: Buffer) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(data))
 
 
-def run_aio(opcode: int, descriptor: int, data: bytearray, offset: int, flags: int) -> int:
+def run_aio(opcode: int, descriptor: int, data: Buffer, offset: int, flags: int) -> int:
     """Call io_submit, and wait for the result. An EINTR result is not retried."""
     libaio, context = get_aio_context(threading.get_native_id())
     fields = flags, opcode, descriptor, get_address(data), len(data), offset
