@@ -18,7 +18,7 @@ namespace epochfs {
 inline constexpr std::array<char, 3> kFrameMagic = {'E', 'F', 'S'};
 // Covers frames, the handshake, method ids, error codes and every message. In every version, a
 // header has at least 40 bytes and starts with the magic and the version.
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
 enum class FrameType : uint8_t {
   kHandshake = 1,  // See handshake.h.

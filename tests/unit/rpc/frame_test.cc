@@ -48,9 +48,9 @@ TEST(FrameTest, DecodesAStreamSplitAtAnyOffset) {
 }
 
 // Another encoding needs another kProtocolVersion.
-TEST(FrameTest, HasTheEncodingOfProtocolVersionOne) {
+TEST(FrameTest, HasTheEncodingOfProtocolVersionTwo) {
   EXPECT_EQ(absl::BytesToHexString(EncodeSmallRequest()),
-            "4546530103000000070000000000000000000000000000000700000007000000a63930dd8ab5a786"
+            "4546530203000000070000000000000000000000000000000700000007000000a63930ddfbc8ec68"
             "6d6573736167657061796c6f6164");
 }
 
