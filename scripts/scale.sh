@@ -2,10 +2,11 @@
 # Runs this host's share of a scale scenario; see `scripts/scale.sh --help` and docs/sizing.md.
 # `scripts/scale.sh summary REPORT...` merges the reports of all hosts.
 # `scripts/scale.sh tail-latency DIRECTORY` measures the main job beside background work.
+# `scripts/scale.sh one-machine DIRECTORY CASE...` measures the cases of docs/performance.md.
 set -euo pipefail
 tests_directory="$(dirname "$0")/../tests"
 export PYTHONPATH="$tests_directory:$tests_directory/integration"
-if [[ ${1-} == summary || ${1-} == tail-latency ]]; then
+if [[ ${1-} == summary || ${1-} == tail-latency || ${1-} == one-machine ]]; then
   exec /usr/bin/python3 -m "scale.${1//-/_}" "${@:2}"
 fi
 exec /usr/bin/python3 -m scale "$@"

@@ -57,7 +57,7 @@ Task<Result<std::unique_ptr<Backend>>> StartBackend(SystemRuntime& runtime,
   if (!roles.client)
     co_return CreateMountBackend(runtime, options.mount_points, options.open_mount);
   co_return co_await StartLibraryBackend(runtime, *roles.client, options.client_count,
-                                         options.thread_count);
+                                         options.thread_count, options.has_private_connections);
 }
 
 Task<> RunWorkload(RunContext& context) {

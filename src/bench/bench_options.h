@@ -81,8 +81,9 @@ struct BenchOptions {
   std::vector<std::string> mount_points;  // If empty, `client_count` library clients are used.
   MountOpener open_mount = OpenPosixFileSystem;
   uint32_t client_count = 8;
-  uint32_t thread_count = 0;  // Event loops for the library clients.
-  std::string directory;      // Relative to the root of the file system.
+  uint32_t thread_count = 0;             // Event loops for the library clients.
+  bool has_private_connections = false;  // For each library client, as on a host of its own.
+  std::string directory;                 // Relative to the root of the file system.
 
   double seconds = 20;
   uint32_t concurrency = 0;  // Tasks in flight or workers; ignored with `files_per_second`.
@@ -100,6 +101,7 @@ struct BenchOptions {
   double interval_seconds = 0;  // If positive, each such part of `seconds` is also reported.
   bool should_alternate_epochs = false;  // Commits no epochs in the intervals 0, 2, 4 and so on.
   uint32_t consumer_count = 3;
+  bool is_first_part_idle = false;  // It runs no tasks, so the consumers have a host of their own.
   bool is_shared_directory_disabled = false;
   // Gives the shared directory's shard the load that it has at ten times the rate.
   bool is_only_shared_directory = false;

@@ -67,11 +67,11 @@ Task<Status> RemoveExchangeDirectory(const RunContext& context, FileSystem& file
 std::string FormatCommonOptions(const BenchOptions& options) {
   return fmt::format(
       "case={} parts={} seconds={} warmup={} rate={} size={} fsync={} shared_directory={} "
-      "shared_listing={} interval={}",
+      "shared_listing={} interval={} idle_first_part={}",
       options.bench_case.name, options.part_count, options.seconds, options.warmup_seconds,
       options.files_per_second, options.size_bytes, options.should_fsync,
       options.GetSharedDirectoryProbability(), !options.is_shared_listing_disabled,
-      options.interval_seconds);
+      options.interval_seconds, options.is_first_part_idle);
 }
 
 }  // namespace

@@ -35,6 +35,10 @@ Status ValidateOptions(const BenchOptions& options) {
   if (options.part_count > 1 && options.directory.empty()) {
     return reject("--parts requires the same new --directory for every part");
   }
+  if (options.is_first_part_idle &&
+      (options.part_count == 1 || options.bench_case.workload != bench::Workload::kMainJob)) {
+    return reject("--idle-first-part requires --case main and at least 2 --parts");
+  }
   if (options.should_alternate_epochs &&
       (options.interval_seconds == 0 || options.epochs_per_minute == 0)) {
     return reject("--alternate-epochs requires --interval and --epochs-per-minute");
@@ -111,6 +115,10 @@ void AddClientOptions(Command command, BenchOptions& options) {
                  "Event loops for the library clients (default: half the cores, at most 8)")
       .SetRange(1, 256)
       .SetExclusiveWith(mounts);
+  command
+      .AddFlag("--private-connections", &options.has_private_connections,
+               "Give each library client its own connections, instead of each event loop")
+      .SetExclusiveWith(mounts);
   command.AddOption("--directory", &options.directory,
                     "Where to work, relative to the root (default: a new directory)");
   command.AddFlag("--fsync", &options.should_fsync,
@@ -119,6 +127,8 @@ void AddClientOptions(Command command, BenchOptions& options) {
       .SetRange(1, 10'000);
   command.AddOption("--part", &options.part_index,
                     "This process's index; part 0 runs the consumers and reports the sum");
+  command.AddFlag("--idle-first-part", &options.is_first_part_idle,
+                  "Run no tasks of the main job in part 0, only its consumers");
 }
 
 void AddLoadOptions(Command command, BenchOptions& options) {

@@ -79,3 +79,19 @@ def test_checker_and_stopped_consumers_read_the_backlog(cluster: Cluster, tmp_pa
     summary = run_scenario(cluster, tmp_path / "catch-up", "feed-catch-up", *options)
     assert summary["resume_first"]["populate_records"]["UNLINK"] == file_count
     assert summary["histories"][0]["operation_count"] > 0
+
+
+def test_main_job_runs_through_mounts_beside_a_separate_coordinator(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    arguments = [SCRIPT, "main-job", cluster.directory, tmp_path / "job", "--no-checker"]
+    arguments += "--client-hosts worker --coordinator control --clients 0 --mounts 2".split()
+    arguments += ["--warmup=0", "--seconds=2", "--bench-options=--rate 40"]
+    command = list(map(str, arguments))
+    with subprocess.Popen([*command, "--host=worker"]) as worker:
+        subprocess.run([*command, "--host=control"], check=True)
+    assert worker.returncode == 0
+    for name in ("worker", "control"):  # The coordinator reports the sum.
+        report = json.loads((tmp_path / "job" / name / "report.json").read_text())["mounts"]
+        assert report["file_count"] == 80
+    assert [consumer["verified_task_count"] for consumer in report["consumers"]] == [10] * 3

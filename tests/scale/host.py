@@ -29,7 +29,7 @@ class Fault:
 class Host:
     """Runs the faults of its own nodes, and a part of the load if it is a client host.
 
-    The last client host is the coordinator. It runs the checker and the administrative commands.
+    The coordinator runs the checker and the administrative commands.
     """
 
     def __init__(self, options: argparse.Namespace) -> None:
@@ -40,7 +40,7 @@ class Host:
         self.all_nodes = self.cluster.list_nodes()
         self.part_count = len(options.client_hosts)
         self.is_client = options.host in options.client_hosts
-        self.is_coordinator = options.host == options.client_hosts[-1]
+        self.is_coordinator = options.host == (options.coordinator or options.client_hosts[-1])
         self.run_name: str = options.output.name  # Also the directory in the file system.
         self.report: JsonObject = {}
         self.failures: list[str] = []
@@ -105,5 +105,4 @@ class Host:
 
     def close(self) -> None:
         with closing(self.cluster):
-            for mount in self._mounts:
-                mount.unmount()
+            list(self._executor.map(Mount.unmount, self._mounts))

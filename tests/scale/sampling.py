@@ -57,6 +57,28 @@ def read_process_usage(pid: int) -> JsonObject:
     }
 
 
+class MachineUsage:
+    """Measures the whole machine's processors."""
+
+    def __init__(self) -> None:
+        self._counters = self._read_counters()
+
+    def take_sample(self) -> JsonObject:
+        """Return the usage since the previous call, or since the construction."""
+        previous, self._counters = self._counters, self._read_counters()
+        change = self._counters - previous
+        tick_count = max(change["total"], 1)
+        return {
+            "busy_percent": round(100 - 100 * (change["idle"] + change["steal"]) / tick_count, 1),
+            "steal_percent": round(100 * change["steal"] / tick_count, 1),
+        }
+
+    @staticmethod
+    def _read_counters() -> Counter[str]:
+        ticks = [int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
+        return Counter(total=sum(ticks), idle=ticks[3] + ticks[4], steal=ticks[7])
+
+
 def list_client_pids() -> list[int]:
     pids = []
     for path in Path("/proc/self/task").glob("*/children"):
@@ -77,6 +99,8 @@ def sample_processes(host: Host, stop_event: threading.Event) -> None:
     samples = host.report["samples"] = []
     previous_cpu_s: dict[int, float] = {}
     previous_time = time.time()
+    machine_usage = MachineUsage()
+    machine_samples = host.report["machine_samples"] = []
     while True:
         nodes_by_role = defaultdict(list)
         for node in filter(host.is_local, host.cluster.list_nodes()):
@@ -101,3 +125,4 @@ def sample_processes(host: Host, stop_event: threading.Event) -> None:
         previous_time = now
         if stop_event.wait(SAMPLE_INTERVAL_S):
             return
+        machine_samples.append({"time": time.time(), **machine_usage.take_sample()})

@@ -30,9 +30,14 @@ MIN_HEALTHY_S = 2
 
 
 def run_bench(host: Host, key: str, *arguments: Argument) -> None:
+    """Run this host's part. A separate --coordinator is part 0, and runs only the consumers."""
     options = host.options
+    part_hosts = list(options.client_hosts)
+    if options.coordinator not in (None, *part_hosts):
+        part_hosts.insert(0, options.coordinator)
+        arguments += ("--idle-first-part",)
     common: list[Argument] = ["--directory", f"{host.run_name}-{key}", "--json"]
-    common += ["--parts", host.part_count, "--part", host.part_index]
+    common += ["--parts", len(part_hosts), "--part", part_hosts.index(options.host)]
     common += ["--warmup", options.warmup, "--seconds", options.seconds]
     host.run_program(key, "epochfs", "bench", *common, *arguments)
 
@@ -57,8 +62,13 @@ def start_writers(host: Host) -> None:
 
 
 def run_main_job(host: Host) -> None:
-    """The main job through --clients library clients, and lightly through --mounts mounts."""
+    """The main job through --mounts mounts, or through --clients beside lightly loaded mounts."""
     options = host.options
+    has_part = host.is_client or host.is_coordinator
+    mount_count = max(2, -(-options.mounts // host.part_count))  # Of each client host.
+    paths = []
+    if has_part and options.mounts > 0:
+        paths = [str(host.mount()) for _ in range(mount_count if host.is_client else 1)]
     host.sleep_until(0)
     if options.faults == "churn":
         host.start_thread(faults.restart_storage_nodes, host)
@@ -72,18 +82,17 @@ def run_main_job(host: Host) -> None:
         schedule += ["--clients", count + 20, "--evictions", count]
         schedule += ["--seconds", options.warmup + options.seconds + 5]
         host.start_thread(host.run_clients, "evictions", "writers", *schedule)
-    if not host.is_client:
+    if not has_part:
         host.sleep_until(options.warmup + options.seconds)
         return
-    if options.mounts > 0:
-        mount_count = max(2, -(-options.mounts // host.part_count))
-        paths = ",".join(str(host.mount()) for _ in range(mount_count))
-        rate = MOUNT_FILES_PER_S * mount_count * host.part_count
-        load = ["--mounts", paths, "--rate", rate, "--consumers", 0]
-        host.start_thread(run_bench, host, "mounts", *load)
-    load = ["--clients", options.clients // host.part_count, "--threads", options.threads]
-    load += ["--epochs-per-minute", 0 if options.faults == "none" else EPOCHS_PER_MINUTE]
-    host.start_thread(run_bench, host, "library", *load, *shlex.split(options.bench_options))
+    load: list[Argument] = [*shlex.split(options.bench_options), "--epochs-per-minute"]
+    load.append(0 if options.faults == "none" else EPOCHS_PER_MINUTE)
+    if options.clients > 0:
+        load += ["--clients", options.clients // host.part_count if host.is_client else 1]
+        host.start_thread(run_bench, host, "library", "--threads", options.threads, *load)
+        load = ["--rate", MOUNT_FILES_PER_S * mount_count * host.part_count, "--consumers", 0]
+    if paths:
+        host.start_thread(run_bench, host, "mounts", "--mounts", ",".join(paths), *load)
     if host.is_coordinator:
         host.sleep_until(options.warmup)
         with count_events(host, "counters", "map", "metadata"):

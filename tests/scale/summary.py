@@ -4,6 +4,7 @@ import argparse
 import json
 from collections import defaultdict
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 from checker.history import JsonObject
@@ -46,11 +47,21 @@ def format_totals(samples: list[JsonObject]) -> str:
     return " ".join(f"{name}={value:.6g}" for name, value in totals.items())
 
 
+def summarize_machines(reports: list[JsonObject]) -> JsonObject:
+    """Return the distribution over the hosts of each one's median usage."""
+    host_samples = [samples for report in reports if (samples := report.pop("machine_samples"))]
+    summary = {}
+    for name in ("busy_percent", "steal_percent") if host_samples else ():
+        values = [median(sample[name] for sample in samples) for samples in host_samples]
+        summary[name] = {"min": min(values), "median": median(values), "max": max(values)}
+    return summary
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="scale.summary", description=__doc__)
     parser.add_argument("reports", type=Path, nargs="+")
     reports = [json.loads(path.read_text()) for path in parser.parse_args().reports]
-    usage = summarize_samples(reports)
+    usage = summarize_samples(reports) | {"machines": summarize_machines(reports)}
     for report in reports:
         for key, value in list(report.items()):
             # Part 0 of `epochfs bench` reports the sum of all parts.

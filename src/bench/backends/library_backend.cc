@@ -21,11 +21,14 @@ class ClientGroup {
  public:
   explicit ClientGroup(SystemRuntime& coordinator) : loop_(coordinator) {}
 
-  Task<Status> Start(Keyring keyring, ClientOptions options, uint32_t client_count) {
+  Task<Status> Start(Keyring keyring, ClientOptions options, uint32_t client_count,
+                     bool has_private_connections) {
     return loop_.Run([=, this]() -> Task<Status> {
-      pool_.emplace(loop_.runtime(), keyring);
       while (clients_.size() < client_count) {
-        file_systems_.push_back(CreateLibraryFileSystem(clients_.emplace_back(*pool_, options)));
+        if (has_private_connections || pools_.empty())
+          pools_.emplace_back(loop_.runtime(), keyring);
+        file_systems_.push_back(
+            CreateLibraryFileSystem(clients_.emplace_back(pools_.back(), options)));
       }
       co_return co_await ForEachConcurrently(clients_, kMaxConcurrentStartCount,
                                              [](Client& client) { return client.Start(); });
@@ -47,14 +50,14 @@ class ClientGroup {
       co_await stops.Join();
       file_systems_.clear();
       clients_.clear();
-      pool_.reset();
+      pools_.clear();
       co_return {};
     });
   }
 
  private:
   WorkerLoop loop_;
-  std::optional<ConnectionPool> pool_;
+  std::deque<ConnectionPool> pools_;
   std::deque<Client> clients_;
   std::vector<std::unique_ptr<FileSystem>> file_systems_;
 };
@@ -67,14 +70,15 @@ class LibraryBackend final : public Backend {
     while (groups_.size() < std::min(thread_count, client_count)) groups_.emplace_back(coordinator);
   }
 
-  Task<Status> Start(const ClusterAccess& access) {
+  Task<Status> Start(const ClusterAccess& access, bool has_private_connections) {
     ClientOptions options = MakeProcessClientOptions(access.map_addresses);
     options.data_cache_bytes = std::clamp(kTotalDataCacheBytes / client_count_, kMinDataCacheBytes,
                                           options.data_cache_bytes);
     std::vector<Task<Status>> starts;
     for (size_t index = 0; index < groups_.size(); ++index) {
       const uint32_t group_size = (client_count_ - index + groups_.size() - 1) / groups_.size();
-      starts.push_back(groups_[index].Start(access.keyring, options, group_size));
+      starts.push_back(
+          groups_[index].Start(access.keyring, options, group_size, has_private_connections));
     }
     const Status status = co_await WaitForAllToSucceed(std::move(starts));
     is_started_ = status.has_value();
@@ -106,9 +110,10 @@ class LibraryBackend final : public Backend {
 Task<Result<std::unique_ptr<Backend>>> StartLibraryBackend(SystemRuntime& coordinator,
                                                            ClusterAccess access,
                                                            uint32_t client_count,
-                                                           uint32_t thread_count) {
+                                                           uint32_t thread_count,
+                                                           bool has_private_connections) {
   auto backend = std::make_unique<LibraryBackend>(coordinator, client_count, thread_count);
-  const Status status = co_await backend->Start(access);
+  const Status status = co_await backend->Start(access, has_private_connections);
   if (status) co_return backend;
   co_await backend->Shutdown();
   co_return std::unexpected(status.error());

@@ -34,6 +34,7 @@ std::string FormatParameters(const BenchOptions& options, const BenchResult& res
   text += options.files_per_second > 0
               ? fmt::format(", arrivals of {} files/s", options.files_per_second)
               : fmt::format(", concurrency {}", options.concurrency);
+  if (options.has_private_connections) text += ", private connections";
   if (options.size_bytes > 0) text += ", size " + FormatSize(options.size_bytes);
   if (options.should_fsync) text += ", fsync";
   if (options.is_shared_directory_disabled) text += ", no shared directory";
@@ -76,6 +77,7 @@ Json DescribePhase(const PhaseResult& phase) {
 Json DescribeParameters(const BenchOptions& options) {
   return {{"case", options.bench_case.name},
           {"backend", options.mount_points.empty() ? "library" : "mounts"},
+          {"private_connections", options.has_private_connections || !options.mount_points.empty()},
           {"seconds", options.seconds},
           {"warmup_seconds", options.warmup_seconds},
           {"rate", options.files_per_second},

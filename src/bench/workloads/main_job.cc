@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kTaskRetention = 10s;
 constexpr Duration kDelayAfterFailure = 100ms;
+constexpr Duration kStopCheckInterval = 100ms;
 constexpr size_t kFinalDeletionConcurrency = 128;
 // Bounds the memory of a run whose arrival rate is far above what the file system sustains.
 constexpr uint64_t kMaxRunningTaskCount = 50'000;
@@ -42,7 +43,13 @@ class MainJob {
     deletion_scheduler.Spawn(ScheduleDeletions());
     TaskScope cpu_measurement;
     cpu_measurement.Spawn(MeasureServerCpu());
-    co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
+    if (options_.part_index < idle_part_count_) {
+      while (Clock::now() < arrival_end_time_ && !context_.is_stop_requested) {
+        co_await context_.runtime.Sleep(kStopCheckInterval);
+      }
+    } else {
+      co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
+    }
     tasks_finished_.Set();
     co_await cpu_measurement.Join();
     context_.result.write.seconds = context_.result.read.seconds = ToSeconds(
@@ -66,7 +73,8 @@ class MainJob {
     const double interval_seconds = kFilesPerTask / options_.files_per_second;
     TaskScope tasks;
     // The parts take turns in one arrival sequence.
-    for (uint64_t index = options_.part_index;; index += options_.part_count) {
+    for (uint64_t index = options_.part_index - idle_part_count_;;
+         index += options_.part_count - idle_part_count_) {
       const TimePoint arrival_time = start_time_ + FromSeconds(interval_seconds * index);
       co_await SleepUntil(std::min(arrival_time, arrival_end_time_));
       if (arrival_time >= arrival_end_time_ || context_.is_stop_requested) break;
@@ -177,6 +185,7 @@ class MainJob {
 
   RunContext& context_;
   const BenchOptions& options_;
+  const uint32_t idle_part_count_ = options_.is_first_part_idle ? 1 : 0;
   const TaskPlanner planner_;
   TaskHistory& history_;
   const TimePoint start_time_ = Clock::now();
