@@ -15,7 +15,7 @@ const LatencyHistogram kBarrierWait("epochfs_client_barrier_wait_seconds",
 
 }  // namespace
 
-bool EpochGate::TryPass(InodeId inode_id, Epoch barrier_epoch, AuditEventType use) {
+bool EpochGate::TryPassBarrier(InodeId inode_id, Epoch barrier_epoch, AuditEventType use) {
   if (map_follower_.epoch() < barrier_epoch) return false;
   map_follower_.runtime().RecordAuditEvent({.type = use,
                                             .epoch = map_follower_.epoch(),
@@ -25,8 +25,8 @@ bool EpochGate::TryPass(InodeId inode_id, Epoch barrier_epoch, AuditEventType us
   return true;
 }
 
-Task<> EpochGate::Pass(InodeId inode_id, Epoch barrier_epoch, AuditEventType use) {
-  while (!TryPass(inode_id, barrier_epoch, use)) {
+Task<> EpochGate::PassBarrier(InodeId inode_id, Epoch barrier_epoch, AuditEventType use) {
+  while (!TryPassBarrier(inode_id, barrier_epoch, use)) {
     const TimePoint start_time = map_follower_.runtime().GetTime();
     kHeldOperationCount.Add(1);
     const auto position = wait_start_times_.insert(wait_start_times_.end(), start_time);

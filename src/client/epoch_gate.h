@@ -19,12 +19,12 @@ class EpochGate {
       : map_follower_(map_follower), instance_id_(instance_id) {}
 
   // Returns whether a grant on `inode_id` may be used now, and if so records `use`.
-  bool TryPass(InodeId inode_id, Epoch barrier_epoch,
-               AuditEventType use = AuditEventType::kGrantUsed);
-  // Waits until TryPass succeeds.
-  Task<> Pass(InodeId inode_id, Epoch barrier_epoch,
-              AuditEventType use = AuditEventType::kGrantUsed);
-  // Returns how many calls of Pass have waited for over a second.
+  bool TryPassBarrier(InodeId inode_id, Epoch barrier_epoch,
+                      AuditEventType use = AuditEventType::kGrantUsed);
+  // Waits until TryPassBarrier succeeds.
+  Task<> PassBarrier(InodeId inode_id, Epoch barrier_epoch,
+                     AuditEventType use = AuditEventType::kGrantUsed);
+  // Returns how many calls of PassBarrier have waited for over a second.
   uint32_t CountLongHeldOperations() const;
 
  private:

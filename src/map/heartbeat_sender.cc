@@ -34,7 +34,7 @@ Task<Status> HeartbeatSender::Run() {
   }
 }
 
-void HeartbeatSender::SendSoon() {
+void HeartbeatSender::ScheduleHeartbeat() {
   should_send_soon_ = true;
   send_requested_.NotifyAll();
 }

@@ -20,11 +20,11 @@ class HeartbeatSender {
   Task<Status> Run();
 
   // Sends the next heartbeat early, because a reported state has changed. Calls are coalesced.
-  void SendSoon();
+  void ScheduleHeartbeat();
   // A storage node calls this for every append, so that reports speed up near a pool's quota.
   void AddWrittenBytes(uint64_t byte_count) {
     unreported_bytes_ += byte_count;
-    if (unreported_bytes_ >= report_after_bytes_) SendSoon();
+    if (unreported_bytes_ >= report_after_bytes_) ScheduleHeartbeat();
   }
 
  private:

@@ -126,7 +126,7 @@ class NodeInstance {
   Task<> ReportFullFlagChanges() {
     while (true) {
       co_await store_.full_flag_changed().Wait();
-      heartbeats_.SendSoon();
+      heartbeats_.ScheduleHeartbeat();
     }
   }
 

@@ -38,7 +38,7 @@ bool InodeCache::TryUseGrant(CachedInode& inode, const HeldGrant& grant) {
   if (!grant || inode.pending_change_count > 0 || !sessions_.GetSession(inode.id).UseLease())
     return false;
   MarkRecentlyUsed(inode);
-  return gate_.TryPass(inode.id, grant.barrier_epoch);
+  return gate_.TryPassBarrier(inode.id, grant.barrier_epoch);
 }
 
 std::optional<InodeId> InodeCache::TryUseEntry(CachedInode& directory, std::string_view name) {

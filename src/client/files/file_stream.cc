@@ -51,7 +51,7 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
   if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
     co_await CommitAcknowledgedWrites(/*should_close=*/false);
   }
-  co_await context_.gate.Pass(inode_->id, barrier_epoch_);
+  co_await context_.gate.PassBarrier(inode_->id, barrier_epoch_);
   if (!offset) offset = GetAppendOffset();
   const uint64_t stream_offset = offset.value_or(0);
   if (stream_offset > kMaxFileSize - data.size()) {

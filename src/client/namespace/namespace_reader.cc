@@ -200,7 +200,7 @@ Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,
 }
 
 Task<pb::Attributes> NamespaceReader::WaitUntilUsable(CachedInode& inode) {
-  co_await context_.gate.Pass(
+  co_await context_.gate.PassBarrier(
       inode.id, inode.barrier_epoch,
       inode.was_granted ? AuditEventType::kGrantUsed : AuditEventType::kStateUsed);
   while (!inode.IsSettled()) co_await inode.changed.Wait();

@@ -90,7 +90,7 @@ class ShardServer {
     notifications.Spawn([&]() -> Task<> {
       while (true) {
         co_await server_.readiness_changed.Wait();
-        sender.SendSoon();
+        sender.ScheduleHeartbeat();
       }
     });
     std::ignore = co_await sender.Run();

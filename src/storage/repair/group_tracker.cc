@@ -71,7 +71,7 @@ Task<> GroupTracker::CatchUpGroup(GroupId group_id, GroupState& state) {
   co_await catch_up_.CatchUp(group_id);
   state.is_finished = true;
   follower_.runtime().ReachTracePoint("storage.group_caught_up");
-  heartbeats_.SendSoon();
+  heartbeats_.ScheduleHeartbeat();
 }
 
 Task<> GroupTracker::DeleteGroup(GroupId group_id, GroupState& state) {
