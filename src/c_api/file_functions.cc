@@ -60,8 +60,14 @@ Task<Status> SetLock(epochfs_client* client, int64_t file, int type, uint64_t of
   lock.set_end(length == 0 ? UINT64_MAX : offset + length);
   while (true) {
     const Status status = co_await client->core->SetLock(ToHandle(file), lock);
-    if (!should_wait || !HasErrorCode(status, ErrorCode::kWouldBlock)) co_return status;
-    CO_RETURN_IF_ERROR(co_await client->core->WaitForLock(ToHandle(file), lock));
+    if (!HasErrorCode(status, ErrorCode::kWouldBlock)) co_return status;
+    if (should_wait) {
+      CO_RETURN_IF_ERROR(co_await client->core->WaitForLock(ToHandle(file), lock));
+    } else {
+      CO_ASSIGN_OR_RETURN(const auto conflict,
+                          co_await client->core->TestLock(ToHandle(file), lock));
+      if (conflict) co_return status;
+    }
   }
 }
 

@@ -266,6 +266,10 @@ Task<Result<std::optional<pb::FileLock>>> Client::TestLock(FileHandle file,
       }));
 }
 
+void Client::SetRequestQueueProbe(std::function<bool()> probe) {
+  supervisor_->options().has_queued_requests = std::move(probe);
+}
+
 Task<Result<SpaceUsage>> Client::GetSpaceUsage() {
   return supervisor_->RunQuery([](ClientInstance& instance) { return instance.GetSpaceUsage(); });
 }

@@ -96,7 +96,8 @@ class Client {
   // Creates and opens a regular file. Fails with kAlreadyExists if the name exists.
   Task<Result<OpenedFile>> Create(const Credentials& caller, InodeId parent, std::string_view name,
                                   uint32_t mode, int flags);
-  // Never waits: written data is already durable. Does not release locks.
+  // Never waits: written data is already durable. Starts to remove the locks of each owner whose
+  // latest lock request used `file`, even if that request was cancelled or is still in progress.
   Status Close(FileHandle file);
   Result<InodeId> GetInodeId(FileHandle file) const;
 
@@ -112,12 +113,18 @@ class Client {
   Task<Result<std::vector<pb::Extent>>> ListExtents(FileHandle file);
 
   // Sets or removes a lock; fails with kWouldBlock on a conflict. Removing the locks of an owner
-  // that has none costs no request. A blocking lock alternates SetLock and WaitForLock.
+  // that has none costs no request. A blocking lock alternates SetLock and WaitForLock. A
+  // nonblocking one alternates SetLock and TestLock, because the holder may have closed its file.
   Task<Status> SetLock(FileHandle file, const pb::FileLock& lock);
   // Waits until `lock` has no conflict. Changes nothing, so an interrupt may cancel it.
   Task<Status> WaitForLock(FileHandle file, const pb::FileLock& lock);
-  // Returns a lock that conflicts with `lock`, if any.
+  // Returns a lock that conflicts with `lock`, if any, and whose file was not closed before this
+  // call. Waits until the holder has confirmed that or is evicted.
   Task<Result<std::optional<pb::FileLock>>> TestLock(FileHandle file, const pb::FileLock& lock);
+  // For an adapter that learns of closes through a queue. `probe`, which may be null, returns
+  // whether that queue has unread requests. The client lets the adapter read them before it
+  // confirms a lock.
+  void SetRequestQueueProbe(std::function<bool()> probe);
 
   Task<Result<SpaceUsage>> GetSpaceUsage();
 

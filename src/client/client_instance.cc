@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "client/files/file_locks.h"
 #include "client/requests.h"
 #include "protocol/permissions.h"
 
@@ -10,7 +11,8 @@ namespace epochfs {
 
 ClientInstance::ClientInstance(RpcClient rpc, MapFollowerOptions map_options,
                                const ClientOptions& options)
-    : context_(std::move(rpc), std::move(map_options)),
+    : options_(options),
+      context_(std::move(rpc), std::move(map_options)),
       cache_(context_.gate, sessions_, options),
       file_reader_(context_.storage, namespace_reader_, options.data_cache_bytes) {}
 
@@ -84,6 +86,8 @@ Task<Result<SpaceUsage>> ClientInstance::GetSpaceUsage() {
 
 Task<Status> ClientInstance::Shutdown() {
   co_await file_writer_.CloseAllStreams();
+  is_closing_sessions_ = true;
+  lock_confirmations_.Cancel();
   co_await sessions_.CloseAll();
   co_return {};
 }
@@ -94,6 +98,12 @@ void ClientInstance::HandleRevocation(const pb::Revocation& revocation) {
   } else {
     cache_.HandleRevocation(revocation);
   }
+}
+
+void ClientInstance::HandleLockCheck(InodeId inode_id, uint64_t check_id) {
+  if (is_closing_sessions_) return;
+  lock_confirmations_.Spawn(
+      ConfirmLocks(context_.runtime, sessions_, options_, cache_.GetInode(inode_id), check_id));
 }
 
 }  // namespace epochfs

@@ -39,6 +39,7 @@ class ClientInstance final : private SessionObserver {
   Task<Status> OpenAtShard(OpenFile& file, uint32_t access_mask);
 
   void HandleRevocation(const pb::Revocation& revocation) override;
+  void HandleLockCheck(InodeId inode_id, uint64_t check_id) override;
   void HandleSessionEnd(ShardId shard_id) override { cache_.HandleSessionEnd(shard_id); }
   void HandleSessionStart(const std::vector<InodeId>& open_inodes) override {
     cache_.HandleSessionStart(open_inodes);
@@ -50,6 +51,7 @@ class ClientInstance final : private SessionObserver {
     return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty();
   }
 
+  const ClientOptions& options_;
   InstanceContext context_;
   ShardSessions sessions_{context_, *this};
   InodeCache cache_;
@@ -58,6 +60,8 @@ class ClientInstance final : private SessionObserver {
   FileWriter file_writer_{context_, sessions_, cache_};
   NamespaceWriter namespace_writer_{context_.runtime, sessions_, cache_, namespace_reader_,
                                     file_writer_};
+  bool is_closing_sessions_ = false;
+  TaskScope lock_confirmations_;
 };
 
 }  // namespace epochfs

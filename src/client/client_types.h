@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "proto/inode.pb.h"
+#include "proto/metadata.pb.h"
 #include "protocol/grant_key.h"
 #include "runtime/network.h"
 
@@ -28,6 +29,7 @@ struct ClientOptions {
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
   std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
   LeaseExpiryHandler expire_leases;              // See Client::SetLeaseExpiryHandler.
+  std::function<bool()> has_queued_requests;     // See Client::SetRequestQueueProbe.
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.
@@ -70,6 +72,15 @@ struct DirectoryPage {
   InodeId parent{};  // The inode of "..".
   bool is_end = false;
 };
+
+inline pb::FileLock MakeWholeFileLock(pb::FileLock::Type type, uint64_t owner, bool is_flock) {
+  pb::FileLock lock;
+  lock.set_type(type);
+  lock.set_owner(owner);
+  lock.set_is_flock(is_flock);
+  lock.set_end(std::numeric_limits<uint64_t>::max());
+  return lock;
+}
 
 // Logical bytes of the data pool.
 struct SpaceUsage {

@@ -1,6 +1,7 @@
 #include "client/instance_supervisor.h"
 
 #include "base/metrics.h"
+#include "client/files/file_locks.h"
 
 namespace epochfs {
 namespace {
@@ -61,8 +62,9 @@ Result<std::shared_ptr<OpenFile>> InstanceSupervisor::FindFile(FileHandle handle
 }
 
 Status InstanceSupervisor::CloseFile(FileHandle handle) {
-  if (files_.erase(handle) == 0)
-    return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+  const auto entry = files_.extract(handle);
+  if (!entry) return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+  if (entry.mapped()) StartLockRemoval(instance_->sessions(), entry.mapped(), mutations_);
   return {};
 }
 

@@ -101,7 +101,6 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
 Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   RecordClose(request.mount(), node, file, file_info->flags);
-  co_await ReleaseFileLocks(request.mount(), *file_info);
   co_return request.client().Close(file);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <linux/fuse.h>
+#include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -104,6 +105,12 @@ Task<Status> KernelSession::ServeRequests() {
       fuse_session_process_buf(session_, &buffer);
     }
   }
+}
+
+bool KernelSession::HasQueuedRequests() const {
+  if (session_ == nullptr) return false;
+  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  return poll(&device, 1, /*timeout=*/0) < 0 || (device.revents & POLLIN) != 0;
 }
 
 void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }

@@ -32,6 +32,8 @@ class KernelSession {
                fuse_lowlevel_ops operations);
   // Passes requests to `operations` until the file system is unmounted.
   Task<Status> ServeRequests();
+  // Returns whether the kernel has requests that ServeRequests has yet to read.
+  bool HasQueuedRequests() const;
 
   // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
   void AllowParallelWritesInNextReply();

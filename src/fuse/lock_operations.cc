@@ -7,15 +7,6 @@
 namespace epochfs::fuse {
 namespace {
 
-pb::FileLock MakeWholeFileLock(pb::FileLock::Type type, uint64_t owner, bool is_flock) {
-  pb::FileLock lock;
-  lock.set_type(type);
-  lock.set_owner(owner);
-  lock.set_is_flock(is_flock);
-  lock.set_end(std::numeric_limits<uint64_t>::max());
-  return lock;
-}
-
 pb::FileLock ToFileLock(const struct flock& range, uint64_t owner) {
   pb::FileLock lock = MakeWholeFileLock(pb::FileLock::UNLOCK, owner, /*is_flock=*/false);
   if (range.l_type == F_RDLCK) lock.set_type(pb::FileLock::SHARED);
@@ -39,27 +30,33 @@ Task<Status> WaitForLockOrInterrupt(Request& request, FileHandle file, const pb:
 }
 
 Task<Status> SetLock(Request& request, FileHandle file, pb::FileLock lock, bool should_wait) {
-  while (true) {
+  // A killed caller has its answer, and its flush may already have queued the last unlock.
+  while (!request.is_answered()) {
     const Status status = co_await request.client().SetLock(file, lock);
-    if (!should_wait || !HasErrorCode(status, ErrorCode::kWouldBlock)) co_return status;
+    if (!HasErrorCode(status, ErrorCode::kWouldBlock)) co_return status;
+    if (!should_wait) {
+      CO_ASSIGN_OR_RETURN(const auto conflict, co_await request.client().TestLock(file, lock));
+      if (conflict) co_return status;
+      continue;
+    }
     // As on Linux, converting a flock lock releases it first, so two upgrades cannot deadlock.
     if (lock.is_flock())
       co_await RemoveLocks(request.client(), file, lock.owner(), /*is_flock=*/true);
     CO_RETURN_IF_ERROR(co_await WaitForLockOrInterrupt(request, file, lock));
   }
+  co_return MakeError(ErrorCode::kInterrupted, "the caller of the lock request was killed");
 }
 
 Task<Status> SetRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
                           struct flock* range, int should_wait) {
-  const FileHandle file{file_info->fh};
-  request.mount().range_lock_owners[file].insert(file_info->lock_owner);
-  return SetLock(request, file, ToFileLock(*range, file_info->lock_owner), should_wait != 0);
+  return SetLock(request, FileHandle{file_info->fh}, ToFileLock(*range, file_info->lock_owner),
+                 should_wait != 0);
 }
 
 Task<Status> SetFlockLock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
                           int operation) {
-  pb::FileLock lock =
-      MakeWholeFileLock(pb::FileLock::UNLOCK, file_info->lock_owner, /*is_flock=*/true);
+  // The kernel may reuse lock_owner for another file before it sends this file's release.
+  pb::FileLock lock = MakeWholeFileLock(pb::FileLock::UNLOCK, file_info->fh, /*is_flock=*/true);
   if ((operation & LOCK_SH) != 0) lock.set_type(pb::FileLock::SHARED);
   if ((operation & LOCK_EX) != 0) lock.set_type(pb::FileLock::EXCLUSIVE);
   return SetLock(request, FileHandle{file_info->fh}, lock, (operation & LOCK_NB) == 0);
@@ -82,31 +79,15 @@ Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_inf
   co_return {};
 }
 
-// Closing any descriptor of a file removes the process's range locks on it.
+// Closing any descriptor of a file removes the process's range locks on it. Client::Close
+// removes flock and F_OFD_SETLK locks.
 Task<Status> FlushFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  auto& owners_by_file = request.mount().range_lock_owners;
-  if (const auto entry = owners_by_file.find(file); entry != owners_by_file.end()) {
-    entry->second.erase(file_info->lock_owner);
-  }
   co_await RemoveLocks(request.client(), file, file_info->lock_owner, /*is_flock=*/false);
   co_return {};
 }
 
 }  // namespace
-
-Task<> ReleaseFileLocks(MountState& mount, fuse_file_info file_info) {
-  const FileHandle file{file_info.fh};
-  if (file_info.flock_release != 0) {
-    co_await RemoveLocks(mount.client, file, file_info.lock_owner, /*is_flock=*/true);
-  }
-  // The kernel sends no flush for the owner of an F_OFD_SETLK lock.
-  if (const auto entry = mount.range_lock_owners.extract(file)) {
-    for (const uint64_t owner : entry.mapped()) {
-      co_await RemoveLocks(mount.client, file, owner, /*is_flock=*/false);
-    }
-  }
-}
 
 void BindLockOperations(fuse_lowlevel_ops& operations) {
   BindHandler<SetRangeLock>(operations.setlk, "setlk");

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -27,6 +26,7 @@ struct DirectoryStream;
 // The state that the request handlers of one mount share.
 struct MountState {
   MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
+    client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
     client.SetReadReleaseHandler(
         [this](InodeId inode) { file_attributes.InvalidateAttributes(inode); });
     client.SetLeaseExpiryHandler(
@@ -34,6 +34,7 @@ struct MountState {
   }
   MountState(const MountState&) = delete;
   ~MountState() {
+    client.SetRequestQueueProbe(nullptr);
     client.SetReadReleaseHandler(nullptr);
     client.SetLeaseExpiryHandler(nullptr);
   }
@@ -62,8 +63,6 @@ struct MountState {
   uint64_t last_directory_handle = 0;
   // The last stream that each thread opened, until it is closed.
   absl::flat_hash_map<pid_t, std::shared_ptr<DirectoryStream>> directory_streams_by_thread;
-  // The owners that set a lock through each file and have not closed it since.
-  absl::flat_hash_map<FileHandle, absl::btree_set<uint64_t>> range_lock_owners;
 
   TaskScope delayed_closes;
   TaskScope requests;

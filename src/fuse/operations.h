@@ -22,9 +22,6 @@ Task<Status> RefuseIoUring(Request& request, FileHandle file, InodeId inode, int
 // changes.
 Task<Status> ClearSetIdBits(Request& request, InodeId inode);
 
-// Removes the locks that end with an open file description.
-Task<> ReleaseFileLocks(MountState& mount, fuse_file_info file_info);
-
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);
 

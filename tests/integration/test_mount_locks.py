@@ -6,14 +6,18 @@ import os
 import struct
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from subprocess import PIPE
 from typing import BinaryIO
 
 import pytest
 
 from harness import Cluster
+from harness.waiting import wait_until
 
 Directories = tuple[Path, Path]
 LockFunction = Callable[[BinaryIO, int], None]
@@ -25,6 +29,11 @@ each_lock_function = pytest.mark.parametrize("set_lock", LOCK_FUNCTIONS)
 
 def open_lock_file(directory: Path) -> BinaryIO:
     return open(directory / "lock", "a+b")
+
+
+def is_blocked_on(thread_id: int, descriptor: int) -> bool:
+    """Return whether the thread sleeps in a system call whose first argument is `descriptor`."""
+    return Path(f"/proc/{thread_id}/syscall").read_text().split()[1:2] == [hex(descriptor)]
 
 
 @each_lock_function
@@ -81,6 +90,66 @@ def test_open_file_description_lock_ends_at_last_close(mounted_directories: Dire
             with pytest.raises(BlockingIOError):
                 fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
         fcntl.lockf(other, fcntl.LOCK_EX)
+
+
+def set_description_lock(file: BinaryIO) -> None:
+    fcntl.fcntl(file, fcntl.F_OFD_SETLK, FLOCK_STRUCT.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+
+
+def set_nonblocking_flock(file: BinaryIO) -> None:
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.parametrize("set_lock", [set_nonblocking_flock, set_description_lock])
+def test_nonblocking_lock_succeeds_once_the_close_has_returned(
+    mounted_directories: Directories, set_lock: Callable[[BinaryIO], None]
+) -> None:
+    for _ in range(100):
+        files = [open_lock_file(mounted_directories[index]) for index in (0, 1, 0, 1, 1)]
+        for file in files:
+            with file:
+                set_lock(file)
+
+
+@each_lock_function
+def test_queued_request_of_a_killed_process_leaves_no_lock(
+    cluster: Cluster, set_lock: LockFunction
+) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    server_names = cluster.list_node_names("metadata")
+    script = (
+        "import fcntl, sys\n"
+        "file = open('lock', 'a')\n"
+        "print(file.fileno(), flush=True)\n"
+        "sys.stdin.read()\n"
+        f"fcntl.{set_lock.__name__}(file, fcntl.LOCK_EX)\n"
+    )
+    command = [sys.executable, "-c", script]
+    process = subprocess.Popen(command, cwd=first.path, stdin=PIPE, stdout=PIPE)
+    assert process.stdin and process.stdout
+    descriptor = int(process.stdout.readline())
+    with process, open_lock_file(first.path) as holder, ThreadPoolExecutor(1) as executor:
+        set_lock(holder, fcntl.LOCK_EX)
+        thread_id = executor.submit(threading.get_native_id).result()
+        cluster.pause_nodes(*server_names)
+        try:
+            unlock = executor.submit(set_lock, holder, fcntl.LOCK_UN)
+            wait_until(lambda: is_blocked_on(thread_id, holder.fileno()), "the unlock is sent")
+            process.stdin.close()
+            wait_until(lambda: is_blocked_on(process.pid, descriptor), "the request is queued")
+            process.kill()
+            descriptor_path = f"/proc/{process.pid}/fd/{descriptor}"
+            wait_until(lambda: not os.path.lexists(descriptor_path), "the process closes its files")
+            time.sleep(0.1)  # The mount reads the flush and the release.
+        finally:
+            cluster.resume_nodes(*server_names)
+            process.kill()
+        unlock.result()
+        process.wait()
+        with open_lock_file(second.path) as other:
+            for file in holder, other:  # The request of `holder` follows the queued one.
+                set_lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                set_lock(file, fcntl.LOCK_UN)
 
 
 def test_locks_survive_a_failover_and_end_with_an_eviction(cluster: Cluster) -> None:

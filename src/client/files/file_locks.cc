@@ -1,24 +1,51 @@
 #include "client/files/file_locks.h"
 
+#include <vector>
+
 #include "client/requests.h"
 
 namespace epochfs {
+namespace {
+
+// A busy mount's queue may never be empty. It is FIFO and the mount reads 32 requests per event
+// loop iteration, so this many iterations cover the first 16,384 requests.
+constexpr int kMaxDrainIterationCount = 512;
+
+}  // namespace
 
 Task<Status> SetFileLock(ShardSessions& sessions, std::shared_ptr<OpenFile> file,
                          pb::FileLock lock) {
   CachedInode& inode = file->inode();
   const std::pair owner(lock.owner(), lock.is_flock());
-  const bool is_unlock = lock.type() == pb::FileLock::UNLOCK;
-  if (is_unlock && !inode.lock_owners.contains(owner)) co_return {};
-  // One request at a time, so that lock_owners follows the order in which the shard applies them.
+  if (lock.type() != pb::FileLock::UNLOCK) {
+    inode.lock_owners[owner] = file.get();
+  } else if (!inode.lock_owners.contains(owner)) {
+    co_return {};
+  } else if (lock.begin() == 0 && lock.end() >= INT64_MAX) {
+    inode.lock_owners.erase(owner);
+    lock.set_end(UINT64_MAX);  // No range beyond the largest offset may outlast the entry.
+  }
   const Semaphore::Permit permit = co_await inode.lock_mutex.Acquire();
   auto request = MakeInodeRequest<pb::LockRequest>(file->opener(), inode.id);
   *request.mutable_lock() = lock;
-  if (!is_unlock) inode.lock_owners.insert(owner);
   CO_RETURN_IF_ERROR(
       co_await sessions.GetSession(inode.id).Mutate(metadata_methods::kSetLock, request));
-  if (is_unlock && lock.begin() == 0 && lock.end() >= INT64_MAX) inode.lock_owners.erase(owner);
   co_return {};
+}
+
+void StartLockRemoval(ShardSessions& sessions, const std::shared_ptr<OpenFile>& file,
+                      TaskScope& scope) {
+  std::vector<pb::FileLock> unlocks;
+  for (const auto& [owner, owner_file] : file->inode().lock_owners) {
+    if (owner_file == file.get())
+      unlocks.push_back(MakeWholeFileLock(pb::FileLock::UNLOCK, owner.first, owner.second));
+  }
+  for (const pb::FileLock& unlock : unlocks) {
+    scope.Spawn([&sessions, file, unlock]() -> Task<> {
+      // It fails only after an eviction, which has removed the locks.
+      std::ignore = co_await SetFileLock(sessions, file, unlock);
+    });
+  }
 }
 
 Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessions,
@@ -28,12 +55,26 @@ Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessio
   auto request = MakeInodeRequest<pb::LockRequest>(file->opener(), inode_id);
   *request.mutable_lock() = std::move(lock);
   request.set_should_wait(should_wait);
+  request.set_should_ask_holder(!should_wait);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto reply, co_await sessions.GetSession(inode_id).Query(
                                               metadata_methods::kTestLock, request));
     if (!reply.message.has_conflict()) co_return std::nullopt;
-    if (!should_wait) co_return reply.message.conflict();
+    if (reply.message.is_confirmed()) co_return reply.message.conflict();
   }
+}
+
+Task<> ConfirmLocks(Runtime& runtime, ShardSessions& sessions, const ClientOptions& options,
+                    InodeReference inode, uint64_t check_id) {
+  for (int iteration = 0; iteration < kMaxDrainIterationCount; ++iteration) {
+    if (!options.has_queued_requests || !options.has_queued_requests()) break;
+    co_await runtime.Sleep(0s);
+  }
+  (co_await inode->lock_mutex.Acquire()).reset();
+  pb::ConfirmLocksRequest request;
+  request.set_check_id(check_id);
+  std::ignore =
+      co_await sessions.GetSession(inode->id).Query(metadata_methods::kConfirmLocks, request);
 }
 
 }  // namespace epochfs

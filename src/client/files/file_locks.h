@@ -1,4 +1,8 @@
 // Advisory locks. The shard holds their state; Client has the contracts.
+//
+// Invariant: CachedInode::lock_owners changes when a request is queued, before any suspension, and
+// the shard applies an inode's requests in queue order. An unlock or a close therefore follows
+// every earlier request of its owner, whether or not that request's caller still waits.
 #pragma once
 
 #include <memory>
@@ -12,9 +16,17 @@ namespace epochfs {
 Task<Status> SetFileLock(ShardSessions& sessions, std::shared_ptr<OpenFile> file,
                          pb::FileLock lock);
 
-// With `should_wait`, returns only once there is no conflict.
+// Spawns in `scope` an unlock for each owner whose latest lock request used `file`.
+void StartLockRemoval(ShardSessions& sessions, const std::shared_ptr<OpenFile>& file,
+                      TaskScope& scope);
+
+// Returns a conflict that its holder has confirmed or, with `should_wait`, waits for its end.
 Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessions,
                                                            std::shared_ptr<OpenFile> file,
                                                            pb::FileLock lock, bool should_wait);
+
+// Answers the lock check `check_id` once the shard has applied the unlocks of all earlier closes.
+Task<> ConfirmLocks(Runtime& runtime, ShardSessions& sessions, const ClientOptions& options,
+                    InodeReference inode, uint64_t check_id);
 
 }  // namespace epochfs

@@ -248,8 +248,13 @@ Task<> ShardSession::PollWhileNeeded() {
     }
     backoff.Reset();
     ApplyResponseHeader(response.header());
-    for (const pb::Revocation& revocation : response.revocations())
-      observer_.HandleRevocation(revocation);
+    for (const pb::Revocation& revocation : response.revocations()) {
+      if (revocation.is_lock_check()) {
+        observer_.HandleLockCheck(InodeId{revocation.inode()}, revocation.sequence());
+      } else {
+        observer_.HandleRevocation(revocation);
+      }
+    }
     request.set_received_revocation_count(request.received_revocation_count() +
                                           response.revocations_size());
     RenewLease(send_time, response.lease_ns());

@@ -1,11 +1,15 @@
 #include "metadata/files/lock_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "metadata/sessions/session_table.h"
 #include "protocol/metadata_methods.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kLockWaitTimeout = 2s;
+constexpr Duration kReconnectPollInterval = 100ms;
 
 Task<> WaitForNotification(Runtime& runtime, Condition& condition, TimePoint deadline) {
   co_await runtime.WaitUntil(condition, deadline);
@@ -16,6 +20,7 @@ Task<> WaitForNotification(Runtime& runtime, Condition& condition, TimePoint dea
 void LockService::RegisterMethods(const ShardRoutes<LockService>& routes) {
   routes.Add(metadata_methods::kSetLock, &LockService::SetLock);
   routes.Add(metadata_methods::kTestLock, &LockService::TestLock);
+  routes.Add(metadata_methods::kConfirmLocks, &LockService::ConfirmLocks);
 }
 
 Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
@@ -34,20 +39,59 @@ Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
 Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
                                                          const pb::LockRequest& request) {
   const TimePoint deadline = runtime_.GetDeadline(kLockWaitTimeout);
-  const auto body = [this, &request, deadline](Transaction& transaction, RequestContext& context,
-                                               pb::TestLockResponse& response) -> Status {
+  absl::btree_set<InstanceId> confirmed_ids;
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::TestLockResponse& response) -> Status {
     const InodeId inode_id{request.inode()};
-    ASSIGN_OR_RETURN(auto conflict, LockTable::FindConflict(transaction, context.instance_id(),
-                                                            inode_id, request.lock()));
+    ASSIGN_OR_RETURN(
+        const auto conflict,
+        LockTable::FindConflict(transaction, context.instance_id(), inode_id, request.lock()));
     if (!conflict) return {};
-    if (request.should_wait() && runtime_.GetTime() < deadline) {
-      return transaction.RetryAfter(
-          WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id), deadline));
+    const InstanceId holder_id{conflict->instance_id()};
+    response.set_is_confirmed(confirmed_ids.contains(holder_id));
+    if (runtime_.GetTime() < deadline) {
+      if (request.should_wait()) {
+        return transaction.RetryAfter(
+            WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id), deadline));
+      }
+      if (request.should_ask_holder() && !response.is_confirmed())
+        return transaction.RetryAfter(AskHolder(holder_id, inode_id, deadline, confirmed_ids));
     }
-    *response.mutable_conflict() = *std::move(conflict);
+    *response.mutable_conflict() = conflict->lock();
+    if (holder_id != context.instance_id()) response.mutable_conflict()->clear_pid();
     return {};
   };
-  return executor_.ExecuteQuery<pb::TestLockResponse>(call, request.header(), body);
+  co_return co_await executor_.ExecuteQuery<pb::TestLockResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::EmptyResponse>> LockService::ConfirmLocks(CallContext& call,
+                                                          const pb::ConfirmLocksRequest& request) {
+  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
+  const auto check = pending_checks_.find({call.instance_id, request.check_id()});
+  if (check != pending_checks_.end()) check->second->NotifyAll();
+  pb::EmptyResponse response;
+  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  co_return response;
+}
+
+Task<> LockService::AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
+                              absl::btree_set<InstanceId>& confirmed_ids) {
+  const SessionPointer holder = sessions_.FindSession(holder_id);
+  if (holder == nullptr || holder->state != SessionState::kConnected) {
+    co_await runtime_.Sleep(kReconnectPollInterval);
+    co_return;
+  }
+  // Random, because a client may resend its answer to the shard's next server.
+  const std::pair<InstanceId, uint64_t> key(holder_id, runtime_.GetRandom(UINT64_MAX));
+  Condition answered;
+  pending_checks_.emplace(key, &answered);
+  const absl::Cleanup remove_check = [&] { pending_checks_.erase(key); };
+  pb::Revocation& check = holder->grants.revocations.emplace_back();
+  check.set_is_lock_check(true);
+  check.set_inode(ToInteger(inode_id));
+  check.set_sequence(key.second);
+  holder->grants.poll_wakeup.NotifyAll();
+  if (co_await runtime_.WaitUntil(answered, deadline)) confirmed_ids.insert(holder_id);
 }
 
 }  // namespace epochfs

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include "metadata/files/lock_table.h"
 #include "metadata/inode_table.h"
 #include "metadata/sessions/request_executor.h"
@@ -10,19 +13,32 @@ namespace epochfs {
 // Serves the lock methods of proto/metadata.proto.
 class LockService {
  public:
-  LockService(Runtime& runtime, InodeTable& inodes, RequestExecutor& executor, LockTable& locks)
-      : runtime_(runtime), inodes_(inodes), executor_(executor), locks_(locks) {}
+  LockService(Runtime& runtime, InodeTable& inodes, SessionTable& sessions,
+              RequestExecutor& executor, LockTable& locks)
+      : runtime_(runtime),
+        inodes_(inodes),
+        sessions_(sessions),
+        executor_(executor),
+        locks_(locks) {}
 
   static void RegisterMethods(const ShardRoutes<LockService>& routes);
 
  private:
   Task<Result<pb::EmptyResponse>> SetLock(CallContext& call, const pb::LockRequest& request);
   Task<Result<pb::TestLockResponse>> TestLock(CallContext& call, const pb::LockRequest& request);
+  Task<Result<pb::EmptyResponse>> ConfirmLocks(CallContext& call,
+                                               const pb::ConfirmLocksRequest& request);
+  // Sends a lock check, and adds `holder_id` to `confirmed_ids` if it answers before `deadline`.
+  Task<> AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
+                   absl::btree_set<InstanceId>& confirmed_ids);
 
   Runtime& runtime_;
   InodeTable& inodes_;
+  SessionTable& sessions_;
   RequestExecutor& executor_;
   LockTable& locks_;
+  // By holder and check id.
+  absl::btree_map<std::pair<InstanceId, uint64_t>, Condition*> pending_checks_;
 };
 
 }  // namespace epochfs

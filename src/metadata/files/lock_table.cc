@@ -99,17 +99,14 @@ Task<Status> LockTable::LoadLocks(SessionTable& sessions) {
                        });
 }
 
-Result<std::optional<pb::FileLock>> LockTable::FindConflict(Transaction& transaction,
-                                                            InstanceId instance_id,
-                                                            InodeId inode_id,
-                                                            const pb::FileLock& lock) {
+Result<std::optional<HeldLock>> LockTable::FindConflict(Transaction& transaction,
+                                                        InstanceId instance_id, InodeId inode_id,
+                                                        const pb::FileLock& lock) {
   ASSIGN_OR_RETURN(const HeldLock requested, MakeHeldLock(instance_id, lock));
   ASSIGN_OR_RETURN(const pb::StoredLocks locks, GetLocks(transaction, inode_id));
   const HeldLock* held = FindConflictingLock(locks, requested);
   if (held == nullptr) return std::nullopt;
-  pb::FileLock conflict = held->lock();
-  if (held->instance_id() != requested.instance_id()) conflict.clear_pid();
-  return conflict;
+  return *held;
 }
 
 Status LockTable::SetLock(Transaction& transaction, Session& session, InodeId inode_id,

@@ -22,9 +22,10 @@ class LockTable {
   Task<Status> LoadLocks(SessionTable& sessions);
 
   // Returns a lock of another owner that conflicts with `lock`, if any.
-  static Result<std::optional<pb::FileLock>> FindConflict(Transaction& transaction,
-                                                          InstanceId instance_id, InodeId inode_id,
-                                                          const pb::FileLock& lock);
+  static Result<std::optional<pb::StoredLocks::HeldLock>> FindConflict(Transaction& transaction,
+                                                                       InstanceId instance_id,
+                                                                       InodeId inode_id,
+                                                                       const pb::FileLock& lock);
   // Replaces the owner's locks in the range of `lock`. Fails with kWouldBlock or kTooManyLocks.
   Status SetLock(Transaction& transaction, Session& session, InodeId inode_id,
                  const pb::FileLock& lock);
