@@ -169,12 +169,17 @@ def check_range(name: str, value: int, end: int = 2**63, begin: int = 0) -> int:
     return value
 
 
-def connect_handle(function_name: str, config_path: PathArgument | None) -> c_void_p:
+def resolve_config_path(config_path: PathArgument | None) -> str:
     config_path = config_path or os.environ.get("EPOCHFS_CONFIG")
     if not config_path:
         raise ValueError("pass config_path, or set EPOCHFS_CONFIG to the cluster's epochfs.toml")
+    return os.fsdecode(config_path)
+
+
+def connect_handle(function_name: str, config_path: PathArgument | None) -> c_void_p:
+    encoded_path = encode_string(resolve_config_path(config_path))
     pointer = c_void_p()
-    _call_function(function_name, encode_string(config_path), ctypes.byref(pointer))
+    _call_function(function_name, encoded_path, ctypes.byref(pointer))
     return pointer
 
 
@@ -187,14 +192,14 @@ class Handle:
         self._process_id = os.getpid()
         self._condition = threading.Condition()
         self._calling_thread_ids: list[int] = []
-        self._is_closed = False
+        self.is_closed = False
 
     def call_function(self, name: str, *arguments: object) -> int:
         """Call epochfs_`name` with this handle and `arguments`. A failure raises OSError."""
         if os.getpid() != self._process_id:
             raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
         with self._condition:
-            if self._is_closed:
+            if self.is_closed:
                 raise ValueError(f"{name} on a closed connection")
             self._calling_thread_ids.append(threading.get_ident())
         try:
@@ -228,7 +233,7 @@ class Handle:
         with self._condition:
             if threading.get_ident() in self._calling_thread_ids:
                 raise RuntimeError("a signal handler cannot close the connection during a call")
-            self._is_closed = True
+            self.is_closed = True
             self._condition.wait_for(lambda: not self._calling_thread_ids)
             pointer, self._pointer = self._pointer, c_void_p()
             if pointer:
@@ -239,6 +244,10 @@ class HandleOwner:
     """A context manager that closes its handle."""
 
     _handle: Handle
+
+    @property
+    def closed(self) -> bool:
+        return self._handle.is_closed
 
     def close(self) -> None:
         self._handle.close()

@@ -1,18 +1,22 @@
 """The fsspec file system for epochfs:// URLs."""
 
 import contextlib
+import errno
+import glob
 import os
 import posixpath
 import shutil
 import stat
-import weakref
+from collections.abc import Iterator
 from datetime import datetime, timezone
 from functools import partial
+from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec import AbstractFileSystem
 
 from ._library import Attributes
+from ._shared_client import get_shared_client
 from ._task_batch import TaskBatch
 from .client import Client
 
@@ -23,9 +27,12 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
 
     def __init__(self, config_path: str | None = None, **options: Any) -> None:
         super().__init__(**options)
-        self.client = Client(config_path)
-        # At exit, the client closes itself unless another thread is inside a call.
-        weakref.finalize(self, self.client.close).atexit = False
+        self._shared_client = get_shared_client(config_path)  # fsspec has an instance per thread.
+        self._shared_client.get_client()
+
+    @property
+    def client(self) -> Client:
+        return self._shared_client.get_client()
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -35,12 +42,24 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
-        return self._describe_entry(path, self.client.stat(path, follow_symlinks=False))
+        attributes = self.client.stat(path, follow_symlinks=False)
+        if stat.S_ISLNK(attributes.mode):
+            return self._describe_entry(path, self.client.stat(path)) | {"islink": True}
+        return self._describe_entry(path, attributes)
+
+    def lexists(self, path: str, **options: Any) -> bool:
+        return self._find_entry(self._strip_protocol(path)) is not None
+
+    def _find_entry(self, path: str) -> Attributes | None:
+        try:
+            return self.client.stat(path, follow_symlinks=False)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
 
     def _describe_entry(self, path: str, attributes: Attributes) -> dict[str, Any]:
         is_link = stat.S_ISLNK(attributes.mode)
         if is_link:
-            # A link to a directory stays a link, so a recursive removal does not follow it.
+            # In a listing, a link to a directory stays a link, so `walk` does not follow it.
             with contextlib.suppress(OSError):
                 if stat.S_ISREG((target := self.client.stat(path)).mode):
                     attributes = target
@@ -83,28 +102,60 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         try:
             self.mkdir(path)
         except OSError:
-            if not (exist_ok and self.isdir(f"{path}/.")):
+            if not (exist_ok and self.isdir(path)):
                 raise
 
     def rmdir(self, path: str) -> None:
         self.client.rmdir(self._strip_protocol(path))
 
     def rm_file(self, path: str) -> None:
-        if self.isdir(path):
-            self.rmdir(path)
-        else:
-            self.client.unlink(self._strip_protocol(path))
+        path = self._strip_protocol(path)
+        self._remove_entry(path, self.client.stat(path, follow_symlinks=False).mode)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        directories = []
+        """Remove entries, never the target of a link. A path that exists is not a pattern."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth={maxdepth} must be at least 1")
+        patterns = [path] if isinstance(path, (str, os.PathLike)) else path
+        roots = [root for pattern in patterns for root in self._match_entries(pattern, recursive)]
+        if not roots:
+            raise FileNotFoundError(errno.ENOENT, f"no entry matches path={path!r}")
+        modes: dict[str, int] = {}
+        for root in roots:
+            if posixpath.basename(root) in ("", ".", ".."):
+                raise ValueError(f"cannot remove path={root!r}: it is / or ends with . or ..")
+            root_mode = self.client.stat(root, follow_symlinks=False).mode
+            modes.update(self._walk_entries(root, root_mode, maxdepth if recursive else 0))
+        # Directories, and links that other paths pass through, are removed last.
+        ancestors = {str(parent) for root in roots for parent in PurePosixPath(root).parents}
+        deferred = {item for item, mode in modes.items() if stat.S_ISDIR(mode) or item in ancestors}
         with TaskBatch() as batch:
-            for item in reversed(self.expand_path(path, recursive=recursive, maxdepth=maxdepth)):
-                if self.isdir(item):
-                    directories.append(item)
-                else:
-                    batch.add_task(partial(self.client.unlink, item))
-        for directory in directories:
-            self.rmdir(directory)
+            for item in sorted(modes.keys() - deferred):
+                batch.add_task(partial(self.client.unlink, item))
+        for item in sorted(deferred, reverse=True):
+            self._remove_entry(item, modes[item])
+
+    def _match_entries(self, pattern: str, may_be_missing: bool) -> list[str]:
+        pattern = self._strip_protocol(pattern)
+        if self.lexists(pattern):
+            return [pattern]
+        if glob.has_magic(pattern):
+            return list(self.glob(pattern))
+        return [] if may_be_missing else [pattern]
+
+    def _walk_entries(self, path: str, mode: int, depth: int | None) -> Iterator[tuple[str, int]]:
+        """Yield the path and mode of an entry and of its descendants, without following links."""
+        yield path, mode
+        if stat.S_ISDIR(mode) and depth != 0:
+            child_depth = None if depth is None else depth - 1
+            for name, child in self.client.scandir(path).items():
+                yield from self._walk_entries(posixpath.join(path, name), child.mode, child_depth)
+
+    def _remove_entry(self, path: str, mode: int) -> None:
+        if stat.S_ISDIR(mode):
+            self.client.rmdir(path)
+        else:
+            self.client.unlink(path)
 
     # fsspec's `put` and `copy` pass their options on to `put_file` and `cp_file`.
     def put(self, *arguments: Any, **options: Any) -> None:
@@ -133,10 +184,17 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
             super().copy(path1, path2, recursive, on_error=on_error, batch=batch, **options)
 
     def mv(self, path1: str, path2: str, **options: Any) -> None:
-        """Rename atomically. If `path2` is a directory, move `path1` into it."""
-        if self.isdir(path2):
-            path2 = posixpath.join(path2, posixpath.basename(self._strip_protocol(path1)))
-        self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
+        """Rename atomically. If `path2` is a directory or a link to one, move `path1` into it."""
+        source, target = self._strip_protocol([path1, path2])
+        if source != target and self.isdir(target):
+            target = posixpath.join(target, posixpath.basename(source))
+        elif os.fspath(path2).endswith("/") and self.info(source)["type"] != "directory":
+            raise NotADirectoryError(errno.ENOTDIR, f"path2={path2!r} is not a directory")
+        replaced = self._find_entry(target)
+        if replaced and self.isfile(source) and self.info(source)["islink"]:
+            if self.client.stat(source).inode == replaced.inode:
+                raise shutil.SameFileError(f"{source!r} is a symbolic link to {target!r}")
+        self.client.rename(source, target)
 
     def cp_file(self, path1: str, path2: str, batch: TaskBatch | None = None, **_: Any) -> None:
         path1, path2 = self._strip_protocol([path1, path2])
