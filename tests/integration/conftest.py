@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD_DIRECTORY, Cluster, Mount
+from harness import BUILD_DIRECTORY, Cluster, DiskFaultInjector, Mount
 
 CORES_PER_WORKER = 4  # A default cluster has 18 processes.
 MAX_WORKER_COUNT = 8
@@ -90,6 +90,12 @@ def cluster(unstarted_cluster: Cluster) -> Cluster:
     """A running cluster with default settings, for one test."""
     unstarted_cluster.start_all()
     return unstarted_cluster
+
+
+@pytest.fixture
+def disk_faults(tmp_path_factory: pytest.TempPathFactory) -> DiskFaultInjector:
+    """Injects disk faults into the nodes that are started with its `environment`."""
+    return DiskFaultInjector(tmp_path_factory.mktemp("disk-faults"))
 
 
 @pytest.fixture(scope="module")

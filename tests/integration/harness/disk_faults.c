@@ -1,0 +1,105 @@
+// A preloaded library that delays, blocks or fails the disk calls of `epochfs serve ...
+// --name=NAME`. disk_faults.py changes the fault at run time, through the file
+// $DISK_FAULT_DIRECTORY/NAME.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+// The fields of DiskFault in disk_faults.py, in the same order.
+struct DiskFault {
+  int64_t read_delay_ms, write_delay_ms, max_jitter_ms, bytes_per_s;
+  int64_t is_hung, fails_reads, fails_writes, fails_syncs;
+};
+
+enum { kHangPollIntervalUs = 10000 };
+
+static const struct DiskFault kNoFault;
+static const volatile struct DiskFault* fault = &kNoFault;
+static pthread_mutex_t transfer_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+__attribute__((constructor)) static void MapFaultFile(int argument_count, char** arguments) {
+  static const char kNameOption[] = "--name=";
+  if (argument_count < 2 || strcmp(arguments[1], "serve") != 0) return;
+  for (int index = 2; index < argument_count; ++index) {
+    if (strncmp(arguments[index], kNameOption, strlen(kNameOption)) != 0) continue;
+    char path[PATH_MAX];
+    snprintf(path, sizeof(path), "%s/%s", getenv("DISK_FAULT_DIRECTORY"),
+             arguments[index] + strlen(kNameOption));
+    const int descriptor = open(path, O_RDWR | O_CREAT, 0600);
+    if (descriptor < 0 || ftruncate(descriptor, sizeof(*fault)) != 0) abort();
+    fault = mmap(NULL, sizeof(*fault), PROT_READ, MAP_SHARED, descriptor, 0);
+    if (fault == MAP_FAILED) abort();
+    close(descriptor);
+  }
+}
+
+// Delays a call that transfers `size` bytes. Returns false, with errno set, if `*should_fail`.
+static bool InjectFault(int64_t delay_ms, size_t size, const volatile int64_t* should_fail) {
+  while (fault->is_hung) usleep(kHangPollIntervalUs);
+  const int64_t delay_us = delay_ms * 1000 + random() % (fault->max_jitter_ms * 1000 + 1);
+  if (delay_us > 0) usleep(delay_us);
+  const int64_t bytes_per_s = fault->bytes_per_s;
+  if (bytes_per_s > 0) {
+    pthread_mutex_lock(&transfer_mutex);
+    usleep(size * 1000000 / bytes_per_s);
+    pthread_mutex_unlock(&transfer_mutex);
+  }
+  if (!*should_fail) return true;
+  errno = EIO;
+  return false;
+}
+
+static bool InjectReadFault(size_t size) {
+  return InjectFault(fault->read_delay_ms, size, &fault->fails_reads);
+}
+
+static bool InjectWriteFault(size_t size) {
+  return InjectFault(fault->write_delay_ms, size, &fault->fails_writes);
+}
+
+static bool InjectSyncFault(void) {
+  return InjectFault(fault->write_delay_ms, 0, &fault->fails_syncs);
+}
+
+static bool InjectVectorWriteFault(const struct iovec* vectors, int vector_count, int flags) {
+  size_t size = 0;
+  for (int index = 0; index < vector_count; ++index) size += vectors[index].iov_len;
+  const bool fails_sync = (flags & RWF_DSYNC) != 0 && fault->fails_syncs;
+  return fails_sync ? InjectSyncFault() : InjectWriteFault(size);
+}
+
+// Defines the libc function `name`, which forwards `arguments` if `injection` returns true.
+#define INTERCEPT(result_type, name, parameters, arguments, injection)  \
+  result_type name parameters {                                         \
+    static __typeof__(name)* _Atomic next_function;                     \
+    if (next_function == NULL) next_function = dlsym(RTLD_NEXT, #name); \
+    return injection ? next_function arguments : -1;                    \
+  }
+
+INTERCEPT(ssize_t, pread, (int descriptor, void* buffer, size_t size, off_t offset),
+          (descriptor, buffer, size, offset), InjectReadFault(size))
+INTERCEPT(ssize_t, pread64, (int descriptor, void* buffer, size_t size, off64_t offset),
+          (descriptor, buffer, size, offset), InjectReadFault(size))
+INTERCEPT(ssize_t, pwrite, (int descriptor, const void* buffer, size_t size, off_t offset),
+          (descriptor, buffer, size, offset), InjectWriteFault(size))
+INTERCEPT(ssize_t, pwritev2,
+          (int descriptor, const struct iovec* vectors, int count, off_t offset, int flags),
+          (descriptor, vectors, count, offset, flags),
+          InjectVectorWriteFault(vectors, count, flags))
+INTERCEPT(ssize_t, pwritev64v2,
+          (int descriptor, const struct iovec* vectors, int count, off64_t offset, int flags),
+          (descriptor, vectors, count, offset, flags),
+          InjectVectorWriteFault(vectors, count, flags))
+INTERCEPT(int, fdatasync, (int descriptor), (descriptor), InjectSyncFault())
+INTERCEPT(int, fsync, (int descriptor), (descriptor), InjectSyncFault())
