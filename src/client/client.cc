@@ -65,10 +65,10 @@ Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness fres
   });
 }
 
-Duration Client::LeaseEntry(InodeId parent, std::string_view name,
+bool Client::HasEntryGrants(InodeId parent, std::string_view name,
                             const pb::Attributes& attributes) {
-  if (!supervisor_->IsInstanceUsable()) return 0s;
-  return supervisor_->instance().namespace_reader().LeaseEntry(parent, name, attributes);
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().namespace_reader().HasEntryGrants(parent, name, attributes);
 }
 
 Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
@@ -76,8 +76,8 @@ Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
   return supervisor_->instance().namespace_reader().LeaseAttributes(attributes);
 }
 
-void Client::SetLeaseExpiryHandler(LeaseExpiryHandler handler) {
-  supervisor_->options().expire_leases = std::move(handler);
+void Client::SetDirectoryObserver(DirectoryObserver* observer) {
+  supervisor_->options().directory_observer = observer;
 }
 
 bool Client::HasReadGrant(const pb::Attributes& attributes) {

@@ -46,13 +46,13 @@ class Client {
                                       Freshness freshness = Freshness::kExact);
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode,
                                              Freshness freshness = Freshness::kExact);
-  // Return how long the caller may cache a subdirectory's entry, or a directory's attributes, and
-  // delay the matching revocation by that long. Possibly 0. Call them directly after the operation
-  // that returned `attributes`.
-  Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
+  // For a DirectoryObserver, directly after the operation that returned a directory's `attributes`.
+  // Returns whether grants keep other clients from changing its entry and its owner.
+  bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
+  // Returns how long the observer may cache `attributes` unless it is notified. Possibly 0.
   Duration LeaseAttributes(const pb::Attributes& attributes);
-  // `handler`, which may be null, shortens that delay.
-  void SetLeaseExpiryHandler(LeaseExpiryHandler handler);
+  // `observer` may be null.
+  void SetDirectoryObserver(DirectoryObserver* observer);
   // Returns whether a grant keeps other clients from changing a file with these `attributes`.
   bool HasReadGrant(const pb::Attributes& attributes);
   // `handler`, which may be null, runs before each release of such a grant.

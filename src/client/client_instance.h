@@ -33,6 +33,7 @@ class ClientInstance final : private SessionObserver {
   Task<Result<SpaceUsage>> GetSpaceUsage();
   // Closes the streams and sessions. Requires that no operation is in progress.
   Task<Status> Shutdown();
+  void ReportEviction() { cache_.ReportEviction(); }
 
  private:
   // Makes the shard check `access_mask` and keep the file while it is open.

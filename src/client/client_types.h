@@ -17,8 +17,17 @@ namespace epochfs {
 
 using Credentials = pb::Credentials;
 
-// Ends the leases that depend on a revoked grant. The client cancels the task when they time out.
-using LeaseExpiryHandler = std::function<Task<>(const GrantKey&)>;
+// For a cache of directories outside the client. Its methods must not call the client.
+class DirectoryObserver {
+ public:
+  virtual ~DirectoryObserver() = default;
+
+  // Runs before a CAPABILITY_LOOKUP, CAPABILITY_PERMISSIONS or CAPABILITY_COMPLETE grant is
+  // released. If the grant was lost, it runs before the next operation at that shard succeeds.
+  virtual void HandleGrantRelease(const GrantKey& key) = 0;
+  // Runs before an operation shows a change that the leased attributes of `directory` lack.
+  virtual void HandleTimesChange(InodeId directory) = 0;
+};
 
 struct ClientOptions {
   std::vector<Address> map_addresses;
@@ -28,24 +37,22 @@ struct ClientOptions {
   uint64_t data_cache_bytes = 256 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
   std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
-  LeaseExpiryHandler expire_leases;              // See Client::SetLeaseExpiryHandler.
   std::function<bool()> has_queued_requests;     // See Client::SetRequestQueueProbe.
+  DirectoryObserver* directory_observer = nullptr;
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.
 
 enum class Freshness : uint8_t {
   kExact,
-  // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout.
+  // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout,
+  // but include each change of an entry that this client has seen.
   kRecentDirectoryTimes,
   // Of a directory, only the type, mode, owner and parent are current. Enough to resolve a path.
   kDirectoryPermissions,
 };
 
 inline constexpr Duration kDirectoryCacheTimeout = 250ms;
-// The kernel counts a timeout from the arrival of the reply, and rounds it up to its clock tick.
-inline constexpr Duration kKernelCacheMargin = 25ms;
-inline constexpr Duration kMaxKernelLeaseDuration = kDirectoryCacheTimeout + kKernelCacheMargin;
 
 // A write whose condition is false fails with kVersionMismatch, without effect.
 enum class WriteCondition : uint8_t {

@@ -104,7 +104,8 @@ Task<> InstanceSupervisor::ReplaceEvictedInstances() {
     kEvictionCount.Increment();
     pool_.runtime().ReachTracePoint("client.evicted");
     CancelOperations();
-    confirmations_.Spawn(ConfirmEviction());
+    instance_->ReportEviction();
+    ConfirmEviction();
     while (true) {
       const Status status = co_await StartInstance();
       if (status) break;
@@ -121,15 +122,12 @@ void InstanceSupervisor::CancelOperations() {
   for (auto& [handle, file] : files_) file.reset();
 }
 
-Task<> InstanceSupervisor::ConfirmEviction() {
-  std::vector<Task<>> confirmations;
+void InstanceSupervisor::ConfirmEviction() {
   const InstanceContext& context = instance_->context();
   for (const ShardId shard_id : instance_->sessions().ListActiveShards()) {
     const Address& address = context.map_follower.map().FindShard(shard_id)->active().address();
-    if (!address.empty()) confirmations.push_back(SendConfirmation(context.rpc, shard_id, address));
+    if (!address.empty()) confirmations_.Spawn(SendConfirmation(context.rpc, shard_id, address));
   }
-  co_await pool_.runtime().Sleep(2 * kDirectoryCacheTimeout);  // The kernel's cache expires.
-  for (Task<>& confirmation : confirmations) confirmations_.Spawn(std::move(confirmation));
 }
 
 }  // namespace epochfs

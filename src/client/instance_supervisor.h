@@ -88,7 +88,7 @@ class InstanceSupervisor {
   Task<Status> StartInstance();
   Task<> ReplaceEvictedInstances();
   void CancelOperations();
-  Task<> ConfirmEviction();
+  void ConfirmEviction();
 
   ConnectionPool& pool_;
   ClientOptions options_;

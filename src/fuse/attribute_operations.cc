@@ -20,14 +20,25 @@ Task<bool> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attr
   co_return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
 }
 
+// The kernel asks for a directory's attributes before it uses a cached entry in it.
+Task<Result<pb::Attributes>> ReadAttributes(MountState& mount, InodeId inode) {
+  auto attributes = co_await mount.client.GetAttributes(inode, Freshness::kRecentDirectoryTimes);
+  if (!mount.directory_cache.HasRevokedEntries(inode)) co_return attributes;
+  co_await mount.directory_cache.WaitForRevokedEntries(inode);
+  co_return co_await mount.client.GetAttributes(inode, Freshness::kRecentDirectoryTimes);
+}
+
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
   const bool is_seek = file_info != nullptr;  // stat sends no handle.
-  co_await request.mount().own_directory_changes.WaitUntilApplied(node.inode());
-  const auto attributes =
-      co_await request.client().GetAttributes(node.inode(), Freshness::kRecentDirectoryTimes);
+  request.mount().file_attributes.RecordUse(InodeId{node.id});
+  const auto attributes = co_await ReadAttributes(request.mount(), node.inode());
   if (attributes) {
     if (is_seek) co_await request.mount().kernel_sizes.PrepareSeekReply(node, attributes->size());
-    co_await ReplyWithAttributes(request, node, *attributes, LeaseAttributes(request, *attributes));
+    const Duration timeout =
+        S_ISDIR(attributes->mode())
+            ? request.mount().directory_cache.LeaseAttributes(request.thread(), node, *attributes)
+            : 0s;
+    co_await ReplyWithAttributes(request, node, *attributes, timeout);
     co_return {};
   }
   auto last_attributes = request.mount().reported_attributes.Find(node.inode());
@@ -82,12 +93,16 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     if (file_info != nullptr) file = FileHandle{file_info->fh};
     co_return co_await TruncateFile(request, node, changes, file);
   }
-  if (mount.directory_nodes.IsDirectory(node.inode())) {
-    mount.own_directory_changes.BeginChange(node.inode(), request.thread_id());
-  }
-  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
-                      co_await mount.client.SetAttributes(request.caller(), node.inode(), changes));
-  co_await ReplyWithAttributes(request, node, attributes, LeaseAttributes(request, attributes));
+  auto change = mount.client.SetAttributes(request.caller(), node.inode(), changes);
+  const bool is_directory = mount.directory_nodes.IsDirectory(node.inode());
+  CO_ASSIGN_OR_RETURN(
+      const pb::Attributes attributes,
+      co_await (is_directory
+                    ? mount.directory_cache.RunAttributeChange(
+                          node.inode(), changes.has_uid() || changes.has_gid(), std::move(change))
+                    : std::move(change)));
+  if (is_directory) mount.directory_cache.RecordUncachedReply(request.thread(), node, attributes);
+  co_await ReplyWithAttributes(request, node, attributes, 0s);
   co_return {};
 }
 
@@ -113,7 +128,7 @@ Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_si
 Task<Status> GetXattr(Request& request, fuse_ino_t inode, std::string name, size_t buffer_size) {
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   if (name == XATTR_NAME_CAPS) {
-    request.mount().capability_queries.Store(request.thread_id(), InodeId{inode});
+    request.thread().trace.capability_query = InodeId{inode};
   }
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await request.client().GetXattr(request.caller(), InodeId{inode}, name));

@@ -27,6 +27,17 @@ std::vector<gid_t> ReadGroups(fuse_req_t request) {
   return groups;
 }
 
+// `states` has the state letters of /proc/TID/status. Reading /proc/TID/stat would deadlock with an
+// exec that waits for a flush request.
+bool HasStateOrExited(pid_t thread_id, std::string_view states) {
+  constexpr std::string_view kField = "\nState:\t";
+  const Result<std::string> status = ReadTextFile(fmt::format("/proc/{}/status", thread_id));
+  // The hidepid option of /proc hides live threads too.
+  if (!status) return sched_getscheduler(thread_id) < 0 && errno == ESRCH;
+  const size_t offset = status->find(kField);
+  return offset != std::string::npos && states.contains((*status)[offset + kField.size()]);
+}
+
 }  // namespace
 
 Credentials CredentialCache::GetCredentials(fuse_req_t request, TimePoint now) {
@@ -61,17 +72,14 @@ bool HasFatalSignalPending(pid_t thread_id) {
       [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
 }
 
-// /proc/TID/stat would deadlock with an exec that waits for a flush request.
-bool IsAsleepOrGone(pid_t thread_id) {
-  const Result<std::string> status = ReadTextFile(fmt::format("/proc/{}/status", thread_id));
-  // The hidepid option of /proc hides live threads too.
-  if (!status) return sched_getscheduler(thread_id) < 0 && errno == ESRCH;
-  return status->contains("\nState:\tS") || status->contains("\nState:\tZ");
-}
+bool IsSleepingOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "SZ"); }
 
-Duration ReadCpuTime(pid_t thread_id) {
-  const std::string text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id)).value_or("");
-  return std::chrono::nanoseconds(std::strtoll(text.c_str(), nullptr, 10));
+bool IsBlockedOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "SZDTtI"); }
+
+std::optional<Duration> ReadCpuTime(pid_t thread_id) {
+  const Result<std::string> text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id));
+  if (!text) return std::nullopt;
+  return std::chrono::nanoseconds(std::strtoll(text->c_str(), nullptr, 10));
 }
 
 }  // namespace epochfs::fuse

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <tuple>
 
 #include "client/client_types.h"
@@ -28,9 +29,11 @@ bool HasFatalSignalPending(pid_t thread_id);
 
 // Returns whether the thread is in an interruptible sleep or has exited. It has then finished with
 // every reply that was sent to it before. Returns false for the id 0 of another PID namespace.
-bool IsAsleepOrGone(pid_t thread_id);
+bool IsSleepingOrExited(pid_t thread_id);
+// The same, but also true for a thread that is stopped or in an uninterruptible sleep.
+bool IsBlockedOrExited(pid_t thread_id);
 
-// Returns 0 for a thread that this process cannot see.
-Duration ReadCpuTime(pid_t thread_id);
+// Returns nullopt for a thread that this process cannot see.
+std::optional<Duration> ReadCpuTime(pid_t thread_id);
 
 }  // namespace epochfs::fuse

@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include "client/client_types.h"
-
 namespace epochfs::fuse {
 
 Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location& location,
                                                bool is_private) {
-  auto& nodes = directories_[directory].nodes;
+  auto& nodes = directories_[directory];
   for (Node& node : nodes) {
     if (!is_private && node.location == location && IsIndexed(node)) {
       ++node.lookup_count;
@@ -28,16 +26,17 @@ Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location
   return node;
 }
 
-void DirectoryNodes::ForgetLookups(KernelNode node, uint64_t lookup_count) {
+bool DirectoryNodes::ForgetLookups(KernelNode node, uint64_t lookup_count) {
   const auto directory = directories_.find(node.inode());
-  if (directory == directories_.end()) return;
-  auto& nodes = directory->second.nodes;
+  if (directory == directories_.end()) return false;
+  auto& nodes = directory->second;
   auto* const entry = std::ranges::find(nodes, node.id, &Node::id);
   entry->lookup_count -= lookup_count;
-  if (entry->lookup_count > 0) return;
+  if (entry->lookup_count > 0) return false;
   if (IsIndexed(*entry)) RemoveLocation(entry->location);
   nodes.erase(entry);
   if (nodes.empty()) directories_.erase(directory);
+  return true;
 }
 
 std::optional<KernelNode> DirectoryNodes::FindNode(const Location& location) const {
@@ -49,7 +48,7 @@ std::optional<KernelNode> DirectoryNodes::FindNode(const Location& location) con
 void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location) {
   const auto directory = directories_.find(node.inode());
   if (directory == directories_.end()) return;
-  for (Node& entry : directory->second.nodes) {
+  for (Node& entry : directory->second) {
     if (entry.id != node.id) continue;
     if (IsIndexed(entry)) RemoveLocation(entry.location);
     entry.location = new_location;
@@ -66,47 +65,19 @@ std::vector<DirectoryNodes::Location> DirectoryNodes::FindOutdatedLocations(
   return locations;
 }
 
-std::vector<KernelNode> DirectoryNodes::ListNodes(InodeId directory) const {
-  const auto entry = directories_.find(directory);
-  if (entry == directories_.end()) return {KernelNode(directory, 0)};  // The root has no lookup.
-  std::vector<KernelNode> nodes;
-  for (const Node& node : entry->second.nodes) nodes.emplace_back(node.id);
-  return nodes;
-}
-
 std::vector<DirectoryNodes::Location> DirectoryNodes::ListLocations(InodeId directory) const {
   std::vector<Location> locations;
   if (const auto entry = directories_.find(directory); entry != directories_.end()) {
-    for (const Node& node : entry->second.nodes) {
+    for (const Node& node : entry->second) {
       if (IsIndexed(node)) locations.push_back(node.location);
     }
   }
   return locations;
 }
 
-std::vector<DirectoryNodes::Location> DirectoryNodes::ListSubdirectoryLocations(
-    KernelNode parent) const {
-  std::vector<Location> locations;
-  for (auto entry = node_ids_by_location_.lower_bound({parent.id, ""});
-       entry != node_ids_by_location_.end() && entry->first.first == parent.id; ++entry) {
-    locations.push_back(entry->first);
-  }
-  return locations;
-}
-
 bool DirectoryNodes::HasSeveralNodes(InodeId directory) const {
   const auto entry = directories_.find(directory);
-  return entry != directories_.end() && entry->second.nodes.size() > 1;
-}
-
-void DirectoryNodes::RecordLease(InodeId directory, TimePoint now) {
-  const auto entry = directories_.find(directory);
-  if (entry == directories_.end()) return;  // The root cannot move.
-  entry->second.lease_expiry = now + kMaxKernelLeaseDuration;
-}
-
-TimePoint DirectoryNodes::GetLeaseExpiry(InodeId directory) const {
-  return directories_.at(directory).lease_expiry;
+  return entry != directories_.end() && entry->second.size() > 1;
 }
 
 bool DirectoryNodes::IsIndexed(const Node& node) const {

@@ -6,7 +6,8 @@
 // node per location, only this mount's own renames move an entry.
 //
 // A process keeps the old node for as long as it uses the directory. The kernel applies this
-// mount's mutations to the cache of one node only, so a directory with several gets no leases.
+// mount's mutations to the cache of one node only, so a directory with several gets no attribute
+// lease.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -19,7 +20,6 @@
 
 #include "base/result.h"
 #include "fuse/kernel_node.h"
-#include "runtime/runtime.h"
 
 namespace epochfs::fuse {
 
@@ -30,7 +30,8 @@ class DirectoryNodes {
   // Returns the node for an entry reply, and counts that lookup. Fails if the kernel still uses
   // KernelNode::kAliasCount other nodes of `directory`. No other lookup gets a private node.
   Result<KernelNode> AcquireNode(InodeId directory, const Location& location, bool is_private);
-  void ForgetLookups(KernelNode node, uint64_t lookup_count);
+  // Returns whether `node` was a directory node and has no lookup left.
+  bool ForgetLookups(KernelNode node, uint64_t lookup_count);
   // Call when the kernel removes or replaces its entry at `location`.
   void RemoveLocation(const Location& location) { node_ids_by_location_.erase(location); }
   std::optional<KernelNode> FindNode(const Location& location) const;
@@ -39,19 +40,13 @@ class DirectoryNodes {
   // Returns the kernel's entries for `directory` that name another parent inode or name.
   std::vector<Location> FindOutdatedLocations(InodeId directory, InodeId parent,
                                               std::string_view name) const;
-  std::vector<KernelNode> ListNodes(InodeId directory) const;
-  // Return the kernel's entries for `directory`, and those for the directories in `parent`.
+  // Returns the kernel's entries for `directory`.
   std::vector<Location> ListLocations(InodeId directory) const;
-  std::vector<Location> ListSubdirectoryLocations(KernelNode parent) const;
 
   bool IsDirectory(InodeId inode) const {
     return inode == kRootInodeId || directories_.contains(inode);
   }
   bool HasSeveralNodes(InodeId directory) const;
-  // Records that the kernel caches the attributes, the entry or an entry of `directory`.
-  void RecordLease(InodeId directory, TimePoint now);
-  // Returns when the leases expire that `directory` got before its second node.
-  TimePoint GetLeaseExpiry(InodeId directory) const;
 
  private:
   struct Node {
@@ -59,15 +54,11 @@ class DirectoryNodes {
     Location location;
     uint64_t lookup_count = 0;
   };
-  struct Directory {
-    absl::InlinedVector<Node, 1> nodes;
-    TimePoint lease_expiry;
-  };
 
   // Returns whether the kernel's entry at the node's location is that node.
   bool IsIndexed(const Node& node) const;
 
-  absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::flat_hash_map<InodeId, absl::InlinedVector<Node, 1>> directories_;
   absl::btree_map<Location, uint64_t> node_ids_by_location_;
 };
 

@@ -22,9 +22,8 @@ struct DirectoryStream {
   DirectoryPage page;
   uint64_t last_returned_cookie = 0;
   InodeId directory{};
-  pid_t thread_id = 0;  // The thread that opened the stream.
-  // Set if that thread looks up entries between two reads, as `ls -l` does. Prefetching costs two
-  // grants per entry, so a listing of names alone must not do it.
+  // Set if the thread that opened the stream looks up entries between two reads, as `ls -l` does.
+  // Prefetching costs two grants per entry, so a listing of names alone must not do it.
   bool should_prefetch = false;
 };
 
@@ -33,23 +32,24 @@ namespace {
 constexpr uint64_t kDotCookie = 1;
 constexpr uint64_t kDotDotCookie = 2;
 
-Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
+Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* /*file_info*/) {
   MountState& mount = request.mount();
-  file_info->fh = ++mount.last_directory_handle;
-  if (request.Reply(fuse_reply_open, file_info)) {
-    const auto stream = std::make_shared<DirectoryStream>(
-        DirectoryStream{.directory = InodeId{inode}, .thread_id = request.thread_id()});
-    mount.directory_streams.emplace(file_info->fh, stream);
-    mount.directory_streams_by_thread[stream->thread_id] = stream;
+  // Archivers compare a directory's times after the open with those after the listing. An error
+  // is left to the listing.
+  std::ignore = co_await mount.client.GetAttributes(InodeId{inode}, Freshness::kExact);
+  fuse_file_info file_info{};
+  file_info.fh = ++mount.last_directory_handle;
+  if (request.Reply(fuse_reply_open, &file_info)) {
+    const auto stream =
+        std::make_shared<DirectoryStream>(DirectoryStream{.directory = InodeId{inode}});
+    mount.directory_streams.emplace(file_info.fh, stream);
+    request.thread().directory_stream = stream;
   }
   co_return {};
 }
 
 Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
-  const auto stream = std::move(request.mount().directory_streams.extract(file_info->fh).mapped());
-  auto& streams_by_thread = request.mount().directory_streams_by_thread;
-  const auto entry = streams_by_thread.find(stream->thread_id);
-  if (entry != streams_by_thread.end() && entry->second == stream) streams_by_thread.erase(entry);
+  request.mount().directory_streams.erase(file_info->fh);
   co_return {};
 }
 
@@ -95,14 +95,12 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_siz
 }  // namespace
 
 void RecordLookupDuringListing(Request& request, InodeId parent) {
-  const auto& streams_by_thread = request.mount().directory_streams_by_thread;
-  const auto entry = streams_by_thread.find(request.thread_id());
-  if (entry == streams_by_thread.end() || entry->second->directory != parent) return;
-  DirectoryStream& stream = *entry->second;
+  const std::shared_ptr<DirectoryStream> stream = request.thread().directory_stream.lock();
+  if (!stream || stream->directory != parent) return;
   // The entries that the kernel has not read yet are fetched again, with their attributes.
-  if (!std::exchange(stream.should_prefetch, true) &&
-      !stream.GetEntriesAfter(stream.last_returned_cookie).empty()) {
-    stream.page = {};
+  if (!std::exchange(stream->should_prefetch, true) &&
+      !stream->GetEntriesAfter(stream->last_returned_cookie).empty()) {
+    stream->page = {};
   }
 }
 

@@ -3,45 +3,33 @@
 namespace epochfs::fuse {
 namespace {
 
-Duration LeaseEntry(MountState& mount, InodeId parent, std::string_view name,
-                    const pb::Attributes& attributes) {
-  DirectoryNodes& nodes = mount.directory_nodes;
-  const InodeId directory{attributes.inode()};
-  if (nodes.HasSeveralNodes(parent) || nodes.HasSeveralNodes(directory)) return 0s;
-  nodes.RecordLease(parent, mount.runtime.GetTime());
-  return mount.client.LeaseEntry(parent, name, attributes);
-}
-
-Task<Status> ReplyWithDirectory(Request& request, KernelNode parent, const std::string& name,
-                                const pb::Attributes& attributes) {
+Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string& name,
+                          const pb::Attributes& attributes) {
   MountState& mount = request.mount();
   DirectoryNodes& nodes = mount.directory_nodes;
   const InodeId directory{attributes.inode()};
-  const bool is_private = mount.restarted_calls.IsRestartedRemoval(request.thread_id(), name);
-  CO_ASSIGN_OR_RETURN(const KernelNode node,
-                      nodes.AcquireNode(directory, {parent.id, name}, is_private));
+  const DirectoryNodes::Location location(parent.id, name);
+  const KernelNode previous_node = nodes.FindNode(location).value_or(0);
+  const bool is_private = request.thread().IsRestartedRemoval(name);
+  ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, location, is_private));
   mount.reported_attributes.Record(attributes);
-  const fuse_entry_param entry{
-      .ino = node.id,
-      .attr = ToStat(attributes),
-      .attr_timeout = ToSeconds(LeaseAttributes(request, attributes)),
-      .entry_timeout =
-          is_private ? 0 : ToSeconds(LeaseEntry(mount, parent.inode(), name, attributes))};
+  fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
+  if (node.id == previous_node.id) {
+    entry.entry_timeout =
+        ToSeconds(mount.directory_cache.LeaseEntry(request.thread(), location, node, attributes));
+  } else {
+    mount.directory_cache.RecordUncachedReply(request.thread(), node, attributes);
+  }
   if (nodes.HasSeveralNodes(directory)) {
-    // The kernel forgets the old nodes that no process uses, which allows leases again.
+    // The kernel forgets the old nodes that no process uses, which allows attribute leases again.
     for (const auto& [old_parent, old_name] :
          nodes.FindOutdatedLocations(directory, parent.inode(), name)) {
       nodes.RemoveLocation({old_parent, old_name});
       mount.cache_invalidator.StartEntryInvalidation(old_parent, old_name);
     }
-    const Duration lease_time = nodes.GetLeaseExpiry(directory) - mount.runtime.GetTime();
-    if (lease_time > 0s) {
-      co_await RunUntil(mount.lease_expirer.ExpireContent(directory),
-                        mount.runtime.Sleep(lease_time));
-    }
   }
-  if (!request.Reply(fuse_reply_entry, &entry)) nodes.ForgetLookups(node, 1);
-  co_return {};
+  if (!request.Reply(fuse_reply_entry, &entry)) ForgetLookups(mount, node, 1);
+  return {};
 }
 
 }  // namespace
@@ -63,25 +51,18 @@ void SendFileEntry(Request& request, const fuse_entry_param& entry) {
   if (!is_delivered) file_attributes.ForgetLookups(inode, 1);
 }
 
-Task<Status> ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
-                            const Result<pb::Attributes>& attributes) {
-  CO_RETURN_IF_ERROR(attributes);
-  if (S_ISDIR(attributes->mode())) {
-    co_return co_await ReplyWithDirectory(request, parent, name, *attributes);
-  }
+Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
+                      const Result<pb::Attributes>& attributes) {
+  RETURN_IF_ERROR(attributes);
+  if (S_ISDIR(attributes->mode())) return ReplyWithDirectory(request, parent, name, *attributes);
   SendFileEntry(request, MakeFileEntry(request.mount(), parent, name, *attributes));
-  co_return {};
+  return {};
 }
 
-Duration LeaseAttributes(Request& request, const pb::Attributes& attributes) {
-  if (!S_ISDIR(attributes.mode())) return 0s;
-  MountState& mount = request.mount();
-  const InodeId inode{attributes.inode()};
-  if (mount.directory_nodes.HasSeveralNodes(inode)) return 0s;
-  mount.directory_nodes.RecordLease(inode, mount.runtime.GetTime());
-  mount.lease_expirer.RecordLease(inode, request.thread_id());  // Also for the entry in this reply.
-  if (mount.own_directory_changes.HasChange(inode)) return 0s;
-  return mount.client.LeaseAttributes(attributes);
+void ForgetLookups(MountState& mount, KernelNode node, uint64_t lookup_count) {
+  if (mount.directory_nodes.ForgetLookups(node, lookup_count))
+    mount.directory_cache.ForgetNode(node);
+  mount.file_attributes.ForgetLookups(InodeId{node.id}, lookup_count);
 }
 
 }  // namespace epochfs::fuse

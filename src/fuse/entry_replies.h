@@ -12,10 +12,10 @@ fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::
 void SendFileEntry(Request& request, const fuse_entry_param& entry);
 
 // Replies with an entry of any type.
-Task<Status> ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
-                            const Result<pb::Attributes>& attributes);
+Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
+                      const Result<pb::Attributes>& attributes);
 
-// Returns how long the kernel may cache a directory's attributes, and 0 for other types.
-Duration LeaseAttributes(Request& request, const pb::Attributes& attributes);
+// Reverts `lookup_count` entry replies with `node`.
+void ForgetLookups(MountState& mount, KernelNode node, uint64_t lookup_count);
 
 }  // namespace epochfs::fuse

@@ -24,7 +24,7 @@ Task<bool> FileAttributeCache::PrepareReply(const pb::Attributes& attributes, bo
   file.has_changed |= is_different && file.was_cacheable;
   // The kernel marks attributes valid before it stores them, so a reply with a timeout must not
   // change them. A file with several names may also be changed through its other node id.
-  if (is_granted && !is_different && !file.has_changed && file.open_count == 0 &&
+  if (is_granted && file.is_used && !is_different && !file.has_changed && file.open_count == 0 &&
       attributes.link_count() == 1) {
     file.was_cacheable = file.is_cached = true;
     co_return true;
@@ -51,7 +51,12 @@ void FileAttributeCache::RecordOpen(InodeId inode) {
 
 void FileAttributeCache::RecordClose(InodeId inode) {
   --files_.at(inode).open_count;
+  RecordUse(inode);
   EraseIfUnused(inode);
+}
+
+void FileAttributeCache::RecordUse(InodeId inode) {
+  if (const auto entry = files_.find(inode); entry != files_.end()) entry->second.is_used = true;
 }
 
 bool FileAttributeCache::TryInvalidate(InodeId inode) {

@@ -33,12 +33,16 @@ class FileAttributeCache {
   void ForgetLookups(InodeId inode, uint64_t lookup_count);
   void RecordOpen(InodeId inode);
   void RecordClose(InodeId inode);
+  // Call with a request for `inode`, which proves that the kernel has created it. Before that, an
+  // invalidation would miss the reply that a delayed thread has yet to apply.
+  void RecordUse(InodeId inode);
 
  private:
   struct File {
     uint64_t lookup_count = 0;
     size_t attributes_hash = 0;  // Of the last reply; 0 before the first.
     uint32_t open_count = 0;
+    bool is_used = false;        // See RecordUse.
     bool was_cacheable = false;  // Any reply had a timeout.
     bool is_cached = false;      // A reply had a timeout since the last invalidation.
     bool has_changed = false;    // The attributes changed after was_cacheable was set.

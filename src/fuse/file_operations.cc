@@ -94,7 +94,6 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
   request.mount().kernel_sizes.RecordSize(entry.ino, file.attributes.size());
   request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id());
   co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
-  request.mount().rename_prefetcher.RecordCreate(request.caller(), parent.inode(), name);
   co_return {};
 }
 

@@ -136,8 +136,10 @@ void KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
   syscall(SYS_writev, fuse_session_fd(session_), parts.data(), parts.size());
 }
 
-void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
-  fuse_lowlevel_notify_inval_entry(session_, parent.id, name.c_str(), name.size());
+bool KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
+  const int result =
+      fuse_lowlevel_notify_inval_entry(session_, parent.id, name.c_str(), name.size());
+  return result == 0 || result == -ENOENT;
 }
 
 bool KernelSession::ExpireEntry(KernelNode parent, const std::string& name) const {

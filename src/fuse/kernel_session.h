@@ -44,7 +44,7 @@ class KernelSession {
   void InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0) const;
   // Does nothing if the cached size is at least `size`, which must be positive.
   void RaiseSize(KernelNode node, uint64_t size) const;
-  void InvalidateEntry(KernelNode parent, const std::string& name) const;
+  bool InvalidateEntry(KernelNode parent, const std::string& name) const;
   // Makes the next use of the entry send a lookup. Returns false on an error.
   bool ExpireEntry(KernelNode parent, const std::string& name) const;
 

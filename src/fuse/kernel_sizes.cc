@@ -23,7 +23,7 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, uint64_t size, int open_fl
   const std::optional<pid_t> changing_thread = state.sizes.changing_thread;
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
       (!changing_thread || (changing_thread == thread_id && thread_id != 0) ||
-       IsAsleepOrGone(*changing_thread))) {
+       IsSleepingOrExited(*changing_thread))) {
     // The kernel drops the pages after the reply.
     const uint64_t min_size = co_await EnforceMinSize(node, size, /*should_drop_pages=*/false);
     if (state.writer_count == 0 && !state.HasPendingNotification()) {

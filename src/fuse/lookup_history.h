@@ -12,7 +12,6 @@
 #include <string_view>
 #include <utility>
 
-#include "base/generational_map.h"
 #include "fuse/kernel_node.h"
 
 namespace epochfs::fuse {
@@ -38,8 +37,5 @@ class LookupHistory {
   uint64_t node_id_ = 0;
   uint64_t previous_node_id_ = 0;
 };
-
-// Holds each thread's history between its requests. The limit is for the threads that have exited.
-using LookupHistoryTable = GenerationalMap<pid_t, LookupHistory, 14'000>;
 
 }  // namespace epochfs::fuse

@@ -29,7 +29,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   const auto stop_notifications = [&]() -> Task<> {
     co_await mount.cache_invalidator.Stop();
     co_await mount.kernel_sizes.Stop();
-    co_await mount.lease_expirer.Stop();
+    co_await mount.directory_cache.Stop();
   };
   const auto wait_until_stopped = [&]() -> Task<> {
     co_await Task<>(std::move(stop_request));

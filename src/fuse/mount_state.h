@@ -7,21 +7,16 @@
 #include "fuse/attributes.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/caller.h"
+#include "fuse/directory_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/file_attribute_cache.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
-#include "fuse/lease_expirer.h"
-#include "fuse/lookup_history.h"
-#include "fuse/own_directory_changes.h"
 #include "fuse/page_writes.h"
-#include "fuse/rename_prefetcher.h"
-#include "fuse/restarted_calls.h"
+#include "fuse/thread_record.h"
 #include "runtime/busy_poll_policy.h"
 
 namespace epochfs::fuse {
-
-struct DirectoryStream;
 
 // The state that the request handlers of one mount share.
 struct MountState {
@@ -29,14 +24,11 @@ struct MountState {
     client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
     client.SetReadReleaseHandler(
         [this](InodeId inode) { file_attributes.InvalidateAttributes(inode); });
-    client.SetLeaseExpiryHandler(
-        [this](const GrantKey& key) { return lease_expirer.ExpireGrant(key); });
   }
   MountState(const MountState&) = delete;
   ~MountState() {
     client.SetRequestQueueProbe(nullptr);
     client.SetReadReleaseHandler(nullptr);
-    client.SetLeaseExpiryHandler(nullptr);
   }
 
   SystemRuntime& runtime;
@@ -47,12 +39,8 @@ struct MountState {
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};
   DirectoryNodes directory_nodes;
-  LeaseExpirer lease_expirer{runtime, session, directory_nodes};
-  OwnDirectoryChanges own_directory_changes{runtime, session, directory_nodes};
-  LookupHistoryTable lookup_histories;
-  GenerationalMap<pid_t, InodeId, 14'000> capability_queries;  // Each lasts one request.
-  RestartedCalls restarted_calls;
-  RenamePrefetcher rename_prefetcher{client};
+  DirectoryCache directory_cache{runtime, client, session, directory_nodes};
+  ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};
   CacheInvalidator cache_invalidator{runtime, client, session, kernel_sizes};
   PageWrites page_writes{client, cache_invalidator};
@@ -61,8 +49,6 @@ struct MountState {
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   uint64_t last_directory_handle = 0;
-  // The last stream that each thread opened, until it is closed.
-  absl::flat_hash_map<pid_t, std::shared_ptr<DirectoryStream>> directory_streams_by_thread;
 
   TaskScope delayed_closes;
   TaskScope requests;

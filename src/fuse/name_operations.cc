@@ -9,7 +9,7 @@ namespace epochfs::fuse {
 namespace {
 
 Task<> CloseAfterRestartTimeout(MountState& mount, FileHandle file) {
-  co_await mount.runtime.Sleep(RestartedCalls::kTimeout);
+  co_await mount.runtime.Sleep(ThreadRecord::kRestartTimeout);
   std::ignore = mount.client.Close(file);
 }
 
@@ -21,8 +21,7 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
 }
 
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
-  GetMountState(handle).directory_nodes.ForgetLookups(inode, lookup_count);
-  GetMountState(handle).file_attributes.ForgetLookups(InodeId{inode}, lookup_count);
+  ForgetLookups(GetMountState(handle), inode, lookup_count);
   fuse_reply_none(handle);
 }
 
@@ -31,10 +30,9 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   RecordLookupDuringListing(request, parent.inode());
   const auto look_up = [&] {
     return mount.client.Lookup(request.caller(), parent.inode(), name,
-                               Freshness::kRecentDirectoryTimes);
+                               Freshness::kDirectoryPermissions);
   };
-  const bool is_restarted =
-      mount.restarted_calls.IsRestarted(request.thread_id(), mount.runtime.GetTime());
+  const bool is_restarted = request.thread().IsRestarted(KernelClock::now());
   auto attributes = co_await look_up();
   while (is_restarted && attributes && S_ISREG(attributes->mode()) &&
          !co_await TryRetainFile(mount, InodeId{attributes->inode()})) {
@@ -46,8 +44,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   history.BeginLookup(parent, name);
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
-  mount.lookup_histories.Store(request.thread_id(), history);
-  if (!is_file) co_return co_await ReplyWithEntry(request, parent, name, attributes);
+  request.thread().trace.lookup_history = history;
+  if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;
   if (S_ISREG(attributes->mode()) && entry.ino == attributes->inode() &&
@@ -63,7 +61,7 @@ Task<Status> MakeNode(Request& request, KernelNode parent, std::string name, mod
                       dev_t device) {
   const auto attributes =
       co_await request.client().MakeNode(request.caller(), parent.inode(), name, mode, device);
-  co_return co_await ReplyWithEntry(request, parent, name, attributes);
+  co_return ReplyWithEntry(request, parent, name, attributes);
 }
 
 Task<Status> MakeDirectory(Request& request, KernelNode parent, std::string name, mode_t mode) {
@@ -74,7 +72,7 @@ Task<Status> MakeSymlink(Request& request, std::string target, KernelNode parent
                          std::string name) {
   const auto attributes =
       co_await request.client().MakeSymlink(request.caller(), parent.inode(), name, target);
-  co_return co_await ReplyWithEntry(request, parent, name, attributes);
+  co_return ReplyWithEntry(request, parent, name, attributes);
 }
 
 Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
@@ -87,36 +85,47 @@ Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
 Task<Status> MakeLink(Request& request, fuse_ino_t inode, KernelNode parent, std::string name) {
   const auto attributes =
       co_await request.client().Link(request.caller(), InodeId{inode}, parent.inode(), name);
-  co_return co_await ReplyWithEntry(request, parent, name, attributes);
+  co_return ReplyWithEntry(request, parent, name, attributes);
 }
 
 Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
   co_return co_await request.client().Unlink(request.caller(), parent.inode(), name);
 }
 
-// Runs `remove`, which removes or replaces `name`. The kernel then treats the directory that it had
-// there as deleted. If another client has moved that one meanwhile, the call must restart, or its
-// users would see it empty. The second attempt has a private node, so it needs no check.
-Task<Status> RunRemoval(Request& request, KernelNode parent, const std::string& name,
+// Runs `remove`, which removes `target` or replaces it with `source`, and replies if that succeeds.
+// The kernel then treats the directory that it had at `target` as deleted. If another client has
+// moved that one meanwhile, the call must restart, or its users would see it empty. The second
+// attempt has a private node, so it needs no check.
+Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location> source,
+                        DirectoryNodes::Location target,
                         absl::FunctionRef<Task<Status>(InodeId expected_inode)> remove) {
-  MountState& mount = request.mount();
-  const bool is_restarted = mount.restarted_calls.IsRestartedRemoval(request.thread_id(), name);
-  mount.restarted_calls.FinishCall(request.thread_id());
-  const KernelNode target = mount.directory_nodes.FindNode({parent.id, name}).value_or(0);
-  if (target.id != 0) mount.own_directory_changes.BeginChange(parent.inode(), request.thread_id());
-  const Status status = co_await remove(is_restarted ? InodeId{} : target.inode());
-  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) {
-    mount.restarted_calls.RecordRemoval(request.thread_id(), name);
-  }
+  DirectoryNodes& nodes = request.mount().directory_nodes;
+  ThreadRecord& thread = request.thread();
+  const bool is_restarted = thread.IsRestartedRemoval(target.second);
+  thread.FinishRestartedCall();
+  // Read first, because a concurrent lookup can already show the result of this request.
+  const std::optional<KernelNode> source_node = source ? nodes.FindNode(*source) : std::nullopt;
+  const KernelNode target_node = nodes.FindNode(target).value_or(0);
+  Status status;
+  const auto remove_and_reply = [&]() -> Task<bool> {
+    status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
+    if (!status || !request.Reply(fuse_reply_err, 0)) co_return false;
+    nodes.RemoveLocation(target);
+    if (source_node) nodes.MoveNode(*source_node, target);
+    co_return true;
+  };
+  co_await request.mount().directory_cache.RunEntryChange(thread, source, target,
+                                                          remove_and_reply());
+  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) thread.RecordRemoval(target.second);
   co_return status;
 }
 
 Task<Status> RemoveDirectory(Request& request, KernelNode parent, std::string name) {
-  CO_RETURN_IF_ERROR(co_await RunRemoval(request, parent, name, [&](InodeId expected_inode) {
-    return request.client().RemoveDirectory(request.caller(), parent.inode(), name, expected_inode);
-  }));
-  request.mount().directory_nodes.RemoveLocation({parent.id, name});
-  co_return {};
+  co_return co_await RunRemoval(request, std::nullopt, {parent.id, name},
+                                [&](InodeId expected_inode) {
+                                  return request.client().RemoveDirectory(
+                                      request.caller(), parent.inode(), name, expected_inode);
+                                });
 }
 
 Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
@@ -124,21 +133,11 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
   }
-  DirectoryNodes& nodes = request.mount().directory_nodes;
-  // Read first, because a concurrent lookup can already show the result of this rename.
-  const std::optional<KernelNode> source = nodes.FindNode({parent.id, name});
-  if (source)
-    request.mount().own_directory_changes.BeginChange(parent.inode(), request.thread_id());
-  CO_RETURN_IF_ERROR(
-      co_await RunRemoval(request, new_parent, new_name, [&](InodeId expected_inode) {
+  co_return co_await RunRemoval(
+      request, std::pair(parent.id, name), {new_parent.id, new_name}, [&](InodeId expected_inode) {
         return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),
                                        new_name, flags != 0, expected_inode);
-      }));
-  if (!request.Reply(fuse_reply_err, 0)) co_return {};
-  if (parent.id == new_parent.id) request.mount().rename_prefetcher.RecordRename(name, new_name);
-  nodes.RemoveLocation({new_parent.id, new_name});
-  if (source) nodes.MoveNode(*source, {new_parent.id, new_name});
-  co_return {};
+      });
 }
 
 }  // namespace

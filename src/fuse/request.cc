@@ -11,14 +11,11 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   const auto operation = request.mount().busy_poll_policy.StartOperation();
   Runtime& runtime = request.mount().runtime;
   const TimePoint start_time = runtime.GetTime();
-  request.mount().own_directory_changes.RecordRequest(request.thread_id());
   const Status status = co_await handler(request);
   const int error_number = status ? 0 : ToErrno(status.error().code);
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
-  if (error_number == ESTALE)
-    request.mount().restarted_calls.RecordRestart(request.thread_id(), runtime.GetTime());
+  if (error_number == ESTALE) request.thread().RecordRestart(KernelClock::now());
   request.Reply(fuse_reply_err, error_number);
-  request.mount().own_directory_changes.RecordReply(request.thread_id());
   latency.Observe(runtime.GetTime() - start_time);
 }
 

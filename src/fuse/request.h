@@ -22,7 +22,8 @@ class Request {
   MountState& mount() const { return mount_; }
   Client& client() const { return mount_.client; }
   const Credentials& caller() const { return caller_; }
-  pid_t thread_id() const { return thread_id_; }
+  ThreadRecord& thread() const { return *thread_; }
+  pid_t thread_id() const { return thread_->thread_id(); }
   bool is_answered() const { return handle_ == nullptr; }
 
   // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
@@ -33,9 +34,11 @@ class Request {
   // Waits until the caller receives any signal.
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
   // The calling thread's history. It ends with this request unless the handler stores it again.
-  LookupHistory& lookup_history() { return lookup_history_; }
+  LookupHistory& lookup_history() { return previous_trace_.lookup_history; }
   // Returns whether the thread's previous request read the file capabilities of `inode`.
-  bool FollowsCapabilityQuery(InodeId inode) const { return capability_query_ == inode; }
+  bool FollowsCapabilityQuery(InodeId inode) const {
+    return previous_trace_.capability_query == inode;
+  }
 
  private:
   static void HandleInterrupt(fuse_req_t handle, void* request);
@@ -44,12 +47,10 @@ class Request {
   fuse_req_t handle_;  // Null once the request is answered.
   MountState& mount_;
   Credentials caller_;
-  pid_t thread_id_ = fuse_req_ctx(handle_)->pid;
+  std::shared_ptr<ThreadRecord> thread_ = mount_.threads.GetRecord(fuse_req_ctx(handle_)->pid);
+  ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(KernelClock::now());
   Event interrupted_;
   Timer signal_check_timer_;
-  LookupHistory lookup_history_ =
-      mount_.lookup_histories.Extract(thread_id_).value_or(LookupHistory{});
-  std::optional<InodeId> capability_query_ = mount_.capability_queries.Extract(thread_id_);
 };
 
 // Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.

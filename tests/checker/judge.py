@@ -31,7 +31,7 @@ from checker.linearizability import (
     is_linearizable,
 )
 from checker.listing_checks import check_listings
-from checker.time_checks import check_times
+from checker.time_checks import check_directory_times, check_times
 
 # From an evicted mount, and from one whose process was killed.
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
@@ -129,6 +129,7 @@ def judge_history(
         *check_linearizability(file_calls),
         *check_times(drop_refused_writes(file_calls)),
         *check_listings(entry_calls),
+        *check_directory_times(entry_calls),
         *check_lock_exclusion(operation for operation in operations if operation.kind == "lock"),
     ]
 

@@ -9,7 +9,7 @@ The key of an operation is the name of a directory, and an entry is named after 
 | "remove"   |                 | `tokens[0]`                                    |
 | "replace"  |                 | `tokens[0]`, by a rename over a populated name |
 
-"list" stores the listed entries in `tokens`.
+"list" stores the listed entries in `tokens`, and the times that the directory had after an open.
 """
 
 import hashlib
@@ -91,7 +91,11 @@ class ListingWorkload:
 
         def store_listing(operation: Operation) -> None:
             pause_index = generator.choice([-1, 0, generator.randrange(len(self._stable_tokens))])
-            operation.tokens = list_tokens(self._mount_paths[client] / operation.key, pause_index)
+            directory = self._mount_paths[client] / operation.key
+            os.close(os.open(directory, os.O_DIRECTORY))
+            status = directory.stat()
+            operation.tokens = list_tokens(directory, pause_index)
+            operation.mtime_ns, operation.ctime_ns = status.st_mtime_ns, status.st_ctime_ns
 
         for _ in self._log.repeat_until_stopped(client, generator, MAX_LISTING_INTERVAL_S):
             operation = self._make_operation(client, generator.choice(self._keys), "list")

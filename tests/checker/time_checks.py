@@ -1,12 +1,14 @@
-"""Checks that all clients see one history of a file's times."""
+"""Checks that all clients see one history of the times of a file or a directory."""
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 
 from checker.history import Operation, group_by_key
 from checker.linearizability import get_max_effect_ns
 
-WRITE_KINDS = {"append", "overwrite"}
+REMOVAL_KINDS = {"move", "remove", "replace"}  # Of listing_workload.
+WRITE_KINDS = {"append", "overwrite", "add", *REMOVAL_KINDS}
 MTIME_KINDS = {*WRITE_KINDS, "truncate", "punch"}
 
 
@@ -41,3 +43,13 @@ def check_times(operations: Iterable[Operation]) -> Iterator[str]:
             if index >= 0 and stats[index].inode == second.inode:
                 if problem := compare_times(stats[index], second, changes):
                     yield f"{problem} between {stats[index]} and {second}"
+
+
+def check_directory_times(entry_calls: Sequence[Operation]) -> Iterator[str]:
+    """Apply check_times to listing_workload, whose removals do not name the source directory."""
+    keys_by_token = {call.token: call.key for call in entry_calls}
+    calls = [call for call in entry_calls if call.kind in ("add", "move", "list")]
+    for call in entry_calls:
+        if call.kind in REMOVAL_KINDS and call.tokens:
+            calls.append(replace(call, key=keys_by_token[call.tokens[0]]))
+    return check_times(calls)

@@ -4,6 +4,7 @@ import os
 import re
 import stat
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event
 
 import pytest
@@ -52,3 +53,49 @@ def test_directory_changes_show_at_once(cluster: Cluster, reader_count: int) -> 
             reader.result()
     metrics = fetch_url(f"http://{address}/metrics")
     assert re.search(r"^epochfs_mount_expired_leases_total [1-9]", metrics, re.MULTILINE)
+
+
+@pytest.mark.parametrize("observation", ["lookup", "opendir"])
+def test_directory_times_include_the_observed_changes(
+    mounted_directories: tuple[Path, Path], observation: str
+) -> None:
+    first, second = mounted_directories
+    for round_index in range(ROUND_COUNT):
+        for should_exist in (True, False):
+            second.stat()
+            if should_exist:
+                os.mknod(first / str(round_index))
+            else:
+                os.unlink(first / str(round_index))
+            if observation == "lookup":
+                assert (second / str(round_index)).exists() == should_exist
+            else:
+                os.close(os.open(second, os.O_DIRECTORY))
+            assert second.stat().st_mtime_ns == first.stat().st_mtime_ns
+
+
+def test_rename_shows_at_once_while_other_calls_hold_the_parent_lock(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    """A lock holder's getattr waits for a notification that needs the lock."""
+
+    def change_siblings(name: str) -> None:
+        while not is_finished.is_set():
+            (second / name).mkdir()
+            (second / name).rmdir()
+
+    first, second = mounted_directories
+    (first / "0").mkdir()
+    is_finished = Event()
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(change_siblings, name) for name in "abc"]
+        try:
+            for index in range(ROUND_COUNT):
+                for _ in range(3):  # The first lookup gets no lease.
+                    assert (second / str(index)).is_dir()
+                os.rename(first / str(index), first / str(index + 1))
+                assert not (second / str(index)).exists()
+        finally:
+            is_finished.set()
+        for writer in writers:
+            writer.result()

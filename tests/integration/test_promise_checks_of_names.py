@@ -10,7 +10,7 @@ from checker.history import BLOCK_SIZE, JsonObject, Operation
 from checker.judge import check_lock_exclusion
 from checker.linearizability import INITIAL_MODE, is_linearizable
 from checker.listing_checks import check_listings
-from checker.time_checks import check_times
+from checker.time_checks import check_directory_times, check_times
 
 
 def make_history(object_type: str, *calls: str | tuple[str, JsonObject]) -> list[Operation]:
@@ -119,6 +119,15 @@ def test_times_follow_the_writes(call: str, mtime_ns: int, ctime_ns: int, is_val
     first = "stat", {"mtime_ns": 5, "ctime_ns": 5}
     second = "stat", {"mtime_ns": mtime_ns, "ctime_ns": ctime_ns}
     assert (not list(check_times(make_history("file", first, call, second)))) == is_valid
+
+
+@pytest.mark.parametrize(("mtime_ns", "is_valid"), [(5, False), (6, True)])
+def test_directory_times_follow_a_removal(mtime_ns: int, is_valid: bool) -> None:
+    history = make_history(
+        "entry", "add", ("list", {"mtime_ns": 5}), "remove", ("list", {"mtime_ns": mtime_ns})
+    )
+    history[2].tokens = [history[0].token]
+    assert (not list(check_directory_times(history))) == is_valid
 
 
 @pytest.mark.parametrize(

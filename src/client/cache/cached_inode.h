@@ -64,7 +64,9 @@ struct CachedInode : boost::intrusive::list_base_hook<> {
   HeldGrant complete_grant;
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
-  uint32_t file_miss_count = 0;  // Lookups of files at the shard since the last prefetch.
+  uint32_t file_miss_count = 0;     // Lookups of files at the shard since the last prefetch.
+  TimePoint last_seen_change_time;  // Attributes that were read before it lack a known change.
+  uint64_t leased_version = 0;      // Of the last Client::LeaseAttributes.
 
   // Regular files.
   FileLayout layout;

@@ -1,5 +1,7 @@
 #include "client/cache/inode_cache.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
@@ -20,6 +22,10 @@ CachedEntry GetEntry(const CachedInode& directory, std::string_view name) {
 
 GrantKey MakeKey(pb::Capability capability, const CachedInode& inode, std::string_view name = {}) {
   return {.capability = capability, .inode_id = inode.id, .name = std::string(name)};
+}
+
+size_t HashEntry(const CachedInode& directory, std::string_view name) {
+  return absl::HashOf(directory.id, name);
 }
 
 }  // namespace
@@ -53,6 +59,7 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
   EvictLeastRecentlyUsed();
   InodeReference inode = GetInode(InodeId{state.attributes().inode()});
   inode->UpdateAttributes(state.attributes(), stamp.start_time);
+  if (inode->is_directory()) ReportVersion(*inode, inode->attributes.version());
   if (S_ISLNK(state.attributes().mode())) inode->symlink_target = state.symlink_target();
   if (S_ISREG(state.attributes().mode()) &&
       state.attributes().content_version() == inode->attributes.content_version()) {
@@ -100,6 +107,16 @@ void InodeCache::ApplyListing(const pb::ReadDirectoryResponse& listing, CallStam
   }
 }
 
+// A missing name is a change only for a client that has seen it exist. Otherwise, each create in a
+// busy directory would fetch its attributes.
+void InodeCache::ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
+                                       const pb::EntryResponse& lookup, TimePoint now) {
+  if (lookup.entry().inode() == 0 && !revoked_entries_.Extract(HashEntry(directory, name))) return;
+  if (lookup.directory_version() > directory.attributes.version())
+    directory.last_seen_change_time = now;
+  ReportVersion(directory, lookup.directory_version());
+}
+
 // No grant on a locked name is acquired from another reply. One that is held now has therefore
 // been held since before the mutation, and no other client has changed the name after it.
 void InodeCache::ApplyEntryChange(CachedInode& directory, const std::string& name,
@@ -119,8 +136,10 @@ void InodeCache::ApplyEntryChange(CachedInode& directory, const std::string& nam
 
 void InodeCache::ReleaseCompleteGrant(CachedInode& directory, uint64_t revoked_sequence) {
   if (directory.complete_grant) {
-    entry_count_ -= absl::erase_if(directory.entries,
-                                   [](const auto& entry) { return !entry.second.lookup_grant; });
+    entry_count_ -= absl::erase_if(directory.entries, [&](const auto& entry) {
+      if (revoked_sequence != 0) RecordRevokedEntry(directory, entry.first);
+      return !entry.second.lookup_grant;
+    });
   }
   ReleaseHeldGrant(directory, MakeKey(pb::CAPABILITY_COMPLETE, directory), directory.complete_grant,
                    revoked_sequence);
@@ -194,6 +213,14 @@ std::vector<InodeId> InodeCache::ListOpenInodes(ShardId shard_id) const {
           open_inodes_.lower_bound(MakeInodeId(ShardId{ToInteger(shard_id) + 1}, 0))};
 }
 
+void InodeCache::ReportEviction() {
+  for (const CachedInode& inode : recency_list_) {
+    if (inode.is_directory()) ReportRelease(MakeKey(pb::CAPABILITY_PERMISSIONS, inode));
+    for (const auto& [name, entry] : inode.entries)
+      ReportRelease(MakeKey(pb::CAPABILITY_LOOKUP, inode, name));
+  }
+}
+
 bool InodeCache::AcceptGrant(CachedInode& inode, const GrantKey& key, HeldGrant& held,
                              const pb::Grant& grant, CallStamp stamp, bool can_acquire) {
   const bool is_new = !held;
@@ -227,6 +254,7 @@ void InodeCache::ReleaseAttributesGrant(CachedInode& inode, pb::Capability capab
 void InodeCache::ReleaseLookupGrant(CachedInode& directory, const std::string& name,
                                     uint64_t revoked_sequence) {
   CachedEntry entry = GetEntry(directory, name);
+  if (revoked_sequence != 0 && entry.inode_id != InodeId{}) RecordRevokedEntry(directory, name);
   ReleaseHeldGrant(directory, MakeKey(pb::CAPABILITY_LOOKUP, directory, name), entry.lookup_grant,
                    revoked_sequence);
   StoreEntry(directory, name, entry);
@@ -236,10 +264,8 @@ void InodeCache::ReleaseHeldGrant(CachedInode& inode, GrantKey key, HeldGrant& h
                                   uint64_t revoked_sequence) {
   // The cached state may be newer than a reply in flight, and is about to be discarded.
   sessions_.GetSession(inode.id).calls().RecordChange(key);
+  if (held && key.capability != pb::CAPABILITY_READ) ReportRelease(key);
   const uint64_t sequence = std::max(std::exchange(held, {}).sequence, revoked_sequence);
-  if (revoked_sequence != 0 && options_.expire_leases) {
-    sessions_.GetSession(inode.id).releases().ShortenPostponement(key, options_.expire_leases(key));
-  }
   if (sequence != 0) SendRelease(inode, std::move(key), sequence);
 }
 
@@ -254,6 +280,20 @@ void InodeCache::SendRelease(CachedInode& inode, GrantKey key, uint64_t sequence
   ShardSession& session = sessions_.GetSession(inode.id);
   session.calls().RecordEnd(key, sequence);
   session.releases().Add({.key = std::move(key), .sequence = sequence, .is_open = is_open});
+}
+
+void InodeCache::RecordRevokedEntry(const CachedInode& directory, std::string_view name) {
+  if (options_.directory_observer != nullptr)
+    revoked_entries_.Store(HashEntry(directory, name), {});
+}
+
+void InodeCache::ReportRelease(const GrantKey& key) {
+  if (options_.directory_observer != nullptr) options_.directory_observer->HandleGrantRelease(key);
+}
+
+void InodeCache::ReportVersion(const CachedInode& directory, uint64_t version) {
+  if (options_.directory_observer != nullptr && version > directory.leased_version)
+    options_.directory_observer->HandleTimesChange(directory.id);
 }
 
 void InodeCache::MarkRecentlyUsed(CachedInode& inode) {

@@ -4,8 +4,10 @@
 
 #include <optional>
 #include <string_view>
+#include <variant>
 #include <vector>
 
+#include "base/generational_map.h"
 #include "client/cache/cached_inode.h"
 #include "client/client_types.h"
 #include "client/sessions/shard_sessions.h"
@@ -33,6 +35,9 @@ class InodeCache {
   void ApplyEntry(CachedInode& directory, std::string_view name, const pb::DirectoryEntry& entry,
                   CallStamp stamp);
   void ApplyListing(const pb::ReadDirectoryResponse& listing, CallStamp stamp);
+  // Keeps the times of `directory` from lagging a change of `name` that `lookup` shows.
+  void ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
+                             const pb::EntryResponse& lookup, TimePoint now);
   // For this client's own mutation, which has locked `name`. An empty `entry` removes the name.
   void ApplyEntryChange(CachedInode& directory, const std::string& name,
                         const pb::DirectoryEntry& entry, CallStamp stamp);
@@ -51,6 +56,8 @@ class InodeCache {
   void HandleSessionEnd(ShardId shard_id);
   void HandleSessionStart(const std::vector<InodeId>& open_inodes);
   std::vector<InodeId> ListOpenInodes(ShardId shard_id) const;
+  // Reports every grant to the DirectoryObserver as released.
+  void ReportEviction();
 
  private:
   // Renews `held`, acquires `grant` or releases it. Returns whether it is newly acquired.
@@ -68,6 +75,9 @@ class InodeCache {
                         uint64_t revoked_sequence);
   void ReleaseOpenGrantIfClosed(CachedInode& inode);
   void SendRelease(CachedInode& inode, GrantKey key, uint64_t sequence);
+  void RecordRevokedEntry(const CachedInode& directory, std::string_view name);
+  void ReportRelease(const GrantKey& key);
+  void ReportVersion(const CachedInode& directory, uint64_t version);
   void MarkRecentlyUsed(CachedInode& inode);
   void EvictLeastRecentlyUsed();
 
@@ -75,6 +85,8 @@ class InodeCache {
   ShardSessions& sessions_;
   const ClientOptions& options_;
   size_t entry_count_ = 0;
+  // The hashes of the existing entries whose grants were recently revoked.
+  GenerationalMap<size_t, std::monostate, 14'000> revoked_entries_;
   absl::node_hash_map<InodeId, CachedInode> inodes_;
   absl::btree_set<InodeId> open_inodes_;
   boost::intrusive::list<CachedInode> recency_list_;  // Every inode with a grant, oldest first.

@@ -8,6 +8,16 @@
 #include "protocol/permissions.h"
 
 namespace epochfs {
+namespace {
+
+// Returns until when the times of `directory` satisfy Freshness::kRecentDirectoryTimes.
+TimePoint GetTimesExpiry(const CachedInode& directory, TimePoint now) {
+  if (directory.complete_grant) return now + kDirectoryCacheTimeout;
+  if (directory.attributes_time < directory.last_seen_change_time) return now;
+  return directory.attributes_time + kDirectoryCacheTimeout;
+}
+
+}  // namespace
 
 Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, InodeId parent,
                                                      std::string_view name, Freshness freshness) {
@@ -23,6 +33,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
                                                 metadata_methods::kLookup, request));
       const pb::DirectoryEntry& entry = reply.message.entry();
       cache_.ApplyEntry(*directory, name, entry, reply.stamp);
+      cache_.ApplyDirectoryVersion(*directory, name, reply.message, context_.runtime.GetTime());
       if (entry.has_state()) {
         const InodeReference inode = cache_.ApplyState(entry.state(), reply.stamp);
         pb::Attributes attributes = co_await WaitUntilUsable(*inode);
@@ -136,33 +147,24 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
   co_return std::move(reply.message);
 }
 
-Duration NamespaceReader::LeaseEntry(InodeId parent, std::string_view name,
+bool NamespaceReader::HasEntryGrants(InodeId parent, std::string_view name,
                                      const pb::Attributes& attributes) {
-  if (!S_ISDIR(attributes.mode()) || !HasAttributesGrant(attributes)) return 0s;
+  if (!HasAttributesGrant(attributes)) return false;
   const InodeReference directory = cache_.GetInode(parent);
-  // CAPABILITY_COMPLETE is not enough: postponing its release would delay changes of siblings.
-  if (cache_.TryUseEntry(*directory, name) != InodeId{attributes.inode()} ||
-      !directory->entries.find(name)->second.lookup_grant)
-    return 0s;
-  // Without a lookup, the kernel checks chmod and chown against expired attributes, so the owner
-  // must stay current for as long as the entry.
-  const TimePoint deadline = context_.runtime.GetDeadline(kDirectoryCacheTimeout);
-  return std::min(
-      LeaseGrant(
-          {.capability = pb::CAPABILITY_LOOKUP, .inode_id = parent, .name = std::string(name)},
-          deadline),
-      LeaseGrant(
-          {.capability = pb::CAPABILITY_PERMISSIONS, .inode_id = InodeId{attributes.inode()}},
-          deadline));
+  // CAPABILITY_COMPLETE is not enough, because its release does not name the entry.
+  return cache_.TryUseEntry(*directory, name) == InodeId{attributes.inode()} &&
+         directory->entries.find(name)->second.lookup_grant;
 }
 
 Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
-  if (!S_ISDIR(attributes.mode()) || !HasAttributesGrant(attributes)) return 0s;
+  if (!HasAttributesGrant(attributes)) return 0s;
   const InodeReference inode = cache_.GetInode(InodeId{attributes.inode()});
-  const TimePoint read_time =
-      inode->complete_grant ? context_.runtime.GetTime() : inode->attributes_time;
-  return LeaseGrant({.capability = pb::CAPABILITY_PERMISSIONS, .inode_id = inode->id},
-                    read_time + kDirectoryCacheTimeout);
+  const TimePoint now = context_.runtime.GetTime();
+  const TimePoint deadline =
+      std::min(GetTimesExpiry(*inode, now), sessions_.GetSession(inode->id).lease_expiry());
+  if (deadline <= now) return 0s;
+  inode->leased_version = attributes.version();
+  return deadline - now;
 }
 
 bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
@@ -171,21 +173,14 @@ bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
          cache_.TryUseGrant(*inode, inode->attributes_grant);
 }
 
-Duration NamespaceReader::LeaseGrant(const GrantKey& key, TimePoint deadline) {
-  ShardSession& session = sessions_.GetSession(key.inode_id);
-  deadline = std::min(deadline, session.lease_expiry() - kKernelCacheMargin);
-  session.releases().Postpone(key, deadline + kKernelCacheMargin);
-  return std::max<Duration>(deadline - context_.runtime.GetTime(), 0s);
-}
-
 bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
   if (!inode.is_directory())
     return inode.IsSettled() && cache_.TryUseGrant(inode, inode.attributes_grant);
   if (freshness == Freshness::kExact)
     return inode.locked_names.empty() && cache_.TryUseGrant(inode, inode.complete_grant);
+  const TimePoint now = context_.runtime.GetTime();
   const bool are_times_acceptable =
-      freshness == Freshness::kDirectoryPermissions || inode.complete_grant ||
-      context_.runtime.GetTime() < inode.attributes_time + kDirectoryCacheTimeout;
+      freshness == Freshness::kDirectoryPermissions || now < GetTimesExpiry(inode, now);
   return are_times_acceptable && cache_.TryUseGrant(inode, inode.attributes_grant);
 }
 

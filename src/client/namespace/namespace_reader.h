@@ -24,7 +24,7 @@ class NamespaceReader {
   Task<Result<pb::GetXattrResponse>> GetXattr(const Credentials& caller, InodeId inode_id,
                                               std::string_view name);
 
-  Duration LeaseEntry(InodeId parent, std::string_view name, const pb::Attributes& attributes);
+  bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   Duration LeaseAttributes(const pb::Attributes& attributes);
   bool HasAttributesGrant(const pb::Attributes& attributes);
 
@@ -41,8 +41,6 @@ class NamespaceReader {
                                                      CachedInode& directory, std::string_view name);
   Task<> PrefetchSiblings(const Credentials& caller, CachedInode& directory,
                           uint32_t listable_entry_count);
-  // Postpones the release of `key` and returns the time until `deadline` or the lease's end.
-  Duration LeaseGrant(const GrantKey& key, TimePoint deadline);
 
   InstanceContext& context_;
   ShardSessions& sessions_;

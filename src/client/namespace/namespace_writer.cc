@@ -4,13 +4,6 @@
 #include "protocol/permissions.h"
 
 namespace epochfs {
-namespace {
-
-GrantKey MakeLookupKey(const EntryName& entry) {
-  return {.capability = pb::CAPABILITY_LOOKUP, .inode_id = entry.directory->id, .name = entry.name};
-}
-
-}  // namespace
 
 Task<Result<NamespaceWriter::CreatedInode>> NamespaceWriter::Create(pb::CreateRequest request) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, MakeEntryName(request.parent(), request.name()));
@@ -58,53 +51,16 @@ Task<Status> NamespaceWriter::Rename(pb::RenameRequest request) {
   CO_ASSIGN_OR_RETURN(const EntryName source, MakeEntryName(request.parent(), request.name()));
   CO_ASSIGN_OR_RETURN(const EntryName destination,
                       MakeEntryName(request.new_parent(), request.new_name()));
-  const Credentials caller = request.header().credentials();
-  CO_ASSIGN_OR_RETURN(const pb::DirectoryEntry moved,
-                      co_await SendRename(source, destination, std::move(request)));
-  if (S_ISDIR(moved.file_type()))
-    co_await MoveEntryLease(caller, source, destination, InodeId{moved.inode()});
-  co_return {};
-}
-
-Task<Result<pb::DirectoryEntry>> NamespaceWriter::SendRename(const EntryName& source,
-                                                             const EntryName& destination,
-                                                             pb::RenameRequest request) {
   PendingMutation mutation(cache_, sessions_.GetSession(source.directory->id));
   co_await mutation.LockNames(source, destination);
   mutation.DeclareMovedTarget(source);
   if (!request.is_no_replace()) mutation.DeclareRemovedTarget(destination);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kRename, request));
-  if (reply.message.is_unchanged()) co_return pb::DirectoryEntry();
+  if (reply.message.is_unchanged()) co_return {};
   cache_.ApplyEntryChange(*source.directory, source.name, pb::DirectoryEntry(), reply.stamp);
   cache_.ApplyEntryChange(*destination.directory, destination.name, reply.message.entry(),
                           reply.stamp);
-  co_return reply.message.entry();
-}
-
-// The kernel moves a cached entry to its new name together with its timeout. Without a grant that
-// protects the new name, the rename must outlast that timeout.
-Task<> NamespaceWriter::MoveEntryLease(const Credentials& caller, const EntryName& source,
-                                       const EntryName& destination, InodeId moved_id) {
-  const TimePoint deadline =
-      sessions_.GetSession(source.directory->id).releases().GetPostponement(MakeLookupKey(source));
-  if (deadline <= runtime_.GetTime()) co_return;
-  const auto has_grant = [&] {
-    const auto& entries = destination.directory->entries;
-    const auto entry = entries.find(destination.name);
-    return entry != entries.end() && entry->second.lookup_grant &&
-           entry->second.inode_id == moved_id;
-  };
-  if (!has_grant()) {  // Only the destination's own shard can grant it.
-    std::ignore = co_await reader_.Lookup(caller, destination.directory->id, destination.name,
-                                          Freshness::kDirectoryPermissions);
-  }
-  if (has_grant()) {
-    sessions_.GetSession(destination.directory->id)
-        .releases()
-        .Postpone(MakeLookupKey(destination), deadline);
-  } else {
-    co_await runtime_.Sleep(deadline - runtime_.GetTime());
-  }
+  co_return {};
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesRequest request) {

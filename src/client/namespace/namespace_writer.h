@@ -38,11 +38,6 @@ class NamespaceWriter {
   Task<Result<pb::Attributes>> GetNewAttributes(CachedInode& inode,
                                                 const pb::EntryResponse& response);
   Result<EntryName> MakeEntryName(uint64_t parent, const std::string& name);
-  // Returns the new entry, which is empty if nothing changed.
-  Task<Result<pb::DirectoryEntry>> SendRename(const EntryName& source, const EntryName& destination,
-                                              pb::RenameRequest request);
-  Task<> MoveEntryLease(const Credentials& caller, const EntryName& source,
-                        const EntryName& destination, InodeId moved_id);
 
   Runtime& runtime_;
   ShardSessions& sessions_;

@@ -34,7 +34,7 @@ void EncodeRelease(const GrantRelease& release, Epoch last_seen_epoch, pb::Relea
 }  // namespace
 
 ShardSession::ShardSession(InstanceContext& context, ShardId shard_id, SessionObserver& observer)
-    : context_(context), shard_id_(shard_id), observer_(observer), releases_(context.runtime) {
+    : context_(context), shard_id_(shard_id), observer_(observer) {
   HandleMapChange();
 }
 
@@ -202,11 +202,6 @@ Task<> ShardSession::RunLifecycle() {
 }
 
 Task<Status> ShardSession::Open() {
-  // Opening ends the previous session's grants, on which the kernel's cache may still depend.
-  if (const Duration delay = releases_.latest_postponement() - context_.runtime.GetTime();
-      delay > 0s) {
-    co_await context_.runtime.Sleep(delay);
-  }
   const std::vector<InodeId> open_inodes = observer_.ListOpenInodes(shard_id_);
   pb::OpenSessionRequest request;
   request.set_shard(ToInteger(shard_id_));

@@ -1,4 +1,3 @@
-#include "client/sessions/release_queue.h"
 #include "client_fixture.h"
 
 namespace epochfs {
@@ -109,66 +108,6 @@ TEST_F(CacheTest, PartitionedClientStopsAnsweringBeforeAnotherClientWrites) {
     CO_ASSERT_TRUE(co_await simulator_.WaitUntil(
         [&] { return second_.instance_id() != evicted_instance_id; }));
     EXPECT_EQ(co_await ReadFile(second_, "file"), "new");
-  });
-}
-
-TEST_F(CacheTest, DirectoryRenameWaitsForTheKernelTimeoutOfAnotherClient) {
-  simulator_.Run([&]() -> Task<> {
-    CO_ASSERT_OK(co_await MakeDirectory(first_, "old"));
-    CO_ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes, co_await StatPath(second_, "old"));
-    const Duration timeout = second_.LeaseEntry(kRootInodeId, "old", attributes);
-    EXPECT_EQ(timeout, kDirectoryCacheTimeout);
-    const Duration expiry_time = simulator_.elapsed() + timeout;
-
-    CO_ASSERT_OK(co_await WriteFile(first_, "sibling", "content"));
-    EXPECT_LT(simulator_.elapsed(), expiry_time);
-    CO_ASSERT_OK(co_await RenamePath(first_, "old", "new"));
-    EXPECT_GT(simulator_.elapsed(), expiry_time);
-  });
-}
-
-TEST_F(CacheTest, DirectoryRenameWaitsOnlyUntilTheKernelEntryIsExpired) {
-  std::vector<GrantKey> expired_keys;
-  second_.SetLeaseExpiryHandler([&](GrantKey key) -> Task<> {
-    co_await Sleep(50ms);
-    expired_keys.push_back(std::move(key));
-  });
-  simulator_.Run([&]() -> Task<> {
-    CO_ASSERT_OK(co_await MakeDirectory(first_, "old"));
-    CO_ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes, co_await StatPath(second_, "old"));
-    const Duration expiry_time =
-        simulator_.elapsed() + second_.LeaseEntry(kRootInodeId, "old", attributes);
-    CO_ASSERT_OK(co_await RenamePath(first_, "old", "new"));
-    EXPECT_LT(simulator_.elapsed(), expiry_time);
-    EXPECT_EQ(
-        std::ranges::count(expired_keys, GrantKey{pb::CAPABILITY_LOOKUP, kRootInodeId, "old"}), 1);
-  });
-}
-
-TEST_F(CacheTest, LeaseDuringAnExpiryKeepsItsTimeout) {
-  ReleaseQueue queue(simulator_.driver());
-  const GrantKey key{pb::CAPABILITY_PERMISSIONS, kRootInodeId};
-  simulator_.Run([&]() -> Task<> {
-    const TimePoint deadline = simulator_.driver().GetDeadline(200ms);
-    queue.Postpone(key, deadline);
-    queue.ShortenPostponement(key, Sleep(50ms));
-    queue.Add({.key = key, .sequence = 1});
-    queue.Postpone(key, deadline);
-    co_await queue.WaitForRelease();
-    EXPECT_GE(simulator_.driver().GetTime(), deadline);
-  });
-}
-
-TEST_F(CacheTest, DirectoryChownWaitsForTheKernelEntryOfAnotherClient) {
-  simulator_.Run([&]() -> Task<> {
-    CO_ASSERT_OK_AND_ASSIGN(const InodeId directory, co_await MakeDirectory(first_, "shared"));
-    CO_ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes, co_await StatPath(second_, "shared"));
-    const Duration expiry_time =
-        simulator_.elapsed() + second_.LeaseEntry(kRootInodeId, "shared", attributes);
-    pb::AttributeChanges changes;
-    changes.set_uid(1000);
-    CO_ASSERT_OK(co_await first_.SetAttributes(GetSuperuser(), directory, changes));
-    EXPECT_GT(simulator_.elapsed(), expiry_time);
   });
 }
 

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/generational_map.h"
+#include "fuse/lookup_history.h"
+#include "fuse/reply_receipt.h"
+
+namespace epochfs::fuse {
+
+struct DirectoryStream;
+
+// Everything that a mount keeps about one calling thread between its requests. All threads outside
+// the mount's PID namespace have the id 0 and share a record. Times are of KernelClock.
+class ThreadRecord {
+ public:
+  // Bounds the time between two requests of a restarted call.
+  static constexpr Duration kRestartTimeout = 2s;
+
+  // The state that a request passes to the thread's next request, and to no later one.
+  struct RequestTrace {
+    LookupHistory lookup_history;
+    std::optional<InodeId> capability_query;  // The file whose capabilities the request read.
+  };
+
+  explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}
+
+  pid_t thread_id() const { return thread_id_; }
+
+  // Confirms the receipt of the previous request, and returns its trace.
+  RequestTrace BeginRequest(TimePoint now);
+  // Returns the receipt of the current request. No suspension may separate it from the reply.
+  std::shared_ptr<ReplyReceipt> GetReceipt();
+
+  // After ESTALE, the kernel restarts the system call, but only once, so the requests of the second
+  // attempt must not cause another ESTALE.
+  void RecordRestart(TimePoint now) { restart_time_ = now; }
+  bool IsRestarted(TimePoint now) const;
+  // Call before RecordRestart for an rmdir or a rename, with the name that it removes or replaces.
+  void RecordRemoval(std::string name) { removed_name_ = std::move(name); }
+  bool IsRestartedRemoval(std::string_view name) const { return removed_name_ == name; }
+  void FinishRestartedCall();
+
+  RequestTrace trace;
+  std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
+  std::optional<bool> is_observable;                // Whether /proc shows the thread to the mount.
+
+ private:
+  pid_t thread_id_;
+  std::shared_ptr<ReplyReceipt> receipt_;
+  std::optional<TimePoint> restart_time_;
+  std::string removed_name_;
+};
+
+// Keeps the records of the most recently active threads, because no request reports an exit.
+class ThreadTable {
+ public:
+  std::shared_ptr<ThreadRecord> GetRecord(pid_t thread_id);
+
+ private:
+  GenerationalMap<pid_t, std::shared_ptr<ThreadRecord>, 14'000> records_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,122 @@
+"""The kernel applies a reply, and starts its timeouts, only when the calling thread runs."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from threading import Event
+
+import pytest
+
+from harness import Mount
+
+pytestmark = pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < 2
+    or subprocess.run(["chrt", "--fifo", "1", "true"], capture_output=True).returncode != 0,
+    reason="needs two cores and SCHED_FIFO",
+)
+
+LEASE_DURATION_S = 0.3
+REQUEST_DURATION_S = 0.05  # A slower request makes a test weaker, but does not fail it.
+# The alarm ends the loop if the test is killed.
+BUSY_LOOP = "import signal\nsignal.alarm(5)\nprint(flush=True)\nwhile True: pass"
+
+
+@contextmanager
+def occupy_core(core: int) -> Iterator[None]:
+    command = ["taskset", "-c", str(core), "chrt", "--fifo", "1", sys.executable, "-c", BUSY_LOOP]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout and process.stdout.readline()
+            yield
+        finally:
+            process.kill()
+
+
+def run_with_delayed_lookup(
+    mount: Mount, path: Path, change: Callable[[], object], check: Callable[[int], None]
+) -> None:
+    """Run `change` between the reply to a lookup of `path` and the wakeup of its thread.
+
+    That thread then calls `check` with an O_PATH descriptor of `path`.
+    """
+    core = max(os.sched_getaffinity(0))
+    is_changed = Event()
+
+    def open_and_check() -> None:
+        os.sched_setaffinity(0, {core})
+        try:
+            descriptor = os.open(path.name, os.O_PATH, dir_fd=parent)
+        except FileNotFoundError:
+            pytest.skip(f"the lookup took more than {REQUEST_DURATION_S=}")
+        try:
+            is_changed.wait()
+            check(descriptor)
+        finally:
+            os.close(descriptor)
+
+    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+        parent = os.open(path.parent, os.O_PATH)
+        stack.callback(os.close, parent)
+        stack.callback(is_changed.set)
+        time.sleep(LEASE_DURATION_S)
+        os.fstat(parent)  # The thread's first request is then the lookup, not a getattr.
+        mount.pause()
+        try:
+            result = executor.submit(open_and_check)
+            time.sleep(REQUEST_DURATION_S)
+            stack.enter_context(occupy_core(core))
+        finally:
+            mount.resume()
+        time.sleep(REQUEST_DURATION_S)
+        change()
+        is_changed.set()
+    result.result()
+
+
+@pytest.mark.parametrize("should_check_during_delay", [False, True])
+@pytest.mark.parametrize("renaming_mount_index", [0, 1])
+def test_delayed_lookup_does_not_restore_a_renamed_directory(
+    shared_mounts: tuple[Mount, Mount],
+    mounted_directories: tuple[Path, Path],
+    renaming_mount_index: int,
+    should_check_during_delay: bool,
+) -> None:
+    def rename_directory() -> None:
+        parent = mounted_directories[renaming_mount_index]
+        os.rename(parent / "old", parent / "intermediate")
+        os.rename(first / "intermediate", first / "new")
+        if should_check_during_delay:
+            check_names()
+
+    def check_names() -> None:
+        for name in ("old", "intermediate"):
+            with pytest.raises(FileNotFoundError):
+                os.mknod(second / name / "file")
+
+    first, second = mounted_directories
+    (second / "old").mkdir()
+    run_with_delayed_lookup(
+        shared_mounts[1], second / "old", rename_directory, lambda _: check_names()
+    )
+    assert os.listdir(first / "new") == []
+
+
+@pytest.mark.parametrize("create", [os.mkdir, os.mknod])
+def test_delayed_lookup_does_not_restore_a_mode(
+    shared_mounts: tuple[Mount, Mount],
+    mounted_directories: tuple[Path, Path],
+    create: Callable[[Path], None],
+) -> None:
+    def check_mode(descriptor: int) -> None:
+        assert os.fstat(descriptor).st_mode & 0o777 == 0o510
+
+    first, second = mounted_directories
+    create(first / "name")
+    run_with_delayed_lookup(
+        shared_mounts[1], second / "name", lambda: (first / "name").chmod(0o510), check_mode
+    )

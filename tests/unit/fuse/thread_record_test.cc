@@ -1,0 +1,48 @@
+#include "fuse/thread_record.h"
+
+#include <gtest/gtest.h>
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr TimePoint kStartTime = TimePoint() + 1h;
+
+TEST(ThreadRecordTest, OnlyTheSameThreadConfirmsAReceipt) {
+  ThreadTable threads;
+  const auto receipt = threads.GetRecord(1)->GetReceipt();
+  threads.GetRecord(2)->BeginRequest(kStartTime);
+  EXPECT_FALSE(receipt->confirmation_time);
+  threads.GetRecord(1)->BeginRequest(kStartTime + 1s);
+  threads.GetRecord(1)->BeginRequest(kStartTime + 2s);
+  EXPECT_EQ(receipt->confirmation_time, kStartTime + 1s);
+}
+
+TEST(ThreadRecordTest, ThreadsOfAnotherPidNamespaceConfirmNothing) {
+  ThreadRecord thread(0);
+  const auto receipt = thread.GetReceipt();
+  thread.BeginRequest(kStartTime);
+  EXPECT_FALSE(receipt->confirmation_time);
+}
+
+TEST(ThreadRecordTest, TraceReachesOnlyTheNextRequest) {
+  ThreadRecord thread(1);
+  thread.trace.capability_query = InodeId{7};
+  EXPECT_EQ(thread.BeginRequest(kStartTime).capability_query, InodeId{7});
+  EXPECT_FALSE(thread.BeginRequest(kStartTime).capability_query);
+}
+
+TEST(ThreadRecordTest, RestartedRemovalOutlastsAFailoverButNotAnHour) {
+  ThreadRecord thread(1);
+  thread.RecordRemoval("name");
+  thread.RecordRestart(kStartTime);
+  EXPECT_TRUE(thread.IsRestarted(kStartTime + 1s));
+  EXPECT_FALSE(thread.IsRestarted(kStartTime + ThreadRecord::kRestartTimeout));
+  thread.BeginRequest(kStartTime + 1min);
+  EXPECT_TRUE(thread.IsRestartedRemoval("name"));
+  EXPECT_FALSE(thread.IsRestartedRemoval("other"));
+  thread.BeginRequest(kStartTime + 1h);
+  EXPECT_FALSE(thread.IsRestartedRemoval("name"));
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
