@@ -50,8 +50,6 @@ Duration DirectoryCache::LeaseEntry(ThreadRecord& thread, const Location& locati
 
 Duration DirectoryCache::LeaseAttributes(ThreadRecord& thread, KernelNode node,
                                          const pb::Attributes& attributes) {
-  static const char* const kVariant = std::getenv("EPOCHFS_VARIANT");
-  if (kVariant != nullptr && std::string_view(kVariant) == "zero-timeouts") return 0s;
   const InodeId directory = node.inode();
   if (!stored_permissions_.RecordReply(node, attributes, thread) || HasRevokedEntries(directory) ||
       changing_directories_.contains(directory) || nodes_.HasSeveralNodes(directory)) {

@@ -14,11 +14,7 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
   ASSIGN_OR_RETURN(const KernelNode node, nodes.AcquireNode(directory, location, is_private));
   mount.reported_attributes.Record(attributes);
   fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
-  if (static const char* const kVariant = std::getenv("EPOCHFS_VARIANT"); kVariant != nullptr) {
-    if (std::string_view(kVariant) == "zero-entry-timeout")
-      entry.attr_timeout =
-          ToSeconds(mount.directory_cache.LeaseAttributes(request.thread(), node, attributes));
-  } else if (node.id == previous_node.id) {
+  if (node.id == previous_node.id) {
     entry.entry_timeout =
         ToSeconds(mount.directory_cache.LeaseEntry(request.thread(), location, node, attributes));
   } else {
