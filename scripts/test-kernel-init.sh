@@ -1,0 +1,37 @@
+#!/busybox sh
+# shellcheck shell=dash
+# Process 1 of the guest of test-kernel.sh. Runs /command on the host's programs, and writes its exit
+# code to the second serial port.
+set -e
+
+mount_directory() {
+  mkdir -p "/guest$3"
+  mount -t "$1" -o "${4:-rw}" "$2" "/guest$3"
+}
+
+/busybox mkdir /bin
+/busybox --install -s /bin
+for module in /modules/*; do insmod "$module"; done
+ip link set lo up
+hostname localhost
+{ read -r source_directory && read -r build_directory; } </directories
+
+share_options=trans=virtio,cache=loose,msize=512000
+mount_directory tmpfs tmpfs / mode=755
+mount_directory proc proc /proc
+mount_directory sysfs sysfs /sys
+mount_directory devtmpfs devtmpfs /dev
+mount_directory tmpfs tmpfs /dev/shm
+mount_directory ext4 /guest/dev/vda /tmp noinit_itable
+mount_directory 9p usr /usr "$share_options"
+mount_directory 9p etc /etc "$share_options"
+mount_directory 9p source "$source_directory" "$share_options"
+mount_directory 9p build "$build_directory" "$share_options"
+chmod 1777 /guest/tmp
+mkdir /guest/run
+ln -s usr/bin usr/sbin usr/lib usr/lib64 /guest
+ln -s /proc/self/fd /guest/dev/fd
+
+export PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 HOME=/tmp TERM=dumb
+exec /busybox switch_root /guest /bin/bash -c \
+  "uname -sr; $(/busybox cat /command); echo \$? >/dev/ttyS1; busybox poweroff -f"
