@@ -10,19 +10,14 @@ namespace {
 
 // RWF_NOAPPEND of Linux 6.9.
 constexpr int kNoAppendWriteFlag = 0x20;
-constexpr Duration kWarningInterval = 1min;
 
 Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
                                                    uint64_t offset) {
-  MountState& mount = request.mount();
-  if (const TimePoint now = mount.runtime.GetTime(); now >= mount.next_refusal_warning_time) {
-    mount.next_refusal_warning_time = now + kWarningInterval;
-    LOG(kWarning,
-        "refusing a call of thread_id={} at offset={}, a former end of inode={}: it may be an "
-        "append, and it uses AIO, or this mount has no ptrace access to the thread",
-        request.thread_id(), offset, node.inode());
-  }
-  KernelSizes& kernel_sizes = mount.kernel_sizes;
+  LogRefusal(request, node.inode(),
+             fmt::format("offset={} is a former end of the file, so it may be an append, and it "
+                         "uses AIO or io_uring, or this mount has no ptrace access to it",
+                         offset));
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const Result<uint64_t> min_size = co_await kernel_sizes.RaiseBeyondOffset(node, offset);
   if (!min_size) co_return std::unexpected(min_size.error());
   if (!request.is_answered()) kernel_sizes.RecordMinSize(node, *min_size);

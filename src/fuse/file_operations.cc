@@ -17,7 +17,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.file_attributes.RecordClose(node.inode());
   mount.kernel_sizes.RecordClose(node, flags);
   if (IsReadable(flags)) mount.cache_invalidator.UnwatchFile(node.inode());
-  mount.io_uring_files.erase(file);
+  mount.io_uring_tracker.RecordClose(file);
 }
 
 // `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
@@ -112,7 +112,8 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
     CO_RETURN_IF_ERROR(co_await mount.cache_invalidator.WatchPages(node.inode()));
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, offset, size));
   } else {
-    CO_RETURN_IF_ERROR(co_await RefuseIoUring(request, file, node.inode(), file_info->flags));
+    CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(
+        request, node.inode(), {file, file_info->flags, /*is_write=*/false, offset}));
   }
   CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
   const uint64_t end_offset = offset + GetTotalSize(data);

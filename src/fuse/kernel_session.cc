@@ -10,6 +10,8 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/log.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -17,13 +19,11 @@ namespace {
 constexpr int kMaxRequestCountPerWakeup = 32;
 // With the kernel's default of 12, the held readahead of one file would block all other files.
 constexpr unsigned kMaxBackgroundRequestCount = 4096;
-// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, as a bit of fuse_init_out::flags2.
-constexpr uint32_t kDirectIoAllowMmap = 1U << 4;
 
 void PatchInitReply(const iovec& body) {
   auto* reply = static_cast<fuse_init_out*>(body.iov_base);
   reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
-  reply->flags2 |= kDirectIoAllowMmap;
+  reply->flags2 |= kDirectIoAllowMmap >> 32;
   // For a buffer of max_write bytes that is not page-aligned. fs.fuse.max_pages_limit caps it.
   ++reply->max_pages;
 }
@@ -40,33 +40,58 @@ ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* /*session*/
 
 }  // namespace
 
-KernelSession::~KernelSession() {
-  if (session_ == nullptr) return;
-  fuse_session_unmount(session_);
-  fuse_session_destroy(session_);
+void SessionDeleter::operator()(fuse_session* session) const {
+  fuse_session_unmount(session);
+  fuse_session_destroy(session);
 }
 
-Status KernelSession::Mount(const std::string& mount_point, const std::vector<std::string>& options,
-                            fuse_lowlevel_ops operations) {
-  const std::string option_list = absl::StrJoin(options, ",");
+Result<SessionPointer> MountSession(const std::string& mount_point, const std::string& option_list,
+                                    const fuse_lowlevel_ops& operations, void* user_data) {
   fuse_args arguments{};
   for (const char* argument : {"epochfs", "-o", option_list.c_str()}) {
     fuse_opt_add_arg(&arguments, argument);
   }
-  operations.init = ConfigureConnection;
-  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  SessionPointer session(fuse_session_new(&arguments, &operations, sizeof(operations), user_data));
   fuse_opt_free_args(&arguments);
   // libfuse prints the cause of either failure.
-  if (session_ == nullptr) {
+  if (session == nullptr) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", option_list);
   }
-  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
+  if (fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
     return MakeError(ErrorCode::kIo, "cannot mount on {}", mount_point);
   }
-  const int descriptor = fuse_session_fd(session_);
-  if (fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return MakeSystemError(errno, "fcntl /dev/fuse");
+  if (fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK) != 0) {
+    return MakeSystemError(errno, "fcntl /dev/fuse");
+  }
+  return session;
+}
+
+// FUSE_NOTIFY_STORE raises the size before it copies the data. A null buffer ends it there with
+// EFAULT, so it cannot overwrite a byte of a dirty page.
+Status SendSizeRaise(int device, KernelNode node, uint64_t size) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } message{.header = {.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
+            .store = {.nodeid = node.id, .offset = size - 1, .size = 1}};
+  const std::array parts{iovec{&message, sizeof(message)}, iovec{nullptr, 1}};
+  // The sanitizers' writev would check the buffer. ENOENT means that no size is cached.
+  if (syscall(SYS_writev, device, parts.data(), parts.size()) < 0 && errno != EFAULT &&
+      errno != ENOENT) {
+    return MakeSystemError(errno, "FUSE_NOTIFY_STORE");
+  }
+  return {};
+}
+
+Status KernelSession::Mount(const std::string& mount_point, const std::vector<std::string>& options,
+                            fuse_lowlevel_ops operations) {
+  operations.init = ConfigureConnection;
+  ASSIGN_OR_RETURN(session_,
+                   MountSession(mount_point, absl::StrJoin(options, ","), operations, this));
+  const int descriptor = fuse_session_fd(session_.get());
   const fuse_custom_io custom_io{.writev = WriteMessage, .read = ReadMessage};
-  if (const int result = fuse_session_custom_io(session_, &custom_io, descriptor); result != 0) {
+  if (const int result = fuse_session_custom_io(session_.get(), &custom_io, descriptor);
+      result != 0) {
     return MakeSystemError(-result, "fuse_session_custom_io");
   }
   return {};
@@ -79,7 +104,14 @@ void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connectio
       FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
-  static_cast<KernelSession*>(session)->patch_next_reply_ = PatchInitReply;
+  auto& self = *static_cast<KernelSession*>(session);
+  self.patch_next_reply_ = PatchInitReply;
+  self.supports_entry_expiry_ = (connection->capable & FUSE_CAP_EXPIRE_ONLY) != 0;
+  if (!self.supports_entry_expiry_) {
+    LOG(kWarning,
+        "other clients' renames wait for this kernel's cached directory entries to time out; "
+        "FUSE_EXPIRE_ONLY needs Linux 6.2");
+  }
 }
 
 ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
@@ -92,58 +124,57 @@ ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count
 }
 
 Task<Status> KernelSession::ServeRequests() {
-  const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_));
+  const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_.get()));
   fuse_buf buffer{};
   const absl::Cleanup free_buffer = [&] { std::free(buffer.mem); };
   while (true) {
     co_await watcher->WaitUntilReadable();
     for (int count = 0; count < kMaxRequestCountPerWakeup; ++count) {
-      const int result = fuse_session_receive_buf(session_, &buffer);
-      if (fuse_session_exited(session_) != 0) co_return {};
+      const int result = fuse_session_receive_buf(session_.get(), &buffer);
+      if (fuse_session_exited(session_.get()) != 0) co_return {};
       if (result == -EAGAIN || result == -EINTR) break;
       if (result < 0) co_return MakeSystemError(-result, "read /dev/fuse");
-      fuse_session_process_buf(session_, &buffer);
+      fuse_session_process_buf(session_.get(), &buffer);
     }
   }
 }
 
 bool KernelSession::HasQueuedRequests() const {
   if (session_ == nullptr) return false;
-  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  pollfd device{.fd = fuse_session_fd(session_.get()), .events = POLLIN};
   return poll(&device, 1, /*timeout=*/0) < 0 || (device.revents & POLLIN) != 0;
 }
 
 void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
 
 bool KernelSession::InvalidateAttributes(KernelNode node) const {
-  return fuse_lowlevel_notify_inval_inode(session_, node.id, /*off=*/-1, /*len=*/0) != -ENOENT;
+  return fuse_lowlevel_notify_inval_inode(session_.get(), node.id, /*off=*/-1, /*len=*/0) !=
+         -ENOENT;
 }
 
 void KernelSession::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) const {
-  fuse_lowlevel_notify_inval_inode(session_, ToInteger(inode), offset, length);
+  fuse_lowlevel_notify_inval_inode(session_.get(), ToInteger(inode), offset, length);
 }
 
-// FUSE_NOTIFY_STORE raises the size before it copies the data. A null buffer ends it there with
-// EFAULT, so it cannot overwrite a byte of a dirty page.
-void KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
-  struct {
-    fuse_out_header header;
-    fuse_notify_store_out store;
-  } message{.header = {.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
-            .store = {.nodeid = node.id, .offset = size - 1, .size = 1}};
-  const std::array parts{iovec{&message, sizeof(message)}, iovec{nullptr, 1}};
-  // The sanitizers' writev would check the buffer.
-  syscall(SYS_writev, fuse_session_fd(session_), parts.data(), parts.size());
+bool KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
+  const Status status = SendSizeRaise(fuse_session_fd(session_.get()), node, size);
+  if (!status) {
+    LOG(kWarning, "cannot raise the cached size of inode={} to {}: {}", node.inode(), size,
+        status.error().message);
+  }
+  return status.has_value();
 }
 
 bool KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
   const int result =
-      fuse_lowlevel_notify_inval_entry(session_, parent.id, name.c_str(), name.size());
+      fuse_lowlevel_notify_inval_entry(session_.get(), parent.id, name.c_str(), name.size());
   return result == 0 || result == -ENOENT;
 }
 
 bool KernelSession::ExpireEntry(KernelNode parent, const std::string& name) const {
-  const int result = fuse_lowlevel_notify_expire_entry(session_, parent.id, name.c_str(),
+  // Such a kernel would ignore the flag, and detach the entry from the processes that are in it.
+  if (!supports_entry_expiry_) return false;
+  const int result = fuse_lowlevel_notify_expire_entry(session_.get(), parent.id, name.c_str(),
                                                        name.size(), FUSE_LL_EXPIRE_ONLY);
   return result == 0 || result == -ENOENT;
 }

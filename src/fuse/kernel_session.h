@@ -3,6 +3,7 @@
 #define FUSE_USE_VERSION 314
 #include <fuse_lowlevel.h>
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -19,13 +20,26 @@ struct MountState;
 // lock and occupy every worker thread, or an outage, can make it take so long.
 inline constexpr Duration kWorkerDeadlockTimeout = 30s;
 
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
+inline constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
+
+struct SessionDeleter {
+  void operator()(fuse_session* session) const;
+};
+// Unmounts on destruction. Every request must have been answered by then.
+using SessionPointer = std::unique_ptr<fuse_session, SessionDeleter>;
+
+// `option_list` is comma-separated. The session's descriptor is non-blocking.
+Result<SessionPointer> MountSession(const std::string& mount_point, const std::string& option_list,
+                                    const fuse_lowlevel_ops& operations, void* user_data);
+// Sends the notification of KernelSession::RaiseSize to `device`, a session's descriptor.
+Status SendSizeRaise(int device, KernelNode node, uint64_t size);
+
 // The connection to the kernel: libfuse's session, served on the event loop.
 class KernelSession {
  public:
   KernelSession(SystemRuntime& runtime, MountState& mount) : runtime_(runtime), mount_(mount) {}
   KernelSession(const KernelSession&) = delete;
-  // Unmounts. Every request must have been answered.
-  ~KernelSession();
 
   // `options` are libfuse's mount options, such as "ro".
   Status Mount(const std::string& mount_point, const std::vector<std::string>& options,
@@ -42,10 +56,11 @@ class KernelSession {
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
   void InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0) const;
-  // Does nothing if the cached size is at least `size`, which must be positive.
-  void RaiseSize(KernelNode node, uint64_t size) const;
+  // Does nothing if the cached size is at least `size`, which must be positive. Returns false
+  // on an error.
+  bool RaiseSize(KernelNode node, uint64_t size) const;
   bool InvalidateEntry(KernelNode parent, const std::string& name) const;
-  // Makes the next use of the entry send a lookup. Returns false on an error.
+  // Makes the next use of the entry send a lookup. Returns false if the kernel cannot do that.
   bool ExpireEntry(KernelNode parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }
@@ -56,7 +71,8 @@ class KernelSession {
 
   SystemRuntime& runtime_;
   MountState& mount_;
-  fuse_session* session_ = nullptr;
+  SessionPointer session_;
+  bool supports_entry_expiry_ = false;
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
   void (*patch_next_reply_)(const iovec& body) = nullptr;
 };

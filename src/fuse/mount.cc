@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "fuse/kernel_probe.h"
 #include "fuse/operations.h"
 
 namespace epochfs {
@@ -23,9 +24,17 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
                       {"fsname=epochfs", "subtype=epochfs", "default_permissions"});
   if (geteuid() == 0) fuse_options.emplace_back("allow_other");
 
+  CO_ASSIGN_OR_RETURN(const fuse::KernelFeatures features,
+                      co_await fuse::ComputeOnWorker(runtime, fuse::ProbeKernel));
+  CO_RETURN_IF_ERROR(fuse::CheckKernelFeatures(features));
+
   fuse::MountState mount(runtime, client);
+  mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   options.on_mounted();
+  LOG(kInfo, "io_uring: advances_offset={} advances_direct_offset={} polls_before_call={}",
+      features.io_uring.advances_offset, features.io_uring.advances_direct_offset,
+      features.io_uring.polls_before_call);
   const auto stop_notifications = [&]() -> Task<> {
     co_await mount.cache_invalidator.Stop();
     co_await mount.kernel_sizes.Stop();

@@ -10,6 +10,7 @@
 #include "fuse/directory_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/file_attribute_cache.h"
+#include "fuse/io_uring_tracker.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_writes.h"
@@ -44,7 +45,7 @@ struct MountState {
   KernelSizes kernel_sizes{runtime, client, session};
   CacheInvalidator cache_invalidator{runtime, client, session, kernel_sizes};
   PageWrites page_writes{client, cache_invalidator};
-  absl::flat_hash_set<FileHandle> io_uring_files;  // The open files that io_uring has polled.
+  IoUringTracker io_uring_tracker;
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

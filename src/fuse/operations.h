@@ -3,6 +3,9 @@
 //  - readdirplus would save nothing, because the kernel may not cache a file's entry.
 #pragma once
 
+#include <memory>
+#include <type_traits>
+
 #include "fuse/request.h"
 
 namespace epochfs::fuse {
@@ -15,8 +18,8 @@ void BindWriteOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
 void BindPollOperation(fuse_lowlevel_ops& operations);
 
-// Fails with kUnsupported if a direct read or write of `file` comes from io_uring.
-Task<Status> RefuseIoUring(Request& request, FileHandle file, InodeId inode, int open_flags);
+// Fails if `transfer` comes from io_uring, and the kernel would give that call a wrong result.
+Task<Status> CheckIoUringTransfer(Request& request, InodeId inode, Transfer transfer);
 
 // Clears the set-user-ID and set-group-ID bits of a file whose content a caller other than root
 // changes.
@@ -24,5 +27,13 @@ Task<Status> ClearSetIdBits(Request& request, InodeId inode);
 
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);
+
+// Returns the result of `function`, which runs on a worker thread and must own what it uses.
+template <typename Function, typename Value = std::invoke_result_t<Function>>
+Task<Value> ComputeOnWorker(Runtime& runtime, Function function) {
+  const auto value = std::make_shared<Value>();
+  co_await runtime.RunOnWorker([value, function] { *value = function(); });
+  co_return std::move(*value);
+}
 
 }  // namespace epochfs::fuse

@@ -12,6 +12,7 @@
 namespace epochfs::fuse {
 namespace {
 
+constexpr Duration kWarningInterval = 1min;
 constexpr Duration kMinSleepPollInterval = 10us;
 constexpr Duration kMaxSleepPollInterval = 30s;
 // The fields of /proc/TID/syscall: the number, six arguments, the stack and instruction pointers.
@@ -36,9 +37,7 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
   if (number == SYS_io_uring_enter || ParseField(fields.back()) == 0) return {.type = kIoUring};
   if (number == SYS_io_submit) return {.type = kAio};
   const auto refers_to_inode = [&](const std::string& argument) {
-    const auto descriptor = static_cast<int>(ParseField(argument));
-    const auto info = ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
-    return info && info->contains(fmt::format("\nino:\t{}\n", ToInteger(inode)));
+    return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
   };
   if (std::ranges::count(kSynchronousCalls, number) == 0 ||
       std::ranges::none_of(std::span(fields).subspan(1, kDescriptorArgumentCount),
@@ -61,6 +60,21 @@ Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode) {
     co_await request.mount().runtime.Sleep(delay);  // The thread has yet to block.
   }
   co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request", thread_id);
+}
+
+std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor, InodeId inode) {
+  const auto info = ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+  if (!info || !info->contains(fmt::format("\nino:\t{}\n", ToInteger(inode)))) return std::nullopt;
+  return ParseField(info->substr(info->find('\t')));  // The first line is "pos:".
+}
+
+void LogRefusal(Request& request, InodeId inode, std::string_view reason) {
+  MountState& mount = request.mount();
+  const TimePoint now = mount.runtime.GetTime();
+  if (now < mount.next_refusal_warning_time) return;
+  mount.next_refusal_warning_time = now + kWarningInterval;
+  LOG(kWarning, "refusing a call of thread_id={} on inode={}: {}", request.thread_id(), inode,
+      reason);
 }
 
 }  // namespace epochfs::fuse

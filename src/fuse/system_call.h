@@ -1,6 +1,9 @@
 // The system call behind a read, a write or a truncation, read from /proc.
 #pragma once
 
+#include <optional>
+#include <string_view>
+
 #include "fuse/request.h"
 
 namespace epochfs::fuse {
@@ -21,5 +24,11 @@ struct SystemCall {
 
 // `request` must be for the content of `inode`. Fails if its caller is killed meanwhile.
 Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode);
+
+// Returns nullopt unless `descriptor` of `thread_id` refers to `inode`. Thread-safe.
+std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor, InodeId inode);
+
+// Logs why the call behind `request` fails, at most once a minute for each mount.
+void LogRefusal(Request& request, InodeId inode, std::string_view reason);
 
 }  // namespace epochfs::fuse

@@ -23,7 +23,8 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
     request.Reply(fuse_reply_write, size);
   } else {
     const int flags = file_info->flags;
-    CO_RETURN_IF_ERROR(co_await RefuseIoUring(request, file, node.inode(), flags));
+    CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
+                                                     {file, flags, /*is_write=*/true, offset}));
     CO_RETURN_IF_ERROR(co_await page_writes.RunDirectWrite(
         node.inode(), size,
         WriteOrAppend(request, file, node, offset, std::move(data), (flags & O_APPEND) != 0)));

@@ -118,3 +118,14 @@ def mounted_directories(shared_mounts: tuple[Mount, Mount]) -> tuple[Path, Path]
     first_path = Path(tempfile.mkdtemp(dir=shared_mounts[0].path))
     first_path.chmod(0o755)
     return first_path, shared_mounts[1] / first_path.name
+
+
+@pytest.fixture
+def paths_without_ptrace(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path]
+) -> tuple[Path, Path]:
+    """One file's path on an ordinary mount, and on a mount without ptrace access."""
+    if os.geteuid() != 0:
+        pytest.skip("dropping a capability requires root")
+    mount = shared_cluster.mount(command_prefix=["setpriv", "--bounding-set=-sys_ptrace"])
+    return mounted_directories[0] / "file", mount / mounted_directories[0].name / "file"

@@ -5,7 +5,6 @@ import errno
 import mmap
 import os
 import random
-import select
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -13,8 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
-from harness.io_uring import IORING_OP_READ, IORING_OP_WRITE, IOSQE_ASYNC, run_io_uring
 from harness.system_calls import (
     IOCB_CMD_PWRITE,
     RWF_NOAPPEND,
@@ -144,15 +141,6 @@ def test_failed_write_keeps_the_appends_of_another_mount(mounted_directories: Di
     assert (first / "file").read_bytes() == b"acknowledged"
 
 
-@pytest.fixture
-def paths_without_ptrace(shared_cluster: Cluster, mounted_directories: Directories) -> Directories:
-    """One file's path on an ordinary mount, and on a mount without ptrace access."""
-    if os.geteuid() != 0:
-        pytest.skip("dropping a capability requires root")
-    mount = shared_cluster.mount(command_prefix=["setpriv", "--bounding-set=-sys_ptrace"])
-    return mounted_directories[0] / "file", mount / mounted_directories[0].name / "file"
-
-
 def test_write_from_an_invalid_address_truncates_nothing(paths_without_ptrace: Directories) -> None:
     path, restricted_path = paths_without_ptrace
     unreadable_page = mmap.mmap(-1, mmap.PAGESIZE)
@@ -164,24 +152,6 @@ def test_write_from_an_invalid_address_truncates_nothing(paths_without_ptrace: D
             run_aio(IOCB_CMD_PWRITE, file, unreadable_page, offset=0, flags=0)
         assert error.value.errno == errno.EFAULT
     assert path.read_bytes() == b"acknowledged"
-
-
-@pytest.mark.parametrize("submission_flags", [0, IOSQE_ASYNC])
-@with_and_without_direct_io
-def test_nonblocking_io_uring_write_is_refused_without_ptrace_access(
-    paths_without_ptrace: Directories, submission_flags: int, open_flags: int
-) -> None:
-    path, restricted_path = paths_without_ptrace
-    with open_descriptor(restricted_path, os.O_NONBLOCK) as file:
-        assert select.select([file], [file], [file], 0) == ([file], [file], [])
-        os.write(file, b"abc")
-    with open_descriptor(restricted_path, os.O_NONBLOCK | open_flags) as file:
-        with pytest.raises(OSError) as error:
-            run_io_uring(IORING_OP_WRITE, submission_flags, file, bytearray(1), offset=-1)
-        assert error.value.errno == errno.EOPNOTSUPP
-    assert path.read_bytes() == b"abc"
-    with open(os.open(restricted_path, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
-        assert run_io_uring(IORING_OP_READ, 0, reader.fileno(), bytearray(10), offset=0) == 3
 
 
 def test_mount_without_ptrace_access_is_correct_for_callers_that_retry(
@@ -202,23 +172,3 @@ def test_mount_without_ptrace_access_is_correct_for_callers_that_retry(
         other.truncate(8)
         os.pwrite(file, b"k", 10)
     assert path.read_bytes() == b"abcdefgH\0\0k"
-
-
-@pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE])
-@pytest.mark.parametrize("submission_flags", [0, IOSQE_ASYNC])
-@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT, os.O_NONBLOCK])
-def test_io_uring_is_refused_and_other_calls_still_work(
-    mounted_directories: Directories, opcode: int, submission_flags: int, open_flags: int
-) -> None:
-    first, second = mounted_directories
-    with open(first / "file", "wb", 0) as other:
-        with open(os.open(second / "file", os.O_RDWR | open_flags), "r+b", 0) as file:
-            other.write(b"a")
-            assert file.seek(0, os.SEEK_END) == 1
-            other.write(b"bc")
-            with pytest.raises(OSError) as error:
-                run_io_uring(opcode, submission_flags, file.fileno(), bytearray(10), offset=0)
-            assert error.value.errno == errno.EOPNOTSUPP
-            assert select.select([file], [file], [file], 0) == ([file], [file], [])
-            assert file.write(b"B") == 1
-            assert os.pread(file.fileno(), 10, 0) == b"aBc"

@@ -1,8 +1,9 @@
-"""One read or write through io_uring, with the structures of linux/io_uring.h."""
+"""Reads and writes through io_uring, with the structures of linux/io_uring.h."""
 
 import ctypes
 import mmap
 import struct
+from typing import NamedTuple
 
 from harness.system_calls import check_aio_result, get_address, libc
 
@@ -12,11 +13,11 @@ IORING_OP_READ, IORING_OP_WRITE = 22, 23
 IORING_ENTER_GETEVENTS = 1
 IOSQE_ASYNC = 0x10
 PARAMETERS_SIZE = 120
-# Of io_uring_params: sq_off.tail and cq_off.cqes.
-RING_OFFSETS_STRUCT = struct.Struct("<44xI52xI")
-# Of io_uring_sqe: opcode, flags, fd, off, addr and len.
-SUBMISSION_STRUCT = struct.Struct("<BB2xiqQI")
-COMPLETION_STRUCT = struct.Struct("<8xi")  # io_uring_cqe.res
+# Of io_uring_params: sq_off.tail, sq_off.array and cq_off.cqes.
+RING_OFFSETS_STRUCT = struct.Struct("<44xI16xI32xI")
+# Of io_uring_sqe: opcode, flags, fd, off, addr, len and user_data.
+SUBMISSION_STRUCT = struct.Struct("<BB2xiqQI4xQ24x")
+COMPLETION_STRUCT = struct.Struct("<Qi4x")  # Of io_uring_cqe: user_data and res.
 
 
 def call_kernel(number: int, *arguments: object) -> int:
@@ -24,18 +25,35 @@ def call_kernel(number: int, *arguments: object) -> int:
     return check_aio_result(result if result >= 0 else -ctypes.get_errno())
 
 
-def run_io_uring(opcode: int, flags: int, descriptor: int, data: bytearray, offset: int) -> int:
-    """Submit to a new ring, and wait for the result."""
+class Submission(NamedTuple):
+    opcode: int
+    flags: int
+    descriptor: int
+    data: bytearray
+    offset: int  # -1 is the file position.
+
+
+def run_io_uring_batch(submissions: list[Submission]) -> list[int]:
+    """Submit at most 64 calls to a new ring. Return the count or negated errno of each."""
+    count = len(submissions)
     parameters = ctypes.create_string_buffer(PARAMETERS_SIZE)
-    ring = call_kernel(SYS_IO_URING_SETUP, 1, parameters)
-    tail_offset, completions_offset = RING_OFFSETS_STRUCT.unpack_from(parameters)
+    ring = call_kernel(SYS_IO_URING_SETUP, count, parameters)
+    tail_offset, array_offset, completions_offset = RING_OFFSETS_STRUCT.unpack_from(parameters)
     with (
         open(ring, "rb", 0),
         mmap.mmap(ring, mmap.PAGESIZE) as queues,
-        mmap.mmap(ring, mmap.PAGESIZE, offset=IORING_OFF_SQES) as submissions,
+        mmap.mmap(ring, mmap.PAGESIZE, offset=IORING_OFF_SQES) as entries,
     ):
-        fields = opcode, flags, descriptor, offset, get_address(data), len(data)
-        SUBMISSION_STRUCT.pack_into(submissions, 0, *fields)
-        queues[tail_offset] = 1
-        call_kernel(SYS_IO_URING_ENTER, ring, 1, 1, IORING_ENTER_GETEVENTS, None, None)
-        return check_aio_result(COMPLETION_STRUCT.unpack_from(queues, completions_offset)[0])
+        for index, (opcode, flags, descriptor, data, offset) in enumerate(submissions):
+            fields = opcode, flags, descriptor, offset, get_address(data), len(data), index
+            entries.write(SUBMISSION_STRUCT.pack(*fields))
+        struct.pack_into(f"<{count}I", queues, array_offset, *range(count))
+        queues[tail_offset] = count
+        call_kernel(SYS_IO_URING_ENTER, ring, count, count, IORING_ENTER_GETEVENTS, None, None)
+        completions = queues[completions_offset:][:count * COMPLETION_STRUCT.size]
+        return [result for _, result in sorted(COMPLETION_STRUCT.iter_unpack(completions))]
+
+
+def run_io_uring(opcode: int, flags: int, descriptor: int, data: bytearray, offset: int) -> int:
+    [result] = run_io_uring_batch([Submission(opcode, flags, descriptor, data, offset)])
+    return check_aio_result(result)

@@ -1,0 +1,164 @@
+"""io_uring calls give a local disk's result, or fail without effect where the kernel cannot."""
+
+import errno
+import os
+import random
+import select
+import subprocess
+from io import FileIO
+from pathlib import Path
+
+import pytest
+
+from harness.io_uring import (
+    IORING_OP_READ,
+    IORING_OP_WRITE,
+    IOSQE_ASYNC,
+    Submission,
+    run_io_uring,
+    run_io_uring_batch,
+)
+from harness.kernel import KERNEL_VERSION
+
+Paths = tuple[Path, Path]
+
+MIB = 2**20
+FILE_POSITION = -1
+
+with_each_submission_mode = pytest.mark.parametrize(
+    "submission_flags", [0, IOSQE_ASYNC], ids=["inline", "worker"]
+)
+with_each_open_mode = pytest.mark.parametrize(
+    "open_flags",
+    [0, os.O_DIRECT, os.O_NONBLOCK, os.O_DIRECT | os.O_NONBLOCK],
+    ids=["default", "direct", "nonblocking", "direct_nonblocking"],
+)
+
+
+def open_file(path: Path, flags: int) -> FileIO:
+    return FileIO(os.open(path, os.O_RDWR | os.O_CREAT | flags), "r+")
+
+
+def check_writes_at_file_position(path: Path, open_flags: int, submission_flags: int) -> bytes:
+    """Return the acknowledged bytes, which must be the file's content."""
+    acknowledged = b""
+    with open_file(path, open_flags) as file:
+        for data in (bytearray(b"first"), bytearray(b"second")):
+            try:
+                run_io_uring(IORING_OP_WRITE, submission_flags, file.fileno(), data, FILE_POSITION)
+                acknowledged += data
+            except OSError as error:
+                assert error.errno == errno.EOPNOTSUPP
+        assert (path.read_bytes(), file.tell()) == (acknowledged, len(acknowledged))
+    return acknowledged
+
+
+@with_each_submission_mode
+@with_each_open_mode
+def test_calls_with_offsets_work(
+    mounted_directories: Paths, open_flags: int, submission_flags: int
+) -> None:
+    first, second = mounted_directories
+    with open_file(first / "file", open_flags) as file:
+        for data, offset in ((b"01234", 0), (b"56789", 5), (b"ab", 0)):
+            arguments = submission_flags, file.fileno(), bytearray(data), offset
+            assert run_io_uring(IORING_OP_WRITE, *arguments) == len(data)
+        for size, offset in ((10, 0), (35, 0), (25, 0), (35, 0), (35, 4), (35, 10)):
+            buffer = bytearray(size)
+            count = run_io_uring(IORING_OP_READ, submission_flags, file.fileno(), buffer, offset)
+            assert buffer[:count] == b"ab23456789"[offset:]
+        assert file.tell() == 0
+    assert (second / "file").read_bytes() == b"ab23456789"
+
+
+@with_each_submission_mode
+@with_each_open_mode
+@pytest.mark.parametrize("file_size", [MIB, MIB + 5])
+def test_short_read_of_several_requests_repeats_nothing(
+    mounted_directories: Paths, open_flags: int, submission_flags: int, file_size: int
+) -> None:
+    content, buffer = bytearray(random.Random(1).randbytes(file_size)), bytearray(3 * MIB)
+    with open_file(mounted_directories[0] / "file", open_flags) as file:
+        for opcode, data in ((IORING_OP_WRITE, content), (IORING_OP_READ, buffer)):
+            assert run_io_uring(opcode, submission_flags, file.fileno(), data, 0) == file_size
+    assert buffer.startswith(content)
+
+
+@with_each_submission_mode
+@with_each_open_mode
+def test_batch_of_overlapping_short_reads_repeats_nothing(
+    mounted_directories: Paths, open_flags: int, submission_flags: int
+) -> None:
+    """A read of 10 bytes at offset 0 equals the retry of a short read of 20 bytes."""
+    content, generator = b"0123456789", random.Random(1)
+    with open_file(mounted_directories[0] / "file", open_flags) as file:
+        os.pwrite(file.fileno(), content, 0)
+        for _ in range(20):
+            batch = []
+            for _ in range(generator.randrange(1, 7)):
+                data, offset = bytearray(generator.choice([10, 20, 30])), generator.choice([0, 5])
+                batch.append(
+                    Submission(IORING_OP_READ, submission_flags, file.fileno(), data, offset)
+                )
+            for submission, result in zip(batch, run_io_uring_batch(batch)):
+                expected = content[submission.offset:]
+                assert (result, submission.data[:result]) == (len(expected), expected)
+
+
+@with_each_submission_mode
+@with_each_open_mode
+def test_writes_at_the_file_position_overwrite_nothing(
+    mounted_directories: Paths, open_flags: int, submission_flags: int
+) -> None:
+    path = mounted_directories[0] / "file"
+    acknowledged = check_writes_at_file_position(path, open_flags, submission_flags)
+    if KERNEL_VERSION <= (6, 12) and not open_flags & os.O_DIRECT:
+        assert acknowledged == b"firstsecond"
+
+
+@with_each_submission_mode
+@with_each_open_mode
+def test_read_at_the_file_position_advances_it_and_other_calls_still_work(
+    mounted_directories: Paths, open_flags: int, submission_flags: int
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"abcd")
+    with open_file(second / "file", open_flags) as file:
+        buffer = bytearray(2)
+        try:
+            run_io_uring(IORING_OP_READ, submission_flags, file.fileno(), buffer, FILE_POSITION)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP
+            buffer.clear()
+        assert select.select([file], [file], [file], 0) == ([file], [file], [])
+        assert buffer + file.read() == b"abcd"
+        assert file.write(b"e") == 1
+
+
+@with_each_submission_mode
+@with_each_open_mode
+def test_appends_work(mounted_directories: Paths, open_flags: int, submission_flags: int) -> None:
+    first, second = mounted_directories
+    with open_file(first / "file", open_flags | os.O_APPEND) as file:
+        for data in (bytearray(b"first"), bytearray(b"second")):
+            run_io_uring(IORING_OP_WRITE, submission_flags, file.fileno(), data, FILE_POSITION)
+    assert (second / "file").read_bytes() == b"firstsecond"
+
+
+def test_mount_without_ptrace_access_overwrites_nothing(paths_without_ptrace: Paths) -> None:
+    _, path = paths_without_ptrace
+    for open_flags in (0, os.O_DIRECT, os.O_NONBLOCK, os.O_DIRECT | os.O_NONBLOCK):
+        for submission_flags in (0, IOSQE_ASYNC):
+            check_writes_at_file_position(path, open_flags, submission_flags)
+            path.unlink()
+    with open_file(path, os.O_NONBLOCK) as file:
+        assert select.select([file], [file], [file], 0) == ([file], [file], [])
+        assert file.write(b"abc") == 3
+        assert run_io_uring(IORING_OP_READ, 0, file.fileno(), bytearray(10), offset=0) == 3
+
+
+@pytest.mark.parametrize("options", ["--direct=0", "--direct=1", "--direct=1 --registerfiles"])
+def test_fio_verifies_its_writes(mounted_directories: Paths, options: str) -> None:
+    command = "fio --name=job --ioengine=io_uring --iodepth=8 --rw=randwrite --size=256k"
+    command += f" --fallocate=none --verify=crc32c {options}"
+    subprocess.run(command.split(), cwd=mounted_directories[0], check=True)
