@@ -32,6 +32,7 @@ Task<> ReplicaVerifier::VerifyReplica(NodeId node_id, const pb::Extent& extent,
   pb::SegmentReference& segment = *request.add_segments();
   segment.set_segment_id(extent.segment_id());
   segment.set_group_id(extent.group_id());
+  segment.set_min_length(extent.segment_offset() + extent.length());
   const auto response =
       co_await rpc_.Call(kVerifySegments, node.address(), request, {.timeout = kVerifyTimeout});
   if (!response) {

@@ -54,6 +54,11 @@ struct ReplicaGroup {
     const std::optional<size_t> index = FindMemberIndex(node_id);
     return index && member_states[*index] == MemberState::kTrusted;
   }
+  // True for a trusted or a restarted member.
+  bool HasIntactMember(NodeId node_id) const {
+    const std::optional<size_t> index = FindMemberIndex(node_id);
+    return index && member_states[*index] != MemberState::kIncomplete;
+  }
   bool HasFormerMember(NodeId node_id) const {
     return std::ranges::count(former_node_ids, node_id) > 0;
   }

@@ -18,6 +18,17 @@ bool NodeEpoch::IsTrustedMember(GroupId group_id) const {
   return IsCurrentInstance() && group != nullptr && group->HasTrustedMember(node_id_);
 }
 
+Status NodeEpoch::CheckRecipient(NodeId node_id, GroupId group_id, uint64_t group_version) const {
+  if (node_id != node_id_ || !IsCurrentInstance()) {
+    return MakeError(ErrorCode::kVersionMismatch, "instance_id={} is not node_id={} at epoch={}",
+                     instance_id_, node_id, map().epoch());
+  }
+  const ReplicaGroup* group = map().FindGroup(group_id);
+  if (group != nullptr && group->version == group_version) return {};
+  return MakeError(ErrorCode::kVersionMismatch, "group_id={} is not at version={} in epoch={}",
+                   group_id, group_version, map().epoch());
+}
+
 Task<Status> NodeEpoch::WaitForMap(Epoch epoch, TimePoint deadline) {
   if (adopted_epoch_ == Epoch{})
     CO_RETURN_IF_ERROR(co_await WaitForAdoptedEpoch(Epoch{1}, deadline));

@@ -25,6 +25,9 @@ class NodeEpoch {
   // Whether the map's statements about node_id() refer to this process.
   bool IsCurrentInstance() const;
   bool IsTrustedMember(GroupId group_id) const;
+  // Fails with kVersionMismatch unless this process is the current instance of `node_id` and the
+  // group has `group_version`.
+  Status CheckRecipient(NodeId node_id, GroupId group_id, uint64_t group_version) const;
 
   // Each also waits for Start, and fails with kUnavailable at `deadline` or in a replaced instance.
   Task<Status> WaitForMap(Epoch epoch, TimePoint deadline);

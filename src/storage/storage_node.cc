@@ -144,6 +144,7 @@ class NodeInstance {
     report.set_is_full(store_.is_full());
     report.set_is_namespace_full(store_.is_namespace_full());
     report.set_damaged_segment_count(store_.damage().segments.size());
+    report.set_has_unlocated_damage(scrubber_.HasUnlocatedDamage());
     group_tracker_.FillReport(report);
 
     kUsedBytes.Set(static_cast<double>(report.used_bytes()));
@@ -179,11 +180,14 @@ class NodeInstance {
   Scrubber scrubber_{runtime_, store_, copier_, collector_};
   RepairThrottle repair_throttle_{runtime_};
   GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_, repair_throttle_};
-  GroupTracker group_tracker_{follower_, node_epoch_, store_, catch_up_, heartbeats_};
+  MemberComparer comparer_{
+      runtime_, node_epoch_, copier_, catch_up_, collector_, heartbeats_, options_.scrub_interval};
+  GroupTracker group_tracker_{follower_, node_epoch_, store_, catch_up_, comparer_, heartbeats_};
 
   AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
                                 heartbeats_, repair_throttle_};
-  StorageService service_{runtime_, node_epoch_, store_, append_handler_, buffer_bytes_};
+  StorageService service_{runtime_,        node_epoch_,    store_,
+                          append_handler_, group_tracker_, buffer_bytes_};
   RpcServer server_{runtime_, server_options_.keyring};
 };
 

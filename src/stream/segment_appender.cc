@@ -89,6 +89,7 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   CallOptions options{.timeout = kAppendTimeout, .lane = lane_};
   options.payload.push_back(record.payload);
   const TimePoint start_time = storage_.runtime().GetTime();
+  request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
   if (response) {
     storage_.suspect_nodes().Remove(node_id);

@@ -1,5 +1,11 @@
 // The remote procedures of a storage node, and their limits. A request past a limit fails with
 // kInvalidArgument.
+//
+// Any copy of a record is correct, but its absence means something only if it is known who answers.
+// So kAppend, kQuerySegment and kListSegments name a node id and a group version, and succeed only
+// in that node's registered instance while the group has that version. Each start of a member
+// changes the version, so all its answers at one version come from one process and one disk.
+// Otherwise they fail with kVersionMismatch or, before the node has registered, with kUnavailable.
 #pragma once
 
 #include "proto/storage.pb.h"
@@ -17,7 +23,7 @@ inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request
 //   kNotPermitted     the token is not the sender's, or a client names a class above file data;
 //   kCorrupt          the payload does not match its checksum;
 //   kBlocklisted      the sender is in the blocklist;
-//   kVersionMismatch  the group is at another version, or the node is not a member;
+//   kVersionMismatch  the group is at another version, or the node is not its member node_id;
 //   (success)         the record is a duplicate;
 //   kNoSpace          the record is file data and its pool is full;
 //   kOffsetMismatch   segment_offset is not the segment's length, as after a refused append;
@@ -34,9 +40,8 @@ inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{
 inline constexpr Method<pb::ReadSegmentRequest, pb::ReadSegmentResponse> kReadSegment{
     {201, "ReadSegment", kAnyRole}};
 
-// Returns a segment's length and, optionally, its records. With should_fence, fails with
-// kVersionMismatch if the node's map has another group_version, or with kUntrusted. Fails with
-// kCorrupt if a requested record is damaged.
+// Returns a segment's length and, optionally, its records. With should_fence, may fail with
+// kUntrusted. Fails with kCorrupt if a requested record is damaged.
 inline constexpr Method<pb::QuerySegmentRequest, pb::QuerySegmentResponse> kQuerySegment{
     {202, "QuerySegment", Role::kServer | Role::kAdmin}};
 

@@ -31,6 +31,13 @@ struct FenceResult {
   uint64_t shortest_length = UINT64_MAX;
 };
 
+Task<Result<pb::QuerySegmentResponse>> QueryReplica(StorageClient& storage, NodeId node_id,
+                                                    pb::QuerySegmentRequest query,
+                                                    Duration timeout) {
+  query.set_node_id(ToInteger(node_id));
+  co_return co_await storage.CallNode(kQuerySegment, node_id, query, {.timeout = timeout});
+}
+
 Task<FenceResult> FenceReplicas(StorageClient& storage, const pb::QuerySegmentRequest& query,
                                 GroupMembers replicas) {
   FenceResult result;
@@ -39,8 +46,7 @@ Task<FenceResult> FenceReplicas(StorageClient& storage, const pb::QuerySegmentRe
   TaskScope calls;
   for (const NodeId node_id : replicas) {
     calls.Spawn([&, node_id]() -> Task<> {
-      const auto response =
-          co_await storage.CallNode(kQuerySegment, node_id, query, {.timeout = kQueryTimeout});
+      const auto response = co_await QueryReplica(storage, node_id, query, kQueryTimeout);
       if (response) {
         result.nodes.push_back(node_id);
         result.shortest_length = std::min(result.shortest_length, response->length());
@@ -64,8 +70,7 @@ Task<Result<std::vector<StoredPart>>> ListParts(StorageClient& storage, NodeId n
   std::vector<StoredPart> parts;
   query.set_max_record_count(kRecordsPerPage);
   while (query.start_offset() < length) {
-    CO_ASSIGN_OR_RETURN(const auto page,
-                        co_await storage.CallNode(kQuerySegment, node_id, query, {.timeout = 10s}));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await QueryReplica(storage, node_id, query, 10s));
     const uint64_t page_offset = query.start_offset();
     for (const pb::RecordInfo& record : page.records()) {
       if (record.segment_offset() != query.start_offset() || query.start_offset() >= length) break;

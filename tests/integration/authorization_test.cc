@@ -67,6 +67,7 @@ class Caller {
                                     const Identity& claimed_identity) {
     pb::AppendRequest request;
     *request.mutable_grant() = grant;
+    request.set_node_id(ToInteger(node_id));
     request.set_checksum(ComputeCrc32c(kPayload));
     return runtime_.Run(RpcClient(pool_, claimed_identity)
                             .Call(kAppend, map().FindNode(node_id)->address(), request,

@@ -35,6 +35,26 @@ bool IsNearlyFull(uint64_t used_bytes, uint64_t quota_bytes) {
          static_cast<double>(used_bytes) >= kNearlyFullRatio * static_cast<double>(quota_bytes);
 }
 
+// Reports the replicas that the map counts, but that their node knows to be deficient.
+void CheckReplicas(const std::string& node_name, const pb::StorageReport& report,
+                   ProblemList& problems) {
+  const auto add_warning = [&](pb::HealthProblem::Code code, std::string_view finding) {
+    problems.AddWarning(
+        code, fmt::format("storage node {} {}", node_name, finding),
+        "they are copied from other replicas; if this persists, run `epochfs fsck`");
+  };
+  if (report.damaged_segment_count() > 0) {
+    add_warning(pb::HealthProblem::SEGMENTS_DAMAGED,
+                fmt::format("has {} damaged segments", report.damaged_segment_count()));
+  } else if (report.has_unlocated_damage()) {
+    add_warning(pb::HealthProblem::SEGMENTS_DAMAGED, "is scrubbing its disk for damaged records");
+  }
+  if (report.incomplete_group_count() > 0) {
+    add_warning(pb::HealthProblem::GROUPS_DEGRADED,
+                fmt::format("lacks records in {} replica groups", report.incomplete_group_count()));
+  }
+}
+
 void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
   if (!usage.HasAllReports(map)) {
     problems.AddWarning(pb::HealthProblem::REPORTS_MISSING,
@@ -67,12 +87,7 @@ void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
           fmt::format("check that no other data fills its disk; then delete files, or {}",
                       kAddStorageAdvice));
     }
-    if (const uint64_t count = usage.GetReport(node_id).damaged_segment_count(); count > 0) {
-      problems.AddWarning(
-          pb::HealthProblem::SEGMENTS_DAMAGED,
-          fmt::format("storage node {} has {} damaged segments", name, count),
-          "they are copied from other replicas; if this persists, run `epochfs fsck`");
-    }
+    CheckReplicas(name, usage.GetReport(node_id), problems);
   }
 }
 

@@ -21,6 +21,8 @@ std::string_view GetTypeName(AuditEventType type) {
       return "epoch_adopted";
     case AuditEventType::kAppendApplied:
       return "append_applied";
+    case AuditEventType::kSegmentDeleted:
+      return "segment_deleted";
     case AuditEventType::kGrantIssued:
       return "grant_issued";
     case AuditEventType::kGrantUsed:

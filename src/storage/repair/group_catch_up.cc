@@ -36,11 +36,10 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
   std::vector<NodeId> trusted_ids;
   std::vector<NodeId> other_ids;
   bool has_intact_disk = false;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    const NodeId member_id = group.node_ids[index];
+  for (const NodeId member_id : group.node_ids) {
     const pb::NodeInfo& node = *map.FindNode(member_id);
     if (node.is_lost()) continue;
-    has_intact_disk |= group.member_states[index] != MemberState::kIncomplete;
+    has_intact_disk |= group.HasIntactMember(member_id);
     if (member_id == node_id) continue;
     other_ids.push_back(member_id);
     if (node.is_up() && group.HasTrustedMember(member_id)) trusted_ids.push_back(member_id);
@@ -97,10 +96,10 @@ Task<Status> GroupCatchUp::CopySegments(const ReplicaGroup& group, NodeId source
       segments, kSegmentConcurrency, [&](const SegmentSummary& segment) -> Task<Status> {
         if (CanCopySlowly(group, node_epoch_.node_id()))
           co_await throttle_.WaitForBudget(segment.length);
-        Status status = co_await copier_.CopySegment(group.group_id, segment, source, space_class);
+        Status status = co_await copier_.CopySegment(group, segment, source, space_class);
         const bool has_single_copy = HasErrorCode(status, ErrorCode::kNotFound);
         // A record that this intact disk and the third member both lack was never acknowledged.
-        if (has_single_copy && IsRestartedMember(group, node_epoch_.node_id())) co_return {};
+        if (has_single_copy && group.HasIntactMember(node_epoch_.node_id())) co_return {};
         // One damaged segment does not keep the others from being copied.
         if (has_single_copy || HasErrorCode(status, ErrorCode::kCorrupt)) {
           corruption = std::exchange(status, {});

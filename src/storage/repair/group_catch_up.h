@@ -28,6 +28,10 @@ class GroupCatchUp {
   // Retries until it succeeds. Cancel it when the group's version changes: a source that restarts
   // meanwhile may have lost its disk, and its start changes the version.
   Task<> CatchUp(GroupId group_id);
+  // Copies segments that `source` listed at group.version. Continues after a segment that has no
+  // intact copy, and stores that error in `corruption`.
+  Task<Status> CopySegments(const ReplicaGroup& group, NodeId source,
+                            std::span<const SegmentSummary> segments, Status& corruption);
 
  private:
   static constexpr size_t kGroupConcurrency = 4;
@@ -35,9 +39,6 @@ class GroupCatchUp {
   Task<Status> TryCatchUp(GroupId group_id);
   // Alternates between listing a page and copying it, so its memory is independent of the group.
   Task<Status> CopyFromSource(const ReplicaGroup& group, NodeId source);
-  // Continues after a segment that has no intact copy, and stores that error in `corruption`.
-  Task<Status> CopySegments(const ReplicaGroup& group, NodeId source,
-                            std::span<const SegmentSummary> segments, Status& corruption);
 
   Runtime& runtime_;
   const NodeEpoch& node_epoch_;

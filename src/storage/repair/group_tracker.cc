@@ -28,7 +28,9 @@ void GroupTracker::Start() {
 
 void GroupTracker::FillReport(pb::StorageReport& report) const {
   for (const auto& [group_id, state] : groups_) {
-    if (state.action == Action::kCatchUp && state.is_finished) {
+    if (state.action == Action::kCompare && state.comparison.is_incomplete) {
+      report.set_incomplete_group_count(report.incomplete_group_count() + 1);
+    } else if (state.action == Action::kCatchUp && state.is_finished) {
       SetGroupVersion(*report.add_caught_up_groups(), group_id, state.version);
     } else if (follower_.map().FindGroup(group_id)->is_retired &&
                node_epoch_.IsTrustedMember(group_id) &&
@@ -39,9 +41,17 @@ void GroupTracker::FillReport(pb::StorageReport& report) const {
   }
 }
 
+void GroupTracker::RequestComparison(GroupId group_id) {
+  const auto entry = groups_.find(group_id);
+  if (entry == groups_.end() || entry->second.action != Action::kCompare) return;
+  entry->second.comparison.is_requested = true;
+  entry->second.comparison.requested.NotifyAll();
+}
+
 GroupTracker::Action GroupTracker::ChooseAction(const ReplicaGroup& group) const {
   const NodeId node_id = node_epoch_.node_id();
-  if (!node_epoch_.IsCurrentInstance() || group.HasTrustedMember(node_id)) return Action::kKeep;
+  if (!node_epoch_.IsCurrentInstance()) return Action::kKeep;
+  if (group.HasTrustedMember(node_id)) return Action::kCompare;
   if (group.HasMember(node_id)) return Action::kCatchUp;
   return group.AreAllMembersTrusted() ? Action::kDelete : Action::kKeep;
 }
@@ -64,6 +74,8 @@ void GroupTracker::UpdateGroup(GroupId group_id) {
   state.version = group->version;
   state.is_finished = false;
   if (action == Action::kCatchUp) state.task.Spawn(CatchUpGroup(group_id, state));
+  if (action == Action::kCompare)
+    state.task.Spawn(comparer_.RunComparisons(group_id, state.comparison));
   if (action == Action::kDelete) state.task.Spawn(DeleteGroup(group_id, state));
 }
 

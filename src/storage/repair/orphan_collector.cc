@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 #include "base/metrics.h"
 #include "runtime/backoff.h"
 #include "storage/store/segment_cursor.h"
@@ -17,6 +19,15 @@ const Counter kCollectedCount("epochfs_storage_collected_segments_total",
                               "Unreferenced segments that the node found and deleted by itself.");
 
 }  // namespace
+
+Task<Status> DeleteUnreferencedSegments(Runtime& runtime, LocalStore& store,
+                                        std::span<const SegmentKey> keys) {
+  for (const SegmentKey& key : keys) {
+    runtime.RecordAuditEvent(
+        {.type = AuditEventType::kSegmentDeleted, .object_id = ToInteger(key.segment_id)});
+  }
+  return store.DeleteSegments(keys);
+}
 
 void OrphanCollector::AddCandidates(std::span<const SegmentKey> keys) {
   keys = keys.first(std::min(keys.size(), kMaxCandidateCount - candidates_.size()));
@@ -53,34 +64,40 @@ Task<> OrphanCollector::RunPasses(Duration interval) {
 }
 
 Task<std::vector<SegmentKey>> OrphanCollector::CollectSegments(std::vector<SegmentKey> keys) {
+  ReferenceCheck check = co_await CheckReferences(std::move(keys));
+  if (check.unreferenced_keys.empty()) co_return std::move(check.unanswered_keys);
+  if (co_await DeleteUnreferencedSegments(rpc_.runtime(), store_, check.unreferenced_keys)) {
+    rpc_.runtime().ReachTracePoint("storage.orphans_collected");
+    kCollectedCount.Increment(static_cast<double>(check.unreferenced_keys.size()));
+  } else {
+    std::ranges::copy(check.unreferenced_keys, std::back_inserter(check.unanswered_keys));
+  }
+  co_return std::move(check.unanswered_keys);
+}
+
+Task<OrphanCollector::ReferenceCheck> OrphanCollector::CheckReferences(
+    std::vector<SegmentKey> keys) {
   absl::btree_map<ShardId, std::vector<SegmentKey>> keys_by_authority;
   for (const SegmentKey& key : keys) keys_by_authority[GetAuthority(key.segment_id)].push_back(key);
-  std::vector<SegmentKey> unanswered_keys;
+  ReferenceCheck check;
   for (const auto& [authority, authority_keys] : keys_by_authority) {
     std::span<const SegmentKey> remaining = authority_keys;
     while (!remaining.empty()) {
-      const size_t count = std::min(remaining.size(), kMaxSegmentBatchSize);
-      if (!co_await CollectFromAuthority(authority, remaining.first(count))) break;
-      remaining = remaining.subspan(count);
+      const auto batch = remaining.first(std::min(remaining.size(), kMaxSegmentBatchSize));
+      google::protobuf::RepeatedField<uint64_t> segment_ids;
+      for (const SegmentKey& key : batch) segment_ids.Add(ToInteger(key.segment_id));
+      const auto found_ids = co_await FindUnreferenced(authority, std::move(segment_ids));
+      if (!found_ids) break;
+      const absl::flat_hash_set<uint64_t> unreferenced_ids(found_ids->begin(), found_ids->end());
+      for (const SegmentKey& key : batch) {
+        if (unreferenced_ids.contains(ToInteger(key.segment_id)))
+          check.unreferenced_keys.push_back(key);
+      }
+      remaining = remaining.subspan(batch.size());
     }
-    unanswered_keys.insert(unanswered_keys.end(), remaining.begin(), remaining.end());
+    std::ranges::copy(remaining, std::back_inserter(check.unanswered_keys));
   }
-  co_return unanswered_keys;
-}
-
-Task<Status> OrphanCollector::CollectFromAuthority(ShardId authority,
-                                                   std::span<const SegmentKey> keys) {
-  google::protobuf::RepeatedField<uint64_t> segment_ids;
-  for (const SegmentKey& key : keys) segment_ids.Add(ToInteger(key.segment_id));
-  CO_ASSIGN_OR_RETURN(segment_ids, co_await FindUnreferenced(authority, std::move(segment_ids)));
-  const absl::flat_hash_set<uint64_t> unreferenced_ids(segment_ids.begin(), segment_ids.end());
-  std::vector<SegmentKey> orphans;
-  for (const SegmentKey& key : keys) {
-    if (unreferenced_ids.contains(ToInteger(key.segment_id))) orphans.push_back(key);
-  }
-  if (!orphans.empty()) rpc_.runtime().ReachTracePoint("storage.orphans_collected");
-  kCollectedCount.Increment(static_cast<double>(orphans.size()));
-  co_return co_await store_.DeleteSegments(orphans);
+  co_return check;
 }
 
 Task<Result<google::protobuf::RepeatedField<uint64_t>>> OrphanCollector::FindUnreferenced(

@@ -37,6 +37,8 @@ Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& g
     return remote.next_segment_id == SegmentId{} ||
            SegmentKey{group.group_id, id} < SegmentKey{group.group_id, remote.next_segment_id};
   };
+  // A listed bucket is compared even if an append has made its digests equal since the request.
+  for (const auto& [id, segment] : remote.segments) remote.digests[GetBucket(id)] = 0;
   ReplicaDifference difference{.next_segment_id = remote.next_segment_id};
   SegmentPage page{.next_segment_id = start_id};
   do {
@@ -64,7 +66,7 @@ Task<Result<ReplicaCopier::RemotePage>> ReplicaCopier::ListRemoteSegments(const 
   CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
   pb::ListSegmentsRequest request;
   request.set_group_id(ToInteger(group.group_id));
-  request.set_epoch(group.version);
+  request.set_node_id(ToInteger(source));
   request.set_group_version(group.version);
   request.set_start_segment_id(ToInteger(start_id));
   const BucketDigests& digests = store_.usage().GetGroupUsage(group.group_id).bucket_digests;
@@ -80,20 +82,21 @@ Task<Result<ReplicaCopier::RemotePage>> ReplicaCopier::ListRemoteSegments(const 
   co_return page;
 }
 
-Task<Status> ReplicaCopier::CopySegment(GroupId group_id, SegmentSummary target, NodeId source,
-                                        pb::SpaceClass space_class) {
-  const SegmentKey key{group_id, target.segment_id};
+Task<Status> ReplicaCopier::CopySegment(const ReplicaGroup& group, SegmentSummary target,
+                                        NodeId source, pb::SpaceClass space_class) {
+  const SegmentKey key{group.group_id, target.segment_id};
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   const uint32_t deletion_count = segment->deletion_count();
   while (segment->length() < target.length && segment->deletion_count() == deletion_count) {
-    const RecordQuery query{key, target.group_version, segment->length(), kMaxSegmentRecordCount};
+    const RecordQuery query{group, target.segment_id, target.group_version, segment->length(),
+                            kMaxSegmentRecordCount};
     const Semaphore::Permit permit =
         co_await buffer_.Acquire(std::min(target.length - query.offset, kMaxReadSize));
     Result<std::vector<Record>> fetched = co_await FetchRecords(source, query);
     if (HasErrorCode(fetched, ErrorCode::kCorrupt))
       fetched = co_await FetchRecordFromAnyMember(query);
     CO_ASSIGN_OR_RETURN(const std::vector<Record> records, std::move(fetched));
-    if (records.empty()) break;
+    if (records.empty()) break;  // The process that listed the segment has deleted it.
     for (const Record& record : records) {
       CO_RETURN_IF_ERROR(co_await store_.RetryWhileBlocked([&]() -> Result<CommitPtr> {
         if (segment->deletion_count() != deletion_count) return nullptr;
@@ -107,10 +110,17 @@ Task<Status> ReplicaCopier::CopySegment(GroupId group_id, SegmentSummary target,
 }
 
 Task<Status> ReplicaCopier::RepairRecord(Segment& segment, uint64_t offset) {
+  const ReplicaGroup* group = node_epoch_.map().FindGroup(segment.key().group_id);
+  if (group == nullptr) {
+    co_return MakeError(ErrorCode::kNotFound, "group_id={} is not in the map",
+                        segment.key().group_id);
+  }
   CO_ASSIGN_OR_RETURN(
       const std::vector<Record> records,
-      co_await FetchRecordFromAnyMember(
-          {.key = segment.key(), .group_version = segment.group_version(), .offset = offset}));
+      co_await FetchRecordFromAnyMember({.group = *group,
+                                         .segment_id = segment.key().segment_id,
+                                         .registered_version = segment.group_version(),
+                                         .offset = offset}));
   CO_ASSIGN_OR_RETURN(const CommitPtr commit, co_await store_.RetryWhileBlocked([&] {
     return store_.Replace(segment, records.front());
   }));
@@ -126,8 +136,10 @@ Result<Address> ReplicaCopier::GetAddress(NodeId node_id) const {
 Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, RecordQuery query) {
   CO_ASSIGN_OR_RETURN(const Address address, GetAddress(source));
   pb::QuerySegmentRequest request;
-  request.set_segment_id(ToInteger(query.key.segment_id));
-  request.set_group_id(ToInteger(query.key.group_id));
+  request.set_segment_id(ToInteger(query.segment_id));
+  request.set_group_id(ToInteger(query.group.group_id));
+  request.set_node_id(ToInteger(source));
+  request.set_group_version(query.group.version);
   request.set_start_offset(query.offset);
   request.set_max_record_count(query.max_count);
   request.set_should_include_payload(true);
@@ -138,25 +150,22 @@ Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, Rec
           kQuerySegment, address, request,
           {.timeout = kFetchTimeout, .lane = Lane::kData, .response_payload = &payload}));
   kCopiedBytes.Increment(static_cast<double>(payload.size()));
-  co_return ParseRecords(response, std::move(payload), query.group_version);
+  co_return ParseRecords(response, std::move(payload), query.registered_version);
 }
 
 Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecordFromAnyMember(RecordQuery query) {
   query.max_count = 1;
   ErrorCode code = ErrorCode::kCorrupt;
-  if (const ReplicaGroup* group = node_epoch_.map().FindGroup(query.key.group_id)) {
-    const GroupMembers members = group->node_ids;
-    std::vector<NodeId> sources(members.begin(), members.end());
-    std::ranges::copy(group->former_node_ids, std::back_inserter(sources));
-    std::erase(sources, node_epoch_.node_id());
-    for (const NodeId source : sources) {
-      Result<std::vector<Record>> records = co_await FetchRecords(source, query);
-      if (records && !records->empty()) co_return records;
-      if (records && std::ranges::count(members, source) > 0) code = ErrorCode::kNotFound;
-    }
+  std::vector<NodeId> sources(query.group.node_ids.begin(), query.group.node_ids.end());
+  std::ranges::copy(query.group.former_node_ids, std::back_inserter(sources));
+  std::erase(sources, node_epoch_.node_id());
+  for (const NodeId source : sources) {
+    Result<std::vector<Record>> records = co_await FetchRecords(source, query);
+    if (records && !records->empty()) co_return records;
+    if (records && query.group.HasIntactMember(source)) code = ErrorCode::kNotFound;
   }
   co_return MakeError(code, "no reachable node has an intact copy of segment_id={} at offset={}",
-                      query.key.segment_id, query.offset);
+                      query.segment_id, query.offset);
 }
 
 }  // namespace epochfs

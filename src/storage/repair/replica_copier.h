@@ -16,7 +16,8 @@ struct ReplicaDifference {
 };
 
 // Copies records from other storage nodes into the local store. Replicas of a segment differ only
-// in length, so any node's copy of a record is the right one.
+// in length, so any node's copy of a record is the right one. Each request names one
+// version of the group, and fails if the other node has restarted since (storage_methods.h).
 class ReplicaCopier {
  public:
   // Concurrent copies buffer at most `buffer_bytes`.
@@ -31,8 +32,8 @@ class ReplicaCopier {
                                               SegmentId start_id);
   // Extends the local segment to target.length, unless `source` has deleted it meanwhile. If a
   // record is damaged at `source` and no other node supplies it, fails with kNotFound if the third
-  // member lacks that record, and otherwise with kCorrupt.
-  Task<Status> CopySegment(GroupId group_id, SegmentSummary target, NodeId source,
+  // member has an intact disk and lacks that record, and otherwise with kCorrupt.
+  Task<Status> CopySegment(const ReplicaGroup& group, SegmentSummary target, NodeId source,
                            pb::SpaceClass space_class);
   // Replaces the local record at `offset` with the copy of any other member.
   Task<Status> RepairRecord(Segment& segment, uint64_t offset);
@@ -40,8 +41,9 @@ class ReplicaCopier {
  private:
   // The records of a segment from `offset` on.
   struct RecordQuery {
-    SegmentKey key;
-    uint64_t group_version;
+    ReplicaGroup group;
+    SegmentId segment_id;
+    uint64_t registered_version;  // The group's version when the segment was registered.
     uint64_t offset;
     uint32_t max_count;
   };

@@ -10,6 +10,7 @@ namespace {
 // A pass reads at most 32 MB or 1,000 segments a second.
 constexpr Duration kScrubTimePerByte = 31ns;
 constexpr Duration kScrubTimePerSegment = 1ms;
+constexpr Duration kScrubRetryInterval = 1min;
 
 const Counter kScrubbedBytes("epochfs_storage_scrubbed_bytes_total",
                              "Payload bytes that scrub passes verified.");
@@ -22,12 +23,16 @@ Task<> Scrubber::RunPasses(Duration interval) {
   DamageReports& damage = store_.damage();
   Backoff jittered_interval(runtime_, interval, interval);
   while (true) {
-    const TimePoint start_time = runtime_.GetTime() + jittered_interval.TakeNextDelay();
+    const TimePoint start_time =
+        runtime_.GetTime() +
+        (is_locating_damage_ ? kScrubRetryInterval : jittered_interval.TakeNextDelay());
     while (!damage.is_scrub_needed && runtime_.GetTime() < start_time) {
       co_await runtime_.WaitUntil(damage.changed, start_time);
     }
-    damage.is_scrub_needed = false;
-    if (const Status status = co_await ScrubAllSegments(); !status) {
+    is_locating_damage_ |= std::exchange(damage.is_scrub_needed, false);
+    if (const Status status = co_await ScrubAllSegments()) {
+      is_locating_damage_ = false;
+    } else {
       LOG(kError, "the scrub pass failed: {}", status.error().message);
     }
   }

@@ -18,6 +18,9 @@ class Scrubber {
   // Repairs the segments that any read has reported as damaged.
   Task<> RunRepairs();
 
+  // True from the store's request for a pass until that pass has ended.
+  bool HasUnlocatedDamage() const { return is_locating_damage_ || store_.damage().is_scrub_needed; }
+
  private:
   Task<Status> ScrubAllSegments();
   Task<Status> RepairSegment(SegmentKey key);
@@ -26,6 +29,7 @@ class Scrubber {
   LocalStore& store_;
   ReplicaCopier& copier_;
   OrphanCollector& collector_;
+  bool is_locating_damage_ = false;
 };
 
 }  // namespace epochfs

@@ -68,7 +68,9 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
     runtime_.RecordAuditEvent({.type = AuditEventType::kAppendApplied,
                                .epoch = node_epoch_.adopted_epoch(),
                                .instance_id = context.instance_id,
-                               .object_id = ToInteger(segment_id)});
+                               .object_id = ToInteger(segment_id),
+                               .group_id = GroupId{request.grant().group_id()},
+                               .end_offset = request.segment_offset() + payload_size});
   }
   node_epoch_.FinishAppend(admission->epoch);
   if (!status) {
@@ -133,12 +135,11 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
                      map.epoch());
   }
   const GroupId group_id = segment.key().group_id;
-  const ReplicaGroup* group = map.FindGroup(group_id);
-  if (group == nullptr || group->version != record.group_version ||
-      !group->HasMember(node_epoch_.node_id())) {
-    return MakeError(ErrorCode::kVersionMismatch,
-                     "at epoch={}, node_id={} is not in group_id={} with group_version={}",
-                     map.epoch(), node_epoch_.node_id(), group_id, record.group_version);
+  const NodeId node_id{request.node_id()};
+  RETURN_IF_ERROR(node_epoch_.CheckRecipient(node_id, group_id, record.group_version));
+  if (!map.FindGroup(group_id)->HasMember(node_id)) {
+    return MakeError(ErrorCode::kVersionMismatch, "node_id={} is not in group_id={} at epoch={}",
+                     node_id, group_id, map.epoch());
   }
   const PoolId pool_id = GetPool(group_id);
   if (request.space_class() == pb::SPACE_CLASS_FILE_DATA && map.pool(pool_id).is_full() &&

@@ -49,12 +49,32 @@ void SetResponsePayload(CallContext& context, BytesList payload) {
 
 }  // namespace
 
+template <typename Request, typename Response>
+void StorageService::RegisterVersionedMethod(
+    RpcServer& server, const Method<Request, Response>& method,
+    Task<Result<Response>> (StorageService::*handler)(CallContext&, const Request&)) {
+  server.Register(
+      method,
+      [this, handler](CallContext& context, const Request& request) -> Task<Result<Response>> {
+        const auto check_recipient = [&] {
+          return node_epoch_.CheckRecipient(NodeId{request.node_id()}, GroupId{request.group_id()},
+                                            request.group_version());
+        };
+        CO_RETURN_IF_ERROR(co_await WaitForAdoption(Epoch{request.group_version()}));
+        CO_RETURN_IF_ERROR(check_recipient());
+        Result<Response> response = co_await (this->*handler)(context, request);
+        // A node that has left the group meanwhile may have deleted its replica.
+        CO_RETURN_IF_ERROR(check_recipient());
+        co_return response;
+      });
+}
+
 void StorageService::RegisterMethods(RpcServer& server) {
   server.Register(kAppend, std::bind_front(&AppendHandler::Append, &append_handler_));
   server.Register(kReadSegment, std::bind_front(&StorageService::ReadSegment, this));
-  server.Register(kQuerySegment, std::bind_front(&StorageService::QuerySegment, this));
+  RegisterVersionedMethod(server, kQuerySegment, &StorageService::QuerySegment);
   server.Register(kDeleteSegments, std::bind_front(&StorageService::DeleteSegments, this));
-  server.Register(kListSegments, std::bind_front(&StorageService::ListSegments, this));
+  RegisterVersionedMethod(server, kListSegments, &StorageService::ListSegments);
   server.Register(kVerifySegments, std::bind_front(&StorageService::VerifySegments, this));
 }
 
@@ -72,8 +92,9 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   const Semaphore::Permit permit = co_await read_buffer_.Acquire(request.length());
   Result<BytesList> payload =
       co_await store_.reader().ReadPayload(*segment, request.segment_offset(), request.length());
-  if (!is_trusted && HasErrorCode(payload, ErrorCode::kNotFound)) {
-    payload.error().code = ErrorCode::kUntrusted;
+  if (HasErrorCode(payload, ErrorCode::kNotFound)) {
+    group_tracker_.RequestComparison(key.group_id);
+    if (!is_trusted) payload.error().code = ErrorCode::kUntrusted;
   }
   if (!payload) co_return std::unexpected(std::move(payload).error());
   SetResponsePayload(context, *std::move(payload));
@@ -88,13 +109,11 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
 Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
     CallContext& context, const pb::QuerySegmentRequest& request) {
   const SegmentKey key = ToSegmentKey(request);
-  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   if (request.should_fence()) {
-    CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForAdoption(Epoch{request.epoch()},
-                                                            runtime_.GetTime() + kParkTimeout));
-    CO_RETURN_IF_ERROR(CheckGroupVersion(key.group_id, request.group_version()));
+    CO_RETURN_IF_ERROR(co_await WaitForAdoption(Epoch{request.epoch()}));
     CO_RETURN_IF_ERROR(CheckTrust(key.group_id));
   }
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   pb::QuerySegmentResponse response;
   response.set_length(segment->length());
   if (request.max_record_count() == 0 || request.start_offset() >= response.length()) {
@@ -122,7 +141,7 @@ Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
 Task<Result<pb::DeleteSegmentsResponse>> StorageService::DeleteSegments(
     CallContext& /*context*/, const pb::DeleteSegmentsRequest& request) {
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, ToSegmentKeys(request.segments()));
-  CO_RETURN_IF_ERROR(co_await store_.DeleteSegments(keys));
+  CO_RETURN_IF_ERROR(co_await DeleteUnreferencedSegments(runtime_, store_, keys));
   co_return pb::DeleteSegmentsResponse();
 }
 
@@ -136,16 +155,9 @@ Task<Result<pb::ListSegmentsResponse>> StorageService::ListSegments(
   }
   BucketDigests digests{};
   std::ranges::copy(request.bucket_digests(), digests.begin());
-  if (request.epoch() != 0) {
-    CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForAdoption(Epoch{request.epoch()},
-                                                            runtime_.GetTime() + kParkTimeout));
-  }
   CO_ASSIGN_OR_RETURN(
       const SegmentPage page,
       co_await store_.ListSegments(group_id, SegmentId{request.start_segment_id()}, digests));
-  if (request.group_version() != 0) {
-    CO_RETURN_IF_ERROR(CheckGroupVersion(group_id, request.group_version()));
-  }
   pb::ListSegmentsResponse response;
   for (const SegmentSummary& segment : page.segments) {
     pb::SegmentInfo& info = *response.add_segments();
@@ -167,20 +179,19 @@ Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
   pb::VerifySegmentsResponse response;
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       keys, kVerifyConcurrency, [&](const SegmentKey& key) -> Task<Status> {
+        const uint64_t min_length = request.segments(response.replicas_size()).min_length();
         pb::VerifySegmentsResponse::Replica& replica = *response.add_replicas();
         CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
         replica.set_length(segment->length());
+        if (segment->length() < min_length) group_tracker_.RequestComparison(key.group_id);
         replica.set_is_corrupt(!(co_await store_.reader().FindDamagedRecords(*segment)).empty());
         co_return {};
       }));
   co_return response;
 }
 
-Status StorageService::CheckGroupVersion(GroupId group_id, uint64_t version) const {
-  const ReplicaGroup* group = node_epoch_.map().FindGroup(group_id);
-  if (group != nullptr && group->version == version) return {};
-  return MakeError(ErrorCode::kVersionMismatch, "group_id={} is not at version={} in epoch={}",
-                   group_id, version, node_epoch_.map().epoch());
+Task<Status> StorageService::WaitForAdoption(Epoch epoch) {
+  return node_epoch_.WaitForAdoption(epoch, runtime_.GetTime() + kParkTimeout);
 }
 
 Status StorageService::CheckTrust(GroupId group_id) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/repair/group_tracker.h"
 #include "storage/service/append_handler.h"
 
 namespace epochfs {
@@ -9,17 +10,25 @@ class StorageService {
  public:
   // Concurrent reads buffer at most `read_buffer_bytes`.
   StorageService(Runtime& runtime, NodeEpoch& node_epoch, LocalStore& store,
-                 AppendHandler& append_handler, uint64_t read_buffer_bytes)
+                 AppendHandler& append_handler, GroupTracker& group_tracker,
+                 uint64_t read_buffer_bytes)
       : runtime_(runtime),
         node_epoch_(node_epoch),
         store_(store),
         append_handler_(append_handler),
+        group_tracker_(group_tracker),
         read_buffer_(read_buffer_bytes) {}
 
   // `server` must be destroyed before the service.
   void RegisterMethods(RpcServer& server);
 
  private:
+  // Serves `method` only as the node and at the group version that its request names.
+  template <typename Request, typename Response>
+  void RegisterVersionedMethod(RpcServer& server, const Method<Request, Response>& method,
+                               Task<Result<Response>> (StorageService::*handler)(CallContext&,
+                                                                                 const Request&));
+
   Task<Result<pb::ReadSegmentResponse>> ReadSegment(CallContext& context,
                                                     const pb::ReadSegmentRequest& request);
   Task<Result<pb::QuerySegmentResponse>> QuerySegment(CallContext& context,
@@ -31,13 +40,14 @@ class StorageService {
   Task<Result<pb::VerifySegmentsResponse>> VerifySegments(CallContext& context,
                                                           const pb::VerifySegmentsRequest& request);
 
-  Status CheckGroupVersion(GroupId group_id, uint64_t version) const;
+  Task<Status> WaitForAdoption(Epoch epoch);
   Status CheckTrust(GroupId group_id) const;
 
   Runtime& runtime_;
   NodeEpoch& node_epoch_;
   LocalStore& store_;
   AppendHandler& append_handler_;
+  GroupTracker& group_tracker_;
   Semaphore read_buffer_;
 };
 

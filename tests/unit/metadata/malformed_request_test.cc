@@ -137,6 +137,7 @@ class MalformedRequestTest : public SingleShardFixture {
       generator.FillMessage(read);
       for (const NodeId node_id : members) {
         const Address address = cluster.map().FindNode(node_id)->address();
+        append.set_node_id(ToInteger(node_id));
         std::ignore = RunTask(session.rpc().Call(kAppend, address, append, {.payload = {payload}}));
         std::ignore = RunTask(session.rpc().Call(kReadSegment, address, read));
       }

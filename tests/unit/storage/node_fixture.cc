@@ -36,6 +36,7 @@ pb::AppendRequest NodeFixture::MakeAppendRequest(const pb::SegmentGrant& grant, 
 Task<Status> NodeFixture::SendAppend(NodeId node_id, pb::AppendRequest request, size_t length) {
   const Bytes payload = Bytes::FromString(
       MakePayload(SegmentId{request.grant().segment_id()}, request.segment_offset(), length));
+  request.set_node_id(ToInteger(node_id));
   CO_RETURN_IF_ERROR(
       co_await writer_.Call(kAppend, GetAddress(node_id), request, {.payload = {payload}}));
   co_return {};
@@ -72,6 +73,7 @@ Task<Result<uint64_t>> NodeFixture::FenceSegment(NodeId node_id, pb::SegmentGran
   pb::QuerySegmentRequest request;
   request.set_segment_id(grant.segment_id());
   request.set_group_id(grant.group_id());
+  request.set_node_id(ToInteger(node_id));
   request.set_should_fence(true);
   request.set_epoch(ToInteger(map().epoch()));
   request.set_group_version(map().FindGroup(GroupId{grant.group_id()})->version);

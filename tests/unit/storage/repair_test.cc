@@ -54,6 +54,18 @@ class RepairTest : public GroupTestFixture {
     });
   }
 
+  // Leaves A trusted without grant_'s segment, as a faulty catch-up would.
+  Task<> MakeTrustedReplicaIncomplete() {
+    co_await RestartNode(node_a_);
+    CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
+    CO_ASSERT_OK(co_await DeleteSegment(node_a_, grant_));
+  }
+
+  Task<bool> HasHealthProblem(pb::HealthProblem::Code code) {
+    const auto status = (co_await cluster().client().Call(kGetClusterStatus, {})).value();
+    co_return std::ranges::count(status.problems(), code, &pb::HealthProblem::code) > 0;
+  }
+
   static constexpr uint64_t kLength = 3 * kRecordSize;
 };
 
@@ -133,6 +145,127 @@ TEST_F(RepairTest, DamagedRecordBlocksCatchUpWhileTheThirdMemberIsDown) {
     co_await RestartNode(node_c_);
     CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
     EXPECT_OK(co_await ReadAndCompare(node_b_, grant_, kLength + kRecordSize));
+  });
+}
+
+TEST_F(RepairTest, SourceThatRestartsEmptyDuringACopyDoesNotCompleteIt) {
+  SimulatedProcess& target = GetProcess(node_a_);
+  // Each fetch returns at most kMaxReadSize bytes.
+  const pb::SegmentGrant grant = GrantSegment(group_.group_id);
+  constexpr uint64_t kSegmentLength = 3 * kMaxReadSize;
+  simulator().AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name == "storage.records_copied" && simulator().GetTracePointCount(name) == 1)
+      process.Pause();
+  });
+  simulator().Run([&]() -> Task<> {
+    for (uint64_t offset = 0; offset < kSegmentLength; offset += kMiB) {
+      CO_ASSERT_OK(co_await AppendToAllMembers(grant, offset, kMiB));
+    }
+    co_await RestartWithEmptyDisk(node_a_);
+    CO_ASSERT_TRUE(co_await simulator().WaitUntil([&] { return target.is_paused(); }));
+    co_await Sleep(100ms);  // The source answers the second fetch.
+    const NodeId source_id = std::ranges::max({node_b_, node_c_}, {}, [&](NodeId node_id) {
+      return simulator().network().GetSentByteCount(GetProcess(node_id));
+    });
+    SimulatedProcess& source = GetProcess(source_id);
+    WithholdMaps(source_id);
+    source.Crash();
+    source.disk().Erase();
+    source.Restart();
+    co_await Sleep(100ms);
+    target.Resume();
+    CO_ASSERT_TRUE(co_await simulator().WaitUntil(
+        [&] { return map().FindGroup(group_.group_id)->HasTrustedMember(node_a_); }));
+    EXPECT_EQ(co_await FenceSegment(node_a_, grant), kSegmentLength);
+  });
+}
+
+TEST_F(RepairTest, EmptyMemberDoesNotProveARecordUnacknowledged) {
+  simulator().Run([&]() -> Task<> {
+    const SimulatedDisk::Snapshot snapshot = GetProcess(node_b_).disk().TakeSnapshot();
+    CO_ASSERT_OK(co_await AppendToAllMembers(grant_, kLength, kRecordSize));
+    CorruptRecord(node_a_, kLength / kRecordSize);
+    GetProcess(node_b_).Crash();
+    co_await RestartWithEmptyDisk(node_c_);
+    co_await RestartNode(node_b_, snapshot);
+    co_await Sleep(20s);
+    EXPECT_ERROR(co_await FenceSegment(node_b_, grant_), ErrorCode::kUntrusted);
+  });
+}
+
+TEST_F(RepairTest, NodeAtTheAddressOfAMemberDoesNotAnswerForIt) {
+  const auto start_new_node_at_address = [&](NodeId node_id) {
+    SimulatedProcess& process = GetProcess(node_id);
+    ServerOptions options = cluster().MakeServerOptions(process.name());
+    options.name += "-successor";
+    process.Crash();
+    process.disk().Erase();
+    process.Start([options](Runtime& runtime) -> Task<> {
+      StorageNode node(runtime, options, {});
+      EXPECT_OK(co_await node.Run());
+    });
+  };
+  simulator().Run([&]() -> Task<> {
+    start_new_node_at_address(node_b_);
+    start_new_node_at_address(node_c_);
+    co_await RestartWithEmptyDisk(node_a_);
+    co_await Sleep(5s);
+    EXPECT_ERROR(co_await FenceSegment(node_a_, grant_), ErrorCode::kUntrusted);
+  });
+}
+
+TEST_F(RepairTest, ScrubCompletesATrustedReplica) {
+  simulator().Run([&]() -> Task<> {
+    co_await MakeTrustedReplicaIncomplete();
+    co_await Sleep(61s);
+    EXPECT_EQ(co_await FenceSegment(node_a_, grant_), kLength);
+    CO_ASSERT_OK(co_await DeleteSegment(node_a_, grant_));
+    co_await Sleep(5min);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, StatusWarnsFromAFailedReadUntilTheReplicaIsComplete) {
+  simulator().Run([&]() -> Task<> {
+    co_await MakeTrustedReplicaIncomplete();
+    GetProcess(node_a_).disk().SetLatency({2s, 2s});
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, grant_, kLength), ErrorCode::kNotFound);
+    co_await Sleep(100ms);
+    EXPECT_TRUE(co_await HasHealthProblem(pb::HealthProblem::GROUPS_DEGRADED));
+    GetProcess(node_a_).disk().SetLatency(SimulatedDisk::kDefaultLatency);
+    co_await Sleep(5s);
+    EXPECT_FALSE(co_await HasHealthProblem(pb::HealthProblem::GROUPS_DEGRADED));
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, VerificationOfAShortReplicaStartsItsRepair) {
+  simulator().Run([&]() -> Task<> {
+    co_await MakeTrustedReplicaIncomplete();
+    pb::VerifySegmentsRequest request;
+    pb::SegmentReference& reference = *request.add_segments();
+    reference.set_segment_id(grant_.segment_id());
+    reference.set_group_id(grant_.group_id());
+    reference.set_min_length(kLength);
+    CO_ASSERT_OK(co_await server().Call(kVerifySegments, GetAddress(node_a_), request));
+    co_await Sleep(1s);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
+  });
+}
+
+TEST_F(RepairTest, ScrubDoesNotRestoreADeletedSegment) {
+  StartAuthority();
+  simulator().Run([&]() -> Task<> {
+    const pb::SegmentGrant orphan = GrantSegment(group_.group_id);
+    CO_ASSERT_OK(co_await AppendToAllMembers(orphan, 0, kRecordSize));
+    co_await Sleep(10s - simulator().elapsed());
+    co_await MakeTrustedReplicaIncomplete();
+    CO_ASSERT_OK(co_await DeleteSegment(node_a_, orphan));
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, orphan, kRecordSize), ErrorCode::kNotFound);
+    co_await Sleep(1s);
+    EXPECT_EQ(co_await FenceSegment(node_a_, grant_), kLength);
+    EXPECT_EQ(co_await FenceSegment(node_a_, orphan), 0U);
+    EXPECT_EQ(co_await FenceSegment(node_b_, orphan), kRecordSize);
   });
 }
 

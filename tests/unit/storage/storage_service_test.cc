@@ -68,6 +68,8 @@ TEST_F(StorageServiceTest, ListsRecordsWithTheirHeadersAfterACopy) {
     pb::QuerySegmentRequest request;
     request.set_segment_id(grant_.segment_id());
     request.set_group_id(grant_.group_id());
+    request.set_node_id(ToInteger(node_a_));
+    request.set_group_version(map().FindGroup(group_.group_id)->version);
     request.set_start_offset((6 * kMiB) + 1);
     request.set_max_record_count(1);
     request.set_should_include_payload(true);

@@ -201,6 +201,7 @@ TEST_F(StreamRecoveryTest, FalseAcknowledgementFailsOnlyTheRecoveryOfATrustedWri
   append.mutable_header()->set_acknowledged_sequence(999);
   for (const NodeId node_id :
        cluster.map().FindGroup(GroupId{append.grant().group_id()})->node_ids) {
+    append.set_node_id(ToInteger(node_id));
     ASSERT_OK(writer_instance.Run(
         writer_instance.storage().CallNode(kAppend, node_id, append, {.payload = {payload}})));
   }
