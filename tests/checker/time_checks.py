@@ -7,8 +7,7 @@ from dataclasses import replace
 from checker.history import Operation, group_by_key
 from checker.linearizability import get_max_effect_ns
 
-REMOVAL_KINDS = {"move", "remove", "replace"}  # Of listing_workload.
-WRITE_KINDS = {"append", "overwrite", "add", *REMOVAL_KINDS}
+WRITE_KINDS = {"append", "overwrite"}
 MTIME_KINDS = {*WRITE_KINDS, "truncate", "punch"}
 
 
@@ -46,10 +45,15 @@ def check_times(operations: Iterable[Operation]) -> Iterator[str]:
 
 
 def check_directory_times(entry_calls: Sequence[Operation]) -> Iterator[str]:
-    """Apply check_times to listing_workload, whose removals do not name the source directory."""
+    """Apply check_times to listing_workload, with each change of an entry as a write."""
     keys_by_token = {call.token: call.key for call in entry_calls}
-    calls = [call for call in entry_calls if call.kind in ("add", "move", "list")]
+    populated_key = next((call.key for call in entry_calls if call.kind == "populate"), "")
+    calls = [call for call in entry_calls if call.kind == "list"]
     for call in entry_calls:
-        if call.kind in REMOVAL_KINDS and call.tokens:
-            calls.append(replace(call, key=keys_by_token[call.tokens[0]]))
+        if call.kind in ("add", "move"):
+            calls.append(replace(call, kind="overwrite"))
+        if call.kind in ("move", "remove", "replace") and call.tokens:
+            calls.append(replace(call, kind="overwrite", key=keys_by_token[call.tokens[0]]))
+        if call.kind == "replace":
+            calls.append(replace(call, kind="overwrite", key=populated_key))
     return check_times(calls)
