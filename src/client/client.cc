@@ -229,6 +229,31 @@ Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> of
                }));
 }
 
+Task<Status> Client::AcquirePageGrant(FileHandle file) {
+  return supervisor_->RunMutation(
+      BindFile(*supervisor_, file, [this](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_writer().AcquirePageGrant(open_file,
+                                                       supervisor_->options().release_pages);
+      }));
+}
+
+bool Client::HasPageGrant(InodeId inode) const {
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().file_writer().HasPageGrant(inode);
+}
+
+Task<Status> Client::WriteBackPages(FileHandle file, uint64_t offset, Bytes data) {
+  return supervisor_->RunMutation(
+      BindFile(*supervisor_, file,
+               [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
+                 return instance.file_writer().WriteBackPages(open_file, offset, data);
+               }));
+}
+
+void Client::SetPageReleaseHandler(PageReleaseHandler handler) {
+  supervisor_->options().release_pages = std::move(handler);
+}
+
 Task<Result<uint64_t>> Client::Seek(FileHandle file, uint64_t offset, int whence) {
   return supervisor_->RunQuery(
       BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {

@@ -112,6 +112,17 @@ class Client {
   // Returns all extents in ascending order.
   Task<Result<std::vector<pb::Extent>>> ListExtents(FileHandle file);
 
+  // A page grant lets the caller keep writable copies of a file's pages: any access by another
+  // client first waits for the release handler. Fails with kNoSpace on a full pool.
+  Task<Status> AcquirePageGrant(FileHandle file);
+  // Returns whether the grant covers further pages. It may end at any suspension.
+  bool HasPageGrant(InodeId inode) const;
+  // Writes changed pages, up to the file's size, also on a pool that has filled since the grant.
+  // Fails with kIo once the grant has ended.
+  Task<Status> WriteBackPages(FileHandle file, uint64_t offset, Bytes data);
+  // `handler`, which may be null, runs before each end of a page grant other than an eviction.
+  void SetPageReleaseHandler(PageReleaseHandler handler);
+
   // Sets or removes a lock; fails with kWouldBlock on a conflict. Removing the locks of an owner
   // that has none costs no request. A blocking lock alternates SetLock and WaitForLock. A
   // nonblocking one alternates SetLock and TestLock, because the holder may have closed its file.

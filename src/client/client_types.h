@@ -29,6 +29,9 @@ class DirectoryObserver {
   virtual void HandleTimesChange(InodeId directory) = 0;
 };
 
+// Writes back and drops the pages of a file. It must continue if the client cancels the task.
+using PageReleaseHandler = std::function<Task<>(InodeId)>;
+
 struct ClientOptions {
   std::vector<Address> map_addresses;
   std::string host_name;                   // Shown by `client list`.
@@ -39,6 +42,7 @@ struct ClientOptions {
   std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
   std::function<bool()> has_queued_requests;     // See Client::SetRequestQueueProbe.
   DirectoryObserver* directory_observer = nullptr;
+  PageReleaseHandler release_pages;  // See Client::SetPageReleaseHandler.
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.

@@ -11,13 +11,11 @@ namespace {
 // __FMODE_EXEC: the kernel sets it in the flags of the open for execve, and a caller cannot.
 constexpr int kExecOpenFlag = 0x20;
 
-bool IsReadable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
-
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
   mount.file_attributes.RecordClose(node.inode());
   mount.kernel_sizes.RecordClose(node, flags);
-  if (IsReadable(flags)) mount.cache_invalidator.UnwatchFile(node.inode());
   mount.io_uring_tracker.RecordClose(file);
+  mount.page_cache.RecordClose(file, flags);
 }
 
 // `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
@@ -27,7 +25,7 @@ Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, 
   co_await mount.kernel_sizes.PrepareOpenReply(node, file.attributes.size(), flags,
                                                request.thread_id());
   mount.file_attributes.RecordOpen(node.inode());
-  if (IsReadable(flags)) mount.cache_invalidator.WatchFile(node.inode());
+  mount.page_cache.RecordOpen(node.inode(), file.handle, flags);
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
@@ -109,7 +107,8 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   const FileHandle file{file_info->fh};
   const bool is_page_read = file_info->lock_owner == 0;  // Only that has no owner.
   if (is_page_read) {
-    CO_RETURN_IF_ERROR(co_await mount.cache_invalidator.WatchPages(node.inode()));
+    CO_RETURN_IF_ERROR(
+        co_await mount.page_cache.AdmitRead(file, offset, size, request.thread_id()));
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, offset, size));
   } else {
     CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(
@@ -131,11 +130,10 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   co_return {};
 }
 
-Task<Status> SeekFile(Request& request, fuse_ino_t inode, uint64_t offset, int whence,
+Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, int whence,
                       fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  co_await request.mount().cache_invalidator.DropPages(InodeId{inode},
-                                                       offset);  // Dirty ones are data.
+  co_await request.mount().page_cache.WriteBackFrom(file, offset);  // Dirty pages are data.
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.client().Seek(file, offset, whence));
   request.Reply(fuse_reply_lseek, found_offset);

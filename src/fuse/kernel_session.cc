@@ -152,6 +152,11 @@ bool KernelSession::InvalidateAttributes(KernelNode node) const {
          -ENOENT;
 }
 
+bool KernelSession::QueueBarrier(InodeId inode) const {
+  return fuse_lowlevel_notify_retrieve(session_.get(), ToInteger(inode), /*size=*/0, /*offset=*/0,
+                                       /*cookie=*/nullptr) == 0;
+}
+
 void KernelSession::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) const {
   fuse_lowlevel_notify_inval_inode(session_.get(), ToInteger(inode), offset, length);
 }

@@ -53,6 +53,9 @@ class KernelSession {
   void AllowParallelWritesInNextReply();
   // Does not block. Returns false if the kernel has no such inode.
   bool InvalidateAttributes(KernelNode node) const;
+  // The same. Makes the kernel queue an empty retrieve_reply behind the requests that it has
+  // queued.
+  bool QueueBarrier(InodeId inode) const;
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
   void InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0) const;

@@ -30,6 +30,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
 
   fuse::MountState mount(runtime, client);
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
+  mount.page_dropper.set_mount_point(options.mount_point);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   options.on_mounted();
   LOG(kInfo, "io_uring: advances_offset={} advances_direct_offset={} polls_before_call={}",
@@ -37,6 +38,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
       features.io_uring.polls_before_call);
   const auto stop_notifications = [&]() -> Task<> {
     co_await mount.cache_invalidator.Stop();
+    co_await mount.page_dropper.Stop();
     co_await mount.kernel_sizes.Stop();
     co_await mount.directory_cache.Stop();
   };

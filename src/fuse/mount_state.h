@@ -13,7 +13,7 @@
 #include "fuse/io_uring_tracker.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
-#include "fuse/page_writes.h"
+#include "fuse/page_cache.h"
 #include "fuse/thread_record.h"
 #include "runtime/busy_poll_policy.h"
 
@@ -43,9 +43,10 @@ struct MountState {
   DirectoryCache directory_cache{runtime, client, session, directory_nodes};
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};
-  CacheInvalidator cache_invalidator{runtime, client, session, kernel_sizes};
-  PageWrites page_writes{client, cache_invalidator};
   IoUringTracker io_uring_tracker;
+  CacheInvalidator cache_invalidator{runtime, session};
+  PageDropper page_dropper{runtime, session};
+  PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

@@ -17,17 +17,19 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
                        uint64_t offset, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   Bytes data = Bytes::Copy({buffer, size});
-  PageWrites& page_writes = request.mount().page_writes;
+  PageCache& page_cache = request.mount().page_cache;
   if (file_info->writepage != 0) {
-    CO_RETURN_IF_ERROR(co_await page_writes.WriteBack(file, node.inode(), offset, std::move(data)));
+    const PageCache::Guard writeback = page_cache.BeginWriteback(file, offset, size);
+    CO_RETURN_IF_ERROR(co_await page_cache.WriteBack(file, offset, std::move(data)));
     request.Reply(fuse_reply_write, size);
   } else {
     const int flags = file_info->flags;
     CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
                                                      {file, flags, /*is_write=*/true, offset}));
-    CO_RETURN_IF_ERROR(co_await page_writes.RunDirectWrite(
-        node.inode(), size,
-        WriteOrAppend(request, file, node, offset, std::move(data), (flags & O_APPEND) != 0)));
+    CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
+                        co_await page_cache.BeginChange(file, offset, size));
+    CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
+                                              (flags & O_APPEND) != 0));
     ReplyWithWrittenSize(request, node, offset, size);
   }
   co_return {};
@@ -35,7 +37,7 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
 
 // After a copy, the kernel discards the target's pages with their stores. Its fallback keeps them.
 Status CheckCopyTarget(const MountState& mount, InodeId inode) {
-  if (!mount.cache_invalidator.MayHavePages(inode)) return {};
+  if (!mount.page_cache.MayHavePages(inode)) return {};
   return MakeError(ErrorCode::kUnsupported, "the copy's target inode={} may be mapped", inode);
 }
 
@@ -68,11 +70,14 @@ Task<Status> PunchHole(Request& request, fuse_ino_t inode, int mode, uint64_t of
   if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
     co_return MakeError(ErrorCode::kUnsupported, "unsupported fallocate mode={:#x}", mode);
   }
+  const FileHandle file{file_info->fh};
+  CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
+                      co_await request.mount().page_cache.BeginChange(file, offset, length));
   pb::AttributeChanges changes;
   changes.set_hole_offset(offset);
   changes.set_hole_length(length);
-  CO_RETURN_IF_ERROR(co_await request.client().SetAttributes(request.caller(), InodeId{inode},
-                                                             changes, FileHandle{file_info->fh}));
+  CO_RETURN_IF_ERROR(
+      co_await request.client().SetAttributes(request.caller(), InodeId{inode}, changes, file));
   co_return {};
 }
 
@@ -82,6 +87,11 @@ void BindWriteOperations(fuse_lowlevel_ops& operations) {
   BindHandler<WriteFile>(operations.write, "write");
   BindHandler<CopyFileRange>(operations.copy_file_range, "copy_file_range");
   BindHandler<PunchHole>(operations.fallocate, "fallocate");
+  operations.retrieve_reply = [](fuse_req_t handle, void* /*cookie*/, fuse_ino_t /*inode*/,
+                                 off_t /*offset*/, fuse_bufvec* /*data*/) {
+    GetMountState(handle).page_dropper.RecordBarrier();
+    fuse_reply_none(handle);
+  };
 }
 
 }  // namespace epochfs::fuse

@@ -129,3 +129,20 @@ def test_concurrent_stores_and_writes_to_one_page_all_remain(
             mapping.flush()
     expected = store_count.result().to_bytes(RECORD_SIZE) + content[RECORD_SIZE:]
     assert (second / "file").read_bytes()[:len(content)] == expected
+
+
+def test_store_that_follows_the_data_of_a_running_write_remains(
+    mounted_directories: Directories,
+) -> None:
+    size = 128 * mmap.PAGESIZE
+    with open(mounted_directories[0] / "file", "w+b", 0) as file, ThreadPoolExecutor(1) as executor:
+        file.truncate(size)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            for _ in range(100):
+                write = executor.submit(os.pwrite, file.fileno(), b"w" * size, 0)
+                while mapping[-1:] != b"w" and not write.done():
+                    mapping.madvise(mmap.MADV_DONTNEED)  # The next load reads the page again.
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                mapping[-1:] = b"s"
+                assert write.result() == size
+                assert os.pread(file.fileno(), 2, size - 2) == b"ws"

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kCommitInterval = 3s;
 constexpr size_t kMaxUncommittedExtentCount = 512;
 
+// Lets a faulting thread use its page before a contending client takes the file back.
+constexpr Duration kMinPageGrantDuration = 5ms;
+
 constexpr Duration kNoSpaceRetryDelay = 200ms;
 // Most files end after a few writes, so one write decides. A wrong decision costs a second segment.
 constexpr SlowReplicaPolicy kSlowReplicaPolicy{
@@ -18,7 +21,8 @@ constexpr SlowReplicaPolicy kSlowReplicaPolicy{
 }  // namespace
 
 FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCache& cache,
-                       InodeReference inode, const pb::StreamGrant& grant)
+                       InodeReference inode, const pb::StreamGrant& grant,
+                       const PageReleaseHandler* release_pages)
     : context_(context),
       session_(session),
       cache_(cache),
@@ -26,6 +30,7 @@ FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCac
       id_(StreamId{grant.stream_id()}),
       is_shared_(grant.capability() == pb::CAPABILITY_SHARED_WRITE),
       barrier_epoch_(Epoch{grant.barrier_epoch()}),
+      release_pages_(release_pages),
       writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()},
               {.slow_replica_policy = kSlowReplicaPolicy}) {}
 
@@ -61,9 +66,15 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
   }
   pending_end_offset_ = std::max(pending_end_offset_, stream_offset + data.size());
   write_permit.reset();
-  CO_ASSIGN_OR_RETURN(const StreamWrite write,
-                      co_await writer_.Write(stream_offset, context_.clock.GenerateTimestamp(),
-                                             std::move(data), pb::SPACE_CLASS_FILE_DATA));
+  // A refused write would also fail the later writebacks, so all of a page stream uses a reserve.
+  const Result<StreamWrite> result = co_await writer_.Write(
+      stream_offset, context_.clock.GenerateTimestamp(), std::move(data),
+      is_page_stream() ? pb::SPACE_CLASS_MAPPED_PAGES : pb::SPACE_CLASS_FILE_DATA);
+  if (!result) {
+    failed_.Set();
+    co_return std::unexpected(result.error());
+  }
+  const StreamWrite& write = *result;
   completed_sequence_ = write.sequence;
   if (is_shared_)
     co_return co_await CommitSharedWrite(write, /*is_append=*/!offset, is_end_required);
@@ -85,7 +96,17 @@ Task<> FileStream::CommitWrites() {
   co_await CommitAcknowledgedWrites(/*should_close=*/false);
 }
 
+Task<> FileStream::ReleasePages() {
+  const Duration remaining_time = open_time_ + kMinPageGrantDuration - context_.runtime.GetTime();
+  if (remaining_time > 0s) co_await context_.runtime.Sleep(remaining_time);
+  accepts_pages_ = false;
+  // The handler waits for the writes in progress, and a failed write waits for the stream's end.
+  if (*release_pages_) co_await RunUntil((*release_pages_)(inode_->id), failed_.Wait());
+}
+
 Task<> FileStream::Close() {
+  is_close_requested_ = true;
+  if (is_page_stream()) co_await ReleasePages();
   is_closing_ = true;
   while (use_count_ > 0) co_await became_unused_.Wait();
   co_await CommitAcknowledgedWrites(/*should_close=*/true);
@@ -98,6 +119,7 @@ Task<Result<std::vector<pb::SegmentGrant>>> FileStream::AllocateSegments(
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_segment_count(count);
+  request.set_is_page_stream(is_page_stream());
   for (const NodeId node_id : avoided_nodes) request.add_avoided_nodes(ToInteger(node_id));
   // Cancelling this mutation is safe: closing the stream deregisters whatever it has added.
   CO_ASSIGN_OR_RETURN(const auto reply,

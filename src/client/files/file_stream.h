@@ -4,11 +4,13 @@
 #include <optional>
 
 #include "client/cache/inode_cache.h"
+#include "client/client_types.h"
 #include "stream/stream_writer.h"
 
 namespace epochfs {
 
 // One write grant: a stream of writes to one file, and its commits at the shard.
+// A page stream is an exclusive one that is also a page grant; see Client::AcquirePageGrant.
 class FileStream final : private SegmentAllocator {
   struct UseReleaser {
     void operator()(FileStream* stream) const;
@@ -18,10 +20,16 @@ class FileStream final : private SegmentAllocator {
   // Keeps Close and CommitWrites waiting. The stream must outlive it.
   using Use = std::unique_ptr<FileStream, UseReleaser>;
 
+  // `release_pages` is null unless this is a page stream.
   FileStream(InstanceContext& context, ShardSession& session, InodeCache& cache,
-             InodeReference inode, const pb::StreamGrant& grant);
+             InodeReference inode, const pb::StreamGrant& grant,
+             const PageReleaseHandler* release_pages);
 
   StreamId id() const { return id_; }
+  bool is_page_stream() const { return release_pages_ != nullptr; }
+  bool accepts_pages() const { return accepts_pages_; }
+  // A page stream takes writes between these two states, while its pages are released.
+  bool is_close_requested() const { return is_close_requested_; }
   bool is_closing() const { return is_closing_; }
 
   // Requires !is_closing().
@@ -44,6 +52,7 @@ class FileStream final : private SegmentAllocator {
  private:
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
+  Task<> ReleasePages();
   void ScheduleCommit();
   Task<> CommitAcknowledgedWrites(bool should_close);
   Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append,
@@ -57,12 +66,17 @@ class FileStream final : private SegmentAllocator {
   const StreamId id_;
   const bool is_shared_;
   const Epoch barrier_epoch_;
+  const PageReleaseHandler* const release_pages_;
+  const TimePoint open_time_ = context_.runtime.GetTime();
   StreamWriter writer_;
   uint64_t completed_sequence_ = 0;  // The last write whose task has seen its acknowledgement.
   uint64_t pending_end_offset_ = 0;  // Covers the writes in flight, for the offset of an append.
   uint32_t use_count_ = 0;
+  bool accepts_pages_ = is_page_stream();
+  bool is_close_requested_ = false;
   bool is_closing_ = false;
   Condition became_unused_;
+  Event failed_;  // writer_ accepts no more writes.
   Event closed_;
   Semaphore commit_mutex_{1};
   Timer commit_timer_;

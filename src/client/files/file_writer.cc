@@ -19,8 +19,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
                                          std::optional<uint64_t> offset, Bytes data,
                                          WriteCondition condition) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
-  const size_t length = data.size();
-  if (length == 0) co_return offset.value_or(0);
+  if (data.empty()) co_return offset.value_or(0);
   Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
   CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(*file));
   const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
@@ -29,43 +28,113 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
     co_return MakeError(ErrorCode::kVersionMismatch, "offset={} may not be the end of inode={}",
                         *offset, file->inode().id);
   }
+  const InodeId inode_id = file->inode().id;
+  if (used.stream->is_page_stream() && IsPoolFull()) {  // The storage nodes would accept the write.
+    CloseStream(inode_id);
+    co_return MakeError(ErrorCode::kNoSpace, "the data pool has no space for inode={}", inode_id);
+  }
+  co_return co_await WriteToStream(inode_id, std::move(used), offset, std::move(data),
+                                   should_check_at_shard, std::move(permit));
+}
+
+Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
+                                          const PageReleaseHandler& release_pages) {
+  CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
+  const InodeId inode_id = file->inode().id;
+  while (true) {
+    Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
+    if (HasPageGrant(inode_id)) co_return {};
+    const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+    if (!stream) {
+      CO_RETURN_IF_ERROR(co_await OpenStream(*file, &release_pages));
+      co_return {};
+    }
+    permit.reset();  // The writebacks of an earlier page stream need it.
+    CloseStream(inode_id);
+    co_await stream->WaitUntilClosed();
+  }
+}
+
+bool FileWriter::HasPageGrant(InodeId inode_id) const {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  return stream && stream->accepts_pages() && !IsPoolFull();
+}
+
+Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset,
+                                        Bytes data) {
+  CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
+  const InodeId inode_id = file->inode().id;
+  Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  if (!stream || !stream->is_page_stream() || stream->is_closing()) {
+    co_return MakeError(ErrorCode::kIo, "the page grant on inode={} has ended", inode_id);
+  }
+  UsedStream used{.stream = stream, .use = stream->AcquireUse()};
+  if (IsPoolFull()) CloseStream(inode_id);  // Otherwise the same pages could be written forever.
+  const uint64_t size = *stream->GetAppendOffset();
+  if (offset >= size || data.empty()) co_return {};
+  data = data.Slice(0, std::min<uint64_t>(data.size(), size - offset));
+  CO_RETURN_IF_ERROR(co_await WriteToStream(inode_id, std::move(used), offset, std::move(data),
+                                            /*is_end_required=*/false, std::move(permit)));
+  co_return {};
+}
+
+bool FileWriter::IsPoolFull() const {
+  return context_.map_follower.map().pool(PoolId::kData).is_full();
+}
+
+Task<Result<uint64_t>> FileWriter::WriteToStream(InodeId inode_id, UsedStream used,
+                                                 std::optional<uint64_t> offset, Bytes data,
+                                                 bool is_end_required,
+                                                 Semaphore::Permit write_permit) {
+  const size_t length = data.size();
   const Result<uint64_t> result = co_await used.stream->Write(
-      offset, std::move(data), should_check_at_shard, std::move(permit));
+      offset, std::move(data), is_end_required, std::move(write_permit));
   used.use.reset();
   if (result) {
     kWrittenBytes.Increment(static_cast<double>(length));
     co_return result;
   }
+  // An exclusive stream checks the size limit before it sends any data.
+  if (result.error().code == ErrorCode::kFileTooLarge && used.stream->GetAppendOffset())
+    co_return result;
   // The write may exist on storage. Until the stream is closed, a recovery could still apply it.
   if (result.error().code == ErrorCode::kBlocklisted) context_.evicted.Set();
   context_.runtime.ReachTracePoint("client.cancelling_write");
-  CloseStream(file->inode().id);
+  CloseStream(inode_id);
   co_await used.stream->WaitUntilClosed();
   kCancelledWriteCount.Increment();
   co_return result;
 }
 
 Task<Result<FileWriter::UsedStream>> FileWriter::AcquireStream(const OpenFile& file) {
-  const InodeReference inode = &file.inode();
-  if (const std::shared_ptr<FileStream> stream = FindStream(inode->id)) {
+  if (const std::shared_ptr<FileStream> stream = FindStream(file.inode().id)) {
     if (!stream->is_closing()) co_return UsedStream{.stream = stream, .use = stream->AcquireUse()};
     co_await stream->WaitUntilClosed();
   }
+  co_return co_await OpenStream(file, /*release_pages=*/nullptr);
+}
+
+Task<Result<FileWriter::UsedStream>> FileWriter::OpenStream(
+    const OpenFile& file, const PageReleaseHandler* release_pages) {
+  const InodeReference inode = &file.inode();
   auto request = MakeInodeRequest<pb::OpenStreamRequest>(file.opener(), inode->id);
   request.set_write_token(file.write_token());
+  request.set_is_page_stream(release_pages != nullptr);
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await mutation.Send(metadata_methods::kOpenStream, request));
-  co_return AddStream(inode, reply.message.stream(), reply.stamp);
+  co_return AddStream(inode, reply.message.stream(), reply.stamp, release_pages);
 }
 
 FileWriter::UsedStream FileWriter::AddStream(InodeReference inode, const pb::StreamGrant& grant,
-                                             CallStamp stamp) {
+                                             CallStamp stamp,
+                                             const PageReleaseHandler* release_pages) {
   const InodeId inode_id = inode->id;
   ShardSession& session = sessions_.GetSession(inode_id);
-  const auto stream =
-      std::make_shared<FileStream>(context_, session, cache_, std::move(inode), grant);
+  const auto stream = std::make_shared<FileStream>(context_, session, cache_, std::move(inode),
+                                                   grant, release_pages);
   streams_[inode_id] = stream;
   UsedStream used{.stream = stream, .use = stream->AcquireUse()};
   if (!session.calls().IsCurrent(MakeStreamKey(inode_id), grant.stream_id(), stamp.call_number))
@@ -86,7 +155,7 @@ std::optional<pb::StreamPosition> FileWriter::GetNextCommitPosition(InodeId inod
 void FileWriter::CloseStream(InodeId inode_id) {
   if (context_.evicted.is_set()) return;
   std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  if (stream && !stream->is_closing())
+  if (stream && !stream->is_close_requested())
     closing_streams_.Spawn(CloseAndRemove(inode_id, std::move(stream)));
 }
 

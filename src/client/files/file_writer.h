@@ -25,8 +25,14 @@ class FileWriter {
   // See Client::Write. Only the end of the instance may cancel the task.
   Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, std::optional<uint64_t> offset,
                                Bytes data, WriteCondition condition);
+  // See Client. The same rule of cancellation applies. `release_pages` must outlive the instance.
+  Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
+                                const PageReleaseHandler& release_pages);
+  bool HasPageGrant(InodeId inode_id) const;
+  Task<Status> WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset, Bytes data);
   // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
-  UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp);
+  UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp,
+                       const PageReleaseHandler* release_pages = nullptr);
   // Commits every write that has started. The caller holds the file's write_mutex.
   Task<> CommitWrites(InodeId inode_id);
   // See FileStream.
@@ -43,6 +49,12 @@ class FileWriter {
  private:
   std::shared_ptr<FileStream> FindStream(InodeId inode_id) const;
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
+  Task<Result<UsedStream>> OpenStream(const OpenFile& file,
+                                      const PageReleaseHandler* release_pages);
+  Task<Result<uint64_t>> WriteToStream(InodeId inode_id, UsedStream used,
+                                       std::optional<uint64_t> offset, Bytes data,
+                                       bool is_end_required, Semaphore::Permit write_permit);
+  bool IsPoolFull() const;
   Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);
   Task<> CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream);
 

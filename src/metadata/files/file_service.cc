@@ -72,8 +72,9 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
     }
     RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));
     RETURN_IF_ERROR(streams_.CheckSpace());
-    ASSIGN_OR_RETURN(const pb::Capability capability,
-                     AcquireWriteCapability(transaction, context, inode_id));
+    ASSIGN_OR_RETURN(
+        const pb::Capability capability,
+        AcquireWriteCapability(transaction, context, inode_id, request.is_page_stream()));
     streams_.OpenStream(transaction, context.session.grants, capability, inode,
                         *response.mutable_stream());
     if (ClearPrivilegeBits(context.credentials(), attributes)) {
@@ -95,18 +96,23 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
 
 Result<pb::Capability> FileService::AcquireWriteCapability(Transaction& transaction,
                                                            RequestContext& context,
-                                                           InodeId inode_id) {
+                                                           InodeId inode_id,
+                                                           bool must_be_exclusive) {
   if (const HeldGrant* grant =
           capabilities_.FindGrant(context.instance_id(), MakeStreamKey(inode_id))) {
     return MakeError(ErrorCode::kBusy, "instance_id={} already has stream_id={} on inode={}",
                      context.instance_id(), grant->sequence, inode_id);
   }
   RETURN_IF_ERROR(context.revocations.CheckStreamsUnblocked(transaction, inode_id));
-  context.revocations.RevokeExclusiveWriter(inode_id);
+  if (must_be_exclusive) {
+    context.revocations.RevokeWriters(inode_id);
+  } else {
+    context.revocations.RevokeExclusiveWriter(inode_id);
+  }
   context.revocations.RevokeReaders(inode_id);
   RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
   if (!capabilities_.HasOtherWriter(context.instance_id(), inode_id) &&
-      !capabilities_.contention().IsContended(inode_id)) {
+      (must_be_exclusive || !capabilities_.contention().IsContended(inode_id))) {
     return pb::CAPABILITY_EXCLUSIVE_WRITE;
   }
   shard_.runtime.ReachTracePoint("capability.shared_write_granted");
@@ -132,15 +138,20 @@ Task<Result<pb::AddSegmentsResponse>> FileService::AddSegments(
     ASSIGN_OR_RETURN(HeldGrant * grant,
                      GetWriteGrant(context, InodeId{request.inode()}, stream_id));
     grant->is_writer_stalled = grant->is_revoked;
-    RETURN_IF_ERROR(streams_.CheckSpace());
+    if (const Status space = streams_.CheckSpace(); !space) {
+      if (!request.is_page_stream()) return space;
+      CapabilityTable::RevokeGrant(*grant);  // Bounds the time for which it exceeds the quota.
+    }
     ASSIGN_OR_RETURN(pb::StoredStream stream, StreamTable::LoadStream(transaction, stream_id));
     std::vector<NodeId> avoided_nodes;
     for (const uint32_t node : request.avoided_nodes()) {
       if (avoided_nodes.size() < kMaxAvoidedNodeCount) avoided_nodes.push_back(NodeId{node});
     }
-    const auto groups = shard_.map().ChooseWritableGroups(
-        shard_.runtime, PoolId::kData,
-        std::clamp(request.segment_count(), 1U, kMaxAddedSegmentCount), avoided_nodes);
+    const uint32_t count = std::clamp(request.segment_count(), 1U, kMaxAddedSegmentCount);
+    const auto groups = request.is_page_stream()
+                            ? streams_.ChooseGroupsForReserve(count, avoided_nodes)
+                            : shard_.map().ChooseWritableGroups(shard_.runtime, PoolId::kData,
+                                                                count, avoided_nodes);
     return streams_.AddSegments(transaction, stream, groups, context.instance_id(),
                                 *response.mutable_segments());
   };

@@ -40,7 +40,7 @@ class FileService {
 
   // Revokes what conflicts with a new stream, and returns its capability.
   Result<pb::Capability> AcquireWriteCapability(Transaction& transaction, RequestContext& context,
-                                                InodeId inode_id);
+                                                InodeId inode_id, bool must_be_exclusive);
   // Fails with kBadDescriptor unless the requester has the stream open on the file.
   Result<HeldGrant*> GetWriteGrant(const RequestContext& context, InodeId inode_id,
                                    StreamId stream_id);

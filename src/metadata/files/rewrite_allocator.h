@@ -16,9 +16,6 @@ class RewriteAllocator : public SegmentAllocator {
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
 
  private:
-  std::vector<const ReplicaGroup*> ChooseGroups(uint32_t count,
-                                                std::span<const NodeId> avoided_nodes) const;
-
   const ShardContext& shard_;
   StreamTable& streams_;
   StreamId stream_id_;

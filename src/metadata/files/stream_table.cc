@@ -121,6 +121,22 @@ Status StreamTable::CheckSpace() const {
   return MakeError(ErrorCode::kNoSpace, "the data pool is full at epoch={}", shard_.map().epoch());
 }
 
+std::vector<const ReplicaGroup*> StreamTable::ChooseGroupsForReserve(
+    uint32_t count, std::span<const NodeId> avoided_nodes) const {
+  const ClusterMap& map = shard_.map();
+  std::vector<const ReplicaGroup*> groups =
+      map.ChooseWritableGroups(shard_.runtime, PoolId::kData, count, avoided_nodes);
+  if (!groups.empty()) return groups;
+  // Groups with full nodes.
+  for (const ReplicaGroup& group : map.groups(PoolId::kData)) {
+    if (!group.is_retired && map.CountAvailableReplicas(group) == kReplicaCount) {
+      groups.push_back(&group);
+    }
+  }
+  if (groups.empty()) return groups;
+  return {groups[shard_.runtime.GetRandom(groups.size())]};
+}
+
 void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
                              pb::Capability capability, pb::StoredInode& inode,
                              pb::StreamGrant& grant) {

@@ -25,6 +25,9 @@ class StreamTable {
 
   // Fails with kNoSpace if the data pool is full.
   Status CheckSpace() const;
+  // For data that may use a reserve of the storage nodes: falls back to a group with full nodes.
+  std::vector<const ReplicaGroup*> ChooseGroupsForReserve(
+      uint32_t count, std::span<const NodeId> avoided_nodes) const;
   // Opens a stream without checking for conflicts. The caller stores `inode`, which is new if its
   // version is 0.
   void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,

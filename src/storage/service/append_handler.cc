@@ -92,7 +92,7 @@ Result<Record> AppendHandler::ValidateRequest(CallContext& context,
                      request.grant().segment_id(), context.instance_id);
   }
   const pb::SpaceClass max_class =
-      context.role == Role::kServer ? pb::SpaceClass_MAX : pb::SPACE_CLASS_FILE_DATA;
+      context.role == Role::kServer ? pb::SpaceClass_MAX : pb::SPACE_CLASS_MAPPED_PAGES;
   if (request.space_class() < pb::SpaceClass_MIN || request.space_class() > max_class) {
     return MakeError(ErrorCode::kNotPermitted, "role={} may not use space_class={}",
                      GetRoleName(context.role), static_cast<int>(request.space_class()));

@@ -21,8 +21,14 @@ SpaceLimits::SpaceLimits(uint64_t quota_bytes)
 
 uint64_t SpaceLimits::GetLiveLimit(pb::SpaceClass space_class) const {
   const uint64_t compaction_reserve = container_size_ + kMaxRecordSize + kControlEntryReserve;
-  return capacity_ - compaction_reserve - garbage_allowance_ -
-         ((pb::SpaceClass_MAX - space_class) * class_reserve_);
+  const auto get_limit = [&](pb::SpaceClass reserve_class) {
+    return capacity_ - compaction_reserve - garbage_allowance_ -
+           ((pb::SpaceClass_MAX - reserve_class) * class_reserve_);
+  };
+  // Mapped pages have no reserve of their own, but half of that for namespace growth.
+  if (space_class == pb::SPACE_CLASS_FILE_DATA) return get_limit(pb::SPACE_CLASS_MAPPED_PAGES);
+  return get_limit(space_class) +
+         (space_class == pb::SPACE_CLASS_MAPPED_PAGES ? class_reserve_ / 2 : 0);
 }
 
 }  // namespace epochfs

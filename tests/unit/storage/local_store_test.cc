@@ -197,7 +197,10 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
       Status status;
       while (status) status = co_await Append(++number, 0, 100'000, pb::SpaceClass(value));
       EXPECT_ERROR(status, ErrorCode::kNoSpace);
-      EXPECT_GT(store().GetUsedBytes() - used_bytes, value == 0 ? 40 * kMiB : 2 * kMiB);
+      const bool shares_reserve =
+          value == pb::SPACE_CLASS_MAPPED_PAGES || value == pb::SPACE_CLASS_NAMESPACE_GROWTH;
+      const uint64_t min_reserve_bytes = shares_reserve ? kMiB : 2 * kMiB;
+      EXPECT_GT(store().GetUsedBytes() - used_bytes, value == 0 ? 40 * kMiB : min_reserve_bytes);
       EXPECT_TRUE(store().is_full());
       co_await process().Sleep(200ms);
       EXPECT_EQ(store().is_namespace_full(), value > pb::SPACE_CLASS_NAMESPACE_GROWTH);

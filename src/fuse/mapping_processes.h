@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include "base/file_descriptor.h"
+#include "client/client_types.h"
+
+namespace epochfs::fuse {
+
+// The processes that have loaded pages through each writable open file. It omits those outside
+// this process's PID namespace.
+class MappingProcesses {
+ public:
+  void RecordPageRead(FileHandle file, pid_t thread_id);
+  void RecordClose(FileHandle file);
+  void SendSignal(FileHandle file, int signal_number) const;
+
+ private:
+  struct Process {
+    FileDescriptor descriptor;  // A pidfd, which never refers to a later process with the same id.
+    absl::flat_hash_set<FileHandle> files;
+  };
+
+  absl::flat_hash_map<pid_t, Process> processes_;
+};
+
+}  // namespace epochfs::fuse

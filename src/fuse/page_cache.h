@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "client/client.h"
+#include "fuse/kernel_sizes.h"
+#include "fuse/mapping_processes.h"
+#include "fuse/page_dropper.h"
+
+namespace epochfs::fuse {
+
+// The kernel's page cache, which mappings, exec and sendfile use in spite of direct_io.
+//
+// No request announces a mapping or a store. So while a file is open with O_RDWR on this mount, all
+// of its pages count as writable, and the kernel has them only under the client's page grant. The
+// pages and the size of any other open file follow its changes within about a second.
+// See journal/shared-mappings.md.
+class PageCache {
+ public:
+  // Ends an operation when it is destroyed.
+  using Guard = std::shared_ptr<void>;
+
+  PageCache(Runtime& runtime, Client& client, PageDropper& dropper, KernelSizes& kernel_sizes);
+  PageCache(const PageCache&) = delete;
+  ~PageCache();
+
+  // RecordOpen precedes its reply, after which the kernel drops the file's pages.
+  void RecordOpen(InodeId inode, FileHandle handle, int open_flags);
+  void RecordClose(FileHandle handle, int open_flags);
+  // Returns whether a page was read since the file was last closed by all.
+  bool MayHavePages(InodeId inode) const;
+
+  // See PageGate. Call these three at the request's arrival. A failed read is SIGBUS for a mapping.
+  Task<Status> AdmitRead(FileHandle handle, uint64_t offset, uint64_t length, pid_t thread_id);
+  Guard BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length);
+  Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
+  // On failure, sends SIGBUS to the processes that may have lost a store.
+  Task<Status> WriteBack(FileHandle handle, uint64_t offset, Bytes data);
+  // For a write, which may turn out to be an append, or a hole. Not for a truncation, during which
+  // the kernel holds back writebacks, and after which it drops the pages itself.
+  Task<Result<Guard>> BeginChange(FileHandle handle, uint64_t offset, uint64_t length);
+
+ private:
+  class File;
+  using FilePointer = std::shared_ptr<File>;
+
+  FilePointer FindFile(InodeId inode) const;
+  Task<> StartRelease(InodeId inode);
+
+  Runtime& runtime_;
+  Client& client_;
+  PageDropper& dropper_;
+  KernelSizes& kernel_sizes_;
+  MappingProcesses processes_;
+  // A file exists while it is open or an operation uses it.
+  absl::flat_hash_map<InodeId, File*> files_;
+  absl::flat_hash_map<FileHandle, FilePointer> open_files_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochfs::fuse

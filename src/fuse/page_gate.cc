@@ -1,0 +1,122 @@
+#include "fuse/page_gate.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace epochfs::fuse {
+namespace {
+
+// The delay doubles at each stall, so that a thread that faults continuously cannot prolong an
+// eviction without bound.
+constexpr Duration kMinStallDelay = 500us;
+constexpr Duration kMaxStallDelay = 100ms;
+
+}  // namespace
+
+PageRange GetPageRange(uint64_t offset, uint64_t length) {
+  const uint64_t page_mask = getpagesize() - 1;
+  const uint64_t end_offset = std::min<uint64_t>(offset + length, INT64_MAX - page_mask);
+  return {offset & ~page_mask, (end_offset + page_mask) & ~page_mask};
+}
+
+Task<Status> PageGate::AdmitRead(PageRange range) {
+  cached_pages_ -= range;  // The kernel reads only pages that it lacks.
+  const uint64_t initial_stall_count = stall_count_;
+  ++waiting_read_count_;
+  const absl::Cleanup end_wait = [this] {
+    --waiting_read_count_;
+    changed_.NotifyAll();
+  };
+  while (true) {
+    if (release_count_ == 0 && backend_.IsGrantMissing()) {
+      // The new grant may wait for the release of the old one, and that for this read.
+      const auto status = co_await RunUntil(backend_.AcquireGrant(), WaitForRelease());
+      CO_RETURN_IF_ERROR(status.value_or(Status()));
+      continue;
+    }
+    const bool may_block_eviction =
+        stall_count_ != initial_stall_count && boost::icl::intersects(evicted_pages_, range);
+    if (change_count_ + release_count_ == 0 || (may_block_eviction && running_change_count_ == 0)) {
+      cached_pages_ += range;
+      co_return {};
+    }
+    co_await changed_.Wait();
+  }
+}
+
+void PageGate::BeginWriteback(PageRange range) {
+  writebacks_.push_back(range);
+  has_new_writeback_ |= boost::icl::intersects(evicted_pages_, range);
+}
+
+void PageGate::EndWriteback(PageRange range) {
+  writebacks_.erase(std::ranges::find(writebacks_, range));
+  changed_.NotifyAll();
+}
+
+Task<> PageGate::BeginChange(PageSet pages) {
+  // Overlapping changes would otherwise starve the reads.
+  while (waiting_read_count_ > 0 && change_count_ > 0) co_await changed_.Wait();
+  ++change_count_;
+  const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
+  if (has_pages()) co_await EvictPages(pages);
+  ++running_change_count_;
+}
+
+void PageGate::EndChange() {
+  --change_count_;
+  --running_change_count_;
+  changed_.NotifyAll();
+}
+
+Task<> PageGate::ReleasePages() {
+  ++release_count_;
+  changed_.NotifyAll();
+  const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
+  co_await EvictPages(PageSet(GetPageRange(0)));
+  --release_count_;
+  changed_.NotifyAll();
+}
+
+Task<> PageGate::EvictPages(const PageSet& pages) {
+  Duration stall_delay = kMinStallDelay;
+  while (true) {
+    evicted_pages_.clear();
+    boost::icl::add_intersection(evicted_pages_, cached_pages_, pages);
+    if (evicted_pages_.empty()) co_return;
+    cached_pages_ -= evicted_pages_;
+    co_await RunUntil(backend_.DropPages(evicted_pages_), AdmitBlockingReads(stall_delay));
+    co_await WaitForWritebacks();
+  }
+}
+
+Task<> PageGate::AdmitBlockingReads(Duration& delay) {
+  while (true) {
+    co_await runtime_.Sleep(delay);
+    delay = std::min(2 * delay, kMaxStallDelay);
+    ++stall_count_;
+    changed_.NotifyAll();
+  }
+}
+
+// Linux 6.12 writes back a copy of a page, and drops the page without waiting for that request. It
+// queues a second writeback of the same page only at the reply to the first.
+Task<> PageGate::WaitForWritebacks() {
+  const auto is_evicted = [this](const PageRange& range) {
+    return boost::icl::intersects(evicted_pages_, range);
+  };
+  has_new_writeback_ = true;
+  while (has_new_writeback_) {
+    while (std::ranges::any_of(writebacks_, is_evicted)) co_await changed_.Wait();
+    has_new_writeback_ = false;
+    co_await backend_.ReceiveQueuedRequests();
+  }
+}
+
+Task<> PageGate::WaitForRelease() {
+  while (release_count_ == 0) co_await changed_.Wait();
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <cstdint>
+#include <list>
+
+#include "base/result.h"
+#include "runtime/runtime.h"
+
+namespace epochfs::fuse {
+
+// Byte ranges that start and end at page boundaries.
+using PageRange = boost::icl::right_open_interval<uint64_t>;
+using PageSet = boost::icl::interval_set<uint64_t, std::less, PageRange>;
+
+// Returns the pages that contain a byte range. The default `length` extends to any end of a file.
+PageRange GetPageRange(uint64_t offset, uint64_t length = INT64_MAX);
+
+// Decides when the kernel may have the pages of one file. It does no I/O itself.
+//
+// The kernel writes a page back as a whole, so a page must not be cached while its content changes
+// in any other way: by a call on this mount (a change), or by another client (after a release).
+// Both first evict the pages, and hold all page reads until they end.
+//
+// An eviction blocks on a page whose read is held. So it names only the pages that were delivered,
+// and if it still stalls, it admits the reads of those pages and then evicts them again.
+class PageGate {
+ public:
+  class Backend {
+   public:
+    virtual ~Backend() = default;
+    // Returns whether a new page could be changed by a store, but no page grant would cover it.
+    virtual bool IsGrantMissing() const = 0;
+    // May be cancelled.
+    virtual Task<Status> AcquireGrant() = 0;
+    // Waits until the kernel has dropped `pages`, after queueing a writeback for each dirty one.
+    virtual Task<> DropPages(PageSet pages) = 0;
+    // Waits until the handler of each request that the kernel has queued has started.
+    virtual Task<> ReceiveQueuedRequests() = 0;
+  };
+
+  PageGate(Runtime& runtime, Backend& backend) : runtime_(runtime), backend_(backend) {}
+
+  bool has_pages() const { return !cached_pages_.empty(); }
+
+  // Call at the arrival of a read into the page cache. The data must be read after this.
+  Task<Status> AdmitRead(PageRange range);
+  // Enclose a writeback, from its arrival to its reply.
+  void BeginWriteback(PageRange range);
+  void EndWriteback(PageRange range);
+  // Between these, the kernel has none of `pages`. Changes may overlap each other.
+  Task<> BeginChange(PageSet pages);
+  void EndChange();
+  // Evicts all pages. The grant must last until then, but already count as missing.
+  Task<> ReleasePages();
+
+ private:
+  Task<> EvictPages(const PageSet& pages);
+  Task<> AdmitBlockingReads(Duration& delay);
+  Task<> WaitForWritebacks();
+  Task<> WaitForRelease();
+
+  Runtime& runtime_;
+  Backend& backend_;
+  PageSet cached_pages_;   // With evicted_pages_, a superset of the kernel's valid pages.
+  PageSet evicted_pages_;  // Of the current pass of the eviction.
+  std::list<PageRange> writebacks_;
+  uint32_t waiting_read_count_ = 0;
+  uint32_t change_count_ = 0;
+  uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
+  uint32_t release_count_ = 0;
+  uint64_t stall_count_ = 0;
+  bool has_new_writeback_ = false;  // Of evicted_pages_.
+  Semaphore eviction_mutex_{1};
+  Condition changed_;
+};
+
+}  // namespace epochfs::fuse

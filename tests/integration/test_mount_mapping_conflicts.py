@@ -1,0 +1,81 @@
+"""Stores to a shared mapping are kept, whatever another client does with the file."""
+
+import mmap
+import os
+import random
+import sqlite3
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+Directories = tuple[Path, Path]
+INSERT_COUNT = 30
+
+
+def test_other_client_reads_a_store_without_msync(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    content = random.Random(1).randbytes(16 << 20)
+    with open(first / "file", "w+b") as file:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = content
+            assert (second / "file").read_bytes() == content
+
+
+def test_writeback_keeps_the_write_of_another_client(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"...")
+    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        with open(second / "file", "r+b") as writer:
+            mapping[0:1] = b"a"
+            os.pwrite(writer.fileno(), b"b", 1)
+            mapping[2:3] = b"c"
+    assert (second / "file").read_bytes() == b"abc"
+
+
+def test_mappings_on_two_clients_share_a_counter(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(bytes(1))
+    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        with open(second / "file", "r+b") as other, mmap.mmap(other.fileno(), 0) as other_mapping:
+            for _ in range(10):
+                mapping[0] += 1
+                other_mapping[0] += 1
+    assert (first / "file").read_bytes() == bytes([20])
+
+
+def test_writeback_does_not_undo_a_concurrent_truncation(mounted_directories: Directories) -> None:
+    def truncate_after_delay(descriptor: int, delay_s: float) -> None:
+        time.sleep(delay_s)
+        os.ftruncate(descriptor, 0)
+
+    generator = random.Random(1)
+    for index in range(150):
+        path, other_path = (directory / f"file{index}" for directory in mounted_directories)
+        path.write_bytes(b"old")
+        with open(path, "r+b") as file, open(other_path, "r+b") as other:
+            with mmap.mmap(file.fileno(), 0) as mapping, ThreadPoolExecutor(1) as executor:
+                mapping[:] = b"new"
+                executor.submit(truncate_after_delay, other.fileno(), generator.uniform(0, 0.001))
+                time.sleep(generator.uniform(0, 0.001))
+                os.fsync(file.fileno())
+        assert other_path.read_bytes() == b""
+
+
+def insert_rows(database_path: Path) -> None:
+    with closing(sqlite3.connect(database_path, timeout=600, isolation_level=None)) as connection:
+        for _ in range(INSERT_COUNT):
+            connection.execute("INSERT INTO samples VALUES (randomblob(500))")
+
+
+def test_sqlite_wal_keeps_the_rows_of_two_clients(mounted_directories: Directories) -> None:
+    paths = [directory / "samples.sqlite" for directory in mounted_directories] * 2
+    with closing(sqlite3.connect(paths[0])) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; CREATE TABLE samples (content)")
+    with ProcessPoolExecutor(len(paths)) as executor:
+        list(executor.map(insert_rows, paths))
+    with closing(sqlite3.connect(paths[1])) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchone() == ("ok",)
+        (row_count,) = connection.execute("SELECT count(*) FROM samples").fetchone()
+    assert row_count == len(paths) * INSERT_COUNT

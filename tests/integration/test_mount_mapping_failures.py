@@ -1,0 +1,76 @@
+"""On a full pool or after an eviction, a store is kept or its process gets SIGBUS."""
+
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+
+FILE_SIZE = 1 << 20
+# Like a linker, it calls no msync and ignores the result of close.
+MAPPER_SCRIPT = f"""
+import mmap, os, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR)
+os.ftruncate(descriptor, {FILE_SIZE})
+mapping = mmap.mmap(descriptor, 0)
+mapping[:] = b"x" * len(mapping)
+os.write(1, b"stored\\n")
+sys.stdin.read()
+mapping.close()
+os._exit(0)
+"""
+
+
+@contextmanager
+def run_mapper(path: Path, expected_exit_code: int) -> Iterator[None]:
+    """Runs the block after a process has stored to `path`, and before it unmaps the file."""
+    command = [sys.executable, "-c", MAPPER_SCRIPT, str(path)]
+    environment = {name: "handle_sigbus=0" for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")}
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=os.environ | environment
+    ) as process:
+        assert process.stdout is not None
+        process.stdout.readline()
+        yield
+    assert process.returncode == expected_exit_code
+
+
+@pytest.mark.parametrize("limit", ["pool", "node"])
+def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
+    unstarted_cluster: Cluster, limit: str
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3, "--storage-quota", "128MiB")
+    if limit == "pool":
+        cluster.run("pool", "set-quota", "data", "8MiB")
+    first, second = cluster.mount(), cluster.mount()
+    with run_mapper(first / "earlier", expected_exit_code=0):
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            (second / "filler").write_bytes(bytes(128 << 20))
+        wait_until(cluster.is_data_pool_full, "the data pool is full")
+    wait_until(lambda: os.statvfs(first.path).f_bavail == 0, "the shard reports no free space")
+    with run_mapper(first / "later", expected_exit_code=-signal.SIGBUS):
+        with open(second / "earlier", "rb") as file:
+            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+                assert mapping[:] == b"x" * FILE_SIZE
+
+
+def test_eviction_signals_the_process_whose_stores_are_lost(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    wait_until(lambda: cluster.list_instance_ids(mount.path), "the client is listed")
+    instance_ids = cluster.list_instance_ids(mount.path)
+    with run_mapper(mount / "file", expected_exit_code=-signal.SIGBUS):
+        cluster.run("client", "evict", *instance_ids)
+        wait_until(
+            lambda: set(cluster.list_instance_ids(mount.path)) - set(instance_ids),
+            "the client has rejoined",
+        )

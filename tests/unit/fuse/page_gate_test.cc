@@ -1,0 +1,145 @@
+#include "fuse/page_gate.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <vector>
+
+#include "support/assertions.h"
+#include "support/simulation/simulator.h"
+
+namespace epochfs::fuse {
+namespace {
+
+PageRange MakePages(uint64_t first_index, uint64_t count = 1) {
+  return GetPageRange(first_index * getpagesize(), count * getpagesize());
+}
+
+// Models the kernel: a read locks its pages until its reply, and a drop waits for those locks.
+class PageGateTest : public testing::Test, private PageGate::Backend {
+ protected:
+  Task<Status> ReadPages(PageRange range) {
+    locked_pages_ += range;
+    const Status status = co_await gate_.AdmitRead(range);
+    locked_pages_ -= range;
+    if (status) valid_pages_ += range;
+    co_return status;
+  }
+  void StartRead(PageRange range) {
+    tasks_.Spawn([this, range]() -> Task<> { EXPECT_OK(co_await ReadPages(range)); });
+  }
+  Task<> ReleaseGrant() {
+    has_grant_ = false;
+    co_await gate_.ReleasePages();
+    EXPECT_TRUE(valid_pages_.empty());
+    is_released_ = true;
+  }
+  Task<> Sleep(Duration duration) { return simulator_.driver().Sleep(duration); }
+
+  Simulator simulator_;
+  PageGate gate_{simulator_.driver(), *this};
+  PageSet valid_pages_;
+  PageSet locked_pages_;
+  std::vector<PageRange> queued_writebacks_;
+  Status grant_status_;
+  bool has_grant_ = false;
+  bool is_released_ = false;
+  int drop_count_ = 0;
+  TaskScope tasks_;
+
+ private:
+  bool IsGrantMissing() const override { return !has_grant_; }
+  Task<Status> AcquireGrant() override {
+    co_await Sleep(1ms);
+    has_grant_ = grant_status_.has_value();
+    co_return grant_status_;
+  }
+  Task<> DropPages(PageSet pages) override {
+    ++drop_count_;
+    co_await Sleep(100us);
+    while (boost::icl::intersects(pages, locked_pages_)) co_await Sleep(100us);
+    valid_pages_ -= pages;
+  }
+  Task<> ReceiveQueuedRequests() override {
+    for (const PageRange range : std::exchange(queued_writebacks_, {})) gate_.BeginWriteback(range);
+    co_return;
+  }
+};
+
+TEST(PageRangeTest, CoversPartialPagesAndDoesNotOverflow) {
+  const uint64_t page_size = getpagesize();
+  EXPECT_EQ(GetPageRange(page_size - 1, 2), PageRange(0, 2 * page_size));
+  EXPECT_EQ(GetPageRange(page_size + 1), PageRange(page_size, INT64_MAX - page_size + 1));
+}
+
+TEST_F(PageGateTest, ReadFailsWithoutTheGrant) {
+  simulator_.Run([&]() -> Task<> {
+    grant_status_ = MakeError(ErrorCode::kNoSpace, "the data pool is full");
+    EXPECT_ERROR(co_await ReadPages(MakePages(0)), ErrorCode::kNoSpace);
+    EXPECT_FALSE(gate_.has_pages());
+  });
+}
+
+TEST_F(PageGateTest, ChangeEvictsOnlyItsCachedPages) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0, 2)));
+    co_await gate_.BeginChange(PageSet(MakePages(2)));
+    EXPECT_EQ(drop_count_, 0);
+    co_await gate_.BeginChange(PageSet(MakePages(1, 2)));
+    EXPECT_EQ(valid_pages_, PageSet(MakePages(0)));
+  });
+}
+
+TEST_F(PageGateTest, ReadWaitsForAnEarlierChangeAndPrecedesALaterOne) {
+  simulator_.Run([&]() -> Task<> {
+    co_await gate_.BeginChange(PageSet(MakePages(0)));
+    StartRead(MakePages(0));
+    co_await Sleep(1s);
+    tasks_.Spawn(gate_.BeginChange(PageSet(MakePages(1))));
+    EXPECT_TRUE(valid_pages_.empty());
+    gate_.EndChange();
+    co_await Sleep(1s);
+    EXPECT_EQ(valid_pages_, PageSet(MakePages(0)));
+  });
+}
+
+TEST_F(PageGateTest, ReleaseEndsAlthoughAHeldReadLocksOneOfItsPages) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0, 2)));
+    tasks_.Spawn(ReleaseGrant());
+    valid_pages_ -= MakePages(1);  // The kernel reclaims a page without a request.
+    StartRead(MakePages(1, 2));
+    co_await Sleep(1s);
+    EXPECT_TRUE(is_released_);
+    EXPECT_EQ(drop_count_, 2);
+  });
+}
+
+TEST_F(PageGateTest, ReadOfANewPageWaitsForTheNextGrant) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
+    tasks_.Spawn(ReleaseGrant());
+    CO_ASSERT_OK(co_await ReadPages(MakePages(1)));
+    EXPECT_TRUE(is_released_);
+    EXPECT_TRUE(has_grant_);
+  });
+}
+
+TEST_F(PageGateTest, ReleaseWaitsForWritebacksThatOutlastTheirPage) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
+    queued_writebacks_ = {MakePages(0)};
+    tasks_.Spawn(ReleaseGrant());
+    co_await Sleep(1s);
+    queued_writebacks_ = {MakePages(0)};
+    gate_.EndWriteback(MakePages(0));
+    co_await Sleep(1s);
+    EXPECT_FALSE(is_released_);
+    gate_.EndWriteback(MakePages(0));
+    co_await Sleep(1s);
+    EXPECT_TRUE(is_released_);
+  });
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
