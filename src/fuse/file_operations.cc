@@ -4,6 +4,7 @@
 
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
+#include "fuse/read_buffer.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -121,6 +122,8 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   if (!is_page_read && !is_short) {
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, end_offset));
   }
+  if (!is_page_read)
+    CO_RETURN_IF_ERROR(co_await FillReadBuffer(request, node.inode(), offset, data));
   if (data.size() >= IOV_MAX) data = {Concatenate(data)};
   absl::InlinedVector<iovec, 8> parts;
   for (const Bytes& bytes : data) {

@@ -27,7 +27,7 @@ bool SignalProcess(const FileDescriptor& process, int signal_number) {
 
 void MappingProcesses::RecordPageRead(FileHandle file, pid_t thread_id) {
   const pid_t process_id = ReadProcessId(thread_id);
-  if (process_id == 0) return;
+  if (process_id == 0 || process_id == getpid()) return;  // FillReadBuffer faults pages in.
   const auto has_exited = [](const auto& entry) {
     return !SignalProcess(entry.second.descriptor, /*signal_number=*/0);
   };
@@ -43,6 +43,10 @@ void MappingProcesses::RecordPageRead(FileHandle file, pid_t thread_id) {
 void MappingProcesses::RecordClose(FileHandle file) {
   for (auto& [process_id, process] : processes_) process.files.erase(file);
   absl::erase_if(processes_, [](const auto& entry) { return entry.second.files.empty(); });
+}
+
+bool MappingProcesses::HasThread(pid_t thread_id) const {
+  return !processes_.empty() && processes_.contains(ReadProcessId(thread_id));
 }
 
 void MappingProcesses::SendSignal(FileHandle file, int signal_number) const {

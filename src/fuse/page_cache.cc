@@ -126,6 +126,7 @@ Task<Status> PageCache::AdmitRead(FileHandle handle, uint64_t offset, uint64_t l
 PageCache::Guard PageCache::BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length) {
   const FilePointer file = open_files_.at(handle);
   const PageRange range = GetPageRange(offset, length);
+  ++writeback_count_;
   file->gate.BeginWriteback(range);
   return {nullptr, [file, range](void*) { file->gate.EndWriteback(range); }};
 }

@@ -31,6 +31,9 @@ class PageCache {
   void RecordClose(FileHandle handle, int open_flags);
   // Returns whether a page was read since the file was last closed by all.
   bool MayHavePages(InodeId inode) const;
+  // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
+  bool MayHaveWritableMapping(pid_t thread_id) const { return processes_.HasThread(thread_id); }
+  uint64_t writeback_count() const { return writeback_count_; }
 
   // See PageGate. Call these three at the request's arrival. A failed read is SIGBUS for a mapping.
   Task<Status> AdmitRead(FileHandle handle, uint64_t offset, uint64_t length, pid_t thread_id);
@@ -54,6 +57,7 @@ class PageCache {
   PageDropper& dropper_;
   KernelSizes& kernel_sizes_;
   MappingProcesses processes_;
+  uint64_t writeback_count_ = 0;
   // A file exists while it is open or an operation uses it.
   absl::flat_hash_map<InodeId, File*> files_;
   absl::flat_hash_map<FileHandle, FilePointer> open_files_;

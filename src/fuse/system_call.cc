@@ -45,7 +45,10 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
     return {};
   }
   const uint64_t flags = number == SYS_pwritev2 ? ParseField(fields[kFlagsFieldIndex]) : 0;
-  return {.type = kSynchronous, .write_flags = static_cast<int>(flags)};
+  SystemCall call{.type = kSynchronous, .write_flags = static_cast<int>(flags), .number = number};
+  std::ranges::transform(std::span(fields).subspan(1, call.arguments.size()),
+                         call.arguments.begin(), ParseField);
+  return call;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The system call behind a read, a write or a truncation, read from /proc.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -20,6 +21,9 @@ struct SystemCall {
 
   Type type = Type::kUnknown;
   int write_flags = 0;  // The RWF_ flags of a synchronous write.
+  // These two are set for a synchronous call.
+  uint64_t number = 0;
+  std::array<uint64_t, 4> arguments{};
 };
 
 // `request` must be for the content of `inode`. Fails if its caller is killed meanwhile.

@@ -9,6 +9,8 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+import pytest
+
 Directories = tuple[Path, Path]
 INSERT_COUNT = 30
 
@@ -61,6 +63,33 @@ def test_writeback_does_not_undo_a_concurrent_truncation(mounted_directories: Di
                 time.sleep(generator.uniform(0, 0.001))
                 os.fsync(file.fileno())
         assert other_path.read_bytes() == b""
+
+
+@pytest.mark.parametrize("call_name", ["read", "preadv"])
+@pytest.mark.parametrize("observer_index", [0, 1])
+def test_read_into_a_mapping_remains_although_a_stat_drops_its_pages(
+    mounted_directories: Directories, call_name: str, observer_index: int
+) -> None:
+    first, second = mounted_directories
+    content = random.Random(1).randbytes(16 << 20)
+    (first / "source").write_bytes(b"header" + content)
+
+    def read_into_mapping(mapping: mmap.mmap) -> int | None:
+        with open(first / "source", "rb", 0) as source, memoryview(mapping) as view:
+            if call_name == "preadv":
+                return os.preadv(source.fileno(), [view[:1000], view[1000:]], len(b"header"))
+            source.seek(len(b"header"))
+            return source.readinto(view)
+
+    with open(first / "file", "w+b") as file:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping, ThreadPoolExecutor(1) as executor:
+            read_size = executor.submit(read_into_mapping, mapping)
+            while not read_size.done():
+                os.fsync(file.fileno())
+                os.stat(mounted_directories[observer_index] / "file")
+    assert read_size.result() == len(content)
+    assert (second / "file").read_bytes() == content
 
 
 def insert_rows(database_path: Path) -> None:

@@ -1,0 +1,97 @@
+#include "fuse/read_buffer.h"
+
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+#include <string>
+#include <vector>
+
+#include "fuse/system_call.h"
+#include "runtime/compute_on_worker.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr int kMaxAttemptCount = 100;
+
+// Returns none for a call such as sendfile, or without ptrace access.
+std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
+  void* address = std::bit_cast<void*>(call.arguments[1]);
+  if (call.number == SYS_read || call.number == SYS_pread64) {
+    return {{.iov_base = address, .iov_len = call.arguments[2]}};
+  }
+  if (call.number != SYS_readv && call.number != SYS_preadv && call.number != SYS_preadv2)
+    return {};
+  std::vector<iovec> buffers(std::min<uint64_t>(call.arguments[2], IOV_MAX));
+  const iovec local{.iov_base = buffers.data(), .iov_len = buffers.size() * sizeof(iovec)};
+  const iovec remote{.iov_base = address, .iov_len = local.iov_len};
+  if (std::cmp_not_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
+    return {};
+  return buffers;
+}
+
+// This copy pins the page too, so it counts only once the data can be read back.
+Status StoreInPage(pid_t thread_id, char* address, std::string_view data) {
+  std::string stored_data(data.size(), '\0');
+  const iovec source{.iov_base = const_cast<char*>(data.data()), .iov_len = data.size()};
+  const iovec stored{.iov_base = stored_data.data(), .iov_len = data.size()};
+  const iovec remote{.iov_base = address, .iov_len = data.size()};
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    if (process_vm_writev(thread_id, &source, 1, &remote, 1, 0) < 0 ||
+        process_vm_readv(thread_id, &stored, 1, &remote, 1, 0) < 0) {
+      if (errno != EFAULT) return {};  // The thread has exited, or this process may not access it.
+      break;
+    }
+    if (stored_data == data) return {};
+  }
+  return MakeError(ErrorCode::kIo, "cannot store to the read buffer of thread_id={}", thread_id);
+}
+
+// `skipped_size` is what the earlier requests of the same call have returned.
+Status StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_size,
+                      std::string_view data) {
+  const size_t page_size = getpagesize();
+  for (const iovec& buffer : ReadBufferList(thread_id, call)) {
+    size_t offset = std::min<uint64_t>(skipped_size, buffer.iov_len);
+    skipped_size -= offset;
+    while (offset < buffer.iov_len && !data.empty()) {
+      char* address = static_cast<char*>(buffer.iov_base) + offset;
+      const size_t size = std::min({buffer.iov_len - offset, data.size(),
+                                    page_size - (std::bit_cast<uintptr_t>(address) % page_size)});
+      RETURN_IF_ERROR(StoreInPage(thread_id, address, data.substr(0, size)));
+      data.remove_prefix(size);
+      offset += size;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset,
+                            const BytesList& data) {
+  const PageCache& page_cache = request.mount().page_cache;
+  const pid_t thread_id = request.thread_id();
+  const uint64_t writeback_count = page_cache.writeback_count();
+  if (std::exchange(request.thread().writeback_count, writeback_count) == writeback_count ||
+      data.empty() || !page_cache.MayHaveWritableMapping(thread_id)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
+  if (call.type != SystemCall::Type::kSynchronous) co_return {};
+  const auto position = ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
+  if (!position) co_return {};
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  const uint64_t call_offset = uses_position ? *position : call.arguments[3];
+  if (offset < call_offset) co_return {};
+  co_return co_await ComputeOnWorker(request.mount().runtime, [=, bytes = Concatenate(data)] {
+    return StoreInBuffers(thread_id, call, offset - call_offset, {bytes.data(), bytes.size()});
+  });
+}
+
+}  // namespace epochfs::fuse
