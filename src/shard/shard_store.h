@@ -114,10 +114,6 @@ class ShardStore {
   // `table`; empty only at the end. Reflects at least the earlier transactions. Bypasses the cache.
   virtual Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                          size_t max_count) = 0;
-
-  // Returns the total time for which the shard could not answer, because its process was paused or
-  // its journal was slow. Extend a client's deadline by the increase since the deadline was set.
-  virtual Duration GetStallDuration() = 0;
 };
 
 }  // namespace epochfs

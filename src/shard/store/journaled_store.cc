@@ -29,8 +29,7 @@ JournaledStore::JournaledStore(Runtime& runtime, const ClusterMap& map, LocalRep
              .replica = replica,
              .journal = journal,
              .cache = PartitionCache(cache_budget_bytes)},
-      clock_(runtime),
-      stall_meter_(runtime, journal) {}
+      clock_(runtime) {}
 
 Task<Status> JournaledStore::Load() {
   KeyValueStore& database = state_.replica.database();

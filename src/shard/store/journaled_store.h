@@ -2,7 +2,6 @@
 
 #include "protocol/hybrid_clock.h"
 #include "shard/store/cached_transaction.h"
-#include "shard/store/stall_meter.h"
 
 namespace epochfs {
 
@@ -19,7 +18,6 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
   Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                  size_t max_count) override;
-  Duration GetStallDuration() override { return stall_meter_.GetStallDuration(); }
 
   HybridClock& clock() { return clock_; }
   FeedBuffer& feed_buffer() { return state_.feed.buffer(); }
@@ -35,7 +33,6 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Runtime& runtime_;
   StoreState state_;
   HybridClock clock_;
-  StallMeter stall_meter_;
   bool is_body_running_ = false;
 };
 

@@ -128,17 +128,6 @@ TEST_F(ShardServerTest, RefusesRequestsDuringALongStallOfTheJournal) {
   EXPECT_OK(simulator.Run(CallSlowMethod(kShard)));
 }
 
-TEST_F(ShardServerTest, CountsAPauseButNoIdleTimeAsAStall) {
-  simulator.RunFor(10s);
-  EXPECT_EQ(store->GetStallDuration(), 0s);
-  cluster.GetActiveServer(kShard).Pause();
-  simulator.RunFor(1s);
-  cluster.GetActiveServer(kShard).Resume();
-  EXPECT_GE(store->GetStallDuration(), 1s);
-  simulator.RunFor(10s);
-  EXPECT_LT(store->GetStallDuration(), 2s);
-}
-
 TEST_F(ShardServerTest, ScansAPartitionThatIsLargerThanTheCache) {
   constexpr uint64_t kKeyCount = 50'000;
   constexpr uint64_t kTransactionCount = 100;
