@@ -48,6 +48,6 @@ Deleting runs beyond the lowest cursor, as a deliberate defect, fails five of th
 
 ## Deviation from the design
 
-A mutation does not reserve archive bytes individually. Archiving uses the highest space class, which
-storage nodes refuse last. Namespace growth is refused while the feed pool is full or 256 MiB of
+At first a mutation reserved no archive bytes, and archiving used the highest space class. That let a
+stopped consumer stop the cluster; [space-admission.md](space-admission.md) has the limit on how many
 records are unarchived.

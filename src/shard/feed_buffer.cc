@@ -29,13 +29,23 @@ void FeedBuffer::Release(uint64_t through_record) {
     size_bytes_ -= chunks_.front().batch.size();
     chunks_.pop_front();
   }
-  released_.NotifyAll();
+  release_ended_.NotifyAll();
 }
 
 Task<> FeedBuffer::WaitUntilReleased(uint64_t record) {
   requested_record_ = std::max(requested_record_, record);
   release_needed_.NotifyAll();
-  while (released_record_ < record) co_await released_.Wait();
+  while (released_record_ < record && !is_archive_refused_) co_await release_ended_.Wait();
+}
+
+void FeedBuffer::SetSizeLimit(uint64_t limit_bytes) {
+  release_threshold_ = std::min(limit_bytes / 2, kMaxReleaseThreshold);
+  if (is_release_needed()) release_needed_.NotifyAll();
+}
+
+void FeedBuffer::SetArchiveRefused(bool is_refused) {
+  is_archive_refused_ = is_refused;
+  if (is_refused) release_ended_.NotifyAll();
 }
 
 std::vector<FeedChunk> FeedBuffer::GetChunks(uint64_t start_record, uint64_t max_bytes) const {

@@ -29,36 +29,42 @@ class FeedBuffer {
   void Append(FeedChunk chunk);
   // Call when an entry with a release is acknowledged.
   void Release(uint64_t through_record);
-  // Asks the feed service to release the records through `record`, and waits until it has.
+  // Asks the feed service to release the records through `record`. Waits until it has, or until
+  // the archive is refused.
   Task<> WaitUntilReleased(uint64_t record);
-  // True if archiving has fallen so far behind that mutations which grow the namespace must fail.
-  bool is_full() const { return size_bytes_ >= kMaxSize; }
+  // Makes a release due well before the buffer reaches `limit_bytes`, where admission stops.
+  void SetSizeLimit(uint64_t limit_bytes);
+  // Call after each attempt to release records. `is_refused` means that storage had no space.
+  void SetArchiveRefused(bool is_refused);
 
   // Returns the chunks from the one that holds `start_record` on, until they exceed `max_bytes`.
   std::vector<FeedChunk> GetChunks(uint64_t start_record, uint64_t max_bytes) const;
   bool is_release_needed() const {
-    return size_bytes_ >= kReleaseThreshold || requested_record_ > released_record_;
+    return size_bytes_ >= release_threshold_ || requested_record_ > released_record_;
   }
 
   uint64_t released_record() const { return released_record_; }
   uint64_t last_record() const { return last_record_; }
   uint64_t size_bytes() const { return size_bytes_; }
+  uint64_t release_threshold() const { return release_threshold_; }
+  bool is_archive_refused() const { return is_archive_refused_; }
   Condition& appended() { return appended_; }
   Condition& release_needed() { return release_needed_; }
+  Condition& release_ended() { return release_ended_; }
 
-  static constexpr uint64_t kReleaseThreshold = 8 * kMiB;
+  static constexpr uint64_t kMaxReleaseThreshold = 8 * kMiB;
 
  private:
-  static constexpr uint64_t kMaxSize = 256 * kMiB;
-
   std::deque<FeedChunk> chunks_;
   uint64_t released_record_ = 0;
   uint64_t last_record_ = 0;
   uint64_t requested_record_ = 0;
   uint64_t size_bytes_ = 0;
+  uint64_t release_threshold_ = kMaxReleaseThreshold;
+  bool is_archive_refused_ = false;
   Condition appended_;
   Condition release_needed_;
-  Condition released_;
+  Condition release_ended_;
 };
 
 }  // namespace epochfs

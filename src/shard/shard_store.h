@@ -76,9 +76,11 @@ class Transaction {
   virtual void DeclareNew(Partition partition) = 0;
   // Returns a number in [2, 2^52) that no committed transaction of this shard has been given.
   virtual uint64_t AllocateId() = 0;
-  // The store assigns the record number. Fails with kNoSpace if the record grows the namespace
-  // and the space for that is exhausted.
+  // Reserves space for the transaction and assigns the record number. Fails with kNoSpace or
+  // kRetry as shard/store/admission_rules.h decides.
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
+  // States, before AddFeedRecord, that the body deletes file data although its record is no UNLINK.
+  virtual void DeclareDataRemoval() = 0;
   // Journals that the feed no longer needs the journal for the records through `last_record`.
   virtual void ReleaseFeedRecords(uint64_t last_record) = 0;
   // Delays the outcome until every earlier transaction is acknowledged. A body calls it if it reads

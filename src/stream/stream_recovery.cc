@@ -161,7 +161,7 @@ std::vector<pb::Extent*> ListTailExtents(std::vector<std::vector<StoredPart>>& p
 
 // Copies each of `extents`, which are single records, and makes it refer to its copy.
 Task<Status> RewriteExtents(StorageClient& storage, SegmentAllocator& allocator,
-                            const std::vector<pb::Extent*>& extents) {
+                            const std::vector<pb::Extent*>& extents, pb::SpaceClass space_class) {
   StreamWriter writer(storage, allocator, kTailCopyStreamId, {}, {.spare_count = 0});
   Semaphore buffer_bytes(8 * kMiB);
   const auto rewrite_extent = [&](pb::Extent* extent) -> Task<Status> {
@@ -175,9 +175,8 @@ Task<Status> RewriteExtents(StorageClient& storage, SegmentAllocator& allocator,
       writer.Abort(data.error());
       co_return writer.status();
     }
-    CO_ASSIGN_OR_RETURN(
-        const StreamWrite copy,
-        co_await writer.Write(extent->offset(), 0, *std::move(data), pb::SPACE_CLASS_REPAIR));
+    CO_ASSIGN_OR_RETURN(const StreamWrite copy,
+                        co_await writer.Write(extent->offset(), 0, *std::move(data), space_class));
     kRewrittenByteCount.Increment(static_cast<double>(extent->length()));
     *extent = copy.extents.front();
     co_return Status{};
@@ -220,7 +219,8 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
     const std::vector<pb::Extent*> tail_extents =
         ListTailExtents(parts_by_write, acknowledged_sequence);
     if (!tail_extents.empty()) {
-      CO_RETURN_IF_ERROR(co_await RewriteExtents(storage, *rewrite_allocator, tail_extents));
+      CO_RETURN_IF_ERROR(co_await RewriteExtents(storage, *rewrite_allocator, tail_extents,
+                                                 request.tail_space_class));
     }
   }
   kRecoveryCount.Increment();

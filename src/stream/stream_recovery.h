@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "proto/storage.pb.h"
 #include "stream/storage_client.h"
 #include "stream/stream_types.h"
 
@@ -18,6 +19,7 @@ struct RecoveryRequest {
   // that no replica has. That fails the recovery of a trusted writer with kCorrupt. Any other
   // writer's reports are then ignored, because it must not be able to block its file.
   bool is_writer_trusted = true;
+  pb::SpaceClass tail_space_class = pb::SPACE_CLASS_REPAIR;  // For the copy of the tail.
 };
 
 // Fences a dead writer's segments and returns the longest gap-free run of complete writes after

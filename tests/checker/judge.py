@@ -91,11 +91,13 @@ def relax_size(query: Operation, history: Sequence[Operation]) -> Operation:
     return replace(query, variant=UPPER_BOUND_VARIANT) if is_upper_bound else query
 
 
-def check_linearizability(operations: Iterable[Operation]) -> Iterator[str]:
+def check_linearizability(
+    operations: Iterable[Operation], may_fill_feed: bool = False
+) -> Iterator[str]:
     """Detect stale reads and, through the final reads, lost, partial and repeated writes."""
     for key, history in group_by_key(operations).items():
         calls = [call if call.size is None else relax_size(call, history) for call in history]
-        if not is_linearizable(drop_refused_writes(calls)):
+        if not is_linearizable(drop_refused_writes(calls), may_fill_feed):
             yield f"the history of key={key} is not linearizable"
 
 
@@ -117,7 +119,10 @@ def check_lock_exclusion(operations: Iterable[Operation]) -> Iterator[str]:
 
 
 def judge_history(
-    history_directory: Path, audit_paths: Sequence[Path], evicted_clients: Collection[int] = ()
+    history_directory: Path,
+    audit_paths: Sequence[Path],
+    evicted_clients: Collection[int] = (),
+    may_fill_feed: bool = False,
 ) -> Report:
     operations = read_operations(history_directory)
     entry_calls = [call for call in operations if call.object_type == "entry"]
@@ -126,7 +131,7 @@ def judge_history(
     ]
     violations = [
         *check_completion(operations, evicted_clients),
-        *check_linearizability(file_calls),
+        *check_linearizability(file_calls, may_fill_feed),
         *check_times(drop_refused_writes(file_calls)),
         *check_listings(entry_calls),
         *check_directory_times(entry_calls),

@@ -101,9 +101,21 @@ def apply_operation(state: State, operation: Operation) -> tuple[State, str | No
     return tuple(files), None
 
 
-def get_next_state(state: State, operation: Operation) -> State | None:
+def is_repeatable_change(state: State, operation: Operation) -> bool:
+    """Return whether `operation` adds a feed record, and removes neither a name nor data."""
+    if operation.kind not in ("truncate", "punch"):
+        is_rename = (operation.object_type, operation.kind) == ("directory", "unlink")
+        return is_rename or operation.kind == "chmod"
+    blocks = state[get_content_index(operation)] or ()
+    end_index = operation.block_index + 1 if operation.kind == "punch" else None
+    return all(token == HOLE_TOKEN for token in blocks[operation.block_index:end_index])
+
+
+def get_next_state(state: State, operation: Operation, may_fill_feed: bool) -> State | None:
     """Return None if the recorded result of `operation` is impossible in `state`."""
     if operation.error == "ENOSPC":
+        if may_fill_feed and is_repeatable_change(state, operation):
+            return state
         return None if operation.kind in KINDS_THAT_NEED_NO_SPACE else state
     if (operation.kind, operation.error) == ("rename_exclusive", "EEXIST"):
         # The kernel's own answer, after two separate lookups: the source may be gone by now.
@@ -131,8 +143,11 @@ def list_unset_bits(mask: int, bit_count: int) -> Iterator[int]:
         mask |= 1 << index
 
 
-def is_linearizable(history: Sequence[Operation]) -> bool:
-    """Search depth-first over pairs of (bit mask of linearized operations, state)."""
+def is_linearizable(history: Sequence[Operation], may_fill_feed: bool = False) -> bool:
+    """Search depth-first over pairs of (bit mask of linearized operations, state).
+
+    `may_fill_feed` states that the scenario exhausts the space for feed records.
+    """
     read_indexes = {
         token: index for operation in history for index, token in enumerate(operation.tokens or ())
     }
@@ -162,7 +177,7 @@ def is_linearizable(history: Sequence[Operation]) -> bool:
                 block_count = len(state[get_content_index(operation)] or ())
                 if block_count != read_indexes[operation.token]:
                     continue  # Blocks never move, so a read has shown the offset of this append.
-            next_state = get_next_state(state, operation)
+            next_state = get_next_state(state, operation, may_fill_feed)
             if next_state is not None and is_read_only(operation):
                 successors = [(mask | 1 << index, state)]  # Delaying it enables no other order.
                 break

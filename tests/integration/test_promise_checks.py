@@ -70,6 +70,17 @@ def test_valid_history_is_accepted(name: str) -> None:
     assert not list(judge.check_linearizability([LINK, *VALID_HISTORIES[name]]))
 
 
+@pytest.mark.parametrize("kind", ["truncate", "punch"])
+@pytest.mark.parametrize("block_index", [0, 1])
+@pytest.mark.parametrize("may_fill_feed", [False, True])
+def test_enospc_is_accepted_only_for_a_full_feed_and_no_deleted_data(
+    kind: str, block_index: int, may_fill_feed: bool
+) -> None:
+    refused = replace(APPEND, kind=kind, block_index=block_index, error="ENOSPC")
+    violations = list(judge.check_linearizability([LINK, refused], may_fill_feed))
+    assert (violations == []) == (may_fill_feed and block_index == 1)
+
+
 @pytest.mark.parametrize("name", INVALID_HISTORIES)
 def test_invalid_history_is_rejected(name: str) -> None:
     assert list(judge.check_linearizability([LINK, *INVALID_HISTORIES[name]]))

@@ -11,7 +11,7 @@ namespace epochfs {
 namespace {
 
 constexpr uint64_t kBlockSize = 256 * kKiB;  // Uncompressed. The last chunk may exceed it.
-constexpr uint64_t kMaxBlocksPerRun = 2 * FeedBuffer::kReleaseThreshold / kBlockSize;
+constexpr uint64_t kMaxBlocksPerRun = 2 * FeedBuffer::kMaxReleaseThreshold / kBlockSize;
 // Keeps the metrics current while no consumer acknowledges.
 constexpr Duration kMaxPassInterval = 10s;
 
@@ -69,7 +69,9 @@ Task<> FeedArchiver::RunPasses() {
   Backoff backoff(runtime, 100ms, 5s);
   while (true) {
     has_cursor_changed_ = false;
-    if (const Status status = co_await RunPass(); !status) {
+    const Status status = co_await RunPass();
+    shard_.feed_buffer.SetArchiveRefused(HasErrorCode(status, ErrorCode::kNoSpace));
+    if (!status) {
       LOG(kWarning, "shard={} cannot archive its feed: {}", shard_.shard_id,
           status.error().message);
       co_await backoff.Wait();
@@ -89,7 +91,7 @@ Task<Status> FeedArchiver::RunPass() {
   if (!shard_.feed_buffer.is_release_needed()) co_return Status{};
   CO_RETURN_IF_ERROR(co_await ReleaseAcknowledgedRecords());
   if (shard_.feed_buffer.is_release_needed() ||
-      shard_.feed_buffer.size_bytes() > FeedBuffer::kReleaseThreshold / 2) {
+      shard_.feed_buffer.size_bytes() > shard_.feed_buffer.release_threshold() / 2) {
     CO_RETURN_IF_ERROR(co_await ArchiveRecords());
   }
   co_return Status{};
@@ -150,7 +152,7 @@ Task<Result<pb::FeedArchiveRun>> FeedArchiver::WriteRun() {
   pb::FeedArchiveRun run;
   const auto write_block = [&writer](pb::FeedBlock& block, Bytes compressed) -> Task<> {
     if (const auto write =
-            co_await writer.Write(0, 0, std::move(compressed), pb::SPACE_CLASS_RECLAMATION)) {
+            co_await writer.Write(0, 0, std::move(compressed), pb::SPACE_CLASS_FEED_ARCHIVE)) {
       block.mutable_extents()->Add(write->extents.begin(), write->extents.end());
     }
   };

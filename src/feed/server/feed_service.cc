@@ -212,11 +212,13 @@ Status FeedService::SelectRecords(Transaction& transaction, const pb::ReadFeedRe
 
 void FeedService::AddProblems(pb::ShardReport& report) const {
   const auto& [cursor, archive_bytes] = archiver_.retention();
-  if (archive_bytes == 0 || cursor.consumer_name().empty()) return;
   const ClusterMap& map = shard_.map();
-  if (archive_bytes <
-      map.ComputePoolCapacity(PoolId::kFeed) / kWarningCapacityDivisor / map.shard_count())
+  const uint64_t warning_bytes =
+      map.ComputePoolCapacity(PoolId::kFeed) / kWarningCapacityDivisor / map.shard_count();
+  if (cursor.consumer_name().empty() ||
+      (archive_bytes <= warning_bytes && !shard_.feed_buffer.is_archive_refused())) {
     return;
+  }
   *report.add_problems() = MakeHealthWarning(
       pb::HealthProblem::CONSUMER_LAGGING,
       fmt::format("feed consumer {} is {} records behind on shard {} and holds {}",

@@ -38,10 +38,12 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   const bool is_resized = changes.has_size() && changes.size() != attributes.size();
   if (!is_resized && changes.hole_length() == 0) return {};
   attributes.set_content_version(attributes.content_version() + 1);
+  const uint64_t old_allocated_bytes = attributes.allocated_bytes();
   ContentEditor editor(transaction, deletions_, inode);
   if (is_resized) RETURN_IF_ERROR(editor.SetSize(changes.size()));
   RETURN_IF_ERROR(editor.PunchHole(changes.hole_offset(), changes.hole_length()));
   editor.FlushChanges();
+  if (attributes.allocated_bytes() < old_allocated_bytes) transaction.DeclareDataRemoval();
   return {};
 }
 

@@ -117,8 +117,12 @@ Result<pb::StoredStream> StreamTable::LoadStream(Transaction& transaction, Strea
 }
 
 Status StreamTable::CheckSpace() const {
-  if (!shard_.map().pool(PoolId::kData).is_full()) return {};
-  return MakeError(ErrorCode::kNoSpace, "the data pool is full at epoch={}", shard_.map().epoch());
+  for (const PoolId pool_id : {PoolId::kData, PoolId::kFeed}) {
+    if (!shard_.map().pool(pool_id).is_full()) continue;
+    return MakeError(ErrorCode::kNoSpace, "the {} pool is full at epoch={}", GetPoolName(pool_id),
+                     shard_.map().epoch());
+  }
+  return {};
 }
 
 std::vector<const ReplicaGroup*> StreamTable::ChooseGroupsForReserve(

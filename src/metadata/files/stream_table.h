@@ -23,7 +23,7 @@ class StreamTable {
   // Fails with kBadDescriptor if the stream is not open.
   static Result<pb::StoredStream> LoadStream(Transaction& transaction, StreamId stream_id);
 
-  // Fails with kNoSpace if the data pool is full.
+  // Fails with kNoSpace if the data or feed pool is full. A commit cannot be refused later.
   Status CheckSpace() const;
   // For data that may use a reserve of the storage nodes: falls back to a group with full nodes.
   std::vector<const ReplicaGroup*> ChooseGroupsForReserve(

@@ -78,7 +78,8 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   RecoveryRequest request{.stream_id = kJournalStreamId,
                           .segments = ListJournalSegments(manifest, previous_instance_id),
                           .committed_sequence = body.committed_sequence(),
-                          .blocklist_epoch = writer_.takeover_epoch};
+                          .blocklist_epoch = writer_.takeover_epoch,
+                          .tail_space_class = pb::SPACE_CLASS_JOURNAL};
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
                       co_await RecoverStream(writer_.storage, std::move(request), &tail_allocator));
   const pb::ShardImage& image = body.image();

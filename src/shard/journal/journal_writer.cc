@@ -68,7 +68,7 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
   const TimePoint send_time = runtime_.GetTime();
   // A batch mixes all kinds of mutations, so growth is refused at admission and not here.
   const Result<StreamWrite> write =
-      co_await stream_.Write(offset, /*mtime_ns=*/0, batch, pb::SPACE_CLASS_RECLAMATION);
+      co_await stream_.Write(offset, /*mtime_ns=*/0, batch, pb::SPACE_CLASS_JOURNAL);
   has_queued_batch_ = is_write_requested();
   changed_.NotifyAll();
   if (!write) co_return;

@@ -6,28 +6,31 @@
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kChunkSize = 2 * kMiB;
+// A chunk that one node refuses still takes space on the two others, so it must be much smaller
+// than a node's reserve.
+constexpr uint64_t kChunkCapacityDivisor = 1024;
+constexpr uint64_t kMinChunkSize = 64 * kKiB;
+constexpr uint64_t kMaxChunkSize = 2 * kMiB;
 constexpr StreamWriterOptions kStreamOptions{.segment_size = 128 * kMiB, .spare_count = 4};
-// Below the journal's class, so that unlinks continue if a checkpoint does not fit.
-constexpr pb::SpaceClass kSpaceClass = pb::SPACE_CLASS_SESSION;
 
 const Counter kUploadedBytes("epochfs_shard_checkpoint_bytes_total",
                              "Checkpoint bytes written to the metadata pool.");
 
 Task<Status> UploadFile(Disk& disk, const std::string& path, StreamWriter& stream,
-                        pb::Checkpoint::File& file) {
+                        uint64_t chunk_size, pb::Checkpoint::File& file, uint64_t& uploaded_bytes) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<DiskFile> input, co_await disk.OpenFile(path, {}));
   ExtentMap extents;
-  for (uint64_t offset = 0; offset < file.size(); offset += kChunkSize) {
-    const uint64_t length = std::min(file.size() - offset, kChunkSize);
+  for (uint64_t offset = 0; offset < file.size(); offset += chunk_size) {
+    const uint64_t length = std::min(file.size() - offset, chunk_size);
     CO_ASSIGN_OR_RETURN(Bytes chunk, co_await input->Read(offset, length));
     if (chunk.size() < length) {
       co_return MakeError(ErrorCode::kCorrupt, "{} is shorter than {} bytes", path, file.size());
     }
-    CO_ASSIGN_OR_RETURN(
-        const StreamWrite write,
-        co_await stream.Write(offset, /*mtime_ns=*/0, std::move(chunk), kSpaceClass));
+    CO_ASSIGN_OR_RETURN(const StreamWrite write,
+                        co_await stream.Write(offset, /*mtime_ns=*/0, std::move(chunk),
+                                              pb::SPACE_CLASS_CHECKPOINT));
     for (const pb::Extent& extent : write.extents) extents.Insert(extent);
+    uploaded_bytes += length;
     kUploadedBytes.Increment(static_cast<double>(length));
   }
   for (pb::Extent& extent : extents.GetExtents()) *file.add_extents() = std::move(extent);
@@ -37,7 +40,9 @@ Task<Status> UploadFile(Disk& disk, const std::string& path, StreamWriter& strea
 }  // namespace
 
 Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalReplica& replica,
-                                              const pb::Checkpoint& base) {
+                                              const pb::Checkpoint& base, uint64_t capacity_bytes,
+                                              uint64_t& uploaded_bytes) {
+  uploaded_bytes = 0;
   CO_ASSIGN_OR_RETURN(LocalReplica::Snapshot snapshot, co_await replica.CreateSnapshot());
   std::map<std::string_view, const pb::Checkpoint::File*> base_files;
   for (const pb::Checkpoint::File& file : base.files()) base_files[file.name()] = &file;
@@ -46,6 +51,8 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
   std::ranges::partition(snapshot.files, &CheckpointFile::is_immutable);
   ShardSegmentAllocator allocator = writer.MakeAllocator(kCheckpointStreamId);
   StreamWriter stream(writer.storage, allocator, kCheckpointStreamId, {}, kStreamOptions);
+  const uint64_t chunk_size =
+      std::clamp(capacity_bytes / kChunkCapacityDivisor, kMinChunkSize, kMaxChunkSize);
   std::vector<std::string> new_file_names;
   pb::Checkpoint checkpoint;
   checkpoint.set_journal_offset(snapshot.journal_offset);
@@ -58,7 +65,8 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
     file.set_name(name);
     file.set_size(size);
     const std::string path = fmt::format("{}/{}", snapshot.directory, name);
-    CO_RETURN_IF_ERROR(co_await UploadFile(writer.runtime().disk(), path, stream, file));
+    CO_RETURN_IF_ERROR(co_await UploadFile(writer.runtime().disk(), path, stream, chunk_size, file,
+                                           uploaded_bytes));
     if (is_immutable) {
       stream.SealSegment();
       new_file_names.push_back(name);

@@ -8,7 +8,9 @@ namespace epochfs {
 // Copies a snapshot of `replica` to the metadata pool. Reuses the immutable files of `base`, which
 // is empty or an upload made since the replica was opened. The caller then commits the manifest,
 // also after an error, which deletes the segments that are not needed.
+// `capacity_bytes` is that of the metadata pool. Sets `uploaded_bytes` even if it fails.
 Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalReplica& replica,
-                                              const pb::Checkpoint& base);
+                                              const pb::Checkpoint& base, uint64_t capacity_bytes,
+                                              uint64_t& uploaded_bytes);
 
 }  // namespace epochfs

@@ -7,29 +7,17 @@
 namespace epochfs {
 namespace {
 
-// All journals together may take this fraction of the cluster's capacity. Once a node is full, they
-// must fit well into the reserve of one space class.
-constexpr uint64_t kCapacityDivisor = 16;
-constexpr uint64_t kFullCapacityDivisor = 256;
 // Bounds the records that stream recovery lists.
 constexpr uint64_t kMaxBatchCount = 32768;
 // Bounds the size of the manifest.
 constexpr size_t kMaxExtentCount = 256;
 // Returns the journal's space on a shard that has become idle.
 constexpr Duration kMaxInterval = 30s;
-constexpr uint64_t kMinIntervalBytes = 128 * kKiB;
-constexpr Duration kPreparationTimeout = 300ms;
+constexpr Duration kReleaseTimeout = 300ms;
+// The journal may itself be waiting for the space or the segments that the checkpoint frees.
+constexpr Duration kSealTimeout = 2s;
 
 const Counter kCheckpointCount("epochfs_shard_checkpoints_total", "Checkpoints committed.");
-
-uint64_t ComputeJournalQuota(const ClusterMap& map) {
-  const bool is_full =
-      map.pool(PoolId::kMetadata).is_full() ||
-      std::ranges::any_of(map.nodes(), [](const auto& entry) { return entry.second.is_full(); });
-  const uint64_t divisor = is_full ? kFullCapacityDivisor : kCapacityDivisor;
-  const uint64_t capacity = map.ComputePoolCapacity(PoolId::kMetadata);
-  return std::max(capacity / divisor / map.shard_count(), kMinIntervalBytes);
-}
 
 }  // namespace
 
@@ -45,6 +33,7 @@ Task<> Checkpointer::Run() {
     co_await WaitUntilDue();
     for (Backoff backoff(runtime_, 200ms, 10s);; co_await backoff.Wait()) {
       last_status_ = co_await WriteCheckpoint();
+      shard_.space.HandleCheckpoint(last_status_, snapshot_sequence_, uploaded_bytes_);
       if (last_status_) break;
       LOG(kWarning, "shard={} cannot write a checkpoint: {}", shard_.writer.shard_id,
           last_status_.error().message);
@@ -64,14 +53,6 @@ void Checkpointer::ReportProblems(pb::ShardReport& report) const {
                         fmt::format("delete files, or {}", kAddStorageAdvice));
 }
 
-uint64_t Checkpointer::GetIntervalBytes() {
-  const ClusterMap& map = shard_.map;
-  if (std::exchange(interval_epoch_, map.epoch()) != map.epoch()) {
-    interval_bytes_ = std::min(ComputeJournalQuota(map), max_interval_bytes_);
-  }
-  return interval_bytes_;
-}
-
 Task<> Checkpointer::WaitUntilDue() {
   JournalManifest& manifest = shard_.manifest;
   const uint64_t due_sequence = manifest.last_sequence() + kMaxBatchCount;
@@ -79,28 +60,35 @@ Task<> Checkpointer::WaitUntilDue() {
   while (true) {
     co_await runtime_.WaitUntil(manifest.write_added(), runtime_.GetDeadline(1s));
     const uint64_t new_bytes = manifest.end_offset() - manifest.checkpoint().journal_offset();
-    if (new_bytes >= GetIntervalBytes() || manifest.last_sequence() >= due_sequence ||
-        manifest.extent_count() >= kMaxExtentCount ||
+    if (shard_.space.IsCheckpointDue() || new_bytes >= max_interval_bytes_ ||
+        manifest.last_sequence() >= due_sequence || manifest.extent_count() >= kMaxExtentCount ||
         (runtime_.GetTime() >= due_time &&
-         manifest.end_offset() - manifest.begin_offset() >= kMinIntervalBytes)) {
+         manifest.end_offset() - manifest.begin_offset() >= SpaceBudget::kMinJournalQuota)) {
       co_return;
     }
   }
 }
 
-// Saves space: the checkpoint then covers whole segments, and holds few feed records.
-Task<bool> Checkpointer::PrepareJournal() {
+// Keeps most feed records out of the checkpoint.
+Task<bool> Checkpointer::ReleaseFeedRecords() {
   co_await shard_.feed_buffer.WaitUntilReleased(shard_.feed_buffer.last_record());
-  shard_.journal.SealSegment();
+  co_return true;
+}
+
+Task<bool> Checkpointer::FlushJournal() {
   co_await shard_.journal.WaitForAcknowledgement(shard_.journal.RequestWrite());
   co_return true;
 }
 
 Task<Status> Checkpointer::WriteCheckpoint() {
   JournalManifest& manifest = shard_.manifest;
-  co_await runtime_.RunWithTimeout(PrepareJournal(), kPreparationTimeout);
-  Result<pb::Checkpoint> upload =
-      co_await UploadCheckpoint(shard_.writer, shard_.replica, last_upload_);
+  co_await runtime_.RunWithTimeout(ReleaseFeedRecords(), kReleaseTimeout);
+  // Trimming frees only the segments that the checkpoint covers completely.
+  shard_.journal.SealSegment();
+  co_await runtime_.RunWithTimeout(FlushJournal(), kSealTimeout);
+  snapshot_sequence_ = manifest.last_sequence();
+  Result<pb::Checkpoint> upload = co_await UploadCheckpoint(
+      shard_.writer, shard_.replica, last_upload_, shard_.space.ComputeCapacity(), uploaded_bytes_);
   shard_.journal.ReportFinishedSegments();
   if (HasErrorCode(upload, ErrorCode::kCorrupt) || HasErrorCode(upload, ErrorCode::kIo)) {
     shard_.replica.ReportFailure(upload.error());

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/metrics.h"
-#include "map/cluster_map.h"
 #include "shard/feed_buffer.h"
 #include "shard/journal/journal_writer.h"
 #include "shard/replica/local_replica.h"
 #include "shard/server/standby_tracker.h"
+#include "shard/store/space_budget.h"
 
 namespace epochfs {
 
@@ -13,7 +13,7 @@ namespace epochfs {
 class Checkpointer {
  public:
   struct Dependencies {
-    const ClusterMap& map;
+    SpaceBudget& space;
     const ShardWriter& writer;
     JournalManifest& manifest;
     JournalWriter& journal;
@@ -28,16 +28,16 @@ class Checkpointer {
   void ReportProblems(pb::ShardReport& report) const;
 
  private:
-  uint64_t GetIntervalBytes();
   Task<> WaitUntilDue();
-  Task<bool> PrepareJournal();
+  Task<bool> ReleaseFeedRecords();
+  Task<bool> FlushJournal();
   Task<Status> WriteCheckpoint();
 
   Dependencies shard_;
   Runtime& runtime_;
   uint64_t max_interval_bytes_;
-  uint64_t interval_bytes_ = 0;
-  Epoch interval_epoch_{};  // Of the map that interval_bytes_ was computed from.
+  uint64_t snapshot_sequence_ = 0;  // The latest attempt covers the journal writes through it.
+  uint64_t uploaded_bytes_ = 0;     // By the latest attempt.
   pb::Checkpoint last_upload_;
   Status last_status_;
   Gauge journal_size_gauge_;

@@ -34,11 +34,13 @@ ShardActivation::ShardActivation(ServerResources& server, LocalReplica& replica,
               .storage = storage_} {}
 
 ShardActivation::RecoveredState::RecoveredState(ShardActivation& activation)
-    : journal(activation.writer_, activation.manifest_),
-      store(activation.server_.runtime, activation.server_.map_follower.map(), activation.replica_,
-            journal, activation.server_.GetShardMemoryBudget().cache_bytes),
-      checkpointer({activation.server_.map_follower.map(), activation.writer_, activation.manifest_,
-                    journal, activation.replica_, activation.standby_, store.feed_buffer()},
+    : space(activation.server_.runtime, activation.server_.map_follower.map(),
+            activation.manifest_),
+      journal(activation.writer_, activation.manifest_),
+      store(activation.server_.runtime, space, activation.replica_, journal,
+            activation.server_.GetShardMemoryBudget().cache_bytes),
+      checkpointer({space, activation.writer_, activation.manifest_, journal, activation.replica_,
+                    activation.standby_, store.feed_buffer()},
                    activation.server_.options.max_checkpoint_interval_bytes) {}
 
 Task<Status> ShardActivation::Run() {
@@ -100,7 +102,7 @@ Task<> ShardActivation::WaitForLeaseEnd(PreviousWriter previous_writer) {
 }
 
 Task<Status> ShardActivation::Serve() {
-  auto& [journal, store, checkpointer] = *state_;
+  auto& [space, journal, store, checkpointer] = *state_;
   Runtime& runtime = server_.runtime;
   co_await journal.WaitForAcknowledgement(journal.RequestWrite());  // Acquires the lease.
   ShardContext context{.shard_id = writer_.shard_id,

@@ -28,6 +28,7 @@ class ShardActivation {
   struct RecoveredState {
     explicit RecoveredState(ShardActivation& activation);
 
+    SpaceBudget space;
     JournalWriter journal;
     JournaledStore store;
     Checkpointer checkpointer;

@@ -7,19 +7,9 @@ constexpr uint64_t kFirstId = 2;
 
 std::unexpected<Error> MakeRetryError() { return std::unexpected(Error{ErrorCode::kRetry, {}}); }
 
-bool IsNamespaceGrowth(const pb::FeedRecord& record) {
-  switch (record.type()) {
-    case pb::FeedRecord::CREATE:
-    case pb::FeedRecord::MKDIR:
-    case pb::FeedRecord::SYMLINK:
-    case pb::FeedRecord::MKNOD:
-    case pb::FeedRecord::LINK:
-      return true;
-    case pb::FeedRecord::XATTR:
-      return record.has_xattr_value();
-    default:
-      return false;
-  }
+bool IsCreation(const pb::FeedRecord& record) {
+  return record.type() == pb::FeedRecord::CREATE || record.type() == pb::FeedRecord::MKDIR ||
+         record.type() == pb::FeedRecord::SYMLINK || record.type() == pb::FeedRecord::MKNOD;
 }
 
 }  // namespace
@@ -119,22 +109,27 @@ uint64_t CachedTransaction::AllocateId() {
 }
 
 Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
-  if (IsNamespaceGrowth(record)) {
-    // The margin is for directories that other shards' mkdir operations place here.
-    if (constexpr uint64_t kMaxIdCount = kMaxInodeCounter / 8 * 7;
-        state_.counters.allocated_id_count() > kMaxIdCount) {
-      return MakeError(ErrorCode::kNoSpace, "the shard has used its {} ids", kMaxIdCount);
-    }
-    if (state_.map.pool(PoolId::kMetadata).is_full()) {
-      return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
-    }
-    if (state_.feed.buffer().is_full() || state_.map.pool(PoolId::kFeed).is_full()) {
-      return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
-    }
+  // The margin is for directories that other shards' mkdir operations place here.
+  if (constexpr uint64_t kMaxIdCount = kMaxInodeCounter / 8 * 7;
+      state_.counters.allocated_id_count() > kMaxIdCount && IsCreation(record)) {
+    return MakeError(ErrorCode::kNoSpace, "the shard has used its {} ids", kMaxIdCount);
   }
+  RETURN_IF_ERROR(
+      ReserveSpace(is_data_removal_ ? ChangeKind::kDataRemoval : ClassifyChange(record)));
   state_.feed.AddRecord(record);
   has_writes_ = true;
   return {};
+}
+
+Status CachedTransaction::ReserveSpace(ChangeKind kind) {
+  if (!space_state_) {
+    const uint64_t own_bytes = batch_.size() - initial_batch_size_;
+    space_state_ =
+        state_.space.GetState(kind, state_.journal.GetOpenBatchEnd() - own_bytes, state_.feed);
+  }
+  ASSIGN_OR_RETURN(const Admission admission, DecideAdmission(kind, *space_state_));
+  if (admission == Admission::kAdmit) return {};
+  return RetryAfter(state_.space.WaitForSpace(admission, state_.feed.buffer()));
 }
 
 void CachedTransaction::ReleaseFeedRecords(uint64_t last_record) {

@@ -2,17 +2,17 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "map/cluster_map.h"
 #include "shard/journal/journal_writer.h"
 #include "shard/replica/local_replica.h"
 #include "shard/store/feed_journal.h"
 #include "shard/store/partition_cache.h"
+#include "shard/store/space_budget.h"
 
 namespace epochfs {
 
 // What the transactions of one active shard read and write.
 struct StoreState {
-  const ClusterMap& map;
+  SpaceBudget& space;
   LocalReplica& replica;
   JournalWriter& journal;
   PartitionCache cache;
@@ -55,6 +55,7 @@ class CachedTransaction final : private Transaction {
   void DeclareNew(Partition partition) override;
   uint64_t AllocateId() override;
   Status AddFeedRecord(pb::FeedRecord record) override;
+  void DeclareDataRemoval() override { is_data_removal_ = true; }
   void ReleaseFeedRecords(uint64_t last_record) override;
   Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;
   void AddPeekBarrier() override {
@@ -65,6 +66,7 @@ class CachedTransaction final : private Transaction {
   void OnCommit(std::move_only_function<void()> effect) override;
   std::unexpected<Error> RetryAfter(Task<> wait) override;
 
+  Status ReserveSpace(ChangeKind kind);
   void DependOn(uint64_t write_offset);
   std::unexpected<Error> RetryAfterLoading(CacheMiss miss);
   void Finish();
@@ -74,6 +76,8 @@ class CachedTransaction final : private Transaction {
   size_t initial_batch_size_;
   FeedJournal::Savepoint feed_savepoint_;
   bool has_writes_ = false;
+  bool is_data_removal_ = false;
+  std::optional<SpaceState> space_state_;  // Excludes this run, which must not wait for itself.
   absl::InlinedVector<std::move_only_function<void()>, 8> effects_;
   TransactionOutcome outcome_;
 };

@@ -59,6 +59,7 @@ void FeedJournal::CompleteBatch(BatchBuilder& batch, pb::ShardCounters& counters
                     open_chunk_);
     stored_chunks_.emplace_back(first_record, last_record_);
     sent_batch.chunk = {first_record, last_record_, Bytes::Copy(open_chunk_)};
+    sent_bytes_ += open_chunk_.size();
     open_chunk_.clear();
   }
   while (!stored_chunks_.empty() && stored_chunks_.front().last_record <= released_record_) {
@@ -74,6 +75,7 @@ void FeedJournal::HandleAcknowledgement() {
   SentBatch& batch = sent_batches_.front();
   if (batch.chunk) {
     kRecordCount.Increment(static_cast<double>(batch.chunk->last_record - buffer_.last_record()));
+    sent_bytes_ -= batch.chunk->batch.size();
     buffer_.Append(*std::move(batch.chunk));
   }
   if (batch.released_record > buffer_.released_record()) buffer_.Release(batch.released_record);

@@ -33,6 +33,10 @@ class FeedJournal {
   void CompleteBatch(BatchBuilder& batch, pb::ShardCounters& counters);
   void HandleAcknowledgement();
 
+  // Returns the size of the records in the buffer and of those that are not acknowledged yet.
+  uint64_t GetUnreleasedBytes() const {
+    return buffer_.size_bytes() + sent_bytes_ + open_chunk_.size();
+  }
   FeedBuffer& buffer() { return buffer_; }
 
  private:
@@ -50,6 +54,7 @@ class FeedJournal {
   uint64_t released_record_ = 0;
   std::string open_chunk_;
   std::deque<SentBatch> sent_batches_;
+  uint64_t sent_bytes_ = 0;  // Of the chunks in sent_batches_.
   std::deque<RecordRange> stored_chunks_;
 };
 

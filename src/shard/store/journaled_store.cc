@@ -22,10 +22,10 @@ const Counter kDiskReadCount("epochfs_shard_disk_reads_total",
 
 }  // namespace
 
-JournaledStore::JournaledStore(Runtime& runtime, const ClusterMap& map, LocalReplica& replica,
+JournaledStore::JournaledStore(Runtime& runtime, SpaceBudget& space, LocalReplica& replica,
                                JournalWriter& journal, uint64_t cache_budget_bytes)
     : runtime_(runtime),
-      state_{.map = map,
+      state_{.space = space,
              .replica = replica,
              .journal = journal,
              .cache = PartitionCache(cache_budget_bytes)},

@@ -9,7 +9,7 @@ namespace epochfs {
 // local replica after its acknowledgement.
 class JournaledStore final : public ShardStore, public JournalWriter::Listener {
  public:
-  JournaledStore(Runtime& runtime, const ClusterMap& map, LocalReplica& replica,
+  JournaledStore(Runtime& runtime, SpaceBudget& space, LocalReplica& replica,
                  JournalWriter& journal, uint64_t cache_budget_bytes);
 
   // Call it first. The replica's database must have the whole journal.

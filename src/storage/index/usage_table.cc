@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/replica_group.h"
 #include "proto/storage_disk.pb.h"
 #include "storage/index/index_keys.h"
 
@@ -33,6 +34,7 @@ Task<Result<std::vector<Row>>> ReadRows(KeyValueStore& store, RowKind kind) {
 void UsageTable::CountRecord(const SegmentKey& key, const RecordLocation& record, int64_t sign) {
   live_bytes_ += sign * record.entry_size();
   record_count_ += sign;
+  if (GetPool(key.group_id) == PoolId::kMetadata) metadata_bytes_ += sign * record.payload_size;
 
   uint64_t& container_bytes = containers_[record.container_id];
   container_bytes += sign * record.entry_size();
@@ -70,6 +72,9 @@ Task<Status> StoredUsageTable::Load(KeyValueStore& store) {
     group = {row.payload_bytes(), row.segment_count(), row.record_count()};
     std::ranges::copy(row.bucket_digests(), group.bucket_digests.begin());
     table_.record_count_ += row.record_count();
+    if (GetPool(GroupId{row.group_id()}) == PoolId::kMetadata) {
+      table_.metadata_bytes_ += row.payload_bytes();
+    }
   }
   CO_ASSIGN_OR_RETURN(const auto container_rows,
                       co_await ReadRows<pb::StoredContainerUsage>(store, RowKind::kContainerUsage));

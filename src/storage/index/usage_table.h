@@ -36,6 +36,7 @@ class UsageTable {
   const absl::btree_map<ContainerId, uint64_t>& containers() const { return containers_; }
   uint64_t live_bytes() const { return live_bytes_; }  // With entry headers.
   uint64_t record_count() const { return record_count_; }
+  uint64_t metadata_bytes() const { return metadata_bytes_; }  // The metadata pool's payloads.
 
  private:
   friend class StoredUsageTable;
@@ -44,6 +45,7 @@ class UsageTable {
   absl::btree_map<ContainerId, uint64_t> containers_;
   uint64_t live_bytes_ = 0;
   uint64_t record_count_ = 0;
+  uint64_t metadata_bytes_ = 0;
 };
 
 // The totals over the index's segment rows. They are written in the same batches as those rows, so

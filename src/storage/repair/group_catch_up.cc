@@ -14,12 +14,16 @@ bool IsRestartedMember(const ReplicaGroup& group, NodeId node_id) {
   return index && group.member_states[*index] == MemberState::kRestarted;
 }
 
-// The copy of a whole data group may be of any size. It must leave the space that unlink needs, or
-// a repair in a full pool could make it impossible to free space.
+// The copy of a whole group may be of any size. It must leave the space that checkpoints and the
+// journal need, or a repair in a full pool could make it impossible to free space.
 pb::SpaceClass ChooseSpaceClass(const ReplicaGroup& group, NodeId node_id) {
-  if (GetPool(group.group_id) != PoolId::kData) return pb::SPACE_CLASS_RECLAMATION;
-  return IsRestartedMember(group, node_id) ? pb::SPACE_CLASS_REPAIR
-                                           : pb::SPACE_CLASS_NAMESPACE_GROWTH;
+  const PoolId pool_id = GetPool(group.group_id);
+  const bool is_restarted = IsRestartedMember(group, node_id);
+  if (pool_id == PoolId::kMetadata) {
+    return is_restarted ? pb::SPACE_CLASS_JOURNAL : pb::SPACE_CLASS_CHECKPOINT;
+  }
+  if (is_restarted) return pb::SPACE_CLASS_REPAIR;
+  return pool_id == PoolId::kFeed ? pb::SPACE_CLASS_FEED_ARCHIVE : pb::SPACE_CLASS_NAMESPACE_GROWTH;
 }
 
 // A restarted member lacks little, and a group with one trusted member is at risk.

@@ -129,7 +129,7 @@ Result<CommitPtr> LocalStore::Replace(Segment& segment, const Record& record) {
                      "segment_id={} has no record with segment_offset={} length={}",
                      segment.key().segment_id, record.segment_offset, record.payload.size());
   }
-  RETURN_IF_ERROR(CheckSpace(record, pb::SPACE_CLASS_RECLAMATION));
+  RETURN_IF_ERROR(CheckSpace(record, pb::SPACE_CLASS_JOURNAL));
   return writer_.RewriteRecord(segment, record);
 }
 
@@ -142,13 +142,13 @@ Status LocalStore::CheckSpace(const Record& record, pb::SpaceClass space_class) 
   const uint64_t size = record.entry_size() + kIndexBytesPerRecord;
   const bool is_disk_full = is_file_data && IsDiskFull();
   const bool needs_reclamation = NeedsReclamation(size, space_class);
-  if (is_disk_full || GetUsedBytes() + size > limits_.GetLiveLimit(space_class) ||
+  if (is_disk_full || GetChargedBytes(space_class) + size > limits_.GetLiveLimit(space_class) ||
       (needs_reclamation && !reclaimer_.CanReclaim())) {
     if (is_file_data) refused_bytes_ = std::max(refused_bytes_, size);
     SetFullFlag(true);
     return MakeError(ErrorCode::kNoSpace,
-                     "no space for {} bytes of {}: used_bytes={} limit={} is_disk_full={}", size,
-                     pb::SpaceClass_Name(space_class), GetUsedBytes(),
+                     "no space for {} bytes of {}: charged_bytes={} limit={} is_disk_full={}", size,
+                     pb::SpaceClass_Name(space_class), GetChargedBytes(space_class),
                      limits_.GetLiveLimit(space_class), is_disk_full);
   }
   if (needs_reclamation || checkpointer_.IsOverBudget()) {
@@ -223,7 +223,7 @@ void LocalStore::UpdateIndexReserve() {
 void LocalStore::UpdateFullFlag() {
   if (!is_full_ || IsDiskFull()) return;
   const uint64_t margin = std::max(refused_bytes_, limits_.file_data_limit() / 32);
-  if (GetUsedBytes() + margin <= limits_.file_data_limit() &&
+  if (GetChargedBytes(pb::SPACE_CLASS_FILE_DATA) + margin <= limits_.file_data_limit() &&
       !NeedsReclamation(margin, pb::SPACE_CLASS_FILE_DATA)) {
     refused_bytes_ = 0;
     SetFullFlag(false);
@@ -233,7 +233,7 @@ void LocalStore::UpdateFullFlag() {
 void LocalStore::UpdateNamespaceFullFlag() {
   const uint64_t limit = limits_.GetLiveLimit(pb::SPACE_CLASS_NAMESPACE_GROWTH);
   const uint64_t margin = is_namespace_full_ ? (limit - limits_.file_data_limit()) / 4 : 0;
-  const bool is_full = GetUsedBytes() + margin > limit;
+  const bool is_full = GetChargedBytes(pb::SPACE_CLASS_NAMESPACE_GROWTH) + margin > limit;
   if (std::exchange(is_namespace_full_, is_full) != is_full) full_flag_changed_.NotifyAll();
 }
 

@@ -57,6 +57,10 @@ class LocalStore {
   DamageReports& damage() { return damage_; }
   // Returns the space of the live and the pending records.
   uint64_t GetUsedBytes() const;
+  // Returns what counts against the limit of `space_class`: see GetCheckpointReserve.
+  uint64_t GetChargedBytes(pb::SpaceClass space_class) const {
+    return GetUsedBytes() + GetCheckpointReserve(space_class, usage().metadata_bytes());
+  }
   uint64_t GetCachedBytes() const { return container_reader_.GetCachedBytes(); }
   // Set when file data is refused; cleared, with hysteresis, once it fits again.
   bool is_full() const { return is_full_; }

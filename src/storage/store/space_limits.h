@@ -9,6 +9,13 @@ namespace epochfs {
 // Each record is charged this many bytes for its share of the index files.
 inline constexpr uint64_t kIndexBytesPerRecord = 96;
 
+// Returns the space that `space_class` must leave free on a node with `metadata_bytes` in the
+// metadata pool. A checkpoint may be a second copy of its shard, and no journal is trimmed without
+// one.
+inline uint64_t GetCheckpointReserve(pb::SpaceClass space_class, uint64_t metadata_bytes) {
+  return space_class < pb::SPACE_CLASS_REPAIR ? metadata_bytes : 0;
+}
+
 // Divides a quota. From the top down: the index's fixed files, the output of one compaction, an
 // allowance for garbage, one reserve for each space class above file data, and file data.
 class SpaceLimits {

@@ -145,7 +145,7 @@ TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
     StreamWriter stream(filler.storage(), filler, StreamId{1 + index}, grants[index],
                         {.segment_size = 64 * kMiB});
     const Bytes data = Bytes::FromString(std::string(size, 'x'));
-    while (filler.Run(stream.Write(0, 0, data, pb::SPACE_CLASS_SESSION))) {
+    while (filler.Run(stream.Write(0, 0, data, pb::SPACE_CLASS_CHECKPOINT))) {
     }
     ++index;
   }

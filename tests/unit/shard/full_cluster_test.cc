@@ -1,3 +1,6 @@
+#include <fcntl.h>
+
+#include "feed/feed_consumer.h"
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
 
@@ -37,6 +40,167 @@ TEST(FullClusterTest, RefusesGrowthButRemovesNamesOnceMetadataHasFilledTheNodes)
       EXPECT_OK(co_await MakeDirectory(client, "/directory"));
     });
   }
+}
+
+class StoppedConsumerTest : public testing::Test {
+ protected:
+  static constexpr int kRenamerCount = 8;
+  // Their records would take several times the cluster's reserves.
+  static constexpr int kMaxRenamesPerTask = 5000;
+
+  StoppedConsumerTest() {
+    EXPECT_OK(simulator.Run(feed->RegisterConsumer("stopped")));
+    EXPECT_OK(simulator.Run(WriteFile(client, "/kept", "content")));
+    for (int index = 0; index < kRenamerCount; ++index) {
+      EXPECT_OK(simulator.Run(MakeDirectory(client, fmt::format("/{}", index))));
+      renamed_paths.push_back(fmt::format("/{}/file", index));
+      EXPECT_OK(simulator.Run(WriteFile(client, renamed_paths.back(), "")));
+    }
+  }
+
+  std::string DrawText(size_t length) {
+    std::string text = simulator.driver().GetSecureRandomBytes(length);
+    std::erase_if(text, [](char character) { return character == '\0' || character == '/'; });
+    return text;
+  }
+
+  void FillDataPool() {
+    Status status;
+    while (status) {
+      data_paths.push_back(fmt::format("/data-{}", data_paths.size()));
+      status = simulator.Run(WriteFile(client, data_paths.back(), std::string(128 * kKiB, 'x')));
+    }
+    data_paths.pop_back();
+    EXPECT_ERROR(status, ErrorCode::kNoSpace);
+  }
+
+  // The destinations are on random shards.
+  void RenameUntilRefused() {
+    TaskScope renamers;
+    for (std::string& path : renamed_paths) {
+      renamers.Spawn([this, &path]() -> Task<> {
+        Status status;
+        for (int count = 0; status && count < kMaxRenamesPerTask; ++count) {
+          std::string new_path = fmt::format("/{}/", simulator.random().DrawInteger(kRenamerCount));
+          new_path += DrawText(250);
+          status = co_await RenamePath(client, path, new_path);
+          if (!status) break;
+          path = new_path;
+          ++rename_count;
+        }
+        EXPECT_ERROR(status, ErrorCode::kNoSpace);
+      });
+    }
+    simulator.Run(renamers.Join());
+  }
+
+  void RestartMetadataServers() {
+    for (SimulatedProcess* server : cluster.metadata_servers()) {
+      server->Crash();
+      server->disk().Erase();
+      server->Restart();
+    }
+  }
+
+  void ExpectReadFromNewClient() {
+    Client& reader = cluster.AddClient();
+    EXPECT_EQ(simulator.Run(ReadFile(reader, "/kept")).value_or(""), "content");
+    for (const std::string& path : renamed_paths) EXPECT_OK(simulator.Run(StatPath(reader, path)));
+  }
+
+  size_t CountRecords(pb::FeedRecord::Type type) {
+    size_t count = 0;
+    for (uint32_t shard = 0; shard < feed->shard_count(); ++shard) {
+      FeedConsumer consumer(*feed, "stopped", static_cast<ShardId>(shard));
+      while (true) {
+        const FeedBatch batch = simulator.Run(consumer.ReadBatch(0s)).value();
+        if (batch.records.empty()) break;
+        count += std::ranges::count(batch.records, type, &pb::FeedRecord::type);
+      }
+    }
+    return count;
+  }
+
+  void ExpectWritesAfterDeregistration() {
+    ASSERT_OK(simulator.Run(feed->DeregisterConsumer("stopped")));
+    simulator.RunFor(1min);
+    EXPECT_OK(simulator.Run(WriteFile(client, "/new", "content")));
+    EXPECT_OK(simulator.Run(RenamePath(client, "/new", "/renamed")));
+  }
+
+  pb::ClusterStatus GetStatus() {
+    return simulator.Run(cluster.client().Call(kGetClusterStatus, {})).value();
+  }
+
+  Simulator simulator;
+  SimulatedCluster cluster{simulator, {.storage = {.quota_bytes = 16 * kMiB}}};
+  Client& client = cluster.AddClient();
+  ConnectionPool pool{simulator.driver(), SimulatedCluster::GetKeyring(Role::kConsumer)};
+  std::unique_ptr<FeedClient> feed =
+      simulator.Run(FeedClient::Connect(pool, cluster.addresses())).value();
+  std::vector<std::string> data_paths;
+  std::vector<std::string> renamed_paths;
+  size_t rename_count = 0;
+};
+
+TEST_F(StoppedConsumerTest, FullNodesRefuseRenamesButNoReadOrRemovalAfterARestart) {
+  FillDataPool();
+  RenameUntilRefused();
+  EXPECT_GT(rename_count, 500);
+  RestartMetadataServers();
+  RenameUntilRefused();
+  ExpectReadFromNewClient();
+  for (const std::string& path : renamed_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
+  for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
+  EXPECT_EQ(CountRecords(pb::FeedRecord::RENAME), rename_count);
+  EXPECT_EQ(CountRecords(pb::FeedRecord::UNLINK), renamed_paths.size() + data_paths.size());
+  ExpectWritesAfterDeregistration();
+}
+
+TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
+  pb::SetPoolQuotaRequest quota;
+  quota.set_pool_id(ToInteger(PoolId::kFeed));
+  quota.set_quota_bytes(2 * kMiB);
+  ASSERT_OK(simulator.Run(cluster.client().Call(kSetPoolQuota, quota)));
+  RenameUntilRefused();
+  simulator.RunFor(1min);
+  EXPECT_LT(GetStatus().pool_used_bytes(ToInteger(PoolId::kFeed)), 3 * kMiB);
+
+  const InodeId inode_id{simulator.Run(StatPath(client, "/kept")).value().inode()};
+  pb::AttributeChanges mode_change;
+  mode_change.set_mode(0600);
+  EXPECT_ERROR(simulator.Run(client.SetAttributes(GetSuperuser(), inode_id, mode_change)),
+               ErrorCode::kNoSpace);
+  const FileHandle file = simulator.Run(OpenFileHandle(client, "/kept", O_WRONLY)).value();
+  EXPECT_ERROR(simulator.Run(client.Write(file, 0, Bytes::Copy("x"))), ErrorCode::kNoSpace);
+  ExpectReadFromNewClient();
+  pb::AttributeChanges truncation;
+  truncation.set_size(0);
+  EXPECT_OK(simulator.Run(client.SetAttributes(GetSuperuser(), inode_id, truncation)));
+  ExpectWritesAfterDeregistration();
+}
+
+// The namespace is larger than all reserves together, and a takeover uploads a second copy of it.
+TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
+  for (int index = 0; index < 1500; ++index) {
+    const std::string name = fmt::format("link-{}", index);
+    // The metadata pool is full while a checkpoint is being replaced.
+    for (int attempt = 0;
+         !simulator.Run(client.MakeSymlink(GetSuperuser(), kRootInodeId, name, DrawText(4000)));
+         ++attempt) {
+      ASSERT_LT(attempt, 60);
+      simulator.RunFor(1s);
+    }
+  }
+  FillDataPool();
+  simulator.RunFor(1min);
+  RestartMetadataServers();
+  const uint64_t checkpoint_count = simulator.GetTracePointCount("shard.checkpoint_committed");
+  for (int index = 0; index < 1500; ++index) {
+    ASSERT_OK(simulator.Run(UnlinkPath(client, fmt::format("/link-{}", index))));
+  }
+  EXPECT_GT(simulator.GetTracePointCount("shard.checkpoint_committed"), checkpoint_count);
+  ExpectReadFromNewClient();
 }
 
 }  // namespace

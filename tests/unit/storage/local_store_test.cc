@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "map/replica_group.h"
 #include "runtime/for_each.h"
 #include "unit/storage/store_fixture.h"
 
@@ -190,12 +191,15 @@ TEST_F(LocalStoreTest, ReturnsTheSpaceOfOldGarbage) {
 }
 
 TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
+  const auto get_data_segment = [](uint64_t index) { return (3 * index) + 2; };
+  ASSERT_EQ(GetPool(GetKey(get_data_segment(1)).group_id), PoolId::kData);
   RunInStore([&]() -> Task<> {
     uint64_t number = 0;
     for (int value = pb::SpaceClass_MIN; value <= pb::SpaceClass_MAX; ++value) {
       const uint64_t used_bytes = store().GetUsedBytes();
       Status status;
-      while (status) status = co_await Append(++number, 0, 100'000, pb::SpaceClass(value));
+      while (status)
+        status = co_await Append(get_data_segment(++number), 0, 100'000, pb::SpaceClass(value));
       EXPECT_ERROR(status, ErrorCode::kNoSpace);
       const bool shares_reserve =
           value == pb::SPACE_CLASS_MAPPED_PAGES || value == pb::SPACE_CLASS_NAMESPACE_GROWTH;
@@ -206,13 +210,31 @@ TEST_F(LocalStoreTest, ExhaustsSpaceClassesInOrderWithinTheQuota) {
       EXPECT_EQ(store().is_namespace_full(), value > pb::SPACE_CLASS_NAMESPACE_GROWTH);
     }
     // No container dies, so only compaction on the exhausted node can free space.
-    for (uint64_t deleted = 1; deleted <= number; deleted += 2) co_await Delete(deleted);
+    for (uint64_t deleted = 1; deleted <= number; deleted += 2)
+      co_await Delete(get_data_segment(deleted));
     for (int count = 0; count < 100; ++count) {
-      CO_ASSERT_OK(co_await Append(++number, 0, 100'000));
+      CO_ASSERT_OK(co_await Append(get_data_segment(++number), 0, 100'000));
       EXPECT_LE(disk().GetUsedBytes(), 64 * kMiB);
     }
     co_await process().Sleep(1s);
     EXPECT_FALSE(store().is_full() || store().is_namespace_full());
+  });
+}
+
+TEST_F(LocalStoreTest, FileDataLeavesSpaceForASecondCopyOfTheMetadata) {
+  constexpr uint64_t kCheckpointSize = 15 * kMiB;  // More than all reserves together.
+  const auto write_checkpoint = [&](uint64_t number) -> Task<> {
+    EXPECT_EQ(GetPool(GetKey(number).group_id), PoolId::kMetadata);
+    for (uint64_t offset = 0; offset < kCheckpointSize; offset += kMiB) {
+      CO_ASSERT_OK(co_await Append(number, offset, kMiB, pb::SPACE_CLASS_CHECKPOINT));
+    }
+  };
+  RunInStore([&] { return write_checkpoint(3); });
+  Reopen();
+  Reopen();  // Loads the totals from the index instead of replaying the log.
+  RunInStore([&]() -> Task<> {
+    for (uint64_t offset = 0; co_await Append(2, offset, kMiB);) offset += kMiB;
+    co_await write_checkpoint(6);
   });
 }
 
@@ -269,7 +291,7 @@ TEST_F(LocalStoreTest, FreesContainersWithinTheDiskReserve) {
 TEST_F(LocalStoreTest, LeavesAReserveOnADiskThatOtherDataFills) {
   RunInStore([&]() -> Task<> {
     const auto append_to_journal = [&](uint64_t offset) {
-      return Append(2, offset, 100, pb::SPACE_CLASS_RECLAMATION, LogKind::kJournal);
+      return Append(2, offset, 100, pb::SPACE_CLASS_JOURNAL, LogKind::kJournal);
     };
     disk().SetFaults({.free_bytes = 5 * kMiB});
     EXPECT_OK(co_await Append(1, 0, 100));

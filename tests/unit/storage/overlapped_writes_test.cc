@@ -28,7 +28,7 @@ class JournalWriters : public StoreFixture {
 
  private:
   Task<> AppendRecords(size_t index) {
-    while (co_await Append(index + 1, lengths_[index], kRecordSize, pb::SPACE_CLASS_RECLAMATION,
+    while (co_await Append(index + 1, lengths_[index], kRecordSize, pb::SPACE_CLASS_JOURNAL,
                            LogKind::kJournal)) {
       lengths_[index] += kRecordSize;
       co_await process().Sleep(simulator().random().DrawDuration({0s, 200us}));

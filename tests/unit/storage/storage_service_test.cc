@@ -18,7 +18,7 @@ TEST_F(StorageServiceTest, RefusesInvalidAppendsWithoutEffect) {
     EXPECT_ERROR(co_await Append(node_a_, grant_, 1, 1), ErrorCode::kOffsetMismatch);
     pb::AppendRequest request = MakeAppendRequest(grant_, 0, kRecordSize);
     EXPECT_ERROR(co_await SendAppend(node_a_, request, kRecordSize - 1), ErrorCode::kCorrupt);
-    request.set_space_class(pb::SPACE_CLASS_RECLAMATION);
+    request.set_space_class(pb::SPACE_CLASS_JOURNAL);
     EXPECT_ERROR(co_await SendAppend(node_a_, request, kRecordSize), ErrorCode::kNotPermitted);
     EXPECT_EQ(co_await FenceSegment(node_a_, grant_), 0U);
   });

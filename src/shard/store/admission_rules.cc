@@ -1,0 +1,43 @@
+#include "shard/store/admission_rules.h"
+
+namespace epochfs {
+
+ChangeKind ClassifyChange(const pb::FeedRecord& record) {
+  switch (record.type()) {
+    case pb::FeedRecord::WRITE:
+    case pb::FeedRecord::ENTRY_ADD:
+    case pb::FeedRecord::ENTRY_REMOVE:
+    case pb::FeedRecord::INODE_UPDATE:
+      return ChangeKind::kCompletion;
+    case pb::FeedRecord::UNLINK:
+      return record.attributes().link_count() == 0 && record.attributes().allocated_bytes() > 0
+                 ? ChangeKind::kDataRemoval
+                 : ChangeKind::kNameRemoval;
+    case pb::FeedRecord::RMDIR:
+      return ChangeKind::kNameRemoval;
+    case pb::FeedRecord::XATTR:
+      return record.has_xattr_value() ? ChangeKind::kRepeatable : ChangeKind::kNameRemoval;
+    default:
+      return ChangeKind::kRepeatable;
+  }
+}
+
+Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
+  if (kind == ChangeKind::kCompletion) return Admission::kAdmit;
+  if (kind == ChangeKind::kRepeatable) {
+    if (state.is_metadata_pool_full) {
+      return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
+    }
+    if (state.is_feed_pool_full || (state.is_feed_at_limit && state.is_archive_refused)) {
+      return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
+    }
+    if (state.is_feed_at_limit) return Admission::kWaitForArchive;
+  }
+  if (!state.is_journal_at_limit) return Admission::kAdmit;
+  if (!state.is_checkpoint_refused) return Admission::kWaitForCheckpoint;
+  // The rest of the journal's reserve is for reads, and for what makes the checkpoint fit.
+  if (kind == ChangeKind::kDataRemoval) return Admission::kAdmit;
+  return MakeError(ErrorCode::kNoSpace, "the metadata pool has no space for a checkpoint");
+}
+
+}  // namespace epochfs

@@ -1,0 +1,38 @@
+// Decides whether a shard has space for a change. Performs no I/O.
+// journal/space-admission.md explains why these rules keep the journal writable.
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+#include "proto/feed_record.pb.h"
+
+namespace epochfs {
+
+// In the order of refusal. The last three are bounded by what was admitted earlier.
+enum class ChangeKind : uint8_t {
+  kRepeatable,   // A client can make any number of these, such as creations or renames.
+  kNameRemoval,  // Removes a name or an extended attribute.
+  kDataRemoval,  // Deletes file data.
+  kCompletion,   // Commits acknowledged writes, or an operation that another shard has decided.
+};
+
+ChangeKind ClassifyChange(const pb::FeedRecord& record);
+
+struct SpaceState {
+  bool is_metadata_pool_full = false;
+  bool is_feed_pool_full = false;
+  // The journal since the last checkpoint, or the unarchived records, fill the shard's reservation.
+  bool is_journal_at_limit = false;
+  bool is_feed_at_limit = false;
+  // Storage answered the latest attempt with kNoSpace.
+  bool is_checkpoint_refused = false;
+  bool is_archive_refused = false;
+};
+
+enum class Admission : uint8_t { kAdmit, kWaitForCheckpoint, kWaitForArchive };
+
+// Fails with kNoSpace. A change never waits for a write that storage has refused.
+Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state);
+
+}  // namespace epochfs

@@ -1,0 +1,92 @@
+#include "shard/store/space_budget.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace epochfs {
+namespace {
+
+// All journals together may take this fraction of the cluster's capacity before their checkpoints
+// are due. Once a node is full, they must fit well into the reserve of one space class.
+constexpr uint64_t kCapacityDivisor = 16;
+constexpr uint64_t kFullCapacityDivisor = 256;
+// The journal may grow to this multiple of its quota while the checkpoint is written.
+constexpr uint64_t kJournalLimitFactor = 2;
+// A storage node charges about this much for the header and the index entry of a batch.
+constexpr uint64_t kBatchOverheadBytes = 192;
+// The unarchived records of all shards may exceed the feed pool's quota by this fraction.
+constexpr uint64_t kFeedCapacityDivisor = 20;
+constexpr uint64_t kMinFeedLimit = 128 * kKiB;
+constexpr uint64_t kMaxFeedLimit = 256 * kMiB;  // Bounds the memory of a FeedBuffer.
+// A new map may raise a limit or set a full flag.
+constexpr Duration kMapCheckInterval = 1s;
+
+const Counter kWaitCount("epochfs_shard_space_waits_total",
+                         "Waits of changes for a checkpoint or for the feed archive.");
+
+uint64_t ComputeJournalQuota(const ClusterMap& map) {
+  const bool is_full =
+      map.pool(PoolId::kMetadata).is_full() ||
+      std::ranges::any_of(map.nodes(), [](const auto& entry) { return entry.second.is_full(); });
+  const uint64_t divisor = is_full ? kFullCapacityDivisor : kCapacityDivisor;
+  const uint64_t capacity = map.ComputePoolCapacity(PoolId::kMetadata);
+  return std::max(capacity / divisor / map.shard_count(), SpaceBudget::kMinJournalQuota);
+}
+
+}  // namespace
+
+SpaceState SpaceBudget::GetState(ChangeKind kind, uint64_t journal_offset, FeedJournal& feed) {
+  UpdateLimits();
+  feed.buffer().SetSizeLimit(feed_limit_bytes_);
+  const uint64_t raised_limit = kind == ChangeKind::kNameRemoval ? removal_limit_bytes_ : 0;
+  const uint64_t journal_limit = std::max(kJournalLimitFactor * journal_quota_bytes_, raised_limit);
+  return {.is_metadata_pool_full = map_.pool(PoolId::kMetadata).is_full(),
+          .is_feed_pool_full = map_.pool(PoolId::kFeed).is_full(),
+          .is_journal_at_limit = GetJournalBytes(journal_offset) >= journal_limit,
+          .is_feed_at_limit = feed.GetUnreleasedBytes() >= feed_limit_bytes_,
+          .is_checkpoint_refused = is_checkpoint_refused_ && raised_limit == 0,
+          .is_archive_refused = feed.buffer().is_archive_refused()};
+}
+
+Task<> SpaceBudget::WaitForSpace(Admission admission, FeedBuffer& feed_buffer) {
+  kWaitCount.Increment();
+  co_await runtime_.WaitUntil(
+      admission == Admission::kWaitForCheckpoint ? checkpoint_ended_ : feed_buffer.release_ended(),
+      runtime_.GetDeadline(kMapCheckInterval));
+}
+
+bool SpaceBudget::IsCheckpointDue() {
+  UpdateLimits();
+  return GetJournalBytes(manifest_.end_offset()) >= journal_quota_bytes_;
+}
+
+void SpaceBudget::HandleCheckpoint(const Status& status, uint64_t sequence,
+                                   uint64_t uploaded_bytes) {
+  is_checkpoint_refused_ = HasErrorCode(status, ErrorCode::kNoSpace);
+  const uint64_t free_share_bytes =
+      is_checkpoint_refused_ ? uploaded_bytes / map_.shard_count() : 0;
+  removal_limit_bytes_ =
+      free_share_bytes == 0 ? 0 : GetJournalBytes(manifest_.end_offset()) + free_share_bytes;
+  if (status) {
+    checkpoint_offset_ = manifest_.checkpoint().journal_offset();
+    checkpoint_sequence_ = sequence;
+  }
+  checkpoint_ended_.NotifyAll();
+}
+
+void SpaceBudget::UpdateLimits() {
+  if (std::exchange(limits_epoch_, map_.epoch()) == map_.epoch()) return;
+  journal_quota_bytes_ = ComputeJournalQuota(map_);
+  const uint64_t feed_share_bytes =
+      map_.ComputePoolCapacity(PoolId::kFeed) / kFeedCapacityDivisor / map_.shard_count();
+  feed_limit_bytes_ =
+      std::clamp(std::min(feed_share_bytes, journal_quota_bytes_), kMinFeedLimit, kMaxFeedLimit);
+}
+
+uint64_t SpaceBudget::GetJournalBytes(uint64_t journal_offset) const {
+  return journal_offset - checkpoint_offset_ +
+         ((manifest_.last_sequence() - checkpoint_sequence_) * kBatchOverheadBytes);
+}
+
+}  // namespace epochfs

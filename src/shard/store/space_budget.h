@@ -1,0 +1,55 @@
+#pragma once
+
+#include "map/cluster_map.h"
+#include "shard/journal/journal_manifest.h"
+#include "shard/store/admission_rules.h"
+#include "shard/store/feed_journal.h"
+
+namespace epochfs {
+
+// An active shard's share of the storage nodes' reserves. An admitted change holds journal bytes
+// until a checkpoint covers it, and feed bytes until its record is archived or acknowledged. Both
+// amounts follow from the journal, so they survive a failover. Each call is O(1), except the first
+// of an epoch.
+class SpaceBudget {
+ public:
+  // The smallest checkpoint interval.
+  static constexpr uint64_t kMinJournalQuota = 128 * kKiB;
+
+  // `manifest` has taken over.
+  SpaceBudget(Runtime& runtime, const ClusterMap& map, const JournalManifest& manifest)
+      : runtime_(runtime),
+        map_(map),
+        manifest_(manifest),
+        checkpoint_offset_(manifest.checkpoint().journal_offset()) {}
+
+  // Returns the state for a change of `kind` whose transaction starts at `journal_offset`.
+  SpaceState GetState(ChangeKind kind, uint64_t journal_offset, FeedJournal& feed);
+  // Returns once the state that led to `admission`, which is not kAdmit, may have changed.
+  Task<> WaitForSpace(Admission admission, FeedBuffer& feed_buffer);
+
+  uint64_t ComputeCapacity() const { return map_.ComputePoolCapacity(PoolId::kMetadata); }
+  // True from half of the journal's limit on.
+  bool IsCheckpointDue();
+  // Call after each attempt. A committed checkpoint covers the journal writes through `sequence`.
+  // A refused one has freed its `uploaded_bytes` again, which removals of names may then use.
+  void HandleCheckpoint(const Status& status, uint64_t sequence, uint64_t uploaded_bytes);
+
+ private:
+  void UpdateLimits();
+  uint64_t GetJournalBytes(uint64_t journal_offset) const;
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  const JournalManifest& manifest_;
+  Epoch limits_epoch_{};
+  uint64_t journal_quota_bytes_ = 0;
+  uint64_t feed_limit_bytes_ = 0;
+  uint64_t checkpoint_offset_;
+  uint64_t checkpoint_sequence_ = 0;
+  bool is_checkpoint_refused_ = false;
+  uint64_t removal_limit_bytes_ = 0;  // The journal's limit after a partial upload, or 0.
+  Condition checkpoint_ended_;
+};
+
+}  // namespace epochfs
