@@ -132,7 +132,7 @@ class StoppedConsumerTest : public testing::Test {
     return simulator.Run(cluster.client().Call(kGetClusterStatus, {})).value();
   }
 
-  Simulator simulator;
+  Simulator simulator{GetTestSeeds(1).front()};
   SimulatedCluster cluster{simulator, {.storage = {.quota_bytes = 16 * kMiB}}};
   Client& client = cluster.AddClient();
   ConnectionPool pool{simulator.driver(), SimulatedCluster::GetKeyring(Role::kConsumer)};
