@@ -112,9 +112,14 @@ void InodeCache::ApplyListing(const pb::ReadDirectoryResponse& listing, CallStam
 void InodeCache::ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
                                        const pb::EntryResponse& lookup, TimePoint now) {
   if (lookup.entry().inode() == 0 && !revoked_entries_.Extract(HashEntry(directory, name))) return;
-  if (lookup.directory_version() > directory.attributes.version())
-    directory.last_seen_change_time = now;
-  ReportVersion(directory, lookup.directory_version());
+  // An entry's change sets its inode's ctime, and a state comes from the directory's own shard.
+  const bool is_entry_older =
+      lookup.entry().has_state() &&
+      lookup.entry().state().attributes().ctime_ns() <= directory.attributes.ctime_ns();
+  const uint64_t min_version =
+      is_entry_older ? directory.attributes.version() : lookup.directory_version();
+  if (min_version > directory.attributes.version()) directory.last_seen_change_time = now;
+  ReportVersion(directory, min_version);
 }
 
 // No grant on a locked name is acquired from another reply. One that is held now has therefore

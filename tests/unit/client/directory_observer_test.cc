@@ -86,9 +86,17 @@ TEST_F(DirectoryObserverTest, TimesIncludeEachEntryChangeThatALookupShowed) {
   });
 }
 
-TEST_F(DirectoryObserverTest, LookupOfAnUnusedNameKeepsTheLease) {
+TEST_F(DirectoryObserverTest, LookupOfAnUnchangedNameKeepsTheLease) {
   simulator_.Run([&]() -> Task<> {
-    CO_ASSERT_OK(co_await WriteFile(first_, "old/file", "content"));
+    CO_ASSERT_OK(co_await WriteFile(first_, "old/temporary", "content"));
+    CO_ASSERT_OK(co_await RenamePath(first_, "old/temporary", "old/earlier"));
+    CO_ASSERT_OK_AND_ASSIGN(const pb::Attributes attributes,
+                            co_await second_.GetAttributes(directory_));
+    EXPECT_GT(second_.LeaseAttributes(attributes), 0s);
+    has_new_times_ = false;
+
+    CO_ASSERT_OK(co_await WriteFile(first_, "old/later", "content"));
+    CO_ASSERT_OK(co_await StatPath(second_, "old/earlier"));
     EXPECT_ERROR(co_await StatPath(second_, "old/unused"), ErrorCode::kNotFound);
     EXPECT_FALSE(has_new_times_);
   });
