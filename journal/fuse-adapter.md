@@ -63,7 +63,7 @@ the old state: the kernel keeps its lease until the reply. The soak found it onc
 - Waiting for the lease's timeout would add 275 ms to most calls, since their own lookup takes a lease.
 - Restarting each call with `ESTALE`, to repeat its lookups without a lease, would use up the only restart.
 - Chosen: invalidate the parent's attributes, which takes no lock, and hold the resulting requests until the
-  kernel has applied the change (`fuse/own_directory_changes.h`).
+  kernel has applied the change (`directory-cache.md` extends this to every change).
 
 ## Inodes deleted between two requests
 

@@ -27,6 +27,8 @@ With 100 items, `tar x` went from 4,318; 4,307; 4,107 to 4,268; 4,008; 3,854, an
 
 ## Directory leases
 
+The fallback below was wrong for delayed threads; `directory-cache.md` has the design that replaced it.
+
 A revocation waited for the kernel's 250 ms timeout, because a notification can block on the parent's lock and can
 overtake the reply that carries the lease.
 
