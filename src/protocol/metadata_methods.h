@@ -10,16 +10,16 @@ inline constexpr Role kCallers = Role::kClient | Role::kAdmin;
 
 // Sessions.
 inline constexpr Method<pb::OpenSessionRequest, pb::OpenSessionResponse> kOpenSession{
-    {300, "OpenSession", kCallers}};
+    {300, "OpenSession", kCallers, Priority::kUrgent}};
 inline constexpr Method<pb::PollSessionRequest, pb::PollSessionResponse> kPollSession{
-    {301, "PollSession", kCallers}};
+    {301, "PollSession", kCallers, Priority::kUrgent}};
 inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kReleaseGrants{
-    {302, "ReleaseGrants", kCallers}};
+    {302, "ReleaseGrants", kCallers, Priority::kUrgent}};
 // The client closes its streams first.
 inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kCloseSession{
-    {303, "CloseSession", kCallers}};
+    {303, "CloseSession", kCallers, Priority::kUrgent}};
 inline constexpr Method<pb::ConfirmEvictionRequest, pb::EmptyResponse> kConfirmEviction{
-    {304, "ConfirmEviction", kCallers}};
+    {304, "ConfirmEviction", kCallers, Priority::kUrgent}};
 
 // Queries.
 inline constexpr Method<pb::LookupRequest, pb::EntryResponse> kLookup{{310, "Lookup", kCallers}};

@@ -32,7 +32,7 @@ Channel::Call::Call(Channel& channel, uint16_t method_id, InstanceId instance_id
 
 Channel::Call::~Call() {
   if (channel_ == nullptr) return;
-  channel_->calls_.erase(header_.call_id);
+  channel_->CancelCall(header_.call_id);
   if (channel_->received_frame_count_ == initial_received_frame_count_) channel_->StartProbe();
 }
 
@@ -133,6 +133,13 @@ void Channel::EncodeUnsentCalls() {
                      std::exchange(call.payload_, {}));
     last_sent_call_id_ = entry->first;
   }
+}
+
+void Channel::CancelCall(uint64_t call_id) {
+  calls_.erase(call_id);
+  if (call_id > last_sent_call_id_) return;
+  writer_.AddFrame({.type = FrameType::kCancel, .call_id = call_id});
+  output_added_.NotifyAll();
 }
 
 void Channel::StartProbe() {

@@ -19,7 +19,7 @@ namespace epochfs {
 // probe. The channel closes if the probe times out too, if the connection fails, or if it is idle.
 class Channel {
  public:
-  // One call. Destroying it withdraws the request if it is still unsent.
+  // One call. Destroying it withdraws an unsent request, and cancels a sent one at the server.
   class Call {
    public:
     Call(Channel& channel, uint16_t method_id, InstanceId instance_id, std::string message,
@@ -65,6 +65,7 @@ class Channel {
   Task<Status> SendRequests(Connection& connection);
   bool HasUnsentCalls() const;
   void EncodeUnsentCalls();
+  void CancelCall(uint64_t call_id);
   void StartProbe();
   void CloseIfIdle();
 

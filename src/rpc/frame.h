@@ -26,6 +26,7 @@ enum class FrameType : uint8_t {
   kRequest,
   kResponse,  // If `error_code` is set, the message is the error's text.
   kPing,      // The server answers with the same frame.
+  kCancel,    // The caller no longer waits for the response to `call_id`.
 };
 
 struct FrameHeader {

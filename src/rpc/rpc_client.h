@@ -30,7 +30,8 @@ struct CallOptions {
 
 // A lazy, bounded pool of authenticated connections, shared by all instances on one event loop.
 // It must outlive its calls. Frames queued in one loop iteration leave in one system call.
-// Requests on one (address, lane) start at the server in call order while the connection lasts.
+// Requests of one priority on one (address, lane) start at the server in call order while the
+// connection lasts. A call that times out or is cancelled may or may not be executed.
 class ConnectionPool {
  public:
   ConnectionPool(Runtime& runtime, Keyring keyring);

@@ -1,8 +1,11 @@
 #include "rpc/rpc_server.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+
+#include <deque>
 
 #include "base/metrics.h"
 #include "rpc/frame.h"
@@ -19,12 +22,20 @@ constexpr size_t kMaxPendingRequestBytes = 256 * kMiB;
 constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
 // The approximate memory of one running handler, charged on top of the request's size.
 constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
+// After starting queued requests for this long, the server polls for input and runs its timers.
+constexpr Duration kDispatchTimeSlice = 5ms;
 
 const Gauge kPeerCount("epochfs_rpc_incoming_connections", "Open connections from callers.");
 const Counter kRequestCount("epochfs_rpc_requests_total", "Requests received.");
+const Counter kDroppedRequestCount("epochfs_rpc_dropped_requests_total",
+                                   "Queued requests dropped because their calls were cancelled.");
 const Counter kRejectedConnectionCount(
     "epochfs_rpc_rejected_connections_total",
     "Connections closed because of a malformed frame or a failed handshake.");
+
+size_t GetChargedSize(const Frame& request) {
+  return request.message.size() + request.payload.size() + kHandlerOverheadBytes;
+}
 
 // The server's end of one connection. Its handlers share it, because they outlive the connection.
 struct Peer {
@@ -38,8 +49,25 @@ struct Peer {
     writer.AddFrame(header, message, payload);
     output_added.NotifyAll();
   }
+  void CancelCall(uint64_t call_id) {
+    if (const auto queued = queued_requests.extract(call_id)) {
+      pending_request_bytes -= GetChargedSize(queued.mapped());
+      kDroppedRequestCount.Increment();
+    } else if (const auto running = running_calls.find(call_id); running != running_calls.end()) {
+      running->second->is_cancelled = true;
+    }
+  }
+  void Close() {
+    is_closed = true;
+    writer = {};
+    kDroppedRequestCount.Increment(std::exchange(queued_requests, {}).size());
+    for (const auto& [call_id, context] : running_calls) context->is_cancelled = true;
+  }
 
   Role role{};
+  absl::btree_map<uint64_t, Frame> queued_requests;  // By call id, which is the arrival order.
+  absl::flat_hash_map<uint64_t, CallContext*> running_calls;
+  bool is_scheduled = false;  // It is in the server's scheduled_peers_.
   absl::flat_hash_map<InstanceId, bool> has_valid_ticket;
   size_t pending_request_bytes = 0;
   bool is_closed = false;
@@ -52,7 +80,9 @@ struct Peer {
 
 class RpcServer::Impl {
  public:
-  Impl(Runtime& runtime, Keyring keyring) : runtime_(runtime), keyring_(std::move(keyring)) {}
+  Impl(Runtime& runtime, Keyring keyring) : runtime_(runtime), keyring_(std::move(keyring)) {
+    tasks_.Spawn(DispatchRequests());
+  }
 
   void Register(const MethodInfo& method, UntypedHandler handler) {
     const bool is_new = methods_.try_emplace(method.id, method, std::move(handler)).second;
@@ -75,8 +105,7 @@ class RpcServer::Impl {
     const absl::Cleanup decrement_count = [] { kPeerCount.Add(-1); };
     const auto peer = std::make_shared<Peer>();
     const Status status = co_await ReceiveRequests(*connection, peer);
-    peer->is_closed = true;
-    peer->writer = {};
+    peer->Close();
     if (!status && status.error().code != ErrorCode::kUnavailable) {
       kRejectedConnectionCount.Increment();
       LOG(kWarning, "closing the connection from {}: {}", connection->GetPeerAddress(),
@@ -115,7 +144,10 @@ class RpcServer::Impl {
   Status HandleFrame(const std::shared_ptr<Peer>& peer, Frame frame) {
     switch (frame.header.type) {
       case FrameType::kRequest:
-        tasks_.Spawn(HandleRequest(peer, std::move(frame)));
+        AcceptRequest(peer, std::move(frame));
+        return {};
+      case FrameType::kCancel:
+        peer->CancelCall(frame.header.call_id);
         return {};
       case FrameType::kIdentity:
         return VerifyTicket(*peer, frame.header.instance_id, frame.message.view());
@@ -125,6 +157,46 @@ class RpcServer::Impl {
       default:
         return MakeError(ErrorCode::kCorrupt, "unexpected frame type={}", frame.header.type);
     }
+  }
+
+  void AcceptRequest(const std::shared_ptr<Peer>& peer, Frame request) {
+    kRequestCount.Increment();
+    peer->pending_request_bytes += GetChargedSize(request);
+    const auto method = methods_.find(request.header.method_id);
+    if (method != methods_.end() && method->second.info.priority == Priority::kUrgent) {
+      tasks_.Spawn(HandleRequest(peer, std::move(request)));
+      return;
+    }
+    const uint64_t call_id = request.header.call_id;
+    peer->queued_requests.try_emplace(peer->queued_requests.end(), call_id, std::move(request));
+    SchedulePeer(peer);
+  }
+
+  void SchedulePeer(const std::shared_ptr<Peer>& peer) {
+    if (peer->queued_requests.empty() || std::exchange(peer->is_scheduled, true)) return;
+    scheduled_peers_.push_back(peer);
+    peer_scheduled_.NotifyAll();
+  }
+
+  Task<> DispatchRequests() {
+    while (true) {
+      while (scheduled_peers_.empty()) co_await peer_scheduled_.Wait();
+      const TimePoint yield_time = runtime_.GetDeadline(kDispatchTimeSlice);
+      do {
+        DispatchNextRequest();
+      } while (!scheduled_peers_.empty() && runtime_.GetTime() < yield_time);
+      if (!scheduled_peers_.empty()) co_await runtime_.Sleep(0s);
+    }
+  }
+
+  void DispatchNextRequest() {
+    std::shared_ptr<Peer> peer = std::move(scheduled_peers_.front());
+    scheduled_peers_.pop_front();
+    peer->is_scheduled = false;
+    if (peer->queued_requests.empty()) return;
+    auto request = peer->queued_requests.extract(peer->queued_requests.begin());
+    SchedulePeer(peer);
+    tasks_.Spawn(HandleRequest(std::move(peer), std::move(request.mapped())));
   }
 
   Status VerifyTicket(Peer& peer, InstanceId instance_id, std::string_view ticket) const {
@@ -155,30 +227,32 @@ class RpcServer::Impl {
     return &method;
   }
 
-  // Runs the handler and sends a successful response.
-  Task<Status> ExecuteRequest(Peer& peer, Frame request) {
+  // Runs the handler and returns the response's message.
+  Task<Result<std::string>> ExecuteRequest(const Peer& peer, Frame& request, CallContext& context) {
     CO_ASSIGN_OR_RETURN(const RegisteredMethod* method, AuthorizeRequest(peer, request.header));
-    CallContext context{.role = peer.role,
-                        .instance_id = request.header.instance_id,
-                        .payload = std::move(request.payload)};
-    CO_ASSIGN_OR_RETURN(const std::string response,
+    CO_ASSIGN_OR_RETURN(std::string response,
                         co_await method->handler(context, std::move(request.message)));
     CO_RETURN_IF_ERROR(
         CheckFrameSize(method->info, response.size() + GetTotalSize(context.response_payload)));
-    peer.SendFrame({.type = FrameType::kResponse, .call_id = request.header.call_id}, response,
-                   context.response_payload);
-    co_return {};
+    co_return response;
   }
 
   Task<> HandleRequest(std::shared_ptr<Peer> peer, Frame request) {
-    kRequestCount.Increment();
-    const uint64_t call_id = request.header.call_id;
-    const size_t size = request.message.size() + request.payload.size() + kHandlerOverheadBytes;
-    peer->pending_request_bytes += size;
-    if (const Status status = co_await ExecuteRequest(*peer, std::move(request)); !status) {
-      peer->SendFrame(
-          {.type = FrameType::kResponse, .error_code = status.error().code, .call_id = call_id},
-          status.error().message);
+    const size_t size = GetChargedSize(request);
+    FrameHeader header{.type = FrameType::kResponse, .call_id = request.header.call_id};
+    CallContext context{.role = peer->role,
+                        .instance_id = request.header.instance_id,
+                        .payload = std::move(request.payload)};
+    peer->running_calls[header.call_id] = &context;
+    const absl::Cleanup end_call = [&] { peer->running_calls.erase(header.call_id); };
+    const Result<std::string> response = co_await ExecuteRequest(*peer, request, context);
+    if (context.is_cancelled) {
+      runtime_.ReachTracePoint("rpc.response_dropped");
+    } else if (response) {
+      peer->SendFrame(header, *response, context.response_payload);
+    } else {
+      header.error_code = response.error().code;
+      peer->SendFrame(header, response.error().message);
     }
     peer->pending_request_bytes -= size;
     peer->load_decreased.NotifyAll();
@@ -187,6 +261,8 @@ class RpcServer::Impl {
   Runtime& runtime_;
   Keyring keyring_;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
+  std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes every peer with queued requests.
+  Condition peer_scheduled_;
   TaskScope tasks_;
 };
 

@@ -21,11 +21,18 @@ struct CallContext {
   InstanceId instance_id{};  // Verified against its ticket; 0 for an anonymous caller.
   Bytes payload;
   BytesList response_payload;  // Set by the handler.
+  // Becomes true when the caller times out, cancels the call or disconnects. No response is sent
+  // then, so a handler that has waited can skip its remaining work.
+  bool is_cancelled = false;
 };
 
-// Handlers run concurrently and start in arrival order per connection. A handler runs to its end
-// even if its connection closes, so a long poll needs its own timeout. Destroying the server
-// cancels the running handlers: declare it after the state that they use.
+// Requests are read ahead of their execution and queued, unless their method is urgent. The queue
+// serves connections round-robin, each in arrival order, and yields to the event loop every few
+// milliseconds. A request is dropped if its call is cancelled while it is queued.
+//
+// Handlers run concurrently. A started handler runs to its end even if its call is cancelled, so a
+// long poll needs its own timeout. Destroying the server cancels the running handlers: declare it
+// after the state that they use.
 class RpcServer {
  public:
   // `keyring` must have Role::kServer.
@@ -47,7 +54,7 @@ class RpcServer {
           }
           message = {};
           CO_ASSIGN_OR_RETURN(const Response response, co_await handler(context, request));
-          co_return response.SerializeAsString();
+          co_return context.is_cancelled ? std::string() : response.SerializeAsString();
         });
   }
 

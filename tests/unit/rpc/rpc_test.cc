@@ -18,6 +18,7 @@ constexpr Method<Number, Number> kEcho{{1, "Echo", kAnyRole}};
 constexpr Method<Number, Number> kSleep{{2, "Sleep", kAnyRole}};
 constexpr Method<Number, Number> kFail{{3, "Fail", Role::kServer | Role::kAdmin}};
 constexpr Method<Number, Number> kUnregistered{{4, "Unregistered", kAnyRole}};
+constexpr Method<Number, Number> kUrgentEcho{{5, "UrgentEcho", kAnyRole, Priority::kUrgent}};
 
 class RpcTest : public testing::Test {
  protected:
@@ -27,15 +28,18 @@ class RpcTest : public testing::Test {
 
   Task<> Serve(Runtime& runtime) {
     RpcServer server(runtime, keyring_);
-    server.Register(kEcho, [this](CallContext& context, Number& request) -> Task<Result<Number>> {
+    const auto echo = [this](CallContext& context, Number& request) -> Task<Result<Number>> {
       received_values_.push_back(request.value());
       last_instance_id_ = context.instance_id;
       context.response_payload = {context.payload};
       co_return request;
-    });
-    server.Register(kSleep, [&](CallContext&, Number& request) -> Task<Result<Number>> {
+    };
+    server.Register(kEcho, echo);
+    server.Register(kUrgentEcho, echo);
+    server.Register(kSleep, [&](CallContext& context, Number& request) -> Task<Result<Number>> {
       received_values_.push_back(request.value());
       co_await runtime.Sleep(request.value() * 1s);
+      if (context.is_cancelled) cancelled_values_.push_back(request.value());
       co_return request;
     });
     server.Register(kFail, [](CallContext&, Number& request) -> Task<Result<Number>> {
@@ -59,12 +63,21 @@ class RpcTest : public testing::Test {
                           CallOptions options = {}) {
     return simulator_.Run(Call(client_, method, value, std::move(options)));
   }
+  // Runs `calls` so that all their requests reach the server while it is paused for 1 s.
+  void RunCallsDuringPause(std::vector<Task<Result<int64_t>>> calls) {
+    received_values_.clear();
+    server_.Pause();
+    Timer timer;
+    driver_.StartTimer(timer, driver_.GetDeadline(1s), [this] { server_.Resume(); });
+    simulator_.Run(WaitForAll(std::move(calls)));
+  }
   size_t GetConnectionCount() { return network_.GetConnectionCount(server_); }
 
   const Keyring keyring_{Role::kServer, std::string(kKeySize, 'k')};
   uint16_t port_count_ = 1;
   Address address_ = "server:7000";
   std::vector<int64_t> received_values_;
+  std::vector<int64_t> cancelled_values_;
   InstanceId last_instance_id_{};
   Simulator simulator_;
   SimulatedNetwork& network_ = simulator_.network();
@@ -198,6 +211,48 @@ TEST_F(RpcTest, StalledConnectionDropsRequestsThatTimedOut) {
   server_.Resume();
   EXPECT_OK(RunCall(kEcho, 2));
   EXPECT_LT(received_values_.size(), 10);
+}
+
+TEST_F(RpcTest, ServerDropsQueuedRequestsThatTimedOut) {
+  ASSERT_OK(RunCall(kEcho, 0));
+  std::vector<Task<Result<int64_t>>> calls;
+  calls.push_back(Call(client_, kEcho, 1));
+  calls.push_back(Call(client_, kEcho, 2, {.timeout = 100ms}));
+  calls.push_back(Call(client_, kEcho, 3));
+  RunCallsDuringPause(std::move(calls));
+  EXPECT_THAT(received_values_, testing::ElementsAre(1, 3));
+}
+
+TEST_F(RpcTest, RunningHandlerSeesATimeoutOrADisconnection) {
+  EXPECT_ERROR(RunCall(kSleep, 2, {.timeout = 1s}), ErrorCode::kTimeout);
+  EXPECT_OK(RunCall(kSleep, 3));
+  Timer timer;
+  driver_.StartTimer(timer, driver_.GetDeadline(1s),
+                     [this] { network_.ResetConnections(server_); });
+  EXPECT_ERROR(RunCall(kSleep, 4), ErrorCode::kUnavailable);
+  simulator_.RunFor(5s);
+  EXPECT_THAT(cancelled_values_, testing::ElementsAre(2, 4));
+}
+
+TEST_F(RpcTest, UrgentRequestBypassesTheQueue) {
+  ASSERT_OK(RunCall(kEcho, 0));
+  std::vector<Task<Result<int64_t>>> calls;
+  calls.push_back(Call(client_, kEcho, 1));
+  calls.push_back(Call(client_, kEcho, 2));
+  calls.push_back(Call(client_, kUrgentEcho, 3));
+  RunCallsDuringPause(std::move(calls));
+  EXPECT_THAT(received_values_, testing::ElementsAre(3, 1, 2));
+}
+
+TEST_F(RpcTest, BacklogOfOneConnectionDoesNotDelayAnother) {
+  ASSERT_OK(RunCall(kEcho, 0));
+  ASSERT_OK(RunCall(kEcho, 0, {.lane = Lane::kData}));
+  std::vector<Task<Result<int64_t>>> calls;
+  while (calls.size() < 100) calls.push_back(Call(client_, kEcho, 1));
+  calls.push_back(Call(client_, kEcho, 2, {.lane = Lane::kData}));
+  RunCallsDuringPause(std::move(calls));
+  received_values_.resize(2);
+  EXPECT_THAT(received_values_, testing::UnorderedElementsAre(1, 2));
 }
 
 TEST_F(RpcTest, ServerBoundsThePendingRequestsOfAConnection) {
