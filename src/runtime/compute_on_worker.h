@@ -4,16 +4,17 @@
 #include <optional>
 #include <type_traits>
 
-#include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace epochfs {
 
-// Runtime::RunOnWorker for a function with a result.
-template <typename Function>
-Task<std::invoke_result_t<Function>> ComputeOnWorker(Runtime& runtime, Function function) {
+// RunOnWorker of `executor`, a Runtime or a WorkerPool, for a function with a result.
+template <typename Executor, typename Function>
+Task<std::invoke_result_t<Function>> ComputeOnWorker(Executor& executor, Function function) {
   // Shared, because the worker may outlast a cancelled task.
   const auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
-  co_await runtime.RunOnWorker([result, function = std::move(function)] { *result = function(); });
+  co_await executor.RunOnWorker(
+      [result, function = std::move(function)]() mutable { result->emplace(function()); });
   co_return std::move(**result);
 }
 

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "runtime/key_value_store.h"
+#include "runtime/latency_monitor.h"
 #include "runtime/task.h"
 
 namespace epochfs {
@@ -58,6 +59,12 @@ class Disk {
   // Opens the store in `directory`, which may hold the files of a checkpoint, or creates it.
   virtual Task<Result<std::unique_ptr<KeyValueStore>>> OpenKeyValueStore(
       std::string directory, KeyValueStoreOptions options) = 0;
+
+  // Measures the reads, writes and syncs of the open files.
+  LatencyMonitor& monitor() { return monitor_; }
+
+ private:
+  LatencyMonitor monitor_;
 };
 
 }  // namespace epochfs

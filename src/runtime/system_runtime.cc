@@ -54,7 +54,7 @@ class LinuxRuntime final : public SystemRuntime {
   }
 
   Task<> RunOnWorker(std::move_only_function<void()> function) override {
-    return workers_.Run(std::move(function));
+    return workers_.RunOnWorker(std::move(function));
   }
 
   std::unique_ptr<DescriptorWatcher> WatchDescriptor(int file_descriptor) override {
@@ -104,8 +104,8 @@ class LinuxRuntime final : public SystemRuntime {
   std::mt19937_64 generator_{std::hash<std::string>()(GetSecureRandomBytes(sizeof(uint64_t)))};
   WorkerPool workers_{*this, kMaxThreadCountPerPool};
   WorkerPool file_write_workers_{*this, kMaxThreadCountPerPool};
-  std::unique_ptr<Network> network_ = CreateTcpNetwork(poller_, workers_);
-  std::unique_ptr<Disk> disk_ = CreateLocalDisk(workers_, file_write_workers_);
+  std::unique_ptr<Network> network_ = CreateTcpNetwork(*this, poller_);
+  std::unique_ptr<Disk> disk_ = CreateLocalDisk(*this, workers_, file_write_workers_);
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "bench/backends/mount_backend.h"
 
+#include "runtime/compute_on_worker.h"
 #include "runtime/system/worker_pool.h"
 
 namespace epochfs::bench {
@@ -16,7 +17,7 @@ class MountBackend final : public Backend {
 
   Task<Status> RunJob(uint64_t client_index, Job job) override {
     FileSystem& mount = *mounts_[client_index % mounts_.size()];
-    return workers_.Evaluate([&mount, job = std::move(job)] {
+    return ComputeOnWorker(workers_, [&mount, job = std::move(job)] {
       Status status;
       TaskScope scope;
       scope.Spawn([&]() -> Task<> { status = co_await job(mount); });

@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
+#include "runtime/compute_on_worker.h"
 #include "runtime/system/rocksdb_store.h"
 
 namespace epochfs {
@@ -87,8 +88,11 @@ Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions o
 
 class LocalFile final : public DiskFile {
  public:
-  LocalFile(WorkerPool& read_workers, WorkerPool& write_workers, BlockingFile file)
-      : read_workers_(read_workers),
+  LocalFile(Runtime& runtime, LatencyMonitor& monitor, WorkerPool& read_workers,
+            WorkerPool& write_workers, BlockingFile file)
+      : runtime_(runtime),
+        monitor_(monitor),
+        read_workers_(read_workers),
         write_workers_(write_workers),
         file_(std::make_shared<const BlockingFile>(std::move(file))) {}
 
@@ -99,26 +103,26 @@ class LocalFile final : public DiskFile {
       const ssize_t size = preadv2(file_->descriptor.get(), &vector, 1, offset, RWF_NOWAIT);
       if (std::cmp_equal(size, length)) co_return buffer.Share();
     }
-    co_return co_await read_workers_.Evaluate(
-        [file = file_, offset, buffer] { return file->Read(offset, buffer); });
+    co_return co_await RunMeasured(
+        read_workers_, [file = file_, offset, buffer] { return file->Read(offset, buffer); });
   }
 
   Task<Status> Write(uint64_t offset, BytesList data) override {
-    return write_workers_.Evaluate(
-        std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), 0));
+    return RunMeasured(write_workers_,
+                       std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), 0));
   }
 
   Task<Status> WriteAndSync(uint64_t offset, BytesList data) override {
-    return write_workers_.Evaluate(
-        std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), RWF_DSYNC));
+    return RunMeasured(write_workers_, std::bind_front(&BlockingFile::Write, file_, offset,
+                                                       std::move(data), RWF_DSYNC));
   }
 
   Task<Status> Sync() override {
-    return write_workers_.Evaluate(std::bind_front(&BlockingFile::Sync, file_));
+    return RunMeasured(write_workers_, std::bind_front(&BlockingFile::Sync, file_));
   }
 
   Task<Result<uint64_t>> GetSize() override {
-    return read_workers_.Evaluate(std::bind_front(&BlockingFile::GetSize, file_));
+    return ComputeOnWorker(read_workers_, std::bind_front(&BlockingFile::GetSize, file_));
   }
 
   Result<uint64_t> GetFreeBytes() override {
@@ -128,6 +132,13 @@ class LocalFile final : public DiskFile {
   }
 
  private:
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> RunMeasured(WorkerPool& workers, Function function) {
+    return monitor_.MeasureOperation(runtime_, ComputeOnWorker(workers, std::move(function)));
+  }
+
+  Runtime& runtime_;
+  LatencyMonitor& monitor_;
   WorkerPool& read_workers_;
   WorkerPool& write_workers_;
   std::shared_ptr<const BlockingFile> file_;
@@ -135,31 +146,34 @@ class LocalFile final : public DiskFile {
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(WorkerPool& workers, WorkerPool& file_write_workers)
-      : workers_(workers), file_write_workers_(file_write_workers) {}
+  LocalDisk(Runtime& runtime, WorkerPool& workers, WorkerPool& file_write_workers)
+      : runtime_(runtime), workers_(workers), file_write_workers_(file_write_workers) {}
 
   Task<Result<std::unique_ptr<DiskFile>>> OpenFile(std::string path,
                                                    DiskFileOptions options) override {
-    CO_ASSIGN_OR_RETURN(BlockingFile file, co_await workers_.Evaluate(
-                                               std::bind_front(OpenBlockingFile, path, options)));
-    co_return std::make_unique<LocalFile>(workers_, file_write_workers_, std::move(file));
+    CO_ASSIGN_OR_RETURN(
+        BlockingFile file,
+        co_await ComputeOnWorker(workers_, std::bind_front(OpenBlockingFile, path, options)));
+    co_return std::make_unique<LocalFile>(runtime_, monitor(), workers_, file_write_workers_,
+                                          std::move(file));
   }
 
   Task<Result<std::string>> ReadFile(std::string path) override {
-    return workers_.Evaluate([path] { return ReadTextFile(path); });
+    return ComputeOnWorker(workers_, [path] { return ReadTextFile(path); });
   }
 
   Task<Status> ReplaceFile(std::string path, std::string content) override {
-    return workers_.Evaluate(
-        [path, content = std::move(content)] { return ReplaceTextFile(path, content, kFileMode); });
+    return ComputeOnWorker(workers_, [path, content = std::move(content)] {
+      return ReplaceTextFile(path, content, kFileMode);
+    });
   }
 
   Task<Status> CreateDirectories(std::string path) override {
-    return workers_.Evaluate([path] { return CreateDirectoryTree(path); });
+    return ComputeOnWorker(workers_, [path] { return CreateDirectoryTree(path); });
   }
 
   Task<Result<std::vector<std::string>>> ListDirectory(std::string path) override {
-    return workers_.Evaluate([path]() -> Result<std::vector<std::string>> {
+    return ComputeOnWorker(workers_, [path]() -> Result<std::vector<std::string>> {
       std::vector<std::string> names;
       std::error_code error;
       for (std::filesystem::directory_iterator entry(path, error), end; entry != end;
@@ -173,7 +187,7 @@ class LocalDisk final : public Disk {
   }
 
   Task<Status> Rename(std::string old_path, std::string new_path) override {
-    return workers_.Evaluate([old_path, new_path]() -> Status {
+    return ComputeOnWorker(workers_, [old_path, new_path]() -> Status {
       if (rename(old_path.c_str(), new_path.c_str()) != 0) {
         return MakeSystemError(errno, fmt::format("rename {} to {}", old_path, new_path));
       }
@@ -183,7 +197,7 @@ class LocalDisk final : public Disk {
   }
 
   Task<Status> RemoveAll(std::string path) override {
-    return workers_.Evaluate([path]() -> Status {
+    return ComputeOnWorker(workers_, [path]() -> Status {
       std::error_code error;
       const uintmax_t removed_count = std::filesystem::remove_all(path, error);
       if (error) return MakeSystemError(error.value(), "remove " + path);
@@ -198,14 +212,16 @@ class LocalDisk final : public Disk {
   }
 
  private:
+  Runtime& runtime_;
   WorkerPool& workers_;
   WorkerPool& file_write_workers_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> CreateLocalDisk(WorkerPool& workers, WorkerPool& file_write_workers) {
-  return std::make_unique<LocalDisk>(workers, file_write_workers);
+std::unique_ptr<Disk> CreateLocalDisk(Runtime& runtime, WorkerPool& workers,
+                                      WorkerPool& file_write_workers) {
+  return std::make_unique<LocalDisk>(runtime, workers, file_write_workers);
 }
 
 }  // namespace epochfs

@@ -9,6 +9,7 @@ namespace epochfs {
 
 // Writes and syncs of a DiskFile run on `file_write_workers`, so that a commit never queues behind
 // reads or key-value store operations, which run on `workers`.
-std::unique_ptr<Disk> CreateLocalDisk(WorkerPool& workers, WorkerPool& file_write_workers);
+std::unique_ptr<Disk> CreateLocalDisk(Runtime& runtime, WorkerPool& workers,
+                                      WorkerPool& file_write_workers);
 
 }  // namespace epochfs

@@ -12,6 +12,8 @@
 #include <filesystem>
 #include <shared_mutex>
 
+#include "runtime/compute_on_worker.h"
+
 namespace epochfs {
 namespace {
 
@@ -183,12 +185,13 @@ class RocksDbStore final : public KeyValueStore {
   // Calls function(database, arguments...) on a worker.
   template <typename T, typename... Parameters, typename... Arguments>
   Task<T> RunOnWorker(T (*function)(rocksdb::DB&, Parameters...), Arguments... arguments) {
-    return workers_.Evaluate(
-        [state = state_, function, ... arguments = std::move(arguments)]() -> T {
-          const std::shared_lock lock(state->mutex);
-          if (!state->database) return MakeError(ErrorCode::kIo, "the store is closed");
-          return function(*state->database, arguments...);
-        });
+    return ComputeOnWorker(workers_,
+                           [state = state_, function, ... arguments = std::move(arguments)]() -> T {
+                             const std::shared_lock lock(state->mutex);
+                             if (!state->database)
+                               return MakeError(ErrorCode::kIo, "the store is closed");
+                             return function(*state->database, arguments...);
+                           });
   }
 
  public:
@@ -239,8 +242,8 @@ class RocksDbStore final : public KeyValueStore {
 Task<Result<std::unique_ptr<KeyValueStore>>> OpenRocksDbStore(WorkerPool& workers,
                                                               std::string directory,
                                                               KeyValueStoreOptions options) {
-  return workers.Evaluate(
-      [&workers, directory, options]() -> Result<std::unique_ptr<KeyValueStore>> {
+  return ComputeOnWorker(
+      workers, [&workers, directory, options]() -> Result<std::unique_ptr<KeyValueStore>> {
         rocksdb::DB* database = nullptr;
         RETURN_IF_ERROR(ConvertStatus(
             rocksdb::DB::Open(MakeOptions(options.memory_budget_bytes), directory, &database)));

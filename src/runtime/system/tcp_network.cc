@@ -2,13 +2,14 @@
 
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <boost/container/static_vector.hpp>
 #include <system_error>
 #include <utility>
+
+#include "runtime/system/host_resolver.h"
 
 namespace epochfs {
 namespace {
@@ -35,24 +36,18 @@ std::unexpected<Error> MakeNetworkError(int error_number, std::string_view opera
       "{} {}: {}", operation, address, std::system_category().message(error_number));
 }
 
-// Blocks, unless `flags` has AI_NUMERICHOST.
-Result<Endpoint> ResolveAddress(const Address& address, int flags) {
+Result<uint16_t> ParsePort(const Address& address) {
   const size_t separator = address.rfind(':');
   uint32_t port = 0;
   if (separator == 0 || separator == std::string::npos ||
       !absl::SimpleAtoi(address.substr(separator + 1), &port) || !std::in_range<uint16_t>(port)) {
     return MakeError(ErrorCode::kInvalidArgument, "address=\"{}\" is not host:port", address);
   }
-  const addrinfo hints{.ai_flags = flags, .ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* entries = nullptr;
-  if (const int error =
-          getaddrinfo(address.substr(0, separator).c_str(), nullptr, &hints, &entries)) {
-    return MakeError(ErrorCode::kUnavailable, "resolve {}: {}", address, gai_strerror(error));
-  }
-  Endpoint endpoint{.address = *reinterpret_cast<const sockaddr_in*>(entries->ai_addr)};
-  freeaddrinfo(entries);
-  endpoint.address.sin_port = htons(port);
-  return endpoint;
+  return port;
+}
+
+Endpoint MakeEndpoint(in_addr host, uint16_t port) {
+  return {.address = {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = host}};
 }
 
 void EnableOption(const FileDescriptor& socket, int level, int option) {
@@ -163,10 +158,12 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(Poller& poller, WorkerPool& workers) : poller_(poller), workers_(workers) {}
+  TcpNetwork(SystemRuntime& runtime, Poller& poller) : poller_(poller), resolver_(runtime) {}
 
   Result<std::unique_ptr<Listener>> Listen(const Address& address) override {
-    ASSIGN_OR_RETURN(Endpoint endpoint, ResolveAddress(address, /*flags=*/0));
+    ASSIGN_OR_RETURN(const uint16_t port, ParsePort(address));
+    ASSIGN_OR_RETURN(const in_addr host, LookUpHost(GetHost(address)));
+    Endpoint endpoint = MakeEndpoint(host, port);
     FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
     if (!socket.is_valid()) return MakeNetworkError(errno, "listen at", address);
     EnableOption(socket, SOL_SOCKET, SO_REUSEADDR);
@@ -179,14 +176,12 @@ class TcpNetwork final : public Network {
   }
 
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
-    Result<Endpoint> endpoint = ResolveAddress(address, AI_NUMERICHOST);
-    if (HasErrorCode(endpoint, ErrorCode::kUnavailable)) {
-      endpoint = co_await workers_.Evaluate(std::bind_front(ResolveAddress, address, /*flags=*/0));
-    }
-    CO_RETURN_IF_ERROR(endpoint);
+    CO_ASSIGN_OR_RETURN(const uint16_t port, ParsePort(address));
+    CO_ASSIGN_OR_RETURN(const in_addr host, co_await resolver_.ResolveHost(GetHost(address)));
     FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
     if (!socket.is_valid()) co_return MakeNetworkError(errno, "connect to", address);
-    auto connection = std::make_unique<TcpConnection>(poller_, std::move(socket), *endpoint);
+    auto connection =
+        std::make_unique<TcpConnection>(poller_, std::move(socket), MakeEndpoint(host, port));
     if (const int error_number = co_await connection->Connect()) {
       co_return MakeNetworkError(error_number, "connect to", address);
     }
@@ -195,13 +190,13 @@ class TcpNetwork final : public Network {
 
  private:
   Poller& poller_;
-  WorkerPool& workers_;
+  HostResolver resolver_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(Poller& poller, WorkerPool& workers) {
-  return std::make_unique<TcpNetwork>(poller, workers);
+std::unique_ptr<Network> CreateTcpNetwork(SystemRuntime& runtime, Poller& poller) {
+  return std::make_unique<TcpNetwork>(runtime, poller);
 }
 
 }  // namespace epochfs

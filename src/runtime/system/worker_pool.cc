@@ -17,7 +17,7 @@ WorkerPool::~WorkerPool() {
   job_added_.notify_all();
 }
 
-Task<> WorkerPool::Run(std::move_only_function<void()> function) {
+Task<> WorkerPool::RunOnWorker(std::move_only_function<void()> function) {
   const Completion<> finished;
   AddJob([this, function = std::move(function), notify = finished.GetHandler()]() mutable {
     function();

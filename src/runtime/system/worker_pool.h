@@ -22,15 +22,7 @@ class WorkerPool {
   ~WorkerPool();
 
   // See SystemRuntime::RunOnWorker. `function` is destroyed on the event loop.
-  Task<> Run(std::move_only_function<void()> function);
-  // The same for a function with a result.
-  template <typename Function>
-  Task<std::invoke_result_t<Function>> Evaluate(Function function) {
-    auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
-    co_await Run(
-        [result, function = std::move(function)]() mutable { result->emplace(function()); });
-    co_return std::move(**result);
-  }
+  Task<> RunOnWorker(std::move_only_function<void()> function);
   // Makes the next thread that runs out of jobs poll briefly, which saves the next job a wake-up.
   void PollAfterNextJob() { should_poll_.store(true, std::memory_order_relaxed); }
 

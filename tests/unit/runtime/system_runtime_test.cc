@@ -55,7 +55,7 @@ TEST_F(SystemRuntimeTest, PollingWorkerDelaysNoConcurrentJob) {
       std::latch both_running(2);
       TaskScope jobs;
       for (int index = 0; index < 2; ++index) {
-        jobs.Spawn(workers.Run([&] {
+        jobs.Spawn(workers.RunOnWorker([&] {
           both_running.arrive_and_wait();
           ++finished_count;
         }));
