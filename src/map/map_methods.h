@@ -27,6 +27,10 @@ inline constexpr Method<pb::BackupRecords, pb::PutBackupRecordsResponse> kPutBac
 inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBackupRecords{
     {103, "GetBackupRecords", Role::kServer | Role::kAdmin}};
 
+// Served by every map server. Tells the leader whether this one can reach a silent server.
+inline constexpr Method<pb::ProbeServerRequest, pb::ProbeServerResponse> kProbeServer{
+    {104, "ProbeServer", Role::kServer, Priority::kUrgent}};
+
 // The rest is served by the map leader. Call it through MapServiceClient. All are safe to retry.
 
 inline constexpr Method<pb::RegisterInstanceRequest, pb::RegisterInstanceResponse>
@@ -51,7 +55,7 @@ inline constexpr Method<pb::StartMetadataServerRequest, pb::StartServerResponse>
 
 // See HeartbeatSender.
 inline constexpr Method<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbeat{
-    {114, "Heartbeat", Role::kServer}};
+    {114, "Heartbeat", Role::kServer, Priority::kUrgent}};
 
 // See MapServiceClient::ReportFailure.
 inline constexpr Method<pb::ReportFailureRequest, pb::EpochResponse> kReportFailure{
