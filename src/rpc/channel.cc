@@ -43,7 +43,7 @@ void Channel::Call::Complete(Result<Frame> result) {
 }
 
 Channel::Channel(Runtime& runtime, const Keyring& keyring, Address address,
-                 std::move_only_function<void()> on_close)
+                 std::move_only_function<void(bool)> on_close)
     : runtime_(runtime),
       keyring_(keyring),
       address_(std::move(address)),
@@ -65,11 +65,11 @@ Task<> Channel::Run() {
   co_await closed_.Wait();
 }
 
-void Channel::Close(const Error& error) {
+void Channel::Close(const Error& error, bool is_unresponsive) {
   if (closed_.is_set()) return;
   LOG(kDebug, "closing the channel to {}: {}", address_, error.message);
   closed_.Set();
-  on_close_();
+  on_close_(is_unresponsive);
   for (const auto& [call_id, call] : std::exchange(calls_, {})) {
     call->Complete(std::unexpected(error));
   }
@@ -149,7 +149,8 @@ void Channel::StartProbe() {
   runtime_.StartTimer(probe_timer_, runtime_.GetDeadline(kProbeTimeout), [this] {
     runtime_.ReachTracePoint("rpc.probe_timed_out");
     Close({ErrorCode::kUnavailable, fmt::format("{} did not answer a probe within {} s", address_,
-                                                ToSeconds(kProbeTimeout))});
+                                                ToSeconds(kProbeTimeout))},
+          /*is_unresponsive=*/true);
   });
 }
 

@@ -44,13 +44,13 @@ class Channel {
 
   // Close calls `on_close`. No call may start afterwards.
   Channel(Runtime& runtime, const Keyring& keyring, Address address,
-          std::move_only_function<void()> on_close);
+          std::move_only_function<void(bool is_unresponsive)> on_close);
   ~Channel();
 
   // Connects, and serves calls until the channel closes.
   Task<> Run();
-  // Fails the pending calls with `error`.
-  void Close(const Error& error);
+  // Fails the pending calls with `error`. `is_unresponsive` means that a probe timed out.
+  void Close(const Error& error, bool is_unresponsive = false);
   // Sends the ticket of `identity` unless this connection has carried it.
   void AnnounceIdentity(const Identity& identity);
 
@@ -72,7 +72,7 @@ class Channel {
   Runtime& runtime_;
   const Keyring& keyring_;
   Address address_;
-  std::move_only_function<void()> on_close_;
+  std::move_only_function<void(bool)> on_close_;
   absl::btree_map<uint64_t, Call*> calls_;  // By call id.
   uint64_t last_call_id_ = 0;
   uint64_t last_sent_call_id_ = 0;

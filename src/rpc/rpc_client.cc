@@ -6,9 +6,13 @@
 
 #include "base/metrics.h"
 #include "rpc/channel.h"
+#include "runtime/latency_monitor.h"
 
 namespace epochfs {
 namespace {
+
+// Exceeds the interval between the failed probes of a server that is called continuously.
+constexpr Duration kUnresponsiveStateDuration = 30s;
 
 const Counter kTimeoutCount("epochfs_rpc_timeouts_total", "Calls that ended by their timeout.");
 
@@ -20,6 +24,8 @@ class ConnectionPool::Impl {
 
   Runtime& runtime() const { return runtime_; }
   const Keyring& keyring() const { return keyring_; }
+  LatencyMonitor& data_calls() { return data_calls_; }
+  bool HasUnresponsiveDataServer() const { return runtime_.GetTime() < unresponsive_state_expiry_; }
 
   Result<Channel*> GetOrOpenChannel(const Address& address, Lane lane) {
     ChannelMap& channels = channels_by_lane_[ToInteger(lane)];
@@ -28,8 +34,13 @@ class ConnectionPool::Impl {
       entry->second->Close({ErrorCode::kUnavailable, "the connection reached its instance limit"});
     }
     if (channels.size() >= kMaxConnectionCountPerLane) RETURN_IF_ERROR(EvictChannel(channels));
-    auto channel = std::make_unique<Channel>(runtime_, keyring_, address,
-                                             [&channels, address] { channels.erase(address); });
+    auto channel = std::make_unique<Channel>(
+        runtime_, keyring_, address, [this, &channels, address, lane](bool is_unresponsive) {
+          channels.erase(address);
+          if (is_unresponsive && lane == Lane::kData) {
+            unresponsive_state_expiry_ = runtime_.GetDeadline(kUnresponsiveStateDuration);
+          }
+        });
     Channel* opened_channel = channels[address] = channel.get();
     channel_tasks_.Spawn([channel = std::move(channel)] { return channel->Run(); });
     return opened_channel;
@@ -56,6 +67,8 @@ class ConnectionPool::Impl {
   Runtime& runtime_;
   Keyring keyring_;
   std::array<ChannelMap, kLaneCount> channels_by_lane_;
+  LatencyMonitor data_calls_;
+  TimePoint unresponsive_state_expiry_;
   TaskScope channel_tasks_;  // Each task owns its channel.
 };
 
@@ -68,6 +81,14 @@ Runtime& ConnectionPool::runtime() const { return impl_->runtime(); }
 
 const Keyring& ConnectionPool::keyring() const { return impl_->keyring(); }
 
+Duration ConnectionPool::GetDataCallDelay() const {
+  return impl_->data_calls().GetStallDuration(runtime().GetTime());
+}
+
+bool ConnectionPool::HasUnresponsiveDataServer() const {
+  return impl_->HasUnresponsiveDataServer();
+}
+
 Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& method,
                                   const Address& address,
                                   const google::protobuf::MessageLite& request,
@@ -78,7 +99,11 @@ Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& me
   channel->AnnounceIdentity(identity);
   Channel::Call call(*channel, method.id, identity.instance_id, std::move(message),
                      std::move(options.payload));
-  co_await runtime().WaitUntil(call.completed, runtime().GetDeadline(options.timeout));
+  Task<bool> wait = runtime().WaitUntil(call.completed, runtime().GetDeadline(options.timeout));
+  if (options.lane == Lane::kData) {
+    wait = impl_->data_calls().MeasureOperation(runtime(), std::move(wait));
+  }
+  co_await wait;
   if (!call.response) {  // The channel is still open, because closing it completes its calls.
     kTimeoutCount.Increment();
     co_return MakeError(ErrorCode::kTimeout, "{} to {} timed out after {} s", method.name,

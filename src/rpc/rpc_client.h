@@ -40,6 +40,11 @@ class ConnectionPool {
   Runtime& runtime() const;
   const Keyring& keyring() const;
 
+  // Returns the age of the oldest pending call on Lane::kData, which has no long polls, or 0.
+  Duration GetDataCallDelay() const;
+  // True if a server on Lane::kData has recently missed a probe. An overloaded one answers probes.
+  bool HasUnresponsiveDataServer() const;
+
   // See RpcClient::Call.
   Task<Status> Call(const Identity& identity, const MethodInfo& method, const Address& address,
                     const google::protobuf::MessageLite& request,

@@ -11,6 +11,7 @@
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
 #include "rpc/metrics_method.h"
+#include "rpc/ping_method.h"
 #include "runtime/accept_loop.h"
 
 namespace epochfs {
@@ -185,7 +186,8 @@ class RpcServer::Impl {
       do {
         DispatchNextRequest();
       } while (!scheduled_peers_.empty() && runtime_.GetTime() < yield_time);
-      if (!scheduled_peers_.empty()) co_await runtime_.Sleep(0s);
+      is_overloaded_ = !scheduled_peers_.empty();
+      if (is_overloaded_) co_await runtime_.Sleep(0s);
     }
   }
 
@@ -242,7 +244,8 @@ class RpcServer::Impl {
     FrameHeader header{.type = FrameType::kResponse, .call_id = request.header.call_id};
     CallContext context{.role = peer->role,
                         .instance_id = request.header.instance_id,
-                        .payload = std::move(request.payload)};
+                        .payload = std::move(request.payload),
+                        .is_server_overloaded = is_overloaded_};
     peer->running_calls[header.call_id] = &context;
     const absl::Cleanup end_call = [&] { peer->running_calls.erase(header.call_id); };
     const Result<std::string> response = co_await ExecuteRequest(*peer, request, context);
@@ -263,11 +266,14 @@ class RpcServer::Impl {
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
   std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes every peer with queued requests.
   Condition peer_scheduled_;
+  bool is_overloaded_ = false;
   TaskScope tasks_;
 };
 
 RpcServer::RpcServer(Runtime& runtime, Keyring keyring)
     : impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {
+  using google::protobuf::Empty;
+  Register(kPing, [](CallContext&, Empty&) -> Task<Result<Empty>> { co_return Empty(); });
   Register(kGetMetrics, [](CallContext&, pb::GetMetricsRequest&) -> Task<Result<pb::MetricTotals>> {
     pb::MetricTotals response;
     for (const auto& [name, total] : GetMetricTotals()) (*response.mutable_totals())[name] = total;

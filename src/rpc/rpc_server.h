@@ -24,6 +24,8 @@ struct CallContext {
   // Becomes true when the caller times out, cancels the call or disconnects. No response is sent
   // then, so a handler that has waited can skip its remaining work.
   bool is_cancelled = false;
+  // When the handler started, the last time slice had not emptied the request queue.
+  bool is_server_overloaded = false;
 };
 
 // Requests are read ahead of their execution and queued, unless their method is urgent. The queue

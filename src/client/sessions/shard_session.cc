@@ -22,6 +22,13 @@ bool ShouldRetry(const Status& status) {
           status.error().code == ErrorCode::kBlocklisted);
 }
 
+pb::PollSessionRequest::StorageDelay GetStorageDelay(const ConnectionPool& pool) {
+  constexpr Duration kMinReportedDelay = 100ms;
+  if (pool.GetDataCallDelay() < kMinReportedDelay) return pb::PollSessionRequest::NONE;
+  return pool.HasUnresponsiveDataServer() ? pb::PollSessionRequest::UNREACHABLE_NODES
+                                          : pb::PollSessionRequest::OVERLOADED_NODES;
+}
+
 void EncodeRelease(const GrantRelease& release, Epoch last_seen_epoch, pb::Release& message) {
   message.set_capability(release.key.capability);
   message.set_inode(ToInteger(release.key.inode_id));
@@ -235,6 +242,7 @@ Task<> ShardSession::PollWhileNeeded() {
     const Duration timeout = lease_duration_ * 2 / 5;
     request.set_is_immediate(lease_expiry_ < send_time + timeout);
     request.set_held_operation_count(context_.gate.CountLongHeldOperations());
+    request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
     pb::PollSessionResponse response;
     if (!co_await CallWithQueuedReleases(metadata_methods::kPollSession, request,
                                          *request.mutable_header(), response, timeout)) {

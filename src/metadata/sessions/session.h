@@ -36,7 +36,10 @@ struct Session {
   bool is_established = false;
   bool is_evicted = false;
   uint64_t poll_count = 0;
-  uint32_t held_operation_count = 0;  // From the latest poll.
+  // From the latest poll.
+  uint32_t held_operation_count = 0;
+  pb::PollSessionRequest::StorageDelay storage_delay{};
+  bool was_server_overloaded = false;
 
   GrantHolder grants;
   RequestResults results;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kTickInterval = 500ms;
 constexpr Duration kEvictionTimeout = kSessionLease + 2s;
-// For a writer that keeps asking for segments, because its last writes do not finish.
+// For a writer whose last writes do not finish: it asks for segments, or reports a storage delay.
 constexpr Duration kActiveWriterTimeout = 60s;
 constexpr Duration kOverdueRevocationAge = 3s;
 
@@ -84,11 +84,16 @@ bool SessionMonitor::AdvanceLeaseTimer(Session& session) {
 }
 
 bool SessionMonitor::AdvanceRevocationTimers(Session& session, bool is_storage_available) {
+  // To release a write grant, the client needs the storage nodes and a commit by this shard.
+  const bool is_delayed_by_servers =
+      !is_storage_available || session.was_server_overloaded ||
+      session.storage_delay == pb::PollSessionRequest::OVERLOADED_NODES;
   bool is_overdue = false;
   for (HeldGrant& grant : session.grants.revoked_grants) {
-    if (IsWriteCapability(grant.capability) && !is_storage_available) {
-      grant.revocation_age = {};
-      continue;
+    if (IsWriteCapability(grant.capability)) {
+      grant.is_writer_stalled |= session.storage_delay != pb::PollSessionRequest::NONE;
+      if (!is_storage_available) grant.revocation_age = {};
+      if (is_delayed_by_servers) continue;
     }
     const Duration timeout = grant.is_writer_stalled ? kActiveWriterTimeout : kEvictionTimeout;
     if (grant.revocation_age == timeout && !is_overdue) {

@@ -7,7 +7,9 @@ namespace epochfs {
 // Blocklists the clients that miss their lease or ignore a revocation, and recalls excess grants.
 //
 // It measures time in ticks of nominal length, each of which requires a working journal. A paused
-// or overloaded server and a storage outage therefore stop its clock, and evict nobody.
+// or overloaded server and a storage outage therefore stop its clock, and evict nobody. The timer
+// of a write grant also stops while its holder waits in the queues of this server or of storage
+// nodes.
 class SessionMonitor {
  public:
   SessionMonitor(const ShardContext& shard, SessionTable& sessions, CapabilityTable& capabilities)

@@ -69,6 +69,8 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   CO_RETURN_IF_ERROR(ConfirmRevocations(grants, request.received_revocation_count()));
   const uint64_t poll_number = ++session->poll_count;
   session->held_operation_count = request.held_operation_count();
+  session->storage_delay = request.storage_delay();
+  session->was_server_overloaded = call.is_server_overloaded;
   grants.poll_wakeup.NotifyAll();
   // The client gets the epochs that follow the poll's arrival from its relay, not from each shard.
   pb::PollSessionResponse response;

@@ -297,6 +297,41 @@ TEST_F(EvictionTest, WriterThatCannotReachStorageGetsALongerRevocationTimeout) {
   EXPECT_EQ(WaitForResult(read), "later");
 }
 
+TEST_F(EvictionTest, WriterThatCannotReachStorageIsEvictedAfterTheLongerTimeout) {
+  Client& writer = cluster.AddClient();
+  const InstanceId writer_id = writer.instance_id();
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+  for (const SimulatedProcess* node : cluster.nodes()) {
+    simulator.network().Partition(cluster.GetClientProcess(writer), *node);
+  }
+  const auto write = StartTask(writer.Write(file, 0, Bytes::Copy("later")));
+  EXPECT_EQ(simulator.Run(ReadFile(cluster.AddClient(), "/a"), 90s), "first");
+  EXPECT_TRUE(IsBlocklisted(writer_id));
+}
+
+TEST_F(EvictionTest, WriterInTheQueuesOfOverloadedStorageNodesIsNotEvicted) {
+  constexpr int kFileCount = 24;
+  Client& writer = cluster.AddClient();
+  Client& reader = cluster.AddClient();
+  const InstanceId writer_id = writer.instance_id();
+  std::vector<FileHandle> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                         WriteWithoutClosing(writer, std::to_string(index), "first"));
+    files.push_back(file);
+  }
+  for (SimulatedProcess* node : cluster.nodes()) node->disk().SetLatency({300ms, 300ms});
+  const std::string content(16 * kMiB, 'x');
+  const Bytes data = Bytes::Copy(content);
+  std::vector<Task<Result<uint64_t>>> writes;
+  writes.reserve(files.size());
+  for (const FileHandle& file : files) writes.push_back(writer.Write(file, 0, data));
+  const auto results = StartTask(WaitForAll(std::move(writes)));
+  EXPECT_TRUE(RunTask(ReadFile(reader, "/0")) == content);
+  for (const Result<uint64_t>& result : WaitForResult(results)) ASSERT_OK(result);
+  EXPECT_FALSE(IsBlocklisted(writer_id));
+}
+
 TEST_F(EvictionTest, ManyDeadWritersShareFewEpochs) {
   constexpr uint64_t kWriterCount = 500;
   std::vector<Client*> writers(kWriterCount);

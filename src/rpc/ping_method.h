@@ -1,0 +1,13 @@
+#pragma once
+
+#include <google/protobuf/empty.pb.h>
+
+#include "rpc/method.h"
+
+namespace epochfs {
+
+// Served by every RpcServer, whatever the length of its request queue.
+inline constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kPing{
+    {98, "Ping", Role::kServer, Priority::kUrgent}};
+
+}  // namespace epochfs
