@@ -14,7 +14,8 @@ constexpr auto kRedundancyProblemCodes =
     std::to_array({pb::HealthProblem::NODE_DOWN, pb::HealthProblem::METADATA_SERVER_DOWN,
                    pb::HealthProblem::ETCD_MEMBER_DOWN, pb::HealthProblem::MAP_SERVER_DOWN,
                    pb::HealthProblem::GROUPS_DEGRADED, pb::HealthProblem::REPORTS_MISSING,
-                   pb::HealthProblem::SEGMENTS_DAMAGED, pb::HealthProblem::STANDBY_CATCHING_UP});
+                   pb::HealthProblem::SEGMENTS_DAMAGED, pb::HealthProblem::STANDBY_CATCHING_UP,
+                   pb::HealthProblem::DISK_HUNG});
 
 // Returns why no further node may be stopped, or an empty string.
 std::string DescribeMissingRedundancy(const Result<pb::ClusterStatus>& status) {
@@ -41,6 +42,7 @@ Task<Status> WaitUntilRedundant(AdminConnection& connection,
   Runtime& runtime = connection.rpc().runtime();
   pb::GetClusterStatusRequest request;
   request.set_should_require_answers(true);
+  request.set_is_brief(true);
   const TimePoint start_time = runtime.GetTime();
   TimePoint last_problem_time = start_time;
   for (std::string printed_reason;; co_await runtime.Sleep(kPollInterval)) {

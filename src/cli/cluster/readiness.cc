@@ -1,8 +1,9 @@
 #include "cli/cluster/readiness.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "cli/cluster/node_process.h"
 #include "config/key_files.h"
-#include "map/cluster_map.h"
 #include "map/map_service_client.h"
 #include "runtime/backoff.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 100ms;
 constexpr Duration kMaxStartupWait = 5s;
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kProgressInterval = 5s;
 
 // The problems that a starting cluster resolves by itself. Others, such as a full pool, remain.
@@ -30,16 +32,6 @@ bool IsDegradedReplicaProblem(const pb::HealthProblem& problem) {
   return problem.code() == pb::HealthProblem::GROUPS_DEGRADED;
 }
 
-bool HasJoined(const ClusterMap& map, const NodeConfig& node) {
-  if (node.role == NodeRole::kStorage) {
-    const pb::NodeInfo* const info = map.FindNodeByName(node.name);
-    return info != nullptr && info->is_up();
-  }
-  const auto server = map.metadata_servers().find(node.name);
-  return node.role != NodeRole::kMetadata ||
-         (server != map.metadata_servers().end() && server->second.is_up());
-}
-
 // Fails with kUnavailable while the cluster is starting.
 Status CheckReadiness(const ClusterConfig& config, const Result<pb::ClusterStatus>& status) {
   if (!status) return std::unexpected(status.error());
@@ -47,9 +39,11 @@ Status CheckReadiness(const ClusterConfig& config, const Result<pb::ClusterStatu
     if (problem.code() != pb::HealthProblem::ETCD_STATE_LOST) continue;
     return MakeError(ErrorCode::kCorrupt, "{}; {}", problem.message(), problem.resolution());
   }
-  ASSIGN_OR_RETURN(const ClusterMap map, ClusterMap::ParseSnapshot(status->map_snapshot()));
+  const absl::flat_hash_set<std::string_view> up_names(status->up_server_names().begin(),
+                                                       status->up_server_names().end());
   for (const NodeConfig& node : config.nodes) {
-    if (!HasJoined(map, node))
+    const bool is_in_map = node.role == NodeRole::kStorage || node.role == NodeRole::kMetadata;
+    if (is_in_map && !up_names.contains(node.name))
       return MakeError(ErrorCode::kUnavailable, "{} has not joined", node.name);
   }
   const auto problem = std::ranges::find_if(status->problems(), IsStartupProblem);
@@ -81,12 +75,14 @@ Task<Status> WaitUntilClusterIsReady(Runtime& runtime, const ClusterConfig& conf
                       LoadKeyring(config.ResolvePath(config.key_directory), Role::kAdmin));
   ConnectionPool pool(runtime, keyring);
   MapServiceClient map_service(pool, config.GetAddresses(NodeRole::kMap));
+  pb::GetClusterStatusRequest request;
+  request.set_is_brief(true);
   const TimePoint start_time = runtime.GetTime();
   TimePoint last_unready_time = start_time;
   TimePoint last_progress_time = start_time;
   for (Backoff backoff(runtime, kMinPollInterval, kMaxPollInterval);; co_await backoff.Wait()) {
     const Result<pb::ClusterStatus> status =
-        co_await map_service.Call(kGetClusterStatus, {}, kRequestTimeout);
+        co_await map_service.Call(kGetClusterStatus, request, kStatusTimeout, kStatusTimeout);
     CO_RETURN_IF_ERROR(CheckNodesAreRunning(config, nodes));
     const Status readiness = CheckReadiness(config, status);
     const TimePoint now = runtime.GetTime();

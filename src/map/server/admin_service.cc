@@ -9,6 +9,10 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kMetricsInterval = 2s;
+// The pause between status batches. It bounds their share of the leader's time.
+constexpr Duration kStatusPausePerNode = 1ms;
+constexpr Duration kMinStatusPause = 10ms;
+constexpr Duration kMaxStatusPause = 500ms;
 
 }  // namespace
 
@@ -24,29 +28,60 @@ Task<> AdminService::ExportMetrics() {
 }
 
 Task<Result<pb::ClusterStatus>> AdminService::GetStatus(
-    const CallContext& /*context*/, const pb::GetClusterStatusRequest& request) {
+    const CallContext& context, const pb::GetClusterStatusRequest& request) {
+  if (next_status_batch_ == nullptr) next_status_batch_ = std::make_shared<StatusBatch>();
+  const std::shared_ptr<StatusBatch> batch = next_status_batch_;
+  if (status_task_.empty()) status_task_.Spawn(RunStatusBatches());
+  co_await batch->finished.Wait();
+  CO_RETURN_IF_ERROR(batch->commit_status);
+  pb::ClusterStatus status;
+  if (context.is_cancelled) co_return status;
+  if (request.is_brief()) {
+    *status.mutable_up_server_names() = batch->status.up_server_names();
+  } else {
+    status = batch->status;
+  }
+  const auto& problems =
+      request.should_require_answers() ? batch->strict_problems : batch->problems;
+  status.mutable_problems()->Add(problems.begin(), problems.end());
+  co_return status;
+}
+
+Task<> AdminService::RunStatusBatches() {
+  while (const std::shared_ptr<StatusBatch> batch = std::exchange(next_status_batch_, nullptr)) {
+    batch->commit_status = co_await CollectStatus(*batch);
+    batch->finished.Set();
+    co_await rpc_.runtime().Sleep(
+        std::clamp(kStatusPausePerNode * std::ssize(committer_.committed_map().nodes()),
+                   kMinStatusPause, kMaxStatusPause));
+  }
+}
+
+Task<Status> AdminService::CollectStatus(StatusBatch& batch) {
   TaskScope probes;
   probes.Spawn(monitor_.ProbeAllServers());
   std::vector<pb::HealthProblem> peer_problems = co_await peers_.ProbeAllPeers();
-  if (!request.should_require_answers()) peer_problems = peers_.FindProblems();
   co_await probes.Join();
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   const ClusterMap& map = committer_.committed_map();
   const UsageTracker& usage = monitor_.usage();
-  pb::ClusterStatus status;
+  pb::ClusterStatus& status = batch.status;
   status.set_map_snapshot(map.SerializeSnapshot());
   status.set_leader_name(leader_name_);
   for (const PoolId pool_id : kAllPools) status.add_pool_used_bytes(usage.GetPoolBytes(pool_id));
   for (const auto& [node_id, node] : map.nodes()) {
     (*status.mutable_node_used_bytes())[ToInteger(node_id)] = usage.GetReport(node_id).used_bytes();
+    if (node.is_up()) status.add_up_server_names(node.name());
   }
-  for (pb::HealthProblem& problem : FindProblems(std::move(peer_problems))) {
-    *status.add_problems() = std::move(problem);
+  for (const auto& [name, server] : map.metadata_servers()) {
+    if (server.is_up()) status.add_up_server_names(name);
   }
+  batch.problems = FindProblems(peers_.FindProblems());
+  batch.strict_problems = FindProblems(std::move(peer_problems));
   for (const pb::Eviction& eviction : registry_.recent_evictions()) {
     if (Epoch{eviction.epoch()} <= map.epoch()) *status.add_recent_evictions() = eviction;
   }
-  co_return status;
+  co_return {};
 }
 
 Task<Result<pb::SpaceUsage>> AdminService::GetSpaceUsage(
@@ -90,8 +125,8 @@ Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*
 
 std::vector<pb::HealthProblem> AdminService::FindProblems(
     std::vector<pb::HealthProblem> peer_problems) {
-  auto problems = FindHealthProblems(committer_.committed_map(), committer_.state().halt_reason,
-                                     monitor_.usage(), monitor_.shard_assigner());
+  auto problems =
+      FindHealthProblems(committer_.committed_map(), committer_.state().halt_reason, monitor_);
   std::ranges::move(peer_problems, std::back_inserter(problems));
   return problems;
 }

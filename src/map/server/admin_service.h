@@ -34,6 +34,17 @@ class AdminService {
                                                const pb::RestoreRequest& request);
 
  private:
+  // One probe of all servers, and its result. It serves the requests that arrived before it began.
+  struct StatusBatch {
+    Event finished;
+    Status commit_status;
+    pb::ClusterStatus status;  // Without problems.
+    std::vector<pb::HealthProblem> problems;
+    std::vector<pb::HealthProblem> strict_problems;  // For should_require_answers.
+  };
+
+  Task<> RunStatusBatches();
+  Task<Status> CollectStatus(StatusBatch& batch);
   std::vector<pb::HealthProblem> FindProblems(std::vector<pb::HealthProblem> peer_problems);
 
   RpcClient rpc_;
@@ -42,6 +53,8 @@ class AdminService {
   ServerMonitor& monitor_;
   const InstanceRegistry& registry_;
   PeerMonitor peers_;
+  std::shared_ptr<StatusBatch> next_status_batch_;
+  TaskScope status_task_;
 };
 
 }  // namespace epochfs

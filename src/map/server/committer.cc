@@ -53,13 +53,13 @@ Task<Error> Committer::Run() {
     co_await runtime_.WaitForIdle();
     is_commit_requested_ = false;
     ++started_batch_count_;
-    is_last_batch = replacement_.has_value();
+    is_last_batch = !end_reason_.empty();
     status = co_await (replacement_ ? WriteReplacement(*std::move(replacement_)) : WriteBatch());
     if (status) ++committed_batch_count_;
     batch_ended_.NotifyAll();
   }
   has_term_ended_ = true;
-  co_return status ? Error{.code = ErrorCode::kUnavailable, .message = "the state was restored"}
+  co_return status ? Error{.code = ErrorCode::kUnavailable, .message = end_reason_}
                    : status.error();
 }
 
@@ -96,6 +96,11 @@ void Committer::Halt(std::string reason) {
 
 void Committer::ReplaceState(MapServiceState state) {
   replacement_ = std::move(state);
+  EndTerm("the state was restored");
+}
+
+void Committer::EndTerm(std::string reason) {
+  end_reason_ = std::move(reason);
   RequestCommit();
 }
 

@@ -19,6 +19,8 @@ class Committer {
   Task<Status> Load();
   // Writes batches and renews the leadership. Returns the error that ends the term.
   Task<Error> Run();
+  // Makes Run return `reason` after one more batch.
+  void EndTerm(std::string reason);
 
   // The committed map.
   MapHistory& history() { return history_; }
@@ -64,6 +66,7 @@ class Committer {
   uint64_t started_batch_count_ = 0;
   uint64_t committed_batch_count_ = 0;
   bool is_commit_requested_ = false;
+  std::string end_reason_;  // If it is set, the next batch is the last.
   bool has_term_ended_ = false;
   Condition commit_requested_;
   Condition batch_ended_;

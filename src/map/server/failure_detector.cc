@@ -8,6 +8,8 @@ namespace {
 // The time that servers get to find a new leader, or to start along with it.
 constexpr Duration kDiscoveryGrace = 3s;
 constexpr Duration kStabilityDelay = 1s;
+// Extends the heartbeat timeout until another map server confirms the silence.
+constexpr Duration kUnconfirmedSilenceGrace = 20s;
 constexpr int kLateIntervalCount = 2;
 
 constexpr Duration kPeerReportLifetime = 5s;
@@ -22,18 +24,27 @@ void FailureDetector::Add(InstanceId instance_id, HeartbeatTiming timing) {
                            .next_probe_time = observed_time_ + (kDiscoveryGrace / 2)};
 }
 
-void FailureDetector::RecordHeartbeat(InstanceId instance_id) {
+void FailureDetector::RecordHeartbeat(InstanceId instance_id, Duration disk_stall_duration) {
   Server& server = servers_.at(instance_id);
   if (!server.heartbeat_time || observed_time_ >= server.failure_time - kStabilityDelay) {
     server.stable_time = observed_time_ + kStabilityDelay;
   }
   server.heartbeat_time = observed_time_;
+  server.is_silence_confirmed = false;
+  server.disk_stall_duration = disk_stall_duration;
   server.failure_time = observed_time_ + server.timing.timeout;
   server.next_probe_time = observed_time_ + kLateIntervalCount * server.timing.interval;
 }
 
 void FailureDetector::RecordRefusedConnection(InstanceId instance_id) {
-  servers_.at(instance_id).failure_time = observed_time_;
+  Server& server = servers_.at(instance_id);
+  server.failure_time = observed_time_;
+  server.is_silence_confirmed = true;
+}
+
+void FailureDetector::ConfirmSilence(InstanceId instance_id) {
+  Server& server = servers_.at(instance_id);
+  if (!IsHeartbeatRecent(server)) server.is_silence_confirmed = true;
 }
 
 void FailureDetector::RecordPeerTimeout(InstanceId instance_id,
@@ -54,10 +65,16 @@ Liveness FailureDetector::GetLiveness(InstanceId instance_id) const {
     return observed_time_ - reports.last_time <= kPeerReportLifetime &&
            reports.last_time - reports.first_time >= kMinPeerReportSpan;
   });
-  if (observed_time_ >= server.failure_time || domain_count >= kMinReportingDomainCount) {
+  if (HasTimedOut(server) || IsDiskHung(instance_id) || domain_count >= kMinReportingDomainCount) {
     return Liveness::kFailed;
   }
   return IsHeartbeatRecent(server) ? Liveness::kAlive : Liveness::kUnknown;
+}
+
+bool FailureDetector::IsDiskHung(InstanceId instance_id) const {
+  const auto entry = servers_.find(instance_id);
+  return entry != servers_.end() && !HasTimedOut(entry->second) &&
+         entry->second.disk_stall_duration >= kDiskHangTimeout;
 }
 
 bool FailureDetector::IsStable(InstanceId instance_id) const {
@@ -68,12 +85,17 @@ bool FailureDetector::IsStable(InstanceId instance_id) const {
 std::vector<InstanceId> FailureDetector::TakeInstancesToProbe() {
   std::vector<InstanceId> instance_ids;
   for (auto& [instance_id, server] : servers_) {
-    if (observed_time_ >= server.next_probe_time && observed_time_ < server.failure_time) {
+    if (observed_time_ >= server.next_probe_time && !HasTimedOut(server)) {
       server.next_probe_time = observed_time_ + server.timing.interval;
       instance_ids.push_back(instance_id);
     }
   }
   return instance_ids;
+}
+
+bool FailureDetector::HasTimedOut(const Server& server) const {
+  return observed_time_ >=
+         server.failure_time + (server.is_silence_confirmed ? 0s : kUnconfirmedSilenceGrace);
 }
 
 bool FailureDetector::IsHeartbeatRecent(const Server& server) const {

@@ -20,6 +20,8 @@ struct HeartbeatTiming {
 inline constexpr HeartbeatTiming kMetadataHeartbeatTiming{.interval = 250ms, .timeout = 3s};
 inline constexpr HeartbeatTiming kStorageHeartbeatTiming{.interval = 1s, .timeout = 6s};
 
+inline constexpr Duration kDiskHangTimeout = 10s;
+
 enum class Liveness : uint8_t { kUnknown, kAlive, kFailed };
 
 // Decides which server instances have failed. Performs no I/O.
@@ -37,13 +39,19 @@ class FailureDetector {
   void Add(InstanceId instance_id, HeartbeatTiming timing);
   void Remove(InstanceId instance_id) { servers_.erase(instance_id); }
 
-  void RecordHeartbeat(InstanceId instance_id);
+  void RecordHeartbeat(InstanceId instance_id, Duration disk_stall_duration = {});
   void RecordRefusedConnection(InstanceId instance_id);
+  // Another map server cannot reach the instance either. Applies until its next heartbeat.
+  void ConfirmSilence(InstanceId instance_id);
   void RecordPeerTimeout(InstanceId instance_id, const std::string& reporter_failure_domain);
 
-  // kFailed after a refused connection, after the heartbeat timeout, or while peers in two failure
-  // domains have been reporting timeouts for several seconds. kUnknown while a heartbeat is late.
+  // kFailed after a refused connection, after the heartbeat timeout, with a hung disk, or while
+  // peers in two failure domains have been reporting timeouts for several seconds. Without
+  // ConfirmSilence the heartbeat timeout is much longer, because the leader's own network may be at
+  // fault. kUnknown while a heartbeat is late.
   Liveness GetLiveness(InstanceId instance_id) const;
+  // True if the instance sends heartbeats, but one of its disk operations does not end.
+  bool IsDiskHung(InstanceId instance_id) const;
   // True if the instance has been sending heartbeats for long enough that any other server which
   // became reachable with it has been heard too.
   bool IsStable(InstanceId instance_id) const;
@@ -61,9 +69,12 @@ class FailureDetector {
     Duration next_probe_time{};
     Duration stable_time{};
     std::optional<Duration> heartbeat_time;
+    bool is_silence_confirmed = false;
+    Duration disk_stall_duration{};
     absl::btree_map<std::string, PeerReports> reports_by_domain;
   };
 
+  bool HasTimedOut(const Server& server) const;
   bool IsHeartbeatRecent(const Server& server) const;
 
   Duration observed_time_{};

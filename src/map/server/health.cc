@@ -55,7 +55,8 @@ void CheckReplicas(const std::string& node_name, const pb::StorageReport& report
   }
 }
 
-void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
+void CheckNodes(const ClusterMap& map, const ServerMonitor& monitor, ProblemList& problems) {
+  const UsageTracker& usage = monitor.usage();
   if (!usage.HasAllReports(map)) {
     problems.AddWarning(pb::HealthProblem::REPORTS_MISSING,
                         "not every storage node has reported to this map leader yet",
@@ -64,6 +65,15 @@ void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
   for (const auto& [node_id, node] : map.nodes()) {
     const std::string& name = node.name();
     const uint64_t used_bytes = usage.GetReport(node_id).used_bytes();
+    if (monitor.detector().IsDiskHung(InstanceId{node.instance_id()})) {
+      problems.AddWarning(
+          pb::HealthProblem::DISK_HUNG,
+          fmt::format("storage node {} is down: a disk operation has been pending for over {} s",
+                      name, kDiskHangTimeout / 1s),
+          fmt::format("read its host's kernel log; if the disk has failed: `epochfs node lost {}`",
+                      name));
+      continue;
+    }
     if (node.membership() != pb::NodeInfo::IN && map.CountGroupsNeedingNode(node_id) == 0) {
       continue;  // Its data has three replicas elsewhere.
     }
@@ -89,6 +99,32 @@ void CheckNodes(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
     }
     CheckReplicas(name, usage.GetReport(node_id), problems);
   }
+}
+
+void CheckLatencies(const ClusterMap& map, const ServerMonitor& monitor, ProblemList& problems) {
+  const auto describe_slowness = [](const Slowness& slowness) {
+    return fmt::format("take {:.1f} ms; the median of its peers is {:.1f} ms",
+                       slowness.latency / 1.0ms, slowness.median_latency / 1.0ms);
+  };
+  const auto check_server = [&](std::string_view role, const auto& server) {
+    const InstanceId instance_id{server.instance_id()};
+    if (!server.is_up()) return;
+    if (const auto slowness = monitor.slow_disks().FindSlowness(instance_id)) {
+      problems.AddWarning(
+          pb::HealthProblem::DISK_SLOW,
+          fmt::format("{} {} is slow: its disk operations {}", role, server.name(),
+                      describe_slowness(*slowness)),
+          fmt::format("check its disk; to replace it: `epochfs node drain {}`", server.name()));
+    }
+    if (const auto slowness = monitor.slow_servers().FindSlowness(instance_id)) {
+      problems.AddWarning(pb::HealthProblem::SERVER_SLOW,
+                          fmt::format("{} {} is slow: its heartbeats {}", role, server.name(),
+                                      describe_slowness(*slowness)),
+                          "check its host's CPU load, steal time and network");
+    }
+  };
+  for (const auto& [name, server] : map.metadata_servers()) check_server("metadata server", server);
+  for (const auto& [node_id, node] : map.nodes()) check_server("storage node", node);
 }
 
 void CheckGroups(const ClusterMap& map, ProblemList& problems) {
@@ -190,17 +226,17 @@ std::string DescribeStart(std::string_view name) {
 
 std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
                                                   const std::string& halt_reason,
-                                                  const UsageTracker& usage,
-                                                  const ShardAssigner& shard_assigner) {
+                                                  const ServerMonitor& monitor) {
   ProblemList problems;
   if (!halt_reason.empty()) {
     problems.AddError(pb::HealthProblem::ETCD_STATE_LOST, "etcd has lost state: " + halt_reason,
                       "with the storage nodes running: `epochfs map restore`");
   } else {
-    CheckShards(map, shard_assigner, problems);
-    CheckPools(map, usage, problems);
+    CheckShards(map, monitor.shard_assigner(), problems);
+    CheckPools(map, monitor.usage(), problems);
     CheckGroups(map, problems);
-    CheckNodes(map, usage, problems);
+    CheckNodes(map, monitor, problems);
+    CheckLatencies(map, monitor, problems);
   }
   return problems.TakeProblems();
 }

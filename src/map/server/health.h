@@ -1,7 +1,6 @@
 #pragma once
 
-#include "map/server/shard_assigner.h"
-#include "map/server/usage_tracker.h"
+#include "map/server/server_monitor.h"
 
 namespace epochfs {
 
@@ -12,7 +11,6 @@ std::string DescribeStart(std::string_view name);
 // shard is unavailable. Without any, every shard serves and all data has three replicas.
 std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
                                                   const std::string& halt_reason,
-                                                  const UsageTracker& usage,
-                                                  const ShardAssigner& shard_assigner);
+                                                  const ServerMonitor& monitor);
 
 }  // namespace epochfs

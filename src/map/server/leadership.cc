@@ -23,7 +23,8 @@ Task<bool> HasLeaderExited(RpcClient rpc, const ConsensusStore::Entry& entry,
                            const Address& own_address) {
   pb::MapLeaderRecord record;
   co_return entry.revision == 0 || !record.ParseFromString(entry.value) ||
-      record.address() == own_address || co_await IsConnectionRefused(rpc, record.address());
+      record.address() == own_address ||
+      HasErrorCode(co_await PingServer(rpc, record.address()), ErrorCode::kConnectionRefused);
 }
 
 }  // namespace

@@ -6,21 +6,34 @@
 #include "map/server/admin_service.h"
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
+#include "map/server/probe.h"
 #include "map/server/segment_authority.h"
 #include "map/server/server_monitor.h"
 
 namespace epochfs {
 namespace {
 
+constexpr Duration kNetworkCheckInterval = 500ms;
+// After resigning, a server does not compete for this long, so that another one is elected.
+constexpr Duration kCandidacyDelay = 2 * kLeaderTimeout;
+// Bounds the elections if the network of every map server is faulty.
+constexpr Duration kMinResignationInterval = 10min;
+
+std::vector<Address> ListOtherMapAddresses(const ServerOptions& options) {
+  std::vector<Address> addresses = options.map_addresses;
+  std::erase(addresses, options.address);
+  return addresses;
+}
+
 // The services of one term of leadership. Each running handler shares its ownership.
 struct Term {
-  Term(const RpcClient& rpc, Leadership leadership, const std::string& name,
+  Term(const RpcClient& rpc, Leadership leadership, const ServerOptions& server_options,
        const MapServerOptions& options)
       : committer(rpc, std::move(leadership)),
         registry(rpc, committer),
-        monitor(rpc, committer, options),
+        monitor(rpc, committer, options, ListOtherMapAddresses(server_options)),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
-        admin(rpc, name, committer, monitor, registry, options.peers) {}
+        admin(rpc, server_options.name, committer, monitor, registry, options.peers) {}
 
   Committer committer;
   InstanceRegistry registry;
@@ -40,6 +53,7 @@ class MapServer::Impl {
         store_(std::move(store)),
         pool_(runtime, server_options_.keyring),
         server_(runtime, server_options_.keyring) {
+    server_.Register(kProbeServer, std::bind_front(&Impl::ProbeServer, this));
     Route(kWatchMap, &Term::registry, &InstanceRegistry::WatchMap);
     Route(kRegisterInstance, &Term::registry, &InstanceRegistry::RegisterInstance);
     Route(kEndInstance, &Term::registry, &InstanceRegistry::EndInstance);
@@ -72,6 +86,9 @@ class MapServer::Impl {
           co_await RunTerm(co_await Leadership::Acquire(rpc_, *store_, server_options_.address));
       if (error.code == ErrorCode::kCorrupt) co_return std::unexpected(std::move(error));
       LOG(kWarning, "{} is no longer the map leader: {}", server_options_.name, error.message);
+      if (const Duration delay = candidacy_time_ - rpc_.runtime().GetTime(); delay > 0s) {
+        co_await rpc_.runtime().Sleep(delay);
+      }
     }
   }
 
@@ -93,9 +110,29 @@ class MapServer::Impl {
         });
   }
 
+  Task<Result<pb::ProbeServerResponse>> ProbeServer(const CallContext& /*context*/,
+                                                    const pb::ProbeServerRequest& request) {
+    const Status status = co_await PingServer(rpc_, request.address());
+    pb::ProbeServerResponse response;
+    response.set_is_reachable(status.has_value());
+    co_return response;
+  }
+
+  Task<> ResignOnNetworkFault(Term& term) {
+    Runtime& runtime = rpc_.runtime();
+    while (runtime.GetTime() < next_resignation_time_ || !term.monitor.HasNetworkFault()) {
+      co_await runtime.Sleep(kNetworkCheckInterval);
+    }
+    runtime.ReachTracePoint("map.leader_resigned");
+    next_resignation_time_ = runtime.GetDeadline(kMinResignationInterval);
+    candidacy_time_ = runtime.GetDeadline(kCandidacyDelay);
+    term.committer.EndTerm(
+        "it cannot reach servers that another map server can; check its network");
+  }
+
   Task<Error> RunTerm(Leadership leadership) {
     const auto term =
-        std::make_shared<Term>(rpc_, std::move(leadership), server_options_.name, options_);
+        std::make_shared<Term>(rpc_, std::move(leadership), server_options_, options_);
     Committer& committer = term->committer;
     if (Status status = co_await committer.Load(); !status) co_return std::move(status).error();
     LOG(kInfo, "{} is the map leader at epoch={}", server_options_.name,
@@ -112,6 +149,7 @@ class MapServer::Impl {
     tasks.Spawn(term->monitor.Run());
     tasks.Spawn(term->registry.Run());
     tasks.Spawn(term->admin.ExportMetrics());
+    tasks.Spawn(ResignOnNetworkFault(*term));
     term_ = term;
     const absl::Cleanup end_term = [this] { term_ = nullptr; };
     co_return co_await committer.Run();
@@ -123,6 +161,8 @@ class MapServer::Impl {
   ConnectionPool pool_;
   RpcClient rpc_{pool_};
   std::shared_ptr<Term> term_;  // Null unless this server is the leader.
+  TimePoint candidacy_time_;
+  TimePoint next_resignation_time_;
   RpcServer server_;
 };
 

@@ -1,18 +1,20 @@
+// Tests whether a server of any kind is running and reachable.
 #pragma once
 
-#include <limits>
+#include <vector>
 
-#include "map/map_methods.h"
 #include "rpc/rpc_client.h"
 
 namespace epochfs {
 
-// True if no process listens at `address`, that of any kind of server.
-inline Task<bool> IsConnectionRefused(RpcClient rpc, Address address) {
-  pb::WatchMapRequest request;
-  request.set_known_epoch(std::numeric_limits<uint64_t>::max());
-  co_return HasErrorCode(co_await rpc.Call(kWatchMap, address, request, {.timeout = 500ms}),
-                         ErrorCode::kConnectionRefused);
-}
+enum class Reachability : uint8_t { kUnknown, kReachable, kUnreachable };
+
+// Sends one ping with a short timeout. Fails with kConnectionRefused if no process listens.
+Task<Status> PingServer(RpcClient rpc, Address address);
+
+// Makes the map servers at `witness_addresses` ping `address`, and returns the first result.
+// Returns kUnreachable if no witness is running, and kUnknown if one may be but none answers.
+Task<Reachability> PingServerIndirectly(RpcClient rpc, std::vector<Address> witness_addresses,
+                                        Address address);
 
 }  // namespace epochfs

@@ -1,5 +1,7 @@
 #include "map/server/server_monitor.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "map/server/probe.h"
 #include "map/server/storage_membership.h"
 
@@ -7,6 +9,10 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxStartRequestSize = kKiB;
+constexpr Duration kNetworkFaultWindow = 1min;
+// Fewer affected failure domains are more likely at fault themselves than the leader is.
+constexpr size_t kMinAffectedDomainCount = 2;
+constexpr size_t kAffectedDomainDivisor = 3;
 
 constexpr HeartbeatTiming GetHeartbeatTiming(NodeId node_id) {
   return node_id == NodeId{} ? kMetadataHeartbeatTiming : kStorageHeartbeatTiming;
@@ -20,12 +26,14 @@ InstanceId GetMetadataInstanceId(const ClusterMap& map, const std::string& name)
 }  // namespace
 
 ServerMonitor::ServerMonitor(const RpcClient& rpc, Committer& committer,
-                             const MapServerOptions& options)
+                             const MapServerOptions& options,
+                             std::vector<Address> witness_addresses)
     : rpc_(rpc),
       committer_(committer),
       editor_(committer.editor()),
+      witness_addresses_(std::move(witness_addresses)),
       storage_controller_(rpc.runtime(), editor_, detector_, options),
-      shard_assigner_(rpc.runtime(), editor_, detector_) {}
+      shard_assigner_(rpc.runtime(), editor_, detector_, slow_servers_) {}
 
 template <typename Request>
 Status ServerMonitor::ValidateStart(const Request& request, InstanceId instance_id,
@@ -55,6 +63,8 @@ void ServerMonitor::AddServer(const Info& info, NodeId node_id) {
 void ServerMonitor::RemoveServer(InstanceId instance_id) {
   servers_.erase(instance_id);
   detector_.Remove(instance_id);
+  slow_disks_.Remove(instance_id);
+  slow_servers_.Remove(instance_id);
 }
 
 Task<> ServerMonitor::Run() {
@@ -63,7 +73,14 @@ Task<> ServerMonitor::Run() {
   while (true) {
     co_await rpc_.runtime().Sleep(FailureDetector::kTickInterval);
     detector_.Tick();
-    for (const InstanceId id : detector_.TakeInstancesToProbe()) probes_.Spawn(Probe(id));
+    for (const InstanceId id : detector_.TakeInstancesToProbe()) {
+      probes_.Spawn(Probe(id));
+      probes_.Spawn(ProbeIndirectly(id));
+    }
+    if (detector_.observed_time() % SlownessDetector::kWindowDuration == 0s) {
+      slow_disks_.EndWindow();
+      slow_servers_.EndWindow();
+    }
     Reconcile();
   }
 }
@@ -114,11 +131,15 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
     co_return MakeError(ErrorCode::kBlocklisted,
                         "instance_id={} is no longer a server of the cluster", context.instance_id);
   }
-  detector_.RecordHeartbeat(context.instance_id);
+  detector_.RecordHeartbeat(context.instance_id, request.disk().stall_ms() * 1ms);
   const NodeId node_id = server->second.node_id;
+  slow_servers_.RecordLatency(context.instance_id, node_id == NodeId{} ? "metadata" : "storage",
+                              Duration(request.response_delay_ns()));
   if (node_id == NodeId{}) {
     shard_assigner_.RecordReports(context.instance_id, request.shards());
   } else {
+    slow_disks_.RecordLatency(context.instance_id, editor_.map().FindNode(node_id)->device_class(),
+                              Duration(request.disk().mean_latency_ns()));
     storage_controller_.HandleReport(node_id, request.storage());
     if (editor_.has_edits()) committer_.RequestCommit();
   }
@@ -172,8 +193,38 @@ Task<> ServerMonitor::ProbeAllServers() {
 
 Task<> ServerMonitor::Probe(InstanceId instance_id) {
   if (detector_.GetLiveness(instance_id) == Liveness::kFailed) co_return;
-  const bool is_refused = co_await IsConnectionRefused(rpc_, servers_.at(instance_id).address);
-  if (is_refused && servers_.contains(instance_id)) detector_.RecordRefusedConnection(instance_id);
+  const Status status = co_await PingServer(rpc_, servers_.at(instance_id).address);
+  if (HasErrorCode(status, ErrorCode::kConnectionRefused) && servers_.contains(instance_id)) {
+    detector_.RecordRefusedConnection(instance_id);
+  }
+}
+
+Task<> ServerMonitor::ProbeIndirectly(InstanceId instance_id) {
+  const Address address = servers_.at(instance_id).address;
+  const Reachability reachability =
+      co_await PingServerIndirectly(rpc_, witness_addresses_, address);
+  // This ping follows the witness's, so a server that was only paused answers it too.
+  const bool has_network_fault =
+      reachability == Reachability::kReachable &&
+      HasErrorCode(co_await PingServer(rpc_, address), ErrorCode::kTimeout);
+  if (!servers_.contains(instance_id)) co_return;
+  if (reachability == Reachability::kUnreachable) detector_.ConfirmSilence(instance_id);
+  if (has_network_fault) {
+    servers_.at(instance_id).network_fault_expiry = detector_.observed_time() + kNetworkFaultWindow;
+  }
+}
+
+bool ServerMonitor::HasNetworkFault() const {
+  absl::flat_hash_set<std::string_view> domains;
+  absl::flat_hash_set<std::string_view> affected_domains;
+  for (const auto& [instance_id, server] : servers_) {
+    domains.insert(server.failure_domain);
+    if (detector_.observed_time() < server.network_fault_expiry) {
+      affected_domains.insert(server.failure_domain);
+    }
+  }
+  return affected_domains.size() >=
+         std::max(kMinAffectedDomainCount, domains.size() / kAffectedDomainDivisor);
 }
 
 void ServerMonitor::Reconcile() {

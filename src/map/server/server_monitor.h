@@ -3,6 +3,7 @@
 #include "map/server/committer.h"
 #include "map/server/failure_detector.h"
 #include "map/server/shard_assigner.h"
+#include "map/server/slowness_detector.h"
 #include "map/server/storage_controller.h"
 #include "rpc/rpc_server.h"
 
@@ -13,14 +14,23 @@ namespace epochfs {
 // Invariant: servers_ and the detector hold exactly the server instances of the uncommitted map.
 class ServerMonitor {
  public:
-  ServerMonitor(const RpcClient& rpc, Committer& committer, const MapServerOptions& options);
+  // `witness_addresses` are those of the other map servers.
+  ServerMonitor(const RpcClient& rpc, Committer& committer, const MapServerOptions& options,
+                std::vector<Address> witness_addresses);
 
   // Call it once the state is loaded. It runs until it is cancelled.
   Task<> Run();
   // Marks the servers that refuse connections as down, without waiting for their heartbeats.
   Task<> ProbeAllServers();
+  // True if this leader has recently failed to reach servers in many failure domains that another
+  // map server did reach.
+  bool HasNetworkFault() const;
 
   UsageTracker& usage() { return storage_controller_.usage(); }
+  const UsageTracker& usage() const { return storage_controller_.usage(); }
+  const FailureDetector& detector() const { return detector_; }
+  const SlownessDetector& slow_disks() const { return slow_disks_; }
+  const SlownessDetector& slow_servers() const { return slow_servers_; }
   const ShardAssigner& shard_assigner() const { return shard_assigner_; }
 
   Task<Result<pb::StartServerResponse>> HandleStorageStart(
@@ -39,6 +49,8 @@ class ServerMonitor {
     NodeId node_id{};  // 0 for a metadata server.
     Address address;
     std::string failure_domain;
+    // The observed time until which it counts as evidence for HasNetworkFault.
+    Duration network_fault_expiry{};
   };
 
   template <typename Request>
@@ -47,12 +59,16 @@ class ServerMonitor {
   void AddServer(const Info& info, NodeId node_id);
   void RemoveServer(InstanceId instance_id);
   Task<> Probe(InstanceId instance_id);
+  Task<> ProbeIndirectly(InstanceId instance_id);
   void Reconcile();
 
   RpcClient rpc_;
   Committer& committer_;
   MapEditor& editor_;
+  std::vector<Address> witness_addresses_;
   FailureDetector detector_;
+  SlownessDetector slow_disks_{/*min_slow_latency=*/10ms};
+  SlownessDetector slow_servers_{/*min_slow_latency=*/20ms};
   StorageController storage_controller_;
   ShardAssigner shard_assigner_;
   absl::btree_map<InstanceId, Server> servers_;

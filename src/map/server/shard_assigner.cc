@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kStartupGrace = 3s;
 constexpr Duration kJournalStallTimeout = 10s;
 constexpr Duration kStallExclusion = 2min;
+constexpr Duration kMinSlowMoveInterval = 10min;
 constexpr int kRoleCountTolerance = 1;
 
 const Counter kAssignmentCount("epochfs_map_shard_takeovers_total",
@@ -132,14 +133,22 @@ const ShardAssigner::Server* ShardAssigner::ChooseServer(const pb::ShardAssignme
 }
 
 bool ShardAssigner::WouldBalanceLoad(const pb::ShardAssignment& shard, const Server& server) {
-  const int active_count = loads_[shard.active().name()].active_count;
+  const bool should_leave_slow_server =
+      IsSlow(shard.active().instance_id()) &&
+      detector_.observed_time() >= next_slow_move_times_[shard.shard_id()];
+  const int active_count =
+      loads_[shard.active().name()].active_count + (should_leave_slow_server ? 1 : 0);
   const auto stall = stalls_.find(server.name());
-  return loads_[server.name()].active_count + 1 < active_count &&
+  return loads_[server.name()].active_count + 1 < active_count && !IsSlow(server.instance_id()) &&
          (stall == stalls_.end() || detector_.observed_time() >= stall->second);
 }
 
 bool ShardAssigner::IsStable(const Server* server) const {
   return server != nullptr && detector_.IsStable(InstanceId{server->instance_id()});
+}
+
+bool ShardAssigner::IsSlow(uint64_t server_instance_id) const {
+  return slow_servers_.FindSlowness(InstanceId{server_instance_id}).has_value();
 }
 
 bool ShardAssigner::IsServerAtFaultForStall(const pb::ShardAssignment& shard) const {
@@ -202,7 +211,11 @@ void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
   if (standby != nullptr && report != nullptr && report->is_ready() &&
       WouldBalanceLoad(shard, *standby)) {
     runtime_.ReachTracePoint("map.shard_moved");
-    SetActive(shard, *standby, "that server has fewer shards");
+    const bool is_slow = IsSlow(shard.active().instance_id());
+    if (is_slow) {
+      next_slow_move_times_[shard.shard_id()] = detector_.observed_time() + kMinSlowMoveInterval;
+    }
+    SetActive(shard, *standby, is_slow ? "its server is slow" : "that server has fewer shards");
   }
 }
 

@@ -2,19 +2,22 @@
 
 #include "map/server/failure_detector.h"
 #include "map/server/map_editor.h"
+#include "map/server/slowness_detector.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
 
 // Assigns each shard to an active metadata server and a standby on another one. A shard fails over
 // when its server fails or its journal stalls, and moves to a less loaded server once a standby
-// there has caught up. Performs no I/O.
+// there has caught up. A slow server counts as having one more shard, and no shard moves to it.
+// Performs no I/O.
 class ShardAssigner {
  public:
   using ShardReports = google::protobuf::RepeatedPtrField<pb::ShardReport>;
 
-  ShardAssigner(Runtime& runtime, MapEditor& editor, const FailureDetector& detector)
-      : runtime_(runtime), editor_(editor), detector_(detector) {}
+  ShardAssigner(Runtime& runtime, MapEditor& editor, const FailureDetector& detector,
+                const SlownessDetector& slow_servers)
+      : runtime_(runtime), editor_(editor), detector_(detector), slow_servers_(slow_servers) {}
 
   // Makes `instance_id` the server's instance, and gives each of its shards a new writer.
   Status StartServer(const pb::StartMetadataServerRequest& request, InstanceId instance_id);
@@ -53,6 +56,7 @@ class ShardAssigner {
   // Returns the least loaded live server other than the shard's active one, or nullptr.
   const Server* ChooseServer(const pb::ShardAssignment& shard);
   bool IsStable(const Server* server) const;
+  bool IsSlow(uint64_t server_instance_id) const;
   bool IsServerAtFaultForStall(const pb::ShardAssignment& shard) const;
   Cost GetCost(const pb::ShardAssignment& shard, const Server& server);
   bool WouldBalanceLoad(const pb::ShardAssignment& shard, const Server& server);
@@ -67,10 +71,13 @@ class ShardAssigner {
   Runtime& runtime_;
   MapEditor& editor_;
   const FailureDetector& detector_;
+  const SlownessDetector& slow_servers_;
   absl::btree_map<InstanceId, ShardReports> reports_;
   absl::btree_map<std::string, ServerLoad> loads_;  // By server name.
   // By server name: until when no shard moves to it, because a journal stalled there.
   absl::btree_map<std::string, Duration> stalls_;
+  // By shard id: until when it does not leave a slow server again. Its own load may be the cause.
+  absl::btree_map<uint32_t, Duration> next_slow_move_times_;
   Duration sharing_time_ = Duration::max();  // From then on, unassigned shards share servers.
 };
 

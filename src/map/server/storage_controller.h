@@ -16,6 +16,7 @@ class StorageController {
       : runtime_(runtime), editor_(editor), detector_(detector), options_(std::move(options)) {}
 
   UsageTracker& usage() { return usage_; }
+  const UsageTracker& usage() const { return usage_; }
 
   void HandleReport(NodeId node_id, const pb::StorageReport& report);
   // Call it after each tick of the detector.

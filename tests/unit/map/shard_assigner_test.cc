@@ -116,5 +116,82 @@ TEST_F(ShardAssignerTest, LastServerTakesEveryShardAndTheOthersCanBeRemoved) {
   for (const auto& shard : map().shards()) EXPECT_EQ(shard.active().name(), "m4");
 }
 
+// Returns the difference between the highest and the lowest count of active shards on a server.
+int GetImbalance(const ClusterMap& map) {
+  std::vector<int> counts;
+  for (const auto& [name, server] : map.metadata_servers()) {
+    counts.push_back(std::ranges::count(map.shards(), name,
+                                        [](const auto& shard) { return shard.active().name(); }));
+  }
+  return std::ranges::max(counts) - std::ranges::min(counts);
+}
+
+// Lets the process named by `get_name` run for only 1 ms in every 200 ms.
+void ThrottleProcess(FakeCluster& cluster, const std::function<std::string()>& get_name,
+                     Duration duration) {
+  for (const Duration end = cluster.simulator.elapsed() + duration;
+       cluster.simulator.elapsed() < end;) {
+    SimulatedProcess& process = cluster.GetProcess(get_name());
+    process.Pause();
+    cluster.simulator.RunFor(199ms);
+    process.Resume();
+    cluster.simulator.RunFor(1ms);
+  }
+}
+
+TEST(ShardBalanceTest, ShardsAreSpreadEvenlyAfterRandomRestarts) {
+  for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/10)) {
+    const auto shard_count = static_cast<uint32_t>(3 + (seed % 14));
+    FakeCluster cluster({.shard_count = shard_count}, seed);
+    cluster.AddStorageNodes(3);
+    cluster.AddMetadataServers(8);
+    ASSERT_TRUE(cluster.WaitUntilHealthy());
+    RandomSource& random = cluster.simulator.random();
+    std::vector<SimulatedProcess*> stopped_processes;
+    for (const auto& [name, server] : cluster.map().metadata_servers()) {
+      if (random.DrawInteger(8) > 0) stopped_processes.push_back(&cluster.GetProcess(name));
+    }
+    for (const auto action : {&SimulatedProcess::Crash, &SimulatedProcess::Restart}) {
+      for (SimulatedProcess* process : stopped_processes) {
+        std::invoke(action, process);
+        cluster.simulator.RunFor(random.DrawDuration({0s, 3s}));
+      }
+    }
+    cluster.simulator.RunFor(10s);
+    EXPECT_LE(GetImbalance(cluster.map()), 1);
+    const Epoch epoch = cluster.map().epoch();
+    cluster.simulator.RunFor(20s);
+    EXPECT_EQ(cluster.map().epoch(), epoch);
+  }
+}
+
+TEST(ShardBalanceTest, ShardLeavesASlowServerOnlyForAFreeOne) {
+  FakeCluster cluster({.shard_count = 3});
+  cluster.AddStorageNodes(3);
+  cluster.AddMetadataServers(3);
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  const auto get_slow_name = [name = cluster.map().shards()[0].active().name()] { return name; };
+  ThrottleProcess(cluster, get_slow_name, 5s);
+  EXPECT_TRUE(cluster.GetProblemCodes().empty());
+  ThrottleProcess(cluster, get_slow_name, 30s);
+  EXPECT_TRUE(cluster.GetProblemCodes().contains("server_slow"));
+  EXPECT_EQ(cluster.map().shards()[0].active().name(), get_slow_name());
+
+  cluster.AddMetadataServers(1);
+  ThrottleProcess(cluster, get_slow_name, 10s);
+  EXPECT_TRUE(cluster.WaitUntilHealthy());
+  EXPECT_EQ(cluster.map().shards()[0].active().name(), "m4");
+  EXPECT_EQ(cluster.simulator.GetTracePointCount("map.shard_moved"), 1);
+}
+
+TEST(ShardBalanceTest, ShardThatOverloadsEveryServerMovesOnce) {
+  FakeCluster cluster;
+  cluster.AddStorageNodes(3);
+  cluster.AddMetadataServers(3);
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  ThrottleProcess(cluster, [&] { return cluster.map().shards()[0].active().name(); }, 3min);
+  EXPECT_EQ(cluster.simulator.GetTracePointCount("map.shard_moved"), 1);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -51,7 +51,7 @@ class HostResolverTest : public testing::Test {
     const auto connection = runtime_->Run(runtime_->RunWithTimeout(
         runtime_->network().Connect(ReplaceHost(listener_->GetAddress(), host)), timeout));
     if (!connection) return MakeError(ErrorCode::kTimeout, "no connection to host={}", host);
-    RETURN_IF_ERROR(*connection);
+    if (!*connection) return std::unexpected(connection->error());
     return {};
   }
 

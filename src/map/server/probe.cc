@@ -1,0 +1,41 @@
+#include "map/server/probe.h"
+
+#include "map/map_methods.h"
+#include "rpc/ping_method.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kPingTimeout = 500ms;
+constexpr Duration kWitnessTimeout = 2s;
+
+}  // namespace
+
+Task<Status> PingServer(RpcClient rpc, Address address) {
+  CO_RETURN_IF_ERROR(co_await rpc.Call(kPing, address, {}, {.timeout = kPingTimeout}));
+  co_return {};
+}
+
+Task<Reachability> PingServerIndirectly(RpcClient rpc, std::vector<Address> witness_addresses,
+                                        Address address) {
+  pb::ProbeServerRequest request;
+  request.set_address(std::move(address));
+  Reachability result = Reachability::kUnreachable;
+  Event answered;
+  const auto call_witness = [&](const Address& witness_address) -> Task<> {
+    const auto response =
+        co_await rpc.Call(kProbeServer, witness_address, request, {.timeout = kWitnessTimeout});
+    if (answered.is_set() || HasErrorCode(response, ErrorCode::kConnectionRefused)) co_return;
+    result = Reachability::kUnknown;
+    if (!response) co_return;
+    result = response->is_reachable() ? Reachability::kReachable : Reachability::kUnreachable;
+    answered.Set();
+  };
+  TaskScope calls;
+  for (const Address& witness_address : witness_addresses)
+    calls.Spawn(call_witness(witness_address));
+  co_await RunUntil(calls.Join(), answered.Wait());
+  co_return result;
+}
+
+}  // namespace epochfs
