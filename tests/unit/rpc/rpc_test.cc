@@ -249,7 +249,11 @@ TEST_F(RpcTest, BacklogOfOneConnectionDoesNotDelayAnother) {
   ASSERT_OK(RunCall(kEcho, 0, {.lane = Lane::kData}));
   std::vector<Task<Result<int64_t>>> calls;
   while (calls.size() < 100) calls.push_back(Call(client_, kEcho, 1));
-  calls.push_back(Call(client_, kEcho, 2, {.lane = Lane::kData}));
+  const auto call_after_backlog = [this]() -> Task<Result<int64_t>> {
+    co_await driver_.Sleep(100ms);
+    co_return co_await Call(client_, kEcho, 2, {.lane = Lane::kData});
+  };
+  calls.push_back(call_after_backlog());
   RunCallsDuringPause(std::move(calls));
   received_values_.resize(2);
   EXPECT_THAT(received_values_, testing::UnorderedElementsAre(1, 2));
