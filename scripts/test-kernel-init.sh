@@ -28,10 +28,11 @@ mount_directory 9p etc /etc "$share_options"
 mount_directory 9p source "$source_directory" "$share_options"
 mount_directory 9p build "$build_directory" "$share_options"
 chmod 1777 /guest/tmp
+chmod 666 /guest/dev/fuse
 mkdir /guest/run
 ln -s usr/bin usr/sbin usr/lib usr/lib64 /guest
 ln -s /proc/self/fd /guest/dev/fd
 
-export PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 HOME=/tmp TERM=dumb
+export PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 HOME=/tmp TERM=dumb EPOCHFS_SMALL_CLUSTERS=1
 exec /busybox switch_root /guest /bin/bash -c \
   "uname -sr; $(/busybox cat /command); echo \$? >/dev/ttyS1; busybox poweroff -f"

@@ -17,6 +17,7 @@ from typing import Any
 
 import pytest
 
+from harness.kernel import SUPPORTS_SHARED_MAPPINGS
 from harness.system_calls import RENAME_NOREPLACE, punch_hole, renameat2
 
 OPERATION_COUNT = 3000
@@ -143,7 +144,8 @@ class Operation:
                 return os.copy_file_range(source, target, size, offset // 64, offset)
 
         def store_through_mapping(file: int) -> bytes:
-            with mmap.mmap(file, max(os.fstat(file).st_size, 1)) as mapping:
+            access = mmap.ACCESS_WRITE if SUPPORTS_SHARED_MAPPINGS else mmap.ACCESS_COPY
+            with mmap.mmap(file, max(os.fstat(file).st_size, 1), access=access) as mapping:
                 if not has_set_id_bits(file):
                     mapping[offset % len(mapping)] = size % 256
                 mapping.flush()

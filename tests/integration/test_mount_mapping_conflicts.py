@@ -11,6 +11,10 @@ from pathlib import Path
 
 import pytest
 
+from harness.kernel import requires_shared_mappings
+
+pytestmark = requires_shared_mappings
+
 Directories = tuple[Path, Path]
 INSERT_COUNT = 30
 

@@ -13,6 +13,9 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.kernel import requires_shared_mappings
+
+pytestmark = requires_shared_mappings
 
 FILE_SIZE = 1 << 20
 # Like a linker, it calls no msync and ignores the result of close.

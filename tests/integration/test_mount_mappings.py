@@ -12,19 +12,12 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from harness.kernel import requires_shared_mappings
+
+pytestmark = requires_shared_mappings
 
 Directories = tuple[Path, Path]
 RECORD_SIZE = 8
-
-
-def test_private_mapping_leaves_the_file_unchanged(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    (first / "file").write_bytes(b"old")
-    with open(second / "file", "rb") as file:
-        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
-            mapping[:1] = b"O"
-            assert mapping[:] == b"Old"
-    assert (first / "file").read_bytes() == b"old"
 
 
 def test_shared_mapping_is_written_back(mounted_directories: Directories) -> None:

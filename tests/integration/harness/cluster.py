@@ -2,6 +2,8 @@
 
 import json
 import os
+import random
+import re
 import select
 import shutil
 import signal
@@ -23,6 +25,13 @@ from harness.program import (
     run_epochfs,
 )
 from harness.waiting import wait_until
+
+# Under emulation, the TLS handshakes of five etcd members take minutes.
+USES_SMALL_CLUSTERS = "EPOCHFS_SMALL_CLUSTERS" in os.environ
+SMALL_CLUSTER_HOSTS = [
+    "etcd_members = 1\nmap_servers = 1\nmetadata_servers = 4",
+    *3 * ["storage_nodes = 1"],
+]
 
 
 @dataclass(frozen=True)
@@ -101,6 +110,8 @@ class Cluster:
 
     def start_all(self, *options: Argument, environment: Environment | None = None) -> None:
         """Run `cluster up`, which returns once the cluster accepts writes."""
+        if USES_SMALL_CLUSTERS and not options and not self.config_path.exists():
+            self._write_small_config()
         self.run("cluster", "up", self.directory, *options, environment=environment)
 
     def stop_all(self) -> None:
@@ -169,6 +180,18 @@ class Cluster:
         """Return the records that `feed read` prints."""
         output = self.run("feed", "read", consumer_name, *options).stdout
         return [json.loads(line) for line in output.split("\n") if line]
+
+    def _write_small_config(self) -> None:
+        network = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
+        inventory_path = self.directory / "inventory.toml"
+        with open(inventory_path, "w") as inventory:
+            for index, node_counts in enumerate(SMALL_CLUSTER_HOSTS, start=1):
+                inventory.write(f'[[host]]\nname = "host-{index}"\n')
+                inventory.write(f'address = "{network}.{index}"\n{node_counts}\n')
+        self.run("cluster", "init", self.directory, "--inventory", inventory_path)
+        # `cluster up` starts the nodes that have no host.
+        config = self.config_path.read_text()
+        self.config_path.write_text(re.sub(r"(?m)^host = .*$", "", config))
 
     def _add_config(self, environment: Environment | None) -> Environment:
         return {"EPOCHFS_CONFIG": str(self.config_path), **(environment or {})}
