@@ -91,6 +91,8 @@ restored its size after that size had left the set. Nothing leaves it now while 
 
 ### io_uring
 
+`kernel-probe.md` has since narrowed this refusal.
+
 `fuse_direct_IO` does not advance `ki_pos`, and Linux 7.3 sends every io_uring call on a `direct_io` file through it. On
 one client, reading 35 bytes of the file `0123456789` returned those digits three and a half times, because io_uring
 continues a short read at the same offset. Two writes at the file position (offset -1) both went to offset 0.
