@@ -6,6 +6,7 @@
 #include "fuse/io_uring_submissions.h"
 #include "fuse/operations.h"
 #include "fuse/system_call.h"
+#include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {
 namespace {

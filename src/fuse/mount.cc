@@ -4,6 +4,7 @@
 
 #include "fuse/kernel_probe.h"
 #include "fuse/operations.h"
+#include "runtime/compute_on_worker.h"
 
 namespace epochfs {
 
@@ -25,7 +26,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   if (geteuid() == 0) fuse_options.emplace_back("allow_other");
 
   CO_ASSIGN_OR_RETURN(const fuse::KernelFeatures features,
-                      co_await fuse::ComputeOnWorker(runtime, fuse::ProbeKernel));
+                      co_await ComputeOnWorker(runtime, fuse::ProbeKernel));
   CO_RETURN_IF_ERROR(fuse::CheckKernelFeatures(features));
 
   fuse::MountState mount(runtime, client);

@@ -3,9 +3,6 @@
 //  - readdirplus would save nothing, because the kernel may not cache a file's entry.
 #pragma once
 
-#include <memory>
-#include <type_traits>
-
 #include "fuse/request.h"
 
 namespace epochfs::fuse {
@@ -27,13 +24,5 @@ Task<Status> ClearSetIdBits(Request& request, InodeId inode);
 
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);
-
-// Returns the result of `function`, which runs on a worker thread and must own what it uses.
-template <typename Function, typename Value = std::invoke_result_t<Function>>
-Task<Value> ComputeOnWorker(Runtime& runtime, Function function) {
-  const auto value = std::make_shared<Value>();
-  co_await runtime.RunOnWorker([value, function] { *value = function(); });
-  co_return std::move(*value);
-}
 
 }  // namespace epochfs::fuse

@@ -31,7 +31,7 @@ Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {
   notifications_.Spawn([](Task<> invalidation, std::shared_ptr<Event> ended) -> Task<> {
     co_await invalidation;
     ended->Set();
-  }(workers_.Run(std::move(invalidate_pages)), dropped));
+  }(workers_.RunOnWorker(std::move(invalidate_pages)), dropped));
   co_await RunUntil(dropped->Wait(), RepeatBulkWriteback());
 }
 
@@ -41,7 +41,7 @@ Task<> PageDropper::RepeatBulkWriteback() {
   while (true) {
     co_await runtime_.Sleep(kBulkWritebackDelay);
     if (is_stopped_ || !bulk_writeback_.empty()) continue;
-    bulk_writeback_.Spawn(workers_.Run([this] { SyncFileSystem(mount_point_); }));
+    bulk_writeback_.Spawn(workers_.RunOnWorker([this] { SyncFileSystem(mount_point_); }));
   }
 }
 
