@@ -131,6 +131,10 @@ Task<Result<pb::Attributes>> DirectoryCache::RunAttributeChange(
   co_return attributes;
 }
 
+void DirectoryCache::StartEntryInvalidation(KernelNode parent, std::string name) {
+  revocations_.Spawn(NotifyKernel(parent, std::move(name), /*should_invalidate=*/true));
+}
+
 Task<> DirectoryCache::Stop() {
   is_stopped_ = true;
   co_await notifications_.Join();
@@ -218,14 +222,13 @@ Task<> DirectoryCache::WaitForTimeout(LeasePointer lease) {
 // A reply that the kernel applies after the expiry would make the entry valid again.
 Task<> DirectoryCache::ExpireEntry(LeasePointer lease) {
   co_await WaitUntilStored(lease);
-  co_await NotifyKernel(lease, /*should_invalidate=*/false);
+  co_await NotifyKernel(lease->parent, lease->name, /*should_invalidate=*/false);
 }
 
-Task<> DirectoryCache::NotifyKernel(LeasePointer lease, bool should_invalidate) {
+Task<> DirectoryCache::NotifyKernel(KernelNode parent, std::string name, bool should_invalidate) {
   Semaphore::Permit permit = co_await worker_slots_.Acquire();
   const auto succeeded = std::make_shared<Event>();
-  const auto send_notification = [this, should_invalidate, parent = lease->parent,
-                                  name = lease->name] {
+  const auto send_notification = [this, should_invalidate, parent, name] {
     return should_invalidate ? session_.InvalidateEntry(parent, name)
                              : session_.ExpireEntry(parent, name);
   };
@@ -250,7 +253,7 @@ Task<> DirectoryCache::VerifyEntry(LeasePointer lease) {
   // entry. That would break getcwd and the mounts below an entry that still exists.
   if (is_removed && !lease->RemoveConfirmedReceipts() &&
       !std::exchange(lease->is_invalidation_started, true)) {
-    EndLeaseAfter(lease, NotifyKernel(lease, /*should_invalidate=*/true));
+    EndLeaseAfter(lease, NotifyKernel(lease->parent, lease->name, /*should_invalidate=*/true));
   }
   co_await std::suspend_always();
 }

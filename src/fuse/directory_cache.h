@@ -62,6 +62,8 @@ class DirectoryCache final : private DirectoryObserver {
   Task<Result<pb::Attributes>> RunAttributeChange(InodeId directory, bool is_owner_change,
                                                   Task<Result<pb::Attributes>> change);
 
+  // Removes an outdated entry in the background, so that the kernel forgets its node.
+  void StartEntryInvalidation(KernelNode parent, std::string name);
   // Call before the session is destroyed, while it still serves requests.
   Task<> Stop();
 
@@ -92,7 +94,7 @@ class DirectoryCache final : private DirectoryObserver {
   // These two may never end: a notification needs the parent's lock, whose holder may be waiting in
   // WaitForRevokedEntries.
   Task<> ExpireEntry(LeasePointer lease);
-  Task<> NotifyKernel(LeasePointer lease, bool should_invalidate);
+  Task<> NotifyKernel(KernelNode parent, std::string name, bool should_invalidate);
   // Ends only if the entry is unchanged.
   Task<> VerifyEntry(LeasePointer lease);
 

@@ -25,7 +25,7 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
     for (const auto& [old_parent, old_name] :
          nodes.FindOutdatedLocations(directory, parent.inode(), name)) {
       nodes.RemoveLocation({old_parent, old_name});
-      mount.cache_invalidator.StartEntryInvalidation(old_parent, old_name);
+      mount.directory_cache.StartEntryInvalidation(old_parent, old_name);
     }
   }
   if (!request.Reply(fuse_reply_entry, &entry)) ForgetLookups(mount, node, 1);

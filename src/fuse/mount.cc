@@ -38,7 +38,6 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
       features.io_uring.advances_offset, features.io_uring.advances_direct_offset,
       features.io_uring.polls_before_call);
   const auto stop_notifications = [&]() -> Task<> {
-    co_await mount.cache_invalidator.Stop();
     co_await mount.page_dropper.Stop();
     co_await mount.kernel_sizes.Stop();
     co_await mount.directory_cache.Stop();

@@ -5,7 +5,6 @@
 
 #include "client/client.h"
 #include "fuse/attributes.h"
-#include "fuse/cache_invalidator.h"
 #include "fuse/caller.h"
 #include "fuse/directory_cache.h"
 #include "fuse/directory_nodes.h"
@@ -44,7 +43,6 @@ struct MountState {
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
-  CacheInvalidator cache_invalidator{runtime, session};
   PageDropper page_dropper{runtime, session};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
   TimePoint next_refusal_warning_time;
