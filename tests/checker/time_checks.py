@@ -24,7 +24,6 @@ def compare_times(first: Operation, second: Operation, changes: Sequence[Operati
         return None if is_explained else "the mtime changed without a write"
     has_write = any(
         call.kind in WRITE_KINDS
-        and (call.object_type, call.kind) != ("file", "replace")  # It writes another inode.
         and not call.error
         and get_max_effect_ns(first) < call.start_ns
         and get_max_effect_ns(call) < second.start_ns
