@@ -5,6 +5,7 @@
 #include "rpc/handshake.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "runtime/system_runtime.h"
 #include "support/simulation/simulator.h"
 
 namespace epochfs {
@@ -21,6 +22,14 @@ constexpr Method<Number, Number> kUnregistered{{4, "Unregistered", kAnyRole}};
 constexpr Method<Number, Number> kUrgentEcho{{5, "UrgentEcho", kAnyRole, Priority::kUrgent}};
 
 class RpcTest : public testing::Test {
+ public:
+  Task<Result<Number>> EchoRequest(CallContext& context, Number& request) {
+    received_values_.push_back(request.value());
+    last_instance_id_ = context.instance_id;
+    context.response_payload = {context.payload};
+    co_return request;
+  }
+
  protected:
   RpcTest() {
     server_.Start([this](Runtime& runtime) { return Serve(runtime); });
@@ -28,12 +37,7 @@ class RpcTest : public testing::Test {
 
   Task<> Serve(Runtime& runtime) {
     RpcServer server(runtime, keyring_);
-    const auto echo = [this](CallContext& context, Number& request) -> Task<Result<Number>> {
-      received_values_.push_back(request.value());
-      last_instance_id_ = context.instance_id;
-      context.response_payload = {context.payload};
-      co_return request;
-    };
+    const auto echo = std::bind_front(&RpcTest::EchoRequest, this);
     server.Register(kEcho, echo);
     server.Register(kUrgentEcho, echo);
     server.Register(kSleep, [&](CallContext& context, Number& request) -> Task<Result<Number>> {
@@ -244,17 +248,22 @@ TEST_F(RpcTest, UrgentRequestBypassesTheQueue) {
   EXPECT_THAT(received_values_, testing::ElementsAre(3, 1, 2));
 }
 
+// It uses real sockets, because the simulator delivers the input of one connection at a time.
 TEST_F(RpcTest, BacklogOfOneConnectionDoesNotDelayAnother) {
-  ASSERT_OK(RunCall(kEcho, 0));
-  ASSERT_OK(RunCall(kEcho, 0, {.lane = Lane::kData}));
-  std::vector<Task<Result<int64_t>>> calls;
-  while (calls.size() < 100) calls.push_back(Call(client_, kEcho, 1));
-  const auto call_after_backlog = [this]() -> Task<Result<int64_t>> {
-    co_await driver_.Sleep(100ms);
-    co_return co_await Call(client_, kEcho, 2, {.lane = Lane::kData});
+  const auto runtime = SystemRuntime::Create();
+  RpcServer server(*runtime, keyring_);
+  server.Register(kEcho, std::bind_front(&RpcTest::EchoRequest, this));
+  ASSERT_OK_AND_ASSIGN(address_, server.Listen("127.0.0.1:0"));
+  ConnectionPool pool(*runtime, keyring_);
+  const auto send_requests = [&] {
+    received_values_.clear();
+    std::vector<Task<Result<int64_t>>> calls;
+    while (calls.size() < 100) calls.push_back(Call(RpcClient(pool), kEcho, 1, {.timeout = 1min}));
+    calls.push_back(Call(RpcClient(pool), kEcho, 2, {.timeout = 1min, .lane = Lane::kData}));
+    runtime->Run(WaitForAll(std::move(calls)));
   };
-  calls.push_back(call_after_backlog());
-  RunCallsDuringPause(std::move(calls));
+  send_requests();  // Opens both connections.
+  send_requests();
   received_values_.resize(2);
   EXPECT_THAT(received_values_, testing::UnorderedElementsAre(1, 2));
 }
