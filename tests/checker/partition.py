@@ -69,6 +69,14 @@ def drop_packets(
     return drop_matching_packets(make_sender_condition(cluster, group_id, destination_names))
 
 
+def drop_random_packets(
+    cluster: Cluster, group_id: int, loss_percent: int
+) -> AbstractContextManager[None]:
+    """Drop `loss_percent` of the packets that `group_id` sends to the cluster's host."""
+    condition = make_sender_condition(cluster, group_id, destination_names=())
+    return drop_matching_packets(f"{condition} numgen random mod 100 lt {loss_percent}")
+
+
 def isolate_mount(
     cluster: Cluster, mount: Mount, node_names: Sequence[str]
 ) -> AbstractContextManager[None]:
