@@ -44,6 +44,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   };
   const auto wait_until_stopped = [&]() -> Task<> {
     co_await Task<>(std::move(stop_request));
+    co_await mount.page_cache.Stop();
     co_await stop_notifications();
   };
   const auto status = co_await RunUntil(mount.session.ServeRequests(), wait_until_stopped());

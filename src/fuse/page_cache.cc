@@ -11,6 +11,8 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+// An outage must not keep the mount from stopping.
+constexpr Duration kStopTimeout = 10s;
 
 using ContentVersion = std::pair<uint64_t, int64_t>;  // With the mtime of uncommitted writes.
 
@@ -33,10 +35,11 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   // The handles of an evicted instance, which can write nothing back, precede all others.
   bool IsGrantMissing() const override {
     return !mappable_handles.empty() && cache.client_.GetInodeId(*mappable_handles.rbegin()) &&
-           !cache.client_.HasPageGrant(inode);
+           (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
   Task<Status> AcquireGrant() override {
-    return cache.client_.AcquirePageGrant(*mappable_handles.rbegin());
+    if (cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
+    co_return co_await cache.client_.AcquirePageGrant(*mappable_handles.rbegin());
   }
   Task<> DropPages(PageSet pages) override {
     return cache.dropper_.DropPages(inode, std::move(pages));
@@ -165,6 +168,15 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
   }
   co_await file->gate.BeginChange(std::move(pages));
   co_return Guard(nullptr, [file](void*) { file->gate.EndChange(); });
+}
+
+Task<> PageCache::Stop() {
+  is_stopped_ = true;
+  TaskScope releases;
+  for (const auto& [inode, file] : files_) {
+    if (!file->mappable_handles.empty()) releases.Spawn(StartRelease(inode));
+  }
+  co_await RunUntil(releases.Join(), runtime_.Sleep(kStopTimeout));
 }
 
 PageCache::FilePointer PageCache::FindFile(InodeId inode) const {

@@ -45,6 +45,10 @@ class PageCache {
   // the kernel holds back writebacks, and after which it drops the pages itself.
   Task<Result<Guard>> BeginChange(FileHandle handle, uint64_t offset, uint64_t length);
 
+  // Writes back and drops all writable pages, and fails later reads of them. Call before
+  // unmounting.
+  Task<> Stop();
+
  private:
   class File;
   using FilePointer = std::shared_ptr<File>;
@@ -57,6 +61,7 @@ class PageCache {
   PageDropper& dropper_;
   KernelSizes& kernel_sizes_;
   MappingProcesses processes_;
+  bool is_stopped_ = false;
   uint64_t writeback_count_ = 0;
   // A file exists while it is open or an operation uses it.
   absl::flat_hash_map<InodeId, File*> files_;

@@ -1,4 +1,4 @@
-"""On a full pool or after an eviction, a store is kept or its process gets SIGBUS."""
+"""On a full pool, or when its client ends, a store is kept or its process gets SIGBUS."""
 
 import errno
 import mmap
@@ -77,3 +77,11 @@ def test_eviction_signals_the_process_whose_stores_are_lost(cluster: Cluster) ->
             lambda: set(cluster.list_instance_ids(mount.path)) - set(instance_ids),
             "the client has rejoined",
         )
+
+
+def test_terminated_mount_writes_stores_back(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    with run_mapper(first / "file", expected_exit_code=0):
+        first.process.terminate()
+        first.process.wait()
+    assert (second / "file").read_bytes() == b"x" * FILE_SIZE
