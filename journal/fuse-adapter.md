@@ -80,4 +80,4 @@ each lookup of that thread now keeps its file open, so the second attempt cannot
 `keep_cache` is never set, a deviation from the design: with `direct_io` it could only help mappings, at the
 price of a content version for every inode that the kernel knows. Files that were read into the page cache are
 polled once a second while they are open, and invalidated on a worker thread when they change. Under a read
-grant the poll sends nothing, and the client library needs no callback.
+grant the poll sends nothing. `shared-mappings.md` covers the pages that a store can change.

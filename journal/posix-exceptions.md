@@ -147,8 +147,8 @@ beside a loop of stores were lost. fsx has one thread and cannot see this.
 - Not built: hold page reads during a write. The read can be answered before the write's request arrives.
 - Not built: keep a copy of each page that was read, and write back only the difference. It would also make stores on
   several clients safe, but needs as much memory as the page cache.
-- Chosen: drop the pages again before the reply, and omit the write's range from writebacks until then
-  (`fuse/page_writes.h`). Only a file with page reads pays for the notification. Then 0 of 742 writes were lost.
+- Chosen at first: drop the pages again before the reply, and omit the write's range from writebacks until then
+  (`shared-mappings.md` has its replacement). Only a file with page reads pays for the notification. Then 0 of 742 writes were lost.
 
 After `copy_file_range`, the kernel discards the target's pages, which lost 794 of 6,521 concurrent stores. For a
 target with page reads the adapter now lets the kernel fall back to writes. `SEEK_DATA` missed dirty pages, and now has
