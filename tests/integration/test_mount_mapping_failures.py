@@ -85,3 +85,10 @@ def test_terminated_mount_writes_stores_back(cluster: Cluster) -> None:
         first.process.terminate()
         first.process.wait()
     assert (second / "file").read_bytes() == b"x" * FILE_SIZE
+
+
+def test_page_grant_survives_a_failover(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    with run_mapper(first / "file", expected_exit_code=0):
+        cluster.restart_nodes(*cluster.list_node_names("metadata"))
+        assert (second / "file").read_bytes() == b"x" * FILE_SIZE
