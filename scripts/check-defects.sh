@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Applies seven deliberate defects to a scratch copy, one at a time. Succeeds if, for each defect,
+# Applies deliberate defects to a scratch copy, one at a time. Succeeds if, for each defect,
 # a test passes without it and fails with it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -51,4 +51,10 @@ check_defect 'ignoring the barrier' client_test '*.HoldsOnlyTheFileWhoseBarrier*
 check_defect 'trimming past an unacknowledged record' feed_test '*.RetainsArchiveUntil*' \
   src/feed/server/feed_archiver.cc 'RemoveObsoleteSegments(retention.lowest_cursor.acknowledged_record())' \
   'RemoveObsoleteSegments(shard_.feed_buffer.last_record())'
+check_defect 'copying from a node that has not registered' simulation_test '*.InvariantsHold*' \
+  src/storage/service/storage_service.cc 'const auto check_recipient =' \
+  'if constexpr (requires { request.should_fence(); }) {
+     if (!request.should_fence()) co_return co_await (this->*handler)(context, request);
+   }
+   const auto check_recipient ='
 exit "$exit_code"

@@ -14,6 +14,8 @@ SimulatedClusterOptions MakeClusterOptions(uint64_t seed) {
                                   .metadata_server_count = shard_count + 1};
   if (seed % 2 == 0) options.metadata.max_checkpoint_interval_bytes = 64 * kKiB;
   if (seed % 4 == 0) options.metadata.memory_budget_bytes = 1 * kMiB;
+  // A copy then fetches few records at a time, as the copy of a large group does.
+  if (seed % 5 < 2) options.storage.memory_budget_bytes = 256 * kKiB;
   if (seed % 7 == 0) options.storage.quota_bytes = FaultInjector::kFillableQuota;
   return options;
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "simulation/fault_injector.h"
+#include "simulation/replica_auditor.h"
 #include "simulation/workload.h"
 
 namespace epochfs {
@@ -32,6 +33,7 @@ class ClusterSimulation {
   Simulator& simulator_ = fixture_.simulator();
   SimulatedCluster& cluster_ = fixture_.cluster();
   RandomSource& random_ = simulator_.random();
+  ReplicaAuditor replica_auditor_{cluster_};
   FeedVerifier feed_{fixture_};
   FaultInjector faults_{cluster_, fixture_.clients(), feed_.process()};
   Workloads workloads_;

@@ -7,6 +7,7 @@ constexpr size_t kDefaultSeedCount = 100;
 
 // Each occurs in at least a tenth of the seeds, so kDefaultSeedCount seeds must reach it.
 constexpr std::array kExpectedTracePoints = {
+    "audit.replica_listed",
     "capability.shared_write_granted",
     "capability.waiting_for_reconnect",
     "client.cancelling_write",

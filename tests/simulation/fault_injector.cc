@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kAdministrationTimeout = 5min;  // Exceeds every outage.
 constexpr int kCorruptedByteCount = 20;
+constexpr uint64_t kMaxWakeupsUntilPause = 300;
+constexpr int kInterruptedRepairCount = 6;
 
 constexpr std::array kTriggerPoints = {"transaction.preparing",
                                        "transaction.prepared",
@@ -45,6 +47,11 @@ constexpr std::array kTriggerPoints = {"transaction.preparing",
                                        "map.member_replaced",
                                        "map.manifest_swapped"};
 
+void EraseDisk(SimulatedProcess& server) {
+  server.Crash();
+  server.disk().Erase();
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, const std::vector<Client*>& clients,
@@ -75,7 +82,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const std::vector<Client
 Task<> FaultInjector::InjectTransientFault() {
   static constexpr auto kFaults = std::to_array<Fault>({
       {"fault.crash", &FaultInjector::CrashServer},
-
+      {"fault.restart_during_pause", &FaultInjector::RestartServerDuringPause},
       {"fault.power_loss", &FaultInjector::CutServerPower},
       {"fault.cluster_power_loss", &FaultInjector::CutClusterPower},
       {"fault.empty_metadata_disk", &FaultInjector::EraseMetadataDisks},
@@ -83,15 +90,19 @@ Task<> FaultInjector::InjectTransientFault() {
       {"fault.corrupt_metadata_disk", &FaultInjector::CorruptMetadataDisk},
       {"fault.disk_errors", &FaultInjector::FailDiskOperations},
       {"fault.slow_disk", &FaultInjector::SlowDisk},
+      {"fault.hung_disk", &FaultInjector::HangDisk},
       {"fault.full_disk", &FaultInjector::FillDisk},
       {"fault.full_pool", &FaultInjector::FillPool},
       {"fault.full_nodes", &FaultInjector::FillNodes},
       {"fault.pause", &FaultInjector::PauseProcess},
+      {"fault.slow_process", &FaultInjector::SlowProcess},
       {"fault.isolation", &FaultInjector::IsolateProcess},
       {"fault.one_way_partition", &FaultInjector::BlockOneDirection},
       {"fault.many_partitions", &FaultInjector::BlockManyDirections},
       {"fault.connection_reset", &FaultInjector::ResetConnections},
       {"fault.slow_network", &FaultInjector::SlowNetwork},
+      {"fault.slow_link", &FaultInjector::SlowLink},
+      {"fault.packet_loss", &FaultInjector::LosePackets},
       {"fault.clock_skew", &FaultInjector::SkewClock},
       {"fault.etcd_outage", &FaultInjector::StopEtcd},
       {"fault.etcd_timeouts", &FaultInjector::LoseEtcdReplies},
@@ -110,6 +121,7 @@ Task<> FaultInjector::InjectStorageLoss() {
   static constexpr auto kFaults = std::to_array<Fault>({
       {"fault.corrupt_and_old_storage_disks", &FaultInjector::CorruptAndRollBackStorageDisks},
       {"fault.empty_storage_disks", &FaultInjector::EraseTwoStorageDisks},
+      {"fault.empty_storage_disk_during_repair", &FaultInjector::EraseStorageDiskDuringRepair},
       {"fault.dead_storage_nodes", &FaultInjector::RepairTwoStoppedNodes},
       {"fault.node_replacement", &FaultInjector::ReplaceStorageNode},
   });
@@ -145,6 +157,11 @@ Task<> FaultInjector::StopServerAtTracePoint() {
   trigger.target->Resume();
 }
 
+Task<> FaultInjector::RestartServerDuringPause() {
+  SimulatedProcess& server = DrawElement(servers_);
+  return PauseDuringFault(DrawElement(processes_), RestartWithoutMapService(server));
+}
+
 Task<> FaultInjector::CutServerPower() {
   DrawElement(servers_).CutPower();
   return RestartServersAfterDelay();
@@ -158,10 +175,7 @@ Task<> FaultInjector::CutClusterPower() {
 Task<> FaultInjector::EraseMetadataDisks() {
   std::vector<SimulatedProcess*> servers = cluster_.metadata_servers();
   if (random_.DrawInteger(2) == 0) servers = {&DrawElement(servers)};
-  for (SimulatedProcess* server : servers) {
-    server->Crash();
-    server->disk().Erase();
-  }
+  for (SimulatedProcess* server : servers) EraseDisk(*server);
   return RestartServersAfterDelay();
 }
 
@@ -195,6 +209,13 @@ Task<> FaultInjector::SlowDisk() {
   disk.SetLatency({1ms, 500ms});
   co_await SleepRandomDuration();
   disk.SetLatency(SimulatedDisk::kDefaultLatency);
+}
+
+Task<> FaultInjector::HangDisk() {
+  SimulatedDisk& disk = DrawElement(servers_).disk();
+  disk.SetHung(true);
+  co_await SleepRandomDuration();
+  disk.SetHung(false);
 }
 
 Task<> FaultInjector::FillDisk() {
@@ -243,6 +264,13 @@ Task<> FaultInjector::PauseProcess() {
   process.Resume();
 }
 
+Task<> FaultInjector::SlowProcess() {
+  SimulatedProcess& process = DrawElement(processes_);
+  process.SetSchedulingDelay(random_.DrawLogUniformInteger(9) * 1ms);
+  co_await SleepRandomDuration();
+  process.SetSchedulingDelay({});
+}
+
 Task<> FaultInjector::IsolateProcess() {
   const SimulatedProcess& process = DrawElement(processes_);
   network_.Isolate(process);
@@ -280,6 +308,14 @@ Task<> FaultInjector::SlowNetwork() {
   network_.SetLatency({50us, 200us});
 }
 
+Task<> FaultInjector::SlowLink() {
+  return DegradeLink({.max_extra_latency = random_.DrawLogUniformInteger(11) * 1ms});
+}
+
+Task<> FaultInjector::LosePackets() {
+  return DegradeLink({.loss_probability = random_.DrawInteger(2) == 0 ? 0.05 : 0.3});
+}
+
 Task<> FaultInjector::SkewClock() {
   DrawElement(processes_).SetWallClockSkew(random_.DrawDuration({-60s, 60s}));
   co_return;
@@ -310,10 +346,11 @@ Task<> FaultInjector::DelayClientMap() {
 Task<> FaultInjector::DelayServerMap() {
   const SimulatedProcess& server =
       DrawElement(random_.DrawInteger(2) == 0 ? nodes_ : cluster_.metadata_servers());
-  for (const SimulatedProcess* sender : cluster_.processes()) network_.Block(*sender, server);
-  co_await EvictRunningClient();
-  co_await SleepRandomDuration();
-  for (const SimulatedProcess* sender : cluster_.processes()) network_.Unblock(*sender, server);
+  const auto evict_client = [&]() -> Task<> {
+    co_await EvictRunningClient();
+    co_await SleepRandomDuration();
+  };
+  co_await BlockMapServiceDuring(server, evict_client());
 }
 
 Task<> FaultInjector::EvictRunningClient() { return EvictClient(DrawElement(clients_)); }
@@ -352,6 +389,21 @@ Task<> FaultInjector::EraseTwoStorageDisks() {
   co_await RestartServersAfterDelay();
 }
 
+Task<> FaultInjector::EraseStorageDiskDuringRepair() {
+  const auto erase_second_disk = [this](SimulatedProcess& node) -> Task<> {
+    EraseDisk(node);
+    co_await RestartWithoutMapService(node);
+  };
+  // Most pauses miss the repair, which takes only milliseconds.
+  for (int count = 0; count < kInterruptedRepairCount; ++count) {
+    const auto [first_node, second_node] = DrawTwoNodes();
+    EraseDisk(*first_node);
+    first_node->Restart();
+    co_await PauseDuringFault(*first_node, erase_second_disk(*second_node));
+    CO_ASSERT_TRUE(co_await cluster_.WaitUntilHealthy());
+  }
+}
+
 Task<> FaultInjector::RepairTwoStoppedNodes() {
   const auto nodes = DrawTwoNodes();
   std::ranges::for_each(nodes, &SimulatedProcess::CutPower);
@@ -381,6 +433,35 @@ Task<> FaultInjector::ReplaceStorageNode() {
   old_node.Crash();
   const Status status = co_await ChangeNode(old_node, pb::ChangeNodeRequest::REMOVE);
   if (!HasErrorCode(status, ErrorCode::kNotFound)) EXPECT_OK(status);  // kNotFound answers a retry.
+}
+
+Task<> FaultInjector::PauseDuringFault(SimulatedProcess& process, Task<> fault) {
+  process.PauseAfterWakeups(1 + random_.DrawInteger(kMaxWakeupsUntilPause));
+  co_await simulator_.WaitUntil([&] { return process.is_paused(); }, 5s);
+  co_await simulator_.driver().Sleep(random_.DrawDuration({0s, 50ms}));
+  TaskScope tasks;
+  tasks.Spawn(std::move(fault));
+  co_await simulator_.driver().Sleep(random_.DrawLogUniformInteger(10) * 5ms);
+  process.Resume();
+  co_await tasks.Join();
+}
+
+Task<> FaultInjector::RestartWithoutMapService(SimulatedProcess& server) {
+  RestartUnlessRemoved(server);
+  co_await BlockMapServiceDuring(server, SleepRandomDuration());
+}
+
+Task<> FaultInjector::BlockMapServiceDuring(const SimulatedProcess& receiver, Task<> task) {
+  for (const SimulatedProcess* sender : cluster_.processes()) network_.Block(*sender, receiver);
+  co_await task;
+  for (const SimulatedProcess* sender : cluster_.processes()) network_.Unblock(*sender, receiver);
+}
+
+Task<> FaultInjector::DegradeLink(LinkFaults faults) {
+  const SimulatedProcess& process = DrawElement(processes_);
+  network_.SetLinkFaults(process, faults);
+  co_await SleepRandomDuration();
+  network_.ClearLinkFaults(process);
 }
 
 Task<Status> FaultInjector::ChangeNode(const SimulatedProcess& node,

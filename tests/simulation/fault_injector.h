@@ -44,6 +44,7 @@ class FaultInjector {
 
   Task<> CrashServer();
   Task<> StopServerAtTracePoint();
+  Task<> RestartServerDuringPause();
   Task<> CutServerPower();
   Task<> CutClusterPower();
   Task<> EraseMetadataDisks();
@@ -51,15 +52,19 @@ class FaultInjector {
   Task<> CorruptMetadataDisk();
   Task<> FailDiskOperations();
   Task<> SlowDisk();
+  Task<> HangDisk();
   Task<> FillDisk();
   Task<> FillPool();
   Task<> FillNodes();
   Task<> PauseProcess();
+  Task<> SlowProcess();
   Task<> IsolateProcess();
   Task<> BlockOneDirection();
   Task<> BlockManyDirections();
   Task<> ResetConnections();
   Task<> SlowNetwork();
+  Task<> SlowLink();
+  Task<> LosePackets();
   Task<> SkewClock();
   Task<> StopEtcd();
   Task<> LoseEtcdReplies();
@@ -70,9 +75,17 @@ class FaultInjector {
 
   Task<> CorruptAndRollBackStorageDisks();
   Task<> EraseTwoStorageDisks();
+  Task<> EraseStorageDiskDuringRepair();
   Task<> RepairTwoStoppedNodes();
   Task<> ReplaceStorageNode();
 
+  // Pauses `process` after a random number of its wake-ups, and resumes it at a random time during
+  // `fault`. Counting wake-ups instead of time makes the pause fall into its bursts of work.
+  Task<> PauseDuringFault(SimulatedProcess& process, Task<> fault);
+  // Restarts `server` at once, and keeps it from registering for a random duration.
+  Task<> RestartWithoutMapService(SimulatedProcess& server);
+  Task<> BlockMapServiceDuring(const SimulatedProcess& receiver, Task<> task);
+  Task<> DegradeLink(LinkFaults faults);
   Task<> EvictClient(const Client& client);
   Task<> SetPoolQuota(PoolId pool_id, uint64_t quota_bytes);
   Task<Status> ChangeNode(const SimulatedProcess& node, pb::ChangeNodeRequest::Action action);

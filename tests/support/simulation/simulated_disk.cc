@@ -141,6 +141,7 @@ size_t SimulatedDisk::CorruptPattern(std::string_view pattern) {
 
 Task<> SimulatedDisk::SimulateLatency() {
   co_await process_.Sleep(random_.DrawDuration(latency_));
+  while (is_hung_) co_await process_.Sleep(random_.DrawDuration({1ms, 200ms}));
   // The process crashed during the current event, and this task is about to be destroyed.
   if (!process_.is_running()) co_await std::suspend_always();
 }

@@ -32,6 +32,8 @@ class SimulatedDisk final : public Disk {
 
   void SetLatency(DurationRange latency) { latency_ = latency; }
   void SetFaults(DiskFaults faults) { faults_ = faults; }
+  // No operation ends while the disk is hung.
+  void SetHung(bool is_hung) { is_hung_ = is_hung; }
   Snapshot TakeSnapshot() const;
   // These two require that the process is not running.
   void RestoreSnapshot(const Snapshot& snapshot);
@@ -74,6 +76,7 @@ class SimulatedDisk final : public Disk {
   RandomSource& random_;
   DurationRange latency_ = kDefaultLatency;
   DiskFaults faults_;
+  bool is_hung_ = false;
   Snapshot entries_;
 };
 

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kWindowSize = 4 * kMiB;
 constexpr DurationRange kConnectRetryInterval{200ms, 1s};
 constexpr double kShortReadProbability = 0.02;
+constexpr DurationRange kRetransmissionTimeout{200ms, 15s};
 
 // A condition that is notified through its process's event loop, so a paused process stays paused.
 class ProcessCondition {
@@ -268,6 +269,20 @@ bool SimulatedNetwork::CanReach(const SimulatedProcess& sender,
            blocked_directions_.contains({&sender, &receiver}));
 }
 
+Duration SimulatedNetwork::DrawLinkDelay(const SimulatedProcess& process) {
+  const auto entry = link_faults_.find(&process);
+  if (entry == link_faults_.end()) return {};
+  const LinkFaults& faults = entry->second;
+  RandomSource& random = simulator_.random();
+  Duration delay = random.DrawDuration({0s, faults.max_extra_latency});
+  for (Duration timeout = kRetransmissionTimeout.min;
+       timeout < kRetransmissionTimeout.max && random.DrawBoolean(faults.loss_probability);
+       timeout *= 2) {
+    delay += timeout;
+  }
+  return delay;
+}
+
 void SimulatedNetwork::Transmit(Socket& sender) {
   Socket& receiver = *sender.peer;
   if (sender.unsent_buffers.empty() || !CanReach(sender.process, receiver.process)) return;
@@ -278,6 +293,7 @@ void SimulatedNetwork::Transmit(Socket& sender) {
     return;
   }
   Duration arrival_time = simulator_.elapsed() + simulator_.random().DrawDuration(latency_);
+  for (const Socket* socket : {&sender, &receiver}) arrival_time += DrawLinkDelay(socket->process);
   if (!receiver.received_packets.empty()) {
     arrival_time = std::max(arrival_time, receiver.received_packets.back().arrival_time);
   }

@@ -12,6 +12,13 @@ namespace epochfs {
 class SimulatedProcess;
 class Simulator;
 
+// Applies to each write that a process sends or receives.
+struct LinkFaults {
+  Duration max_extra_latency{};
+  // TCP retransmits after a timeout that doubles with each loss, and later writes wait behind it.
+  double loss_probability = 0;
+};
+
 // TCP between simulated processes. As in TCP, a partition loses no bytes of a connection: they
 // arrive after it heals, even if the sender has closed the connection or crashed meanwhile.
 class SimulatedNetwork {
@@ -20,6 +27,10 @@ class SimulatedNetwork {
 
   // The one-way delay of each write.
   void SetLatency(DurationRange latency) { latency_ = latency; }
+  void SetLinkFaults(const SimulatedProcess& process, LinkFaults faults) {
+    link_faults_[&process] = faults;
+  }
+  void ClearLinkFaults(const SimulatedProcess& process) { link_faults_.erase(&process); }
   // A one-way partition. Connecting needs both directions.
   void Block(const SimulatedProcess& sender, const SimulatedProcess& receiver);
   void Unblock(const SimulatedProcess& sender, const SimulatedProcess& receiver);
@@ -46,6 +57,7 @@ class SimulatedNetwork {
   Result<std::unique_ptr<Listener>> Listen(SimulatedProcess& process, Address address);
   Task<Result<std::unique_ptr<Connection>>> Connect(SimulatedProcess& process, Address address);
   bool CanReach(const SimulatedProcess& sender, const SimulatedProcess& receiver) const;
+  Duration DrawLinkDelay(const SimulatedProcess& process);
   void Transmit(Socket& sender);
   void TransmitAll();
   void DropSockets(const SimulatedProcess& process);
@@ -55,6 +67,7 @@ class SimulatedNetwork {
   std::set<std::pair<const SimulatedProcess*, const SimulatedProcess*>> blocked_directions_;
   std::set<const SimulatedProcess*> isolated_processes_;
   std::map<const SimulatedProcess*, uint64_t> sent_byte_counts_;
+  std::map<const SimulatedProcess*, LinkFaults> link_faults_;
   std::map<Address, SimulatedListener*> listeners_;
   std::map<uint64_t, Socket*> open_sockets_;  // In creation order, for determinism.
   uint64_t next_socket_id_ = 0;

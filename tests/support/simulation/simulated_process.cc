@@ -75,6 +75,7 @@ void SimulatedProcess::CrashAtTracePoint(std::string name, uint64_t occurrence) 
 }
 
 void SimulatedProcess::Resume() {
+  wakeups_until_pause_ = 0;
   is_paused_ = false;
   RequestWakeup(GetTime());
 }
@@ -138,7 +139,8 @@ void SimulatedProcess::RequestWakeup(TimePoint deadline) {
   const TimePoint now = GetTime();
   const Duration local_delay = std::clamp(deadline, now, now + kMaxWakeupDelay) - now;
   const Duration delay = local_delay * kPpmScale / (kPpmScale + options_.clock_drift_ppm);
-  simulator_.ScheduleWakeup(*this, simulator_.elapsed() + delay + kWakeupLatency);
+  simulator_.ScheduleWakeup(*this,
+                            simulator_.elapsed() + delay + kWakeupLatency + scheduling_delay_);
 }
 
 void SimulatedProcess::HandleWakeup() {
@@ -148,6 +150,7 @@ void SimulatedProcess::HandleWakeup() {
     const std::optional<TimePoint> deadline = RunUntilIdle();
     simulator_.current_process_ = nullptr;
     if (deadline) RequestWakeup(*deadline);
+    if (wakeups_until_pause_ > 0 && --wakeups_until_pause_ == 0 && is_running_) Pause();
   }
   if (is_restart_pending_) {
     Restart();

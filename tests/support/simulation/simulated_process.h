@@ -52,6 +52,11 @@ class SimulatedProcess final : public Runtime, private Network {
   // SIGSTOP and SIGCONT. Clocks advance, and connections are accepted and buffer data meanwhile.
   void Pause() { is_paused_ = true; }
   void Resume();
+  // Calls Pause after `count` more wake-ups, so its tasks stop at whatever suspensions they have
+  // reached by then. Resume cancels it.
+  void PauseAfterWakeups(uint64_t count) { wakeups_until_pause_ = count; }
+  // Delays each wake-up, as on an overloaded machine.
+  void SetSchedulingDelay(Duration delay) { scheduling_delay_ = delay; }
   void SetWallClockSkew(Duration skew) { wall_clock_skew_ = skew; }
 
   // Returns the value of GetTime when Simulator::elapsed is `elapsed`.
@@ -82,6 +87,8 @@ class SimulatedProcess final : public Runtime, private Network {
   SimulatedProcessOptions options_;
   TimePoint clock_origin_;
   Duration wall_clock_skew_{};
+  Duration scheduling_delay_{};
+  uint64_t wakeups_until_pause_ = 0;
   Duration wakeup_time_ = Duration::max();  // Queued wake-ups with another time are obsolete.
   bool is_running_ = true;
   bool is_paused_ = false;
