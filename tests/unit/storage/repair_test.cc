@@ -239,6 +239,24 @@ TEST_F(RepairTest, StatusWarnsFromAFailedReadUntilTheReplicaIsComplete) {
   });
 }
 
+TEST_F(RepairTest, StatusWarnsWhileAScrubLocatesDamage) {
+  simulator().Run([&]() -> Task<> {
+    const pb::SegmentGrant grant = GrantSegment(group_.group_id);
+    for (uint64_t offset = 0; offset < 32 * kMiB; offset += kMiB) {  // One second of scrubbing.
+      CO_ASSERT_OK(co_await AppendToAllMembers(grant, offset, kMiB));
+    }
+    GetProcess(node_a_).Crash();
+    SimulatedDisk& disk = GetProcess(node_a_).disk();
+    SimulatedDisk::Snapshot snapshot = disk.TakeSnapshot();
+    snapshot.erase(disk.ListFiles("/data/containers").at(20));
+    co_await RestartNode(node_a_, snapshot);
+    co_await Sleep(50ms);
+    EXPECT_TRUE(co_await HasHealthProblem(pb::HealthProblem::SEGMENTS_DAMAGED));
+    co_await Sleep(10s);
+    EXPECT_FALSE(co_await HasHealthProblem(pb::HealthProblem::SEGMENTS_DAMAGED));
+  });
+}
+
 TEST_F(RepairTest, VerificationOfAShortReplicaStartsItsRepair) {
   simulator().Run([&]() -> Task<> {
     co_await MakeTrustedReplicaIncomplete();

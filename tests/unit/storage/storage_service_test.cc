@@ -24,6 +24,19 @@ TEST_F(StorageServiceTest, RefusesInvalidAppendsWithoutEffect) {
   });
 }
 
+// Otherwise a member that took over another member's address would acknowledge for both.
+TEST_F(StorageServiceTest, RefusesAnAppendForAnotherMember) {
+  simulator().Run([&]() -> Task<> {
+    pb::AppendRequest request = MakeAppendRequest(grant_, 0, kRecordSize);
+    request.set_node_id(ToInteger(node_b_));
+    const Bytes payload =
+        Bytes::FromString(MakePayload(SegmentId{grant_.segment_id()}, 0, kRecordSize));
+    EXPECT_ERROR(
+        co_await writer().Call(kAppend, GetAddress(node_a_), request, {.payload = {payload}}),
+        ErrorCode::kVersionMismatch);
+  });
+}
+
 TEST_F(StorageServiceTest, RefusesOversizedReadsAndDeletionsByClients) {
   simulator().Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await Append(node_a_, grant_, 0, kRecordSize));
