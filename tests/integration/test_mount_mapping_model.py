@@ -9,6 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from harness.kernel import requires_shared_mappings
+
+pytestmark = requires_shared_mappings
+
 Directories = tuple[Path, Path]
 FILE_SIZE = 64 * mmap.PAGESIZE
 PROCESS_COUNT = 4
