@@ -1,0 +1,81 @@
+# Keeping the journal writable in a full cluster
+
+## Problem
+
+Six nodes of 16 MiB were full of file data, one consumer was stopped, and eight processes renamed
+files. After 30,645 records no shard could write its journal. `rm` and `feed deregister` hung, and
+after a restart no takeover finished; only two new storage nodes helped. In another run, renames put
+59 MiB into a feed pool with a quota of 8 MiB in 90 s.
+
+Even a read needs the journal, for its session and the shard's lease. Six things could exhaust it:
+
+1. Only changes that add a name were ever refused, but every change adds a record.
+2. The archive, and repair copies of feed and metadata groups, used the journal's space class.
+3. Nothing slowed the journal while a checkpoint or a full flag was on its way.
+4. A checkpoint sealed the journal's segment only if archiving finished within 300 ms. Otherwise it
+   freed nothing.
+5. The first checkpoint after a takeover is a second copy of the shard, for which no space was kept.
+6. A takeover copied the journal's tail in the repair class, two classes below the journal itself.
+
+## Options
+
+Only the last was built, so the others have no figures.
+
+- Refuse renames once a pool is flagged full. The flag takes a heartbeat and an epoch, while one reserve
+  of that cluster is 1.3 MiB, or about a thousand renames. It also leaves causes 2 to 6.
+- Let each shard lease bytes from the storage nodes. That is exact, but adds durable state, recovery
+  and round trips to every node, and still needs a rule for deletions.
+- Renew the lease without a journal write. Reads would survive, but not a new mount, `rm` or a
+  deregistration.
+- Give each shard a fixed share of the reserves, computed from the map, and admit changes against it.
+
+## Design
+
+`SpaceBudget` compares two amounts with the shard's share: the journal since the last checkpoint, and
+the unarchived records, both including what is not acknowledged yet. So admission is the reservation.
+It costs a few comparisons, and a successor derives both amounts from the journal. At a limit the
+change waits, or gets `ENOSPC` if storage has refused what it would wait for.
+
+The exempt changes are finite. Each removal needs an earlier creation. A commit needs a stream's
+segments, which a full pool refuses. A participant's record needs a coordinator's, which was admitted.
+
+Below the repair class, a node counts its metadata twice. That is the room for a second checkpoint,
+and it also pays for the records of deletions: a deleted name frees twice its size. While the archive
+is refused, those records stay in the shard's memory and checkpoints.
+
+## Results
+
+| Case | Before | After |
+| --- | --- | --- |
+| Renames in a full pool, then a read, `feed deregister` and `rm` | 2 of 3 hang | All succeed |
+| Feed pool with a quota of 8 MiB, after 90 s of renames | 59 MiB, growing | 8 MiB |
+
+The worst case for deletion is a cluster full of empty files, with a stopped consumer. After a restart
+of every node, all files were unlinked. No unlink failed, and the consumer then read each record.
+
+| Node quota | Name | Files | Metadata and feed when full | After the deletion |
+| --- | --- | --- | --- | --- |
+| 16 MiB | 16 bytes | 124,468 | 7.5 and 4.9 MiB | 2.4 and 10.0 MiB |
+| 16 MiB | 240 bytes | 24,620 | 7.3 and 4.0 MiB | 3.4 and 7.7 MiB |
+| 64 MiB | 240 bytes | 118,070 | 33.9 and 18.9 MiB | 9.0 and 37.5 MiB |
+
+## What failed
+
+- The second copy did not fit although its space was free. A chunk of 2 MiB that one node refused
+  stayed on the two others, and a reserve of these nodes is 0.7 MiB. Chunks now shrink with the capacity.
+- It then still failed for 3 of 20 seeds: the space is reserved beside the old copy, and random groups
+  left the remainder on two nodes. The attempt after a refusal now follows the old copy's groups.
+- At first any refused checkpoint made the removal of a name fail. Removals may now use the shard's
+  share of what the refused attempt had uploaded, which is known to be free above the journal's reserve.
+- The promise checker assumed that `chmod`, any truncation and the rename that it uses to remove a
+  directory never need space. With finite space and no dropped record, that cannot hold. It now accepts
+  `ENOSPC` for those that delete nothing, only in a scenario that fills the feed.
+
+## Costs
+
+- Metadata, journals included, takes twice its size from file data. While a whole checkpoint is replaced
+  it counts four times, so a cluster that is over a fifth metadata can be flagged full for that time.
+- With a full node, a checkpoint that cannot commit, as in an outage of the map service, stops changes
+  after 1/128 of the capacity has been journaled. Reads continue.
+- If lost nodes take the checkpoints' space away, leases still add to a journal that is not trimmed.
+  `status` reports `checkpoint_failed`, and deleting data or a consumer ends that state.
