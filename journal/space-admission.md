@@ -50,6 +50,9 @@ is refused, those records stay in the shard's memory and checkpoints.
 | Renames in a full pool, then a read, `feed deregister` and `rm` | 2 of 3 hang | All succeed |
 | Feed pool with a quota of 8 MiB, after 90 s of renames | 59 MiB, growing | 8 MiB |
 
+No change waited for space in 15 s of the main job on a default cluster with a stopped consumer
+(29,085 records, on a busy machine). The cost in throughput was not measured.
+
 The worst case for deletion is a cluster full of empty files, with a stopped consumer. After a restart
 of every node, all files were unlinked. No unlink failed, and the consumer then read each record.
 
@@ -63,8 +66,11 @@ of every node, all files were unlinked. No unlink failed, and the consumer then 
 
 - The second copy did not fit although its space was free. A chunk of 2 MiB that one node refused
   stayed on the two others, and a reserve of these nodes is 0.7 MiB. Chunks now shrink with the capacity.
-- It then still failed for 3 of 20 seeds: the space is reserved beside the old copy, and random groups
-  left the remainder on two nodes. The attempt after a refusal now follows the old copy's groups.
+- It then still failed for 3 of 20 seeds. The wrong guess was that random groups had left the free
+  space on two nodes. Retrying in the old copy's groups failed for 3 of 30 seeds, using those whenever a
+  node is full for 2 of 30, and preferring the nodes that had not refused for 7 of 50. In fact one
+  segment had put the whole checkpoint on three nodes, which could not hold it twice. With segments of
+  at most 1/128 of the capacity, no checkpoint was refused in 50 seeds.
 - At first any refused checkpoint made the removal of a name fail. Removals may now use the shard's
   share of what the refused attempt had uploaded, which is known to be free above the journal's reserve.
 - The promise checker assumed that `chmod`, any truncation and the rename that it uses to remove a

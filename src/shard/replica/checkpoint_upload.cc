@@ -11,7 +11,9 @@ namespace {
 constexpr uint64_t kChunkCapacityDivisor = 1024;
 constexpr uint64_t kMinChunkSize = 64 * kKiB;
 constexpr uint64_t kMaxChunkSize = 2 * kMiB;
-constexpr StreamWriterOptions kStreamOptions{.segment_size = 128 * kMiB, .spare_count = 4};
+// Spreads a checkpoint, because a node with too large a part of it cannot reserve a second copy.
+constexpr uint64_t kSegmentCapacityDivisor = 128;
+constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
 
 const Counter kUploadedBytes("epochfs_shard_checkpoint_bytes_total",
                              "Checkpoint bytes written to the metadata pool.");
@@ -50,7 +52,10 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
   // Each immutable file has its own segments, which are deleted with it. The others share one.
   std::ranges::partition(snapshot.files, &CheckpointFile::is_immutable);
   ShardSegmentAllocator allocator = writer.MakeAllocator(kCheckpointStreamId);
-  StreamWriter stream(writer.storage, allocator, kCheckpointStreamId, {}, kStreamOptions);
+  StreamWriter stream(
+      writer.storage, allocator, kCheckpointStreamId, {},
+      {.segment_size = std::min(capacity_bytes / kSegmentCapacityDivisor, kMaxSegmentSize),
+       .spare_count = 4});
   const uint64_t chunk_size =
       std::clamp(capacity_bytes / kChunkCapacityDivisor, kMinChunkSize, kMaxChunkSize);
   std::vector<std::string> new_file_names;

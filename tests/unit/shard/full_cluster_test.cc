@@ -180,23 +180,26 @@ TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
   ExpectWritesAfterDeregistration();
 }
 
-// The namespace is larger than all reserves together, and a takeover uploads a second copy of it.
+// The namespace is larger than the reserves below the journal's, and a takeover uploads a second
+// copy of it.
 TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
-  for (int index = 0; index < 1500; ++index) {
-    const std::string name = fmt::format("link-{}", index);
-    // The metadata pool is full while a checkpoint is being replaced.
-    for (int attempt = 0;
-         !simulator.Run(client.MakeSymlink(GetSuperuser(), kRootInodeId, name, DrawText(4000)));
-         ++attempt) {
-      ASSERT_LT(attempt, 60);
+  int link_count = 0;
+  // The metadata pool is full while a checkpoint is replaced, and permanently at about 1500 links.
+  for (int refusal_count = 0; link_count < 1500 && refusal_count < 60;) {
+    const std::string name = fmt::format("link-{}", link_count);
+    if (simulator.Run(client.MakeSymlink(GetSuperuser(), kRootInodeId, name, DrawText(4000)))) {
+      ++link_count;
+    } else {
+      ++refusal_count;
       simulator.RunFor(1s);
     }
   }
+  ASSERT_GE(link_count, 1400);
   FillDataPool();
   simulator.RunFor(1min);
   RestartMetadataServers();
   const uint64_t checkpoint_count = simulator.GetTracePointCount("shard.checkpoint_committed");
-  for (int index = 0; index < 1500; ++index) {
+  for (int index = 0; index < link_count; ++index) {
     ASSERT_OK(simulator.Run(UnlinkPath(client, fmt::format("/link-{}", index))));
   }
   EXPECT_GT(simulator.GetTracePointCount("shard.checkpoint_committed"), checkpoint_count);
