@@ -72,7 +72,7 @@ refers to a protocol step or knows which node is the source. With the defect res
 | The restarted node reaches the map service at once | 1 |
 
 Two seeds in five give the nodes 256 KiB of memory, so that fetches queue as they do in a large group.
-They account for 13 of the 19.
+They account for 12 of the 19.
 
 Hung disks, slow processes, slow links and packet loss were added too. 1,800 seeds of the fixed code
 found no further defect.
