@@ -142,10 +142,14 @@ void Channel::CancelCall(uint64_t call_id) {
   output_added_.NotifyAll();
 }
 
-void Channel::StartProbe() {
-  if (probe_timer_.is_armed()) return;
+void Channel::SendPing() {
   writer_.AddFrame({.type = FrameType::kPing});
   output_added_.NotifyAll();
+}
+
+void Channel::StartProbe() {
+  if (probe_timer_.is_armed()) return;
+  SendPing();
   runtime_.StartTimer(probe_timer_, runtime_.GetDeadline(kProbeTimeout), [this] {
     runtime_.ReachTracePoint("rpc.probe_timed_out");
     Close({ErrorCode::kUnavailable, fmt::format("{} did not answer a probe within {} s", address_,

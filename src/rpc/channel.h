@@ -53,9 +53,12 @@ class Channel {
   void Close(const Error& error, bool is_unresponsive = false);
   // Sends the ticket of `identity` unless this connection has carried it.
   void AnnounceIdentity(const Identity& identity);
+  // A running server answers at once, which increases received_frame_count().
+  void SendPing();
 
   const Address& address() const { return address_; }
   size_t instance_count() const { return ticket_checksums_.size(); }
+  uint64_t received_frame_count() const { return received_frame_count_; }
   bool has_calls() const { return !calls_.empty(); }
   TimePoint last_call_time() const { return last_call_time_; }
 

@@ -16,6 +16,21 @@ constexpr Duration kUnresponsiveStateDuration = 30s;
 
 const Counter kTimeoutCount("epochfs_rpc_timeouts_total", "Calls that ended by their timeout.");
 
+// Waits until `call` completes, or the server ignores a ping for half of `timeout`. Returns whether
+// it completed. `channel` exists for as long as `call` is incomplete.
+Task<bool> WaitWhileResponsive(Runtime& runtime, Channel& channel, Channel::Call& call,
+                               Duration timeout) {
+  while (true) {
+    co_await runtime.WaitUntil(call.completed, runtime.GetDeadline(timeout / 2));
+    if (call.response) co_return true;
+    const uint64_t frame_count = channel.received_frame_count();
+    channel.SendPing();
+    co_await runtime.WaitUntil(call.completed, runtime.GetDeadline(timeout / 2));
+    if (call.response) co_return true;
+    if (channel.received_frame_count() == frame_count) co_return false;
+  }
+}
+
 }  // namespace
 
 class ConnectionPool::Impl {
@@ -99,7 +114,10 @@ Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& me
   channel->AnnounceIdentity(identity);
   Channel::Call call(*channel, method.id, identity.instance_id, std::move(message),
                      std::move(options.payload));
-  Task<bool> wait = runtime().WaitUntil(call.completed, runtime().GetDeadline(options.timeout));
+  Task<bool> wait =
+      options.should_wait_while_responsive
+          ? WaitWhileResponsive(runtime(), *channel, call, options.timeout)
+          : runtime().WaitUntil(call.completed, runtime().GetDeadline(options.timeout));
   if (options.lane == Lane::kData) {
     wait = impl_->data_calls().MeasureOperation(runtime(), std::move(wait));
   }

@@ -26,6 +26,9 @@ struct CallOptions {
   Lane lane = Lane::kControl;
   BytesList payload;                  // Sent after the message, outside protobuf.
   Bytes* response_payload = nullptr;  // If set, receives the response's payload.
+  // Restarts the timeout for as long as the server answers pings. For requests whose repetition
+  // would lengthen the queue that delays them.
+  bool should_wait_while_responsive = false;
 };
 
 // A lazy, bounded pool of authenticated connections, shared by all instances on one event loop.

@@ -86,7 +86,10 @@ void SegmentAppender::SendRecord(PendingRecord& record) {
 
 Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_index) {
   const NodeId node_id = replicas_[replica_index];
-  CallOptions options{.timeout = kAppendTimeout, .lane = lane_};
+  // A journal's timeouts also tell the map service about failed nodes.
+  CallOptions options{.timeout = kAppendTimeout,
+                      .lane = lane_,
+                      .should_wait_while_responsive = lane_ == Lane::kData};
   options.payload.push_back(record.payload);
   const TimePoint start_time = storage_.runtime().GetTime();
   request_.set_node_id(ToInteger(node_id));

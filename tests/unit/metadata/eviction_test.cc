@@ -310,25 +310,25 @@ TEST_F(EvictionTest, WriterThatCannotReachStorageIsEvictedAfterTheLongerTimeout)
 }
 
 TEST_F(EvictionTest, WriterInTheQueuesOfOverloadedStorageNodesIsNotEvicted) {
-  constexpr int kFileCount = 24;
+  // The journal moves to small, fast nodes, so the shard's own clock does not slow down.
+  const std::vector<SimulatedProcess*> data_nodes = cluster.nodes();
+  for (int index = 0; index < 5; ++index) {
+    cluster.AddNode({.quota_bytes = 64 * kMiB, .device_class = "ssd"});
+  }
+  simulator.RunFor(30s);
+  FailOver();
   Client& writer = cluster.AddClient();
   Client& reader = cluster.AddClient();
   const InstanceId writer_id = writer.instance_id();
-  std::vector<FileHandle> files;
-  for (int index = 0; index < kFileCount; ++index) {
-    ASSERT_OK_AND_ASSIGN(const FileHandle file,
-                         WriteWithoutClosing(writer, std::to_string(index), "first"));
-    files.push_back(file);
-  }
-  for (SimulatedProcess* node : cluster.nodes()) node->disk().SetLatency({300ms, 300ms});
-  const std::string content(16 * kMiB, 'x');
-  const Bytes data = Bytes::Copy(content);
-  std::vector<Task<Result<uint64_t>>> writes;
-  writes.reserve(files.size());
-  for (const FileHandle& file : files) writes.push_back(writer.Write(file, 0, data));
-  const auto results = StartTask(WaitForAll(std::move(writes)));
-  EXPECT_TRUE(RunTask(ReadFile(reader, "/0")) == content);
-  for (const Result<uint64_t>& result : WaitForResult(results)) ASSERT_OK(result);
+  ASSERT_OK_AND_ASSIGN(const FileHandle file, WriteWithoutClosing(writer, "a", "first"));
+
+  for (SimulatedProcess* node : data_nodes) node->disk().SetLatency({4s, 4s});
+  const std::string content(32 * kMiB, 'x');
+  const auto write = StartTask(writer.Write(file, 0, Bytes::Copy(content)));
+  const auto read = StartTask(ReadFile(reader, "/a"));
+  EXPECT_OK(WaitForResult(write));
+  for (SimulatedProcess* node : data_nodes) node->disk().SetLatency(SimulatedDisk::kDefaultLatency);
+  EXPECT_TRUE(WaitForResult(read) == content);
   EXPECT_FALSE(IsBlocklisted(writer_id));
 }
 
