@@ -1,0 +1,55 @@
+# Partial failures: hung disks, slow servers, packet loss and slow resolvers
+
+The failure detector assumed that a process either works or is silent, and that silence is the fault
+of the silent side. Figures are from a 32-core machine shared with builds, at a load average near 100.
+
+## Hung and slow disks
+
+A node whose disk calls all blocked kept sending heartbeats, and the health was `ok` after 90 s.
+Heartbeats now carry the age of the oldest pending disk operation and the mean latency.
+
+| 12 writers of 1 MB files, one of six disks hung for 90 s, one run each | p99 | Maximum | The node's memory |
+| --- | --- | --- | --- |
+| Before | 266 ms | 297 ms | 154 MiB |
+| The node is down after 10 s | 85 ms | 616 ms | 53 MiB |
+
+Not built: a periodic test write, which would also find the fault on an idle node but costs a sync per
+node and second; and ending the process, which cannot exit while a thread is blocked in the kernel.
+
+Slowness is relative to the median of the peers. A fixed threshold would name every hard disk, and
+every server during an overload.
+
+## A leader that loses packets
+
+With 40% inbound loss on its host, the leader marked two healthy metadata servers down and committed
+10 epochs in a minute.
+
+| Option | Result |
+| --- | --- |
+| The leader distrusts itself when many heartbeats are late | Not built. An overloaded machine looks the same, and must cause no election |
+| A follower takes over when it receives heartbeats that timed out at the leader | Not built. Those arrive after 1.5 s, and several are needed before the 3 s timeout |
+| The other map servers must confirm a silence | Chosen. In three runs: no server marked down, no epoch, one change of leader |
+
+The confirmation starts with the first late heartbeat, so it adds nothing to a real failover.
+
+Resigning whenever another map server reaches a silent server would be wrong: a starting node answers
+pings before its first heartbeat. So the leader's own ping, sent afterwards, must time out too.
+
+## A slow resolver
+
+Each connection looked its host up on the disk threads, and discarded the result when the request
+timed out. With lookups of 5 s and an etcd timeout of 1.5 s, no connection could succeed: 20 s after a
+restart of etcd there was no leader. With shared lookups and the previous address as a fallback,
+`status` answered after 0.5 s. A cache with a lifetime was not built. It would use an outdated address
+while the resolver works, and a refused connection there marks a server down.
+
+## Shard placement
+
+The guess was that restarts leave shards unevenly spread. That could not be reproduced: the existing
+rule restored the balance in ten simulated sequences of random restarts, and within 2 s of the last start
+after a restart of 32 real servers under load. It is unchanged, and now has a test.
+
+A slow server counts as having one more shard, so the same rule moves its shard without unbalancing the
+counts. The measure is the delay of heartbeats, not of requests, which depends more on the shard's load
+than on the machine. A shard that saturates any server would still move every 15 s; the limit of one
+move in 10 minutes prevents that. Steal time that adds less than 20 ms to a heartbeat is not detected.
