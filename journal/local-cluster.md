@@ -57,8 +57,8 @@ Raft assumes that a member remembers its log and its vote. Nothing on an old cop
 that it is old, and a boot counter kept in etcd would miss a copy made during the same boot. So a
 member never trusts its data if it can avoid that: if a linearizable read succeeds without it, it
 discards the data and joins under a new id, as an erased member does. The cost is one membership
-change and one snapshot per restart. When a majority starts together, no quorum exists and each uses
-its data; the storage nodes' persisted epochs then detect a rollback.
+change and one snapshot per restart. When a majority starts together, no quorum exists; see
+[etcd-cold-start.md](etcd-cold-start.md).
 
 The probe for a quorum was first a single read. A leader that restarted at once got "leader changed" from it, and
 so kept its data. A test on two cores exposed that; the probe now repeats while a majority answers.

@@ -5,6 +5,8 @@ import random
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster, create_etcd_tls_context, fetch_url, wait_until
 
 
@@ -104,6 +106,44 @@ def test_erased_etcd_members_rejoin_under_new_ids(cluster: Cluster) -> None:
     cluster.restart_nodes(*cluster.list_node_names("map"))
     quotas = {pool["name"]: pool["quota_bytes"] for pool in cluster.get_status()["pools"]}
     assert quotas["data"] == 2**30
+
+
+def test_outdated_etcd_majority_waits_for_the_newest_log(cluster: Cluster) -> None:
+    """etcd-2 misses a commit, and etcd-0 and etcd-1 lose it with their disks."""
+    directories = [cluster.get_node(name).data_directory for name in ("etcd-0", "etcd-1")]
+    cluster.run("status", "--wait")
+    cluster.stop_all()
+    for directory in directories:
+        shutil.copytree(directory, f"{directory}.old", ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.start_all()
+    cluster.run("status", "--wait")
+    cluster.kill_nodes("etcd-2")
+    cluster.run("pool", "set-quota", "data", "1GiB")
+    cluster.stop_all()
+    for directory in directories:
+        shutil.rmtree(directory)
+        Path(f"{directory}.old").rename(directory)
+
+    cluster.start_nodes("etcd-0", "etcd-1", "etcd-2", "map-0")
+    assert cluster.run("status", check=False).returncode == 1, "a map leader was elected"
+    cluster.start_all()
+    cluster.run("status", "--wait")
+    cluster.kill_nodes("etcd-3", "etcd-4")
+    cluster.restart_nodes(*cluster.list_node_names("map"))
+    cluster.run("cluster", "wait", cluster.directory)
+    quotas = {pool["name"]: pool["quota_bytes"] for pool in cluster.get_status()["pools"]}
+    assert quotas["data"] == 2**30
+
+
+@pytest.mark.long_scenario
+def test_etcd_majority_starts_without_members_that_never_return(cluster: Cluster) -> None:
+    cluster.run("status", "--wait")
+    cluster.kill_nodes(*cluster.list_node_names("etcd"))
+    cluster.start_nodes("etcd-0", "etcd-1", "etcd-2")
+    wait_until(
+        lambda: cluster.run("pool", "set-quota", "data", "1GiB", check=False).returncode == 0,
+        "the map service commits",
+    )
 
 
 def test_added_storage_node_joins(cluster: Cluster) -> None:

@@ -1,9 +1,11 @@
 #include "cli/cluster/etcd_admission.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "base/metrics.h"
 #include "map/server/etcd_store.h"
@@ -17,6 +19,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* kNoDataMetricName = "epochfs_etcd_member_has_no_data";
+constexpr const char* kLogTermMetricName = "epochfs_etcd_member_log_term";
+constexpr const char* kLogIndexMetricName = "epochfs_etcd_member_log_index";
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kMembershipChangeTimeout = 10s;
 // etcd refuses to join if the membership changes between its addition and its start, so members
@@ -28,6 +32,10 @@ constexpr Duration kMaxWaitForFollowers = 5s;
 constexpr Duration kMaxWaitForElection = 15s;
 // A member that does not answer yet may be starting with data, which forbids a bootstrap.
 constexpr Duration kMaxWaitForMinority = 10s;
+// A member that does not answer may have the newest log, or may never return.
+constexpr Duration kMaxWaitForAllLogs = 60s;
+// The chosen majority has no quorum if one of its disks holds a member id that was removed since.
+constexpr Duration kMaxWaitForChosenMajority = 2 * kMaxWaitForAllLogs;
 
 struct Member {
   uint64_t id = 0;
@@ -40,8 +48,22 @@ struct Member {
 struct PeerState {
   const NodeConfig* node;
   bool has_no_data = false;
-  std::vector<Member> members;  // Empty unless its etcd is running.
+  std::vector<Member> members;                  // Empty unless its etcd is running.
+  std::optional<EtcdLogPosition> log_position;  // Set while it waits to start with its data.
+
+  bool has_answered() const { return has_no_data || !members.empty() || log_position; }
 };
+
+std::optional<uint64_t> ParseGauge(const std::string& metrics, const char* name) {
+  for (const auto line : absl::StrSplit(metrics, '\n')) {
+    const std::pair<std::string, std::string> sample = absl::StrSplit(line, ' ');
+    double value = 0;
+    if (sample.first == name && absl::SimpleAtod(sample.second, &value)) {
+      return static_cast<uint64_t>(value);
+    }
+  }
+  return std::nullopt;
+}
 
 // The peer endpoint encodes an id as a number, and the gateway, whose ids are not needed, as "ID".
 std::vector<Member> ParseMembers(const Json& list) {
@@ -63,7 +85,7 @@ Json ParseJson(const std::string& text) {
   return Json::parse(text, /*cb=*/nullptr, /*allow_exceptions=*/false);
 }
 
-// Decides how a member without data enters the cluster.
+// Decides how a member enters the cluster.
 class MemberAdmission {
  public:
   explicit MemberAdmission(const EtcdMemberContext& context)
@@ -93,7 +115,31 @@ class MemberAdmission {
     co_return false;
   }
 
-  Task<Result<InitialCluster>> Run() {
+  Task<Status> AdmitWithData(EtcdLogPosition position) {
+    Gauge(kLogTermMetricName, "The last Raft term of a waiting etcd member.")
+        .Set(static_cast<double>(position.term));
+    Gauge(kLogIndexMetricName, "The last Raft index of a waiting etcd member.")
+        .Set(static_cast<double>(position.index));
+    MetricsServer announcement(runtime_, network_);
+    CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
+    LOG(kInfo,
+        "{} has log_term={} log_index={}; waiting for a majority of the etcd members, and up to "
+        "{} s longer for all",
+        node_.name, position.term, position.index, ToSeconds(kMaxWaitForAllLogs));
+    TimePoint last_minority_time = runtime_.GetTime();
+    for (Backoff backoff(runtime_, 20ms, 200ms);; co_await backoff.Wait()) {
+      const std::vector<PeerState> peers = co_await QueryPeers();
+      const size_t answer_count = 1 + std::ranges::count_if(peers, &PeerState::has_answered);
+      if (answer_count <= etcd_nodes_.size() / 2) last_minority_time = runtime_.GetTime();
+      const Duration elapsed = runtime_.GetTime() - last_minority_time;
+      const bool are_logs_known =
+          answer_count == etcd_nodes_.size() || elapsed > kMaxWaitForAllLogs;
+      if (are_logs_known && IsInChosenMajority(peers, position)) co_return {};
+      if (elapsed > kMaxWaitForChosenMajority || co_await HasQuorumWithoutMember()) co_return {};
+    }
+  }
+
+  Task<Result<InitialCluster>> AdmitWithoutData() {
     Gauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.").Set(1);
     MetricsServer announcement(runtime_, network_);
     CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
@@ -104,6 +150,10 @@ class MemberAdmission {
     bool was_bootstrap_allowed = false;
     while (true) {
       const std::vector<PeerState> peers = co_await QueryPeers();
+      if (std::ranges::any_of(peers,
+                              [](const auto& peer) { return peer.log_position.has_value(); })) {
+        minority_deadline_ = runtime_.GetDeadline(kMaxWaitForMinority);
+      }
       const bool is_bootstrap_allowed = IsBootstrapAllowed(peers);
       if (is_bootstrap_allowed && was_bootstrap_allowed) {
         co_return InitialCluster{"new", ListPeerUrls(etcd_nodes_)};
@@ -139,7 +189,11 @@ class MemberAdmission {
     if (members) co_return {.node = node, .members = ParseMembers(ParseJson(*members))};
     if (members.error().code != ErrorCode::kUnavailable) co_return {.node = node};
     const Result<std::string> metrics = co_await SendRequest(node->peer_address, "/metrics");
-    co_return {.node = node, .has_no_data = metrics && metrics->contains(kNoDataMetricName)};
+    if (!metrics) co_return {.node = node};
+    const std::optional<uint64_t> term = ParseGauge(*metrics, kLogTermMetricName);
+    const std::optional<uint64_t> index = ParseGauge(*metrics, kLogIndexMetricName);
+    if (term && index) co_return {.node = node, .log_position = EtcdLogPosition{*term, *index}};
+    co_return {.node = node, .has_no_data = metrics->contains(kNoDataMetricName)};
   }
 
   Task<std::vector<PeerState>> QueryPeers() {
@@ -148,6 +202,15 @@ class MemberAdmission {
       if (node.name != node_.name) queries.push_back(QueryPeer(&node));
     }
     return WaitForAll(std::move(queries));
+  }
+
+  // The majority consists of the running members, and then of those with the newest logs.
+  bool IsInChosenMajority(const std::vector<PeerState>& peers, EtcdLogPosition position) const {
+    const size_t rank = std::ranges::count_if(peers, [&](const PeerState& peer) {
+      if (!peer.log_position) return !peer.members.empty();
+      return std::tie(*peer.log_position, peer.node->name) > std::tie(position, node_.name);
+    });
+    return rank <= etcd_nodes_.size() / 2;
   }
 
   const Member* FindOwnMember(const PeerState& peer) const {
@@ -243,7 +306,7 @@ class MemberAdmission {
   const std::vector<NodeConfig>& etcd_nodes_;
   const NodeConfig& node_;
   const std::string peer_url_ = FormatEtcdUrl(node_.peer_address);
-  const TimePoint minority_deadline_ = runtime_.GetTime() + kMaxWaitForMinority;
+  TimePoint minority_deadline_ = runtime_.GetTime() + kMaxWaitForMinority;
   std::string lock_holder_url_;
   TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
 };
@@ -267,8 +330,12 @@ Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context) {
   co_return co_await MemberAdmission(context).HasQuorumWithoutMember();
 }
 
+Task<Status> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position) {
+  co_return co_await MemberAdmission(context).AdmitWithData(position);
+}
+
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context) {
-  co_return co_await MemberAdmission(context).Run();
+  co_return co_await MemberAdmission(context).AdmitWithoutData();
 }
 
 }  // namespace epochfs

@@ -7,12 +7,18 @@
 //  - If they have never seen it run, or if a majority of all members has no data either, it takes
 //    part in the bootstrap of a new etcd cluster.
 //  - Otherwise it waits, and tells the others on its peer address that it has no data.
+//
+// A member with data cannot tell an old copy of its disk from the current one:
+//  - If the others have a quorum, it discards its data and continues as above.
+//  - Otherwise all members compare their logs, and only a bare majority starts, newest log first.
+//    Its election needs the vote of the newest log. The rest start once it has a quorum.
 #pragma once
 
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "cli/cluster/etcd_log_position.h"
 #include "config/cluster_config.h"
 #include "runtime/runtime.h"
 
@@ -37,6 +43,9 @@ std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes)
 
 // Returns whether a linearizable read succeeds on another member.
 Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context);
+
+// Waits until the member may start with its log, which ends at `position`.
+Task<Status> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position);
 
 // Waits until the member may start without data.
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);

@@ -37,7 +37,8 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
   const EtcdMemberContext context{runtime, *network, etcd_nodes, node};
   const std::string discarded_directory = data_directory + "/discarded";
   CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
-  bool has_data = access((data_directory + "/member/wal").c_str(), F_OK) == 0;
+  const std::string wal_directory = data_directory + "/member/wal";
+  bool has_data = access(wal_directory.c_str(), F_OK) == 0;
   if (has_data && co_await HasQuorumWithoutMember(context)) {
     // A member cannot tell an old copy of its log from the current one, and must not vote with it.
     CO_RETURN_IF_ERROR(
@@ -45,7 +46,11 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
     CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
     has_data = false;
   }
-  if (!has_data) {
+  if (has_data) {
+    CO_ASSIGN_OR_RETURN(const EtcdLogPosition position,
+                        co_await ReadEtcdLogPosition(runtime.disk(), wal_directory));
+    CO_RETURN_IF_ERROR(co_await AdmitMemberWithData(context, position));
+  } else {
     CO_ASSIGN_OR_RETURN(cluster, co_await AdmitMemberWithoutData(context));
   }
   setenv("NO_PROXY", "*", /*replace=*/1);  // Members connect to each other directly.

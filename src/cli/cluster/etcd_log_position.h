@@ -1,0 +1,24 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+
+#include "runtime/disk.h"
+
+namespace epochfs {
+
+// The last entry of a Raft log. The order is that of Raft's election restriction.
+struct EtcdLogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const EtcdLogPosition&) const = default;
+};
+
+// Reads the position from the write-ahead log of a stopped member, because etcd itself reports it
+// only after it has joined a quorum. A file ends at its first torn or unreadable record.
+// Blocks the event loop.
+Task<Result<EtcdLogPosition>> ReadEtcdLogPosition(Disk& disk, std::string wal_directory);
+
+}  // namespace epochfs
