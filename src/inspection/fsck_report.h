@@ -25,6 +25,8 @@ struct FsckReport {
   uint64_t verified_replica_bytes = 0;
   // Inodes that a client changed while they were being checked, so that a check was inconclusive.
   uint64_t changed_inode_count = 0;
+  // Replicas that repair or rebalancing has yet to copy from an intact one.
+  uint64_t pending_replica_count = 0;
   uint64_t problem_count = 0;
   std::vector<std::string> problems;
 };

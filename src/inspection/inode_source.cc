@@ -6,7 +6,8 @@
 namespace epochfs {
 namespace {
 
-constexpr ShardCallOptions kCallOptions{.timeout = 60s};
+constexpr Duration kTimeout = 60s;
+constexpr ShardCallOptions kCallOptions{.timeout = kTimeout};
 
 }  // namespace
 
@@ -29,7 +30,11 @@ Task<Result<pb::InodeDump>> ClusterInodeSource::DumpInode(InodeId inode_id, uint
   request.set_shard(ToInteger(shard_id));
   request.set_inode(ToInteger(inode_id));
   request.set_cursor(cursor);
-  co_return co_await CallShard(rpc_, map_follower_, shard_id, kDumpInode, request, kCallOptions);
+  auto dump = co_await CallShard(rpc_, map_follower_, shard_id, kDumpInode, request, kCallOptions);
+  if (dump && !dump->extents().empty()) {
+    CO_RETURN_IF_ERROR(co_await map_follower_.WaitForEpoch(Epoch{dump->epoch()}, kTimeout));
+  }
+  co_return dump;
 }
 
 }  // namespace epochfs

@@ -16,13 +16,20 @@ class ReplicaVerifier {
   ReplicaVerifier(const RpcClient& rpc, const ClusterMap& map, FsckReport& report)
       : rpc_(rpc), map_(map), report_(report) {}
 
-  // Describes each replica that is corrupt or does not reach the end of `extent`.
+  // Describes each replica that is corrupt or does not reach the end of `extent`. A short replica
+  // on a node that is still copying the group is no damage, provided that an intact one exists.
   Task<std::vector<std::string>> FindDamage(const pb::Extent& extent);
 
  private:
   static constexpr uint64_t kMaxConcurrentSegmentCount = 64;
 
-  Task<> VerifyReplica(NodeId node_id, const pb::Extent& extent, std::vector<std::string>& damage);
+  enum class ReplicaState : uint8_t { kIntact, kPending, kDamaged, kUnavailable };
+
+  // Adds a description to `damage` if the result is kDamaged.
+  Task<ReplicaState> VerifyReplica(NodeId node_id, const pb::Extent& extent,
+                                   std::vector<std::string>& damage);
+  Task<Result<ReplicaState>> QueryReplica(const pb::NodeInfo& node, const pb::Extent& extent,
+                                          std::vector<std::string>& damage);
 
   const RpcClient& rpc_;
   const ClusterMap& map_;

@@ -38,12 +38,17 @@ void PrintReport(const FsckReport& report, bool is_json) {
                {"extent_count", report.extent_count},
                {"verified_replica_bytes", report.verified_replica_bytes},
                {"changed_inode_count", report.changed_inode_count},
+               {"pending_replica_count", report.pending_replica_count},
                {"problem_count", report.problem_count},
                {"problems", report.problems}});
     return;
   }
   for (const std::string& problem : report.problems) fmt::print("{}\n", problem);
   fmt::print("Checked {}\n", FormatTotals(report));
+  if (report.pending_replica_count > 0) {
+    fmt::print("{} replicas are still being copied; `epochfs status --wait` waits for them\n",
+               report.pending_replica_count);
+  }
   if (report.changed_inode_count > 0) {
     fmt::print("{} inodes changed during the check and were checked only in part\n",
                report.changed_inode_count);

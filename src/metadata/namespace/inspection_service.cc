@@ -62,6 +62,7 @@ Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& call,
     ASSIGN_OR_RETURN(dump, ReadDump(transaction, inode, request.cursor(), call.role));
     return {};
   }));
+  dump.set_epoch(ToInteger(context_.map().epoch()));
   co_return dump;
 }
 

@@ -171,5 +171,20 @@ TEST_F(InspectionTest, FsckReportsAnUnavailableReplica) {
               testing::ElementsAre(HasSubstr("cannot verify the replicas on node=" + node.name())));
 }
 
+TEST_F(InspectionTest, FsckCountsAReplicaThatIsStillBeingCopiedAsPending) {
+  SimulatedProcess& node = GetReplicaHolder();
+  node.Crash();
+  node.disk().Erase();
+  for (SimulatedProcess* other : cluster().nodes()) {
+    if (other != &node) simulator().network().Partition(node, *other);
+  }
+  node.Restart();
+  simulator().RunFor(5s);
+  const FsckReport report = RunFsck();
+  EXPECT_THAT(report.problems, testing::IsEmpty());
+  EXPECT_EQ(report.pending_replica_count, 1);
+  EXPECT_EQ(report.verified_replica_bytes, 2 * kContent.size());
+}
+
 }  // namespace
 }  // namespace epochfs
