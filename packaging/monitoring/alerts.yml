@@ -40,11 +40,11 @@ groups:
         annotations:
           summary: "Pool {{ $labels.pool }} has used {{ $value | humanizePercentage }} of its quota."
       - alert: EpochfsNodeNearlyFull
-        expr: epochfs_storage_used_bytes / (epochfs_storage_quota_bytes > 0) > 0.8
+        expr: epochfs_storage_used_bytes / (epochfs_storage_used_bytes + epochfs_storage_available_bytes > 0) > 0.8
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its quota. Add nodes or delete files."
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its space for file data. Add nodes or delete files."
       - alert: EpochfsDamagedSegments
         expr: epochfs_storage_damaged_segments > 0
         for: 15m

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "runtime/disk.h"
+#include "storage/read_retry.h"
 
 namespace epochfs {
 namespace {
@@ -20,13 +22,14 @@ uint32_t ComputeChecksum(pb::DiskIdentity identity) {
 Task<Status> DiskIdentity::Load(const std::string& node_name) {
   content_.set_format_version(kFormatVersion);
   content_.set_node_name(node_name);
-  const Result<std::string> file = co_await disk_.ReadFile(path_);
+  const Result<std::string> file =
+      co_await RetryRead(runtime_, [this] { return runtime_.disk().ReadFile(path_); });
   if (HasErrorCode(file, ErrorCode::kNotFound)) co_return {};
-  CO_RETURN_IF_ERROR(file);
+  if (!HasErrorCode(file, ErrorCode::kIo)) CO_RETURN_IF_ERROR(file);
   pb::DiskIdentity stored;
-  if (file->empty() || !stored.ParseFromString(*file) ||
+  if (!file || file->empty() || !stored.ParseFromString(*file) ||
       stored.checksum() != ComputeChecksum(stored)) {
-    LOG(kError, "{} is damaged, so the disk check fails", path_);
+    LOG(kError, "{} is damaged or unreadable, so the disk check fails", path_);
     co_return {};
   }
   if (stored.format_version() != kFormatVersion || stored.node_name() != node_name) {
@@ -60,7 +63,7 @@ Task<Status> DiskIdentity::RecordEpoch(Epoch epoch) {
 
 Task<Status> DiskIdentity::WriteFile() {
   content_.set_checksum(ComputeChecksum(content_));
-  return disk_.ReplaceFile(path_, content_.SerializeAsString());
+  return runtime_.disk().ReplaceFile(path_, content_.SerializeAsString());
 }
 
 }  // namespace epochfs

@@ -3,17 +3,18 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "proto/map.pb.h"
 #include "proto/storage_disk.pb.h"
-#include "runtime/disk.h"
+#include "runtime/runtime.h"
 
 namespace epochfs {
 
 // The file by which a node detects that its disk is empty, an old copy, or another node's.
 class DiskIdentity {
  public:
-  DiskIdentity(Disk& disk, const std::string& data_directory)
-      : disk_(disk), path_(data_directory + "/identity") {}
+  DiskIdentity(Runtime& runtime, const std::string& data_directory)
+      : runtime_(runtime), path_(data_directory + "/identity") {}
 
   // Fails if the directory belongs to another node or has another format version.
   Task<Status> Load(const std::string& node_name);
@@ -31,7 +32,7 @@ class DiskIdentity {
  private:
   Task<Status> WriteFile();
 
-  Disk& disk_;
+  Runtime& runtime_;
   std::string path_;
   pb::DiskIdentity content_;
 };

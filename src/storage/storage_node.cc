@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "map/backup_mirror.h"
 #include "map/map_relay.h"
+#include "runtime/backoff.h"
 #include "storage/disk_identity.h"
 #include "storage/repair/group_tracker.h"
 #include "storage/repair/scrubber.h"
@@ -16,6 +17,7 @@ constexpr uint64_t kBufferDivisor = 8;
 constexpr Duration kEpochPersistInterval = 30s;
 
 const Gauge kUsedBytes("epochfs_storage_used_bytes", "Space of the live records, with overhead.");
+const Gauge kAvailableBytes("epochfs_storage_available_bytes", "Space that is left for file data.");
 const Gauge kQuotaBytes("epochfs_storage_quota_bytes", "The node's quota.");
 const Gauge kCachedBytes("epochfs_storage_cached_bytes", "Memory of the cached reads and writes.");
 const Gauge kFullFlag("epochfs_storage_full", "1 while the node refuses file data.");
@@ -141,6 +143,7 @@ class NodeInstance {
       segment_count += usage.segment_count;
     }
     report.set_used_bytes(store_.GetUsedBytes());
+    report.set_available_bytes(store_.GetAvailableBytes());
     report.set_is_full(store_.is_full());
     report.set_is_namespace_full(store_.is_namespace_full());
     report.set_damaged_segment_count(store_.damage().segments.size());
@@ -148,6 +151,7 @@ class NodeInstance {
     group_tracker_.FillReport(report);
 
     kUsedBytes.Set(static_cast<double>(report.used_bytes()));
+    kAvailableBytes.Set(static_cast<double>(report.available_bytes()));
     kQuotaBytes.Set(static_cast<double>(options_.quota_bytes));
     kCachedBytes.Set(static_cast<double>(store_.GetCachedBytes()));
     kFullFlag.Set(report.is_full() ? 1 : 0);
@@ -161,7 +165,7 @@ class NodeInstance {
   const StorageNodeOptions& options_;
   uint64_t buffer_bytes_ = options_.memory_budget_bytes / kBufferDivisor;
 
-  DiskIdentity disk_identity_{runtime_.disk(), server_options_.data_directory};
+  DiskIdentity disk_identity_{runtime_, server_options_.data_directory};
   LocalStore store_{
       runtime_,
       {server_options_.data_directory, options_.quota_bytes, options_.memory_budget_bytes}};
@@ -198,12 +202,21 @@ Task<Status> StorageNode::Run() {
     co_return MakeError(ErrorCode::kInvalidArgument, "quota_bytes={} is below the minimum of {}",
                         options_.quota_bytes, kMinStorageQuota);
   }
-  const Status status = co_await RunInstance();
+  const Status status = co_await RunInstanceWhenDiskHasSpace();
   if (!HasErrorCode(status, ErrorCode::kCorrupt)) co_return status;
   LOG(kError, "rebuilding the index from the containers: {}", status.error().message);
   CO_RETURN_IF_ERROR(
       co_await LocalStore::RemoveIndex(runtime_.disk(), server_options_.data_directory));
-  co_return co_await RunInstance();
+  co_return co_await RunInstanceWhenDiskHasSpace();
+}
+
+Task<Status> StorageNode::RunInstanceWhenDiskHasSpace() {
+  for (Backoff backoff(runtime_, 1s, 10s);; co_await backoff.Wait()) {
+    const Status status = co_await RunInstance();
+    if (!HasErrorCode(status, ErrorCode::kNoSpace)) co_return status;
+    LOG(kError, "waiting for free space on the disk of data_directory={}: {}",
+        server_options_.data_directory, status.error().message);
+  }
 }
 
 Task<Status> StorageNode::RunInstance() {

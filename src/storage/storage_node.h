@@ -34,6 +34,8 @@ class StorageNode {
   Task<Status> Run();
 
  private:
+  // A start writes the index and the identity, so it is repeated while the disk is full.
+  Task<Status> RunInstanceWhenDiskHasSpace();
   Task<Status> RunInstance();
 
   Runtime& runtime_;

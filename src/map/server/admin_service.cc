@@ -86,6 +86,9 @@ Task<Status> AdminService::CollectStatus(StatusBatch& batch) {
 
 Task<Result<pb::SpaceUsage>> AdminService::GetSpaceUsage(
     const CallContext& /*context*/, const pb::GetSpaceUsageRequest& /*request*/) {
+  if (!monitor_.usage().HasAllReports(committer_.committed_map())) {
+    co_return MakeError(ErrorCode::kUnavailable, "not every storage node has reported its usage");
+  }
   co_return monitor_.usage().GetSpaceUsage(committer_.committed_map());
 }
 

@@ -74,6 +74,7 @@ void CheckNodes(const ClusterMap& map, const ServerMonitor& monitor, ProblemList
                       name));
       continue;
     }
+    const uint64_t capacity_bytes = used_bytes + usage.GetReport(node_id).available_bytes();
     if (node.membership() != pb::NodeInfo::IN && map.CountGroupsNeedingNode(node_id) == 0) {
       continue;  // Its data has three replicas elsewhere.
     }
@@ -89,11 +90,11 @@ void CheckNodes(const ClusterMap& map, const ServerMonitor& monitor, ProblemList
                       map.CountGroupsNeedingNode(node_id)),
           fmt::format("wait, then `epochfs node remove {0}`; to cancel: `epochfs node add {0}`",
                       name));
-    } else if (node.is_full() || IsNearlyFull(used_bytes, node.quota_bytes())) {
+    } else if (node.is_full() || IsNearlyFull(used_bytes, capacity_bytes)) {
       problems.AddWarning(
           node.is_full() ? pb::HealthProblem::NODE_FULL : pb::HealthProblem::NODE_NEARLY_FULL,
           fmt::format("storage node {} is {}full: {} of {}", name, node.is_full() ? "" : "nearly ",
-                      FormatSize(used_bytes), FormatSize(node.quota_bytes())),
+                      FormatSize(used_bytes), FormatSize(capacity_bytes)),
           fmt::format("check that no other data fills its disk; then delete files, or {}",
                       kAddStorageAdvice));
     }

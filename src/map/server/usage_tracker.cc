@@ -1,5 +1,10 @@
 #include "map/server/usage_tracker.h"
 
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <vector>
+
 #include "base/log.h"
 #include "base/units.h"
 #include "map/server/placement/placement_rules.h"
@@ -11,6 +16,24 @@ constexpr uint64_t kHysteresisDivisor = 20;
 constexpr uint64_t kUnreportedSpaceDivisor = 4;
 constexpr uint64_t kMinReportThreshold = 256 * kKiB;
 constexpr uint64_t kMaxReportThreshold = 16 * kMiB;
+
+// Returns the logical bytes that fit if each replica needs another failure domain. The k largest
+// domains hold at most k replicas of a byte, so the other domains must hold the rest.
+uint64_t GetReplicatedCapacity(
+    const absl::flat_hash_map<std::string_view, uint64_t>& domain_bytes) {
+  if (domain_bytes.size() < kReplicaCount) return 0;
+  std::vector<uint64_t> sizes;
+  sizes.reserve(domain_bytes.size());
+  for (const auto& [domain, size] : domain_bytes) sizes.push_back(size);
+  std::ranges::sort(sizes, std::greater());
+  uint64_t remaining_bytes = std::reduce(sizes.begin(), sizes.end());
+  uint64_t capacity = remaining_bytes;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    capacity = std::min(capacity, remaining_bytes / (kReplicaCount - index));
+    remaining_bytes -= sizes[index];
+  }
+  return capacity;
+}
 
 }  // namespace
 
@@ -50,15 +73,14 @@ uint64_t UsageTracker::GetPoolBytes(PoolId pool_id) const {
 }
 
 pb::SpaceUsage UsageTracker::GetSpaceUsage(const ClusterMap& map) const {
-  uint64_t available_bytes = 0;
+  absl::flat_hash_map<std::string_view, uint64_t> domain_bytes;
   for (const auto& [node_id, node] : map.nodes()) {
     if (node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, PoolId::kData)) {
-      available_bytes +=
-          node.quota_bytes() - std::min(node.quota_bytes(), GetReport(node_id).used_bytes());
+      domain_bytes[node.failure_domain()] += GetReport(node_id).available_bytes();
     }
   }
-  available_bytes =
-      std::min(available_bytes / kReplicaCount, GetBytesBelowQuota(map.pool(PoolId::kData)));
+  const uint64_t available_bytes =
+      std::min(GetReplicatedCapacity(domain_bytes), GetBytesBelowQuota(map.pool(PoolId::kData)));
   pb::SpaceUsage usage;
   usage.set_used_bytes(GetPoolBytes(PoolId::kData));
   usage.set_available_bytes(map.pool(PoolId::kData).is_full() ? 0 : available_bytes);

@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
+#include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
@@ -9,8 +10,14 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdarg>
+#include <cstdio>
 #include <filesystem>
 #include <shared_mutex>
+#include <system_error>
+
+#include "base/log.h"
 
 #include "runtime/compute_on_worker.h"
 
@@ -30,11 +37,32 @@ constexpr int kVerificationOpenFileCount = 20;
 
 bool IsTableFile(std::string_view name) { return name.ends_with(".sst"); }
 
+// Replaces RocksDB's file logger, which fails an assertion once a write to its file has failed.
+class ProcessLogger final : public rocksdb::Logger {
+ public:
+  ProcessLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  [[gnu::format(printf, 2, 0)]] void Logv(const char* format, va_list arguments) override {
+    std::array<char, kKiB> message{};
+    std::ignore = std::vsnprintf(message.data(), message.size(), format, arguments);
+    LOG(kWarning, "RocksDB: {}", message.data());
+  }
+};
+
+// RocksDB has the failed operation and its errno only in the message.
+bool IsMediaReadError(const rocksdb::Status& status) {
+  const std::string message = status.ToString();
+  return (message.contains("While pread") || message.contains("While reading")) &&
+         message.contains(std::make_error_code(std::errc::io_error).message());
+}
+
 Status ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIo;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
-  if (status.IsCorruption()) code = ErrorCode::kCorrupt;
+  if (status.IsCorruption() || IsMediaReadError(status)) code = ErrorCode::kCorrupt;
   return MakeError(code, "RocksDB: {}", status.ToString());
 }
 
@@ -67,9 +95,8 @@ rocksdb::Options MakeOptions(uint64_t memory_budget_bytes) {
   options.bytes_per_sync = 1 * kMiB;  // Spreads writeback, which competes with commits.
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.info_log = std::make_shared<ProcessLogger>();
   options.max_manifest_file_size = 1 * kMiB;  // Each checkpoint has a copy.
-  options.keep_log_file_num = 2;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
@@ -121,7 +148,7 @@ void EvictObsoleteBlocks(rocksdb::DB& database) {
   if (cache->GetUsage() > kMaxCacheToTableRatio * table_bytes) cache->EraseUnRefEntries();
 }
 
-// RocksDB may abort the process if a flush runs out of space.
+// A flush that runs out of space makes the database refuse writes.
 Status PrepareFlush(rocksdb::DB& database) {
   EvictObsoleteBlocks(database);
   uint64_t memtable_bytes = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/for_each.h"
+#include "storage/read_retry.h"
 
 namespace epochfs {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxOpenFileCount = 512;
 constexpr size_t kZeroWriteSize = 256 * kKiB;
 constexpr size_t kLoadConcurrency = 8;
+constexpr size_t kMaxUnreadableBlockCount = 16;
 // A file that exceeds container_size by more than this fraction would waste the excess.
 constexpr uint64_t kMaxExcessDivisor = 32;
 
@@ -33,10 +35,15 @@ Task<Result<size_t>> ContainerSet::Load() {
   co_return damaged_count;
 }
 
+size_t ContainerSet::FinishRecovery() {
+  is_recovering_ = false;
+  return std::exchange(unreadable_blocks_, {}).size();
+}
+
 Task<Result<bool>> ContainerSet::LoadFile(uint64_t file_number) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/false));
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->GetSize());
-  CO_ASSIGN_OR_RETURN(const Bytes block, co_await file->Read(0, kDiskBlockSize));
+  CO_ASSIGN_OR_RETURN(const Bytes block, co_await ReadFile(file_number, 0, kDiskBlockSize));
   const std::optional<ContainerHeader> header = DecodeContainerHeader(block.view());
   if (!header || containers_.contains(header->id)) {
     AddFreeFile(file_number, size, size, /*is_recyclable=*/false);
@@ -177,10 +184,37 @@ Task<Result<Bytes>> ContainerSet::ReadBlocks(ContainerRange range) {
   if (container == containers_.end()) {
     co_return MakeError(ErrorCode::kCorrupt, "container_id={} has no file", range.container_id);
   }
-  CO_ASSIGN_OR_RETURN(const auto file,
-                      co_await OpenFile(container->second.file_number, /*should_create=*/false));
   const uint64_t offset = RoundDownToBlock(range.offset);
-  co_return co_await file->Read(offset, RoundUpToBlock(range.end_offset()) - offset);
+  co_return co_await ReadFile(container->second.file_number, offset,
+                              RoundUpToBlock(range.end_offset()) - offset);
+}
+
+Task<Result<Bytes>> ContainerSet::ReadFile(uint64_t file_number, uint64_t offset, size_t length) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/false));
+  Result<Bytes> data = co_await file->Read(offset, length);
+  if (!is_recovering_ || !HasErrorCode(data, ErrorCode::kIo)) co_return data;
+  CO_ASSIGN_OR_RETURN(const uint64_t file_size, co_await file->GetSize());
+  BytesList blocks;
+  for (const uint64_t end_offset = std::min(offset + length, file_size); offset < end_offset;
+       offset += kDiskBlockSize) {
+    CO_ASSIGN_OR_RETURN(blocks.emplace_back(),
+                        co_await ReadBlockOrZeros(*file, file_number, offset));
+  }
+  co_return Concatenate(blocks);
+}
+
+Task<Result<Bytes>> ContainerSet::ReadBlockOrZeros(DiskFile& file, uint64_t file_number,
+                                                   uint64_t offset) {
+  Result<Bytes> block =
+      co_await RetryRead(runtime_, [&] { return file.Read(offset, kDiskBlockSize); });
+  if (!HasErrorCode(block, ErrorCode::kIo)) co_return block;
+  unreadable_blocks_.emplace(file_number, offset);
+  if (unreadable_blocks_.size() > kMaxUnreadableBlockCount) {
+    co_return MakeError(ErrorCode::kIo, "more than {} blocks are unreadable; replace the disk: {}",
+                        kMaxUnreadableBlockCount, block.error().message);
+  }
+  LOG(kError, "skipping an unreadable block: {}", block.error().message);
+  co_return Bytes::FromString(std::string(kDiskBlockSize, '\0'));
 }
 
 Task<Status> ContainerSet::Sync(const Container& container) {

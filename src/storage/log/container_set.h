@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "runtime/disk.h"
@@ -52,7 +53,12 @@ class ContainerSet {
 
   // Adds a sealed container for each existing file. Returns the number of files whose header is
   // damaged; those become free files.
+  //
+  // Until FinishRecovery, a block with a persistent read error reads as zeros, like other damage.
+  // More than a few such blocks indicate a failed device, and fail the read with kIo.
   Task<Result<size_t>> Load();
+  // Returns the number of unreadable blocks, each of which may have held synced entries.
+  size_t FinishRecovery();
 
   // The reference is valid until Release. The file is created by the first Write.
   Container& Create(const ContainerHeader& header, bool should_recycle);
@@ -79,6 +85,7 @@ class ContainerSet {
   uint64_t container_size() const { return options_.container_size; }
   // The sum of the sizes of containers(), without the free files.
   uint64_t occupied_bytes() const { return occupied_bytes_; }
+  uint64_t file_bytes() const { return occupied_bytes_ + free_bytes_; }
   // The space that other files need within capacity_bytes and recycling_limit_bytes.
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   void set_reserved_bytes(uint64_t reserved_bytes) { reserved_bytes_ = reserved_bytes; }
@@ -92,6 +99,8 @@ class ContainerSet {
   };
 
   Task<Result<bool>> LoadFile(uint64_t file_number);
+  Task<Result<Bytes>> ReadFile(uint64_t file_number, uint64_t offset, size_t length);
+  Task<Result<Bytes>> ReadBlockOrZeros(DiskFile& file, uint64_t file_number, uint64_t offset);
   Task<> RunFilePreparation(uint64_t size);
   Task<Status> FillWithZeros(uint64_t file_number, uint64_t size);
   void AddFreeFile(uint64_t file_number, uint64_t size, uint64_t allocated_size,
@@ -109,6 +118,8 @@ class ContainerSet {
   uint64_t occupied_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t free_bytes_ = 0;  // Includes a file that is being prepared or removed.
+  bool is_recovering_ = true;
+  std::set<std::pair<uint64_t, uint64_t>> unreadable_blocks_;  // File numbers and offsets.
   WriteScheduler scheduler_{runtime_};
   Semaphore removal_mutex_{1};
   std::map<uint64_t, std::shared_ptr<DiskFile>> open_files_;

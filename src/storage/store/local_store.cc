@@ -1,9 +1,11 @@
 #include "storage/store/local_store.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/for_each.h"
 #include "storage/store/log_replay.h"
+#include "storage/store/segment_cursor.h"
 
 namespace epochfs {
 namespace {
@@ -51,6 +53,9 @@ Task<Status> LocalStore::RemoveIndex(Disk& disk, const std::string& directory) {
 
 Task<Status> LocalStore::Open() {
   CO_RETURN_IF_ERROR(co_await Recover());
+  CO_ASSIGN_OR_RETURN(space_probe_,
+                      co_await runtime_.disk().OpenFile(options_.directory + "/space-probe",
+                                                        {.should_create = true}));
   UpdateIndexReserve();
   is_full_ = true;  // The flag's state before the restart is unknown.
   UpdateFullFlag();
@@ -58,6 +63,7 @@ Task<Status> LocalStore::Open() {
   tasks_.Spawn(RunBackgroundLoop([this] { return checkpointer_.RunOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunReleaseOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunCompactionOnce(); }));
+  tasks_.Spawn(ReportSegmentsOfMissingContainers());
   co_return {};
 }
 
@@ -70,7 +76,9 @@ Task<Status> LocalStore::Recover() {
   CO_ASSIGN_OR_RETURN(const size_t damaged_file_count, co_await containers_.Load());
   CO_ASSIGN_OR_RETURN(const ReplayResult replay, co_await ReplayLogs(containers_, index_));
   if (replay.has_torn_commit) runtime_.ReachTracePoint("storage.torn_commit_dropped");
-  const bool may_have_lost_records = damaged_file_count > 0 || replay.may_have_lost_records;
+  const size_t unreadable_block_count = containers_.FinishRecovery();
+  const bool may_have_lost_records =
+      damaged_file_count > 0 || unreadable_block_count > 0 || replay.may_have_lost_records;
   if (may_have_lost_records) {
     runtime_.ReachTracePoint("storage.records_lost");
     damage_.RequestScrub();
@@ -82,6 +90,23 @@ Task<Status> LocalStore::Recover() {
   writer_.SetNextLsn(replay.last_lsn + 1);
   // The replayed containers leave the tail, so that a torn commit is never scanned again.
   co_return co_await checkpointer_.WriteFullCheckpoint();
+}
+
+Task<> LocalStore::ReportSegmentsOfMissingContainers() {
+  const auto is_missing = [this](ContainerId id) { return !containers_.containers().contains(id); };
+  if (std::ranges::none_of(std::views::keys(usage().containers()), is_missing)) co_return;
+  SegmentCursor cursor(runtime_, *this);
+  while (true) {
+    const Result<std::vector<SegmentKey>> keys = co_await cursor.ReadNextBatch();
+    if (!keys || keys->empty()) co_return;  // After an error, the scrub finds the rest.
+    for (const SegmentKey& key : *keys) {
+      const Result<SegmentPtr> segment = co_await LoadSegment(key);
+      if (segment &&
+          std::ranges::any_of((*segment)->records(), is_missing, &RecordLocation::container_id)) {
+        damage_.AddSegment(key);
+      }
+    }
+  }
 }
 
 Task<Status> LocalStore::WaitForFailure() {
@@ -195,6 +220,16 @@ Task<Status> LocalStore::DeleteSegments(std::span<const SegmentKey> keys) {
 
 uint64_t LocalStore::GetUsedBytes() const {
   return usage().live_bytes() + writer_.pending_bytes() + containers_.reserved_bytes();
+}
+
+uint64_t LocalStore::GetAvailableBytes() const {
+  const uint64_t free_bytes =
+      std::min(space_probe_->GetFreeBytes().value_or(0), options_.quota_bytes);
+  // Garbage and free files are reused, so the node's own files count as space.
+  const uint64_t disk_bytes = free_bytes + containers_.file_bytes() + containers_.reserved_bytes();
+  const uint64_t limit = std::min(limits_.file_data_limit(),
+                                  disk_bytes - std::min(disk_bytes, limits_.disk_reserve()));
+  return limit - std::min(limit, GetChargedBytes(pb::SPACE_CLASS_FILE_DATA));
 }
 
 void LocalStore::HandleChange(const Status& status) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "storage/store/segment_reader.h"
@@ -61,6 +62,8 @@ class LocalStore {
   uint64_t GetChargedBytes(pb::SpaceClass space_class) const {
     return GetUsedBytes() + GetCheckpointReserve(space_class, usage().metadata_bytes());
   }
+  // Returns the space that is left for file data, below the reserves of the quota and of the disk.
+  uint64_t GetAvailableBytes() const;
   uint64_t GetCachedBytes() const { return container_reader_.GetCachedBytes(); }
   // Set when file data is refused; cleared, with hysteresis, once it fits again.
   bool is_full() const { return is_full_; }
@@ -71,6 +74,8 @@ class LocalStore {
 
  private:
   Task<Status> Recover();
+  // Reads only the index, and so finds them much sooner than a scrub.
+  Task<> ReportSegmentsOfMissingContainers();
   Status CheckSpace(const Record& record, pb::SpaceClass space_class);
   bool IsDiskFull() const;
   bool NeedsReclamation(uint64_t size, pb::SpaceClass space_class) const;
@@ -93,6 +98,7 @@ class LocalStore {
   Status failure_;
   Event failed_;
   DamageReports damage_;
+  std::unique_ptr<DiskFile> space_probe_;  // An empty file, for the free space of its disk.
 
   ContainerSet containers_;
   RangeCache write_cache_;

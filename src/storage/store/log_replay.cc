@@ -113,7 +113,7 @@ class LogReplay {
     co_return next_index;
   }
 
-  // An I/O error fails the replay: it is no evidence of a torn write.
+  // An unreadable block is no evidence of a torn write, so ContainerSet reports it as a loss.
   Task<Result<bool>> IsPayloadIntact(const ScannedEntry& entry) {
     if (entry.fields.type != EntryType::kRecord) co_return true;
     const RecordLocation location = GetRecordLocation(entry);

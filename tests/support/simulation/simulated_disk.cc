@@ -41,6 +41,7 @@ class SimulatedDisk::OpenedFile final : public DiskFile {
   Task<Result<Bytes>> Read(uint64_t offset, size_t length) override {
     CO_RETURN_IF_ERROR(CheckAlignment(offset | length));
     CO_RETURN_IF_ERROR(co_await disk_.SimulateRead());
+    if (!file_->IsReadable(offset, length)) co_return MakeSystemError(EIO, "injected bad sector");
     co_return Bytes::FromString(file_->Read(offset, length));
   }
 

@@ -106,6 +106,11 @@ void SimulatedFile::CorruptByte(uint64_t offset) {
   FinishSync(BeginSync(offset, offset + 1));
 }
 
+bool SimulatedFile::IsReadable(uint64_t offset, uint64_t length) const {
+  const auto unreadable_offset = unreadable_offsets_.lower_bound(offset);
+  return unreadable_offset == unreadable_offsets_.end() || *unreadable_offset - offset >= length;
+}
+
 std::vector<uint64_t> SimulatedFile::ListDataBlocks() const {
   std::vector<uint64_t> offsets;
   for (const auto& [index, block] : blocks_) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <limits>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ class SimulatedFile {
   void LoseUnsyncedWrites(RandomSource& random);
   // Inverts one byte, durably. Requires offset < size().
   void CorruptByte(uint64_t offset);
+  // Models a bad sector: each DiskFile::Read that includes `offset` fails with kIo.
+  void MakeUnreadable(uint64_t offset) { unreadable_offsets_.insert(offset); }
+  bool IsReadable(uint64_t offset, uint64_t length) const;
   // Returns the offsets of the blocks that are not all zeros.
   std::vector<uint64_t> ListDataBlocks() const;
 
@@ -50,6 +54,7 @@ class SimulatedFile {
 
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
+  std::set<uint64_t> unreadable_offsets_;
   absl::btree_map<uint64_t, Block> blocks_;
   absl::btree_map<uint64_t, Block> undo_blocks_;  // The durable content of the unsynced blocks.
 };

@@ -21,6 +21,7 @@ pb::HeartbeatRequest BuildHeartbeat(const FakeServer& server, const ClusterMap& 
   pb::StorageReport& storage = *request.mutable_storage();
   storage.add_pool_bytes(server.data_bytes);
   storage.set_used_bytes(server.data_bytes);
+  storage.set_available_bytes(server.quota_bytes - std::min(server.quota_bytes, server.data_bytes));
   storage.set_is_full(server.is_full);
   storage.set_is_namespace_full(server.is_namespace_full);
   for (const GroupId group_id : map.ListGroupsOfNode(server.node_id)) {

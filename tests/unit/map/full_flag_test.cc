@@ -96,5 +96,16 @@ TEST_F(FullFlagTest, GroupIsCreatedForTheLastThreeNodesWithSpace) {
   EXPECT_NE(map().ChooseWritableGroup(simulator.driver(), PoolId::kData), nullptr);
 }
 
+TEST(SpaceUsageTest, AvailableBytesNeedThreeFailureDomains) {
+  FakeCluster cluster;
+  cluster.AddStorageNodes(9, /*nodes_per_domain=*/4);
+  cluster.AddMetadataServers(1);
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  EXPECT_EQ(cluster.Call(kGetSpaceUsage).value().available_bytes(), kGiB);
+  cluster.AddStorageNodes(6, /*nodes_per_domain=*/4);
+  cluster.simulator.RunFor(5s);
+  EXPECT_EQ(cluster.Call(kGetSpaceUsage).value().available_bytes(), 5 * kGiB);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -18,7 +18,7 @@ TEST(DiskIdentityTest, RefusesAnotherFormatVersion) {
     Disk& disk = simulator.driver().disk();
     CO_ASSERT_OK(co_await disk.CreateDirectories("/data"));
     CO_ASSERT_OK(co_await disk.ReplaceFile("/data/identity", stored.SerializeAsString()));
-    const Status status = co_await DiskIdentity(disk, "/data").Load("storage-0");
+    const Status status = co_await DiskIdentity(simulator.driver(), "/data").Load("storage-0");
     EXPECT_THAT(status ? "" : status.error().message, testing::HasSubstr("format_version=99"));
   });
 }

@@ -319,5 +319,13 @@ TEST_F(LocalStoreTest, AdmitsNothingAfterAFailedSync) {
   });
 }
 
+TEST(AvailableBytesTest, ExcludeTheReservesOfTheQuotaAndOfTheDisk) {
+  StoreFixture fixture(/*seed=*/1, /*quota_bytes=*/64 * kMiB);
+  const SpaceLimits limits(64 * kMiB);
+  EXPECT_EQ(fixture.store().GetAvailableBytes(), limits.file_data_limit());
+  fixture.disk().SetFaults({.free_bytes = limits.disk_reserve() + kMiB});
+  EXPECT_EQ(fixture.store().GetAvailableBytes(), kMiB);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -121,5 +121,21 @@ TEST_F(LogReplayTest, RebuildsAMissingIndex) {
   EXPECT_TRUE(HasReportedLoss());
 }
 
+TEST_F(LogReplayTest, UnreadableContainerHeaderMarksItsIndexedSegmentsAsDamaged) {
+  Reopen();
+  GetContainerFile(2).MakeUnreadable(0);
+  Reopen();
+  simulator().RunFor(1s);
+  EXPECT_TRUE(HasReportedLoss());
+  EXPECT_TRUE(store().damage().segments.contains(GetKey(kSegmentCount)));
+  EXPECT_FALSE(store().damage().segments.contains(GetKey(1)));
+}
+
+TEST_F(LogReplayTest, UnreadableBlockInTheTailLosesOnlyItsRecord) {
+  GetContainerFile(0).MakeUnreadable(kDiskBlockSize);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::ElementsAre(1));
+  EXPECT_TRUE(HasReportedLoss());
+}
+
 }  // namespace
 }  // namespace epochfs
