@@ -33,3 +33,6 @@ ids would leave three replicas for a moment in every cold start.
 A cluster that has lost two members must still start, so the wait for all ends 60 s after a majority
 has answered. A start without a quorum and with a member down takes that much longer. Two old disks
 together with a member that is later than that still halt the map service, without loss.
+
+The first version took 122 s instead: the first member stopped answering while it executed etcd, which
+restarted the wait of the other two. A majority now counts for 10 s after its last answer.

@@ -19,8 +19,13 @@ The identity file and RocksDB's files follow the same rule.
 
 Giving up a container deletes a replica, which a loose cable must not cause. So a block gets five
 attempts in one second, and more than 16 bad blocks stop the node before it removes any container.
+That limit alone would not protect a node with few containers, so the device must also read back a new block.
 Keeping the unreadable file was rejected: if it became readable again, its sequence numbers could
 collide with newer ones.
+
+The first version rebuilt the index after any read error. A test that failed every read on three nodes
+then left no member that passed the disk check, and the shards never recovered. The index now needs the
+same device check, and a second failure.
 
 A scrub finds a lost container's segments at 32 MB/s, which is six days for 16 TiB. A pass over the
 index now reports them without reading any data.

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "runtime/disk.h"
-#include "storage/read_retry.h"
+#include "storage/bad_sectors.h"
 
 namespace epochfs {
 namespace {
@@ -22,12 +22,13 @@ uint32_t ComputeChecksum(pb::DiskIdentity identity) {
 Task<Status> DiskIdentity::Load(const std::string& node_name) {
   content_.set_format_version(kFormatVersion);
   content_.set_node_name(node_name);
-  const Result<std::string> file =
-      co_await RetryRead(runtime_, [this] { return runtime_.disk().ReadFile(path_); });
+  const auto file = co_await runtime_.disk().OpenFile(path_, {});
   if (HasErrorCode(file, ErrorCode::kNotFound)) co_return {};
-  if (!HasErrorCode(file, ErrorCode::kIo)) CO_RETURN_IF_ERROR(file);
+  if (!file) co_return std::unexpected(file.error());
+  CO_ASSIGN_OR_RETURN(const std::optional<Bytes> block,
+                      co_await ReadBlockUnlessBad(runtime_, data_directory_, **file, /*offset=*/0));
   pb::DiskIdentity stored;
-  if (!file || file->empty() || !stored.ParseFromString(*file) ||
+  if (!block || block->view().empty() || !stored.ParseFromString(std::string(block->view())) ||
       stored.checksum() != ComputeChecksum(stored)) {
     LOG(kError, "{} is damaged or unreadable, so the disk check fails", path_);
     co_return {};

@@ -14,7 +14,7 @@ namespace epochfs {
 class DiskIdentity {
  public:
   DiskIdentity(Runtime& runtime, const std::string& data_directory)
-      : runtime_(runtime), path_(data_directory + "/identity") {}
+      : runtime_(runtime), data_directory_(data_directory), path_(data_directory + "/identity") {}
 
   // Fails if the directory belongs to another node or has another format version.
   Task<Status> Load(const std::string& node_name);
@@ -33,6 +33,7 @@ class DiskIdentity {
   Task<Status> WriteFile();
 
   Runtime& runtime_;
+  std::string data_directory_;
   std::string path_;
   pb::DiskIdentity content_;
 };

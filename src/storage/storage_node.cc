@@ -4,6 +4,7 @@
 #include "map/backup_mirror.h"
 #include "map/map_relay.h"
 #include "runtime/backoff.h"
+#include "storage/bad_sectors.h"
 #include "storage/disk_identity.h"
 #include "storage/repair/group_tracker.h"
 #include "storage/repair/scrubber.h"
@@ -14,6 +15,7 @@ namespace {
 
 // The share of the memory budget for the buffers of reads, and for those of copies.
 constexpr uint64_t kBufferDivisor = 8;
+constexpr int kMaxIndexAttemptCount = 2;
 constexpr Duration kEpochPersistInterval = 30s;
 
 const Gauge kUsedBytes("epochfs_storage_used_bytes", "Space of the live records, with overhead.");
@@ -202,9 +204,15 @@ Task<Status> StorageNode::Run() {
     co_return MakeError(ErrorCode::kInvalidArgument, "quota_bytes={} is below the minimum of {}",
                         options_.quota_bytes, kMinStorageQuota);
   }
-  const Status status = co_await RunInstanceWhenDiskHasSpace();
-  if (!HasErrorCode(status, ErrorCode::kCorrupt)) co_return status;
-  LOG(kError, "rebuilding the index from the containers: {}", status.error().message);
+  // A rebuild fails the disk check, so a transient read error in the index must not cause one.
+  for (int attempt_count = 0; attempt_count < kMaxIndexAttemptCount; ++attempt_count) {
+    const Status status = co_await RunInstanceWhenDiskHasSpace();
+    if (!HasErrorCode(status, ErrorCode::kCorrupt)) co_return status;
+    LOG(kError, "cannot read the index: {}", status.error().message);
+    const Status device = co_await CheckDeviceIsReadable(runtime_, server_options_.data_directory);
+    if (HasErrorCode(device, ErrorCode::kIo)) co_return device;
+  }
+  LOG(kError, "rebuilding the index from the containers");
   CO_RETURN_IF_ERROR(
       co_await LocalStore::RemoveIndex(runtime_.disk(), server_options_.data_directory));
   co_return co_await RunInstanceWhenDiskHasSpace();

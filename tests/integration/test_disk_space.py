@@ -1,4 +1,4 @@
-"""What `df` and `status` report as the nodes fill, and a node whose disk is full."""
+"""What `df` and `status` report as the nodes fill, and starts on full or failing disks."""
 
 import errno
 import itertools
@@ -11,6 +11,7 @@ import pytest
 
 from checker.faults import has_problem
 from harness import Cluster, wait_until
+from harness.disk_faults import DiskFault, DiskFaultInjector
 from harness.program import DeferredCommand
 
 FILE_SIZE = 256 << 10
@@ -53,3 +54,22 @@ def test_node_on_a_full_disk_starts_once_space_is_freed(cluster: Cluster) -> Non
         wait_until(lambda: "waiting for free space" in log_path.read_text(), "the node waits")
         (directory / "other-data").unlink()
         wait_until(lambda: log_path.read_text().count("started as node_id") == 2, "it has joined")
+
+
+def test_read_errors_at_the_start_of_every_node_lose_nothing(
+    unstarted_cluster: Cluster, disk_faults: DiskFaultInjector
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3)
+    mount = cluster.mount()
+    (mount / "file").write_text("content")
+    mount.unmount()
+    cluster.stop_all()
+    names = cluster.list_node_names("storage")
+    for name in names:
+        disk_faults.set_fault(name, DiskFault(fails_reads=True))
+    arguments = ("cluster", "start", cluster.directory)
+    cluster.run(*arguments, *names, check=False, environment=disk_faults.environment)
+    wait_until(lambda: not any(node.pid for node in cluster.list_nodes()), "the nodes have exited")
+    cluster.start_all()
+    assert (cluster.mount() / "file").read_text() == "content"

@@ -127,10 +127,15 @@ class MemberAdmission {
         "{} s longer for all",
         node_.name, position.term, position.index, ToSeconds(kMaxWaitForAllLogs));
     TimePoint last_minority_time = runtime_.GetTime();
+    TimePoint majority_expiry_time = runtime_.GetTime();
     for (Backoff backoff(runtime_, 20ms, 200ms);; co_await backoff.Wait()) {
       const std::vector<PeerState> peers = co_await QueryPeers();
       const size_t answer_count = 1 + std::ranges::count_if(peers, &PeerState::has_answered);
-      if (answer_count <= etcd_nodes_.size() / 2) last_minority_time = runtime_.GetTime();
+      // A member does not answer while it executes etcd, which must not restart the wait.
+      if (answer_count > etcd_nodes_.size() / 2) {
+        majority_expiry_time = runtime_.GetDeadline(kMaxWaitForMinority);
+      }
+      if (runtime_.GetTime() >= majority_expiry_time) last_minority_time = runtime_.GetTime();
       const Duration elapsed = runtime_.GetTime() - last_minority_time;
       const bool are_logs_known =
           answer_count == etcd_nodes_.size() || elapsed > kMaxWaitForAllLogs;

@@ -18,7 +18,6 @@
 #include <system_error>
 
 #include "base/log.h"
-
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "runtime/for_each.h"
-#include "storage/read_retry.h"
+#include "storage/bad_sectors.h"
 
 namespace epochfs {
 namespace {
@@ -205,15 +205,15 @@ Task<Result<Bytes>> ContainerSet::ReadFile(uint64_t file_number, uint64_t offset
 
 Task<Result<Bytes>> ContainerSet::ReadBlockOrZeros(DiskFile& file, uint64_t file_number,
                                                    uint64_t offset) {
-  Result<Bytes> block =
-      co_await RetryRead(runtime_, [&] { return file.Read(offset, kDiskBlockSize); });
-  if (!HasErrorCode(block, ErrorCode::kIo)) co_return block;
+  CO_ASSIGN_OR_RETURN(const std::optional<Bytes> block,
+                      co_await ReadBlockUnlessBad(runtime_, options_.directory, file, offset));
+  if (block) co_return *block;
   unreadable_blocks_.emplace(file_number, offset);
   if (unreadable_blocks_.size() > kMaxUnreadableBlockCount) {
-    co_return MakeError(ErrorCode::kIo, "more than {} blocks are unreadable; replace the disk: {}",
-                        kMaxUnreadableBlockCount, block.error().message);
+    co_return MakeError(ErrorCode::kIo,
+                        "more than {} blocks in directory={} are unreadable; replace the disk",
+                        kMaxUnreadableBlockCount, options_.directory);
   }
-  LOG(kError, "skipping an unreadable block: {}", block.error().message);
   co_return Bytes::FromString(std::string(kDiskBlockSize, '\0'));
 }
 
