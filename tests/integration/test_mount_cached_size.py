@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.kernel import KERNEL_VERSION
 from harness.system_calls import RWF_NOAPPEND, read_with_aio
 
 Directories = tuple[Path, Path]
@@ -166,6 +167,8 @@ def test_concurrent_rwf_appends_lose_nothing(mounted_directories: Directories) -
 def test_positional_write_at_the_cached_size_does_not_append(
     mounted_directories: Directories, mode: str, write_flags: int
 ) -> None:
+    if write_flags == RWF_NOAPPEND and KERNEL_VERSION < (6, 9):
+        pytest.skip("RWF_NOAPPEND needs Linux 6.9")
     first, second = mounted_directories
     with open(first / "file", "wb", 0) as other:
         other.write(b"abc")

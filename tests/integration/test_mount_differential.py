@@ -17,7 +17,7 @@ from typing import Any
 
 import pytest
 
-from harness.kernel import SUPPORTS_SHARED_MAPPINGS
+from harness.kernel import KERNEL_VERSION, SUPPORTS_SHARED_MAPPINGS
 from harness.system_calls import RENAME_NOREPLACE, punch_hole, renameat2
 
 OPERATION_COUNT = 3000
@@ -154,6 +154,12 @@ class Operation:
         def write_to_held_file() -> int | None:
             return None if has_set_id_bits(held) else os.pwrite(held, data, offset)
 
+        def punch_hole_in_held_file() -> None:
+            # For a hole beyond the end, the ext4 of Linux 6.1 keeps the set-ID bits.
+            keeps_bits = KERNEL_VERSION <= (6, 1) and offset >= os.fstat(held).st_size
+            if not (keeps_bits and has_set_id_bits(held)):
+                punch_hole(held, offset, size)
+
         def set_and_get_mtime() -> int:
             os.utime(path, ns=(0, offset * 1_000_000_007))
             return path.stat().st_mtime_ns
@@ -182,7 +188,7 @@ class Operation:
             "fstat": (1, lambda: describe_attributes(os.fstat(held))),
             "seek_end": (1, lambda: os.lseek(held, 0, os.SEEK_END)),
             "ftruncate": (1, lambda: os.ftruncate(held, offset)),
-            "punch_hole": (1, lambda: punch_hole(held, offset, size)),
+            "punch_hole": (1, punch_hole_in_held_file),
             "flock": (2, set_flock_lock),
             "range_lock": (2, lambda: set_range_lock(held, range_lock_type, offset, size)),
             "describe": (4, lambda: describe_entry(path)),
