@@ -47,8 +47,11 @@ calls `syncfs` on itself. Another client's `stat` after 256 MiB of stores then t
 
 Linux 6.12 writes back a temporary copy, and an invalidation does not wait for a writeback that is
 already in progress. An empty `FUSE_NOTIFY_RETRIEVE` queues a request behind it, which serves as a barrier.
-A writeback that the kernel defers beyond that, for an `fsync` or a truncation, can find its grant ended.
-It then fails with `SIGBUS` rather than overwrite another client's data.
+The kernel also defers writebacks while an `fsync` or `close` waits for earlier ones. The guess that this
+window was negligible was wrong: under QEMU, four processes with `msync` hit it in the first run, and the
+late writeback failed with `SIGBUS`. Those calls hold the inode lock, which an entry invalidation with the
+file as its parent also takes, so a release now waits for one. The holder may instead be blocked on a held
+page, so that wait ends after 500 ms. A later writeback fails rather than overwrite another client's data.
 
 ## Full pools
 

@@ -33,9 +33,11 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   ~File() override { cache.files_.erase(inode); }
 
   // The handles of an evicted instance, which can write nothing back, precede all others.
+  bool NeedsGrant() const {
+    return !mappable_handles.empty() && cache.client_.GetInodeId(*mappable_handles.rbegin());
+  }
   bool IsGrantMissing() const override {
-    return !mappable_handles.empty() && cache.client_.GetInodeId(*mappable_handles.rbegin()) &&
-           (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
+    return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
   Task<Status> AcquireGrant() override {
     if (cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
@@ -44,6 +46,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   Task<> DropPages(PageSet pages) override {
     return cache.dropper_.DropPages(inode, std::move(pages));
   }
+  Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(inode); }
   Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(inode); }
 
   Task<> EvictFrom(uint64_t offset) {
@@ -67,9 +70,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     if (!attributes) co_return;  // The error concerns no caller.
     co_await cache.kernel_sizes_.FollowGrowth(ToInteger(inode), attributes->size(),
                                               /*should_drop_pages=*/true);
-    // The pages of a grant are current. It may have ended without a release, by an eviction.
-    const bool is_protected = !mappable_handles.empty() && cache.client_.HasPageGrant(inode);
-    if (!is_protected && page_version && *page_version != GetContentVersion(*attributes)) {
+    if (!NeedsGrant() && page_version && *page_version != GetContentVersion(*attributes)) {
       page_version = GetContentVersion(*attributes);
       co_await EvictFrom(0);
     }

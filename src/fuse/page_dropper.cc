@@ -21,18 +21,27 @@ void SyncFileSystem(const std::string& mount_point) {
 }  // namespace
 
 Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {
-  if (is_stopped_) co_return;
-  const auto dropped = std::make_shared<Event>();
   auto invalidate_pages = [this, inode, pages = std::move(pages)] {
     for (const PageRange& range : pages) {
       session_.InvalidatePages(inode, range.lower(), range.upper() - range.lower());
     }
   };
-  notifications_.Spawn([](Task<> invalidation, std::shared_ptr<Event> ended) -> Task<> {
-    co_await invalidation;
+  co_await RunUntil(SendNotification(std::move(invalidate_pages)), RepeatBulkWriteback());
+}
+
+// Linux 6.12 locks the parent of this notification before it finds that it is no directory.
+Task<> PageDropper::WaitForInodeLock(InodeId inode) {
+  return SendNotification([this, inode] { session_.InvalidateEntry(ToInteger(inode), "lock"); });
+}
+
+Task<> PageDropper::SendNotification(std::move_only_function<void()> send) {
+  if (is_stopped_) co_return;
+  const auto sent = std::make_shared<Event>();
+  notifications_.Spawn([](Task<> notification, std::shared_ptr<Event> ended) -> Task<> {
+    co_await notification;
     ended->Set();
-  }(workers_.RunOnWorker(std::move(invalidate_pages)), dropped));
-  co_await RunUntil(dropped->Wait(), RepeatBulkWriteback());
+  }(workers_.RunOnWorker(std::move(send)), sent));
+  co_await sent->Wait();
 }
 
 // A notification waits for one durable write per dirty page, which could outlast the time limit of

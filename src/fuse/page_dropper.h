@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "fuse/kernel_session.h"
@@ -17,6 +18,7 @@ class PageDropper {
   void set_mount_point(std::string mount_point) { mount_point_ = std::move(mount_point); }
 
   Task<> DropPages(InodeId inode, PageSet pages);
+  Task<> WaitForInodeLock(InodeId inode);
   Task<> ReceiveQueuedRequests(InodeId inode);
   // Call for each request that KernelSession::QueueBarrier has caused.
   void RecordBarrier();
@@ -27,6 +29,7 @@ class PageDropper {
  private:
   static constexpr size_t kMaxThreadCount = 64;
 
+  Task<> SendNotification(std::move_only_function<void()> send);
   Task<> RepeatBulkWriteback();
 
   SystemRuntime& runtime_;

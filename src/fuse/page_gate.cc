@@ -12,6 +12,8 @@ namespace {
 // eviction without bound.
 constexpr Duration kMinStallDelay = 500us;
 constexpr Duration kMaxStallDelay = 100ms;
+// If a call that defers writebacks gets no CPU time for so long, they fail after the release.
+constexpr Duration kInodeLockTimeout = 500ms;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ Task<> PageGate::BeginChange(PageSet pages) {
   // Overlapping changes would otherwise starve the reads.
   while (waiting_read_count_ > 0 && change_count_ > 0) co_await changed_.Wait();
   ++change_count_;
+  changed_.NotifyAll();
   const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
   if (has_pages()) co_await EvictPages(pages);
   ++running_change_count_;
@@ -88,6 +91,9 @@ Task<> PageGate::EvictPages(const PageSet& pages) {
     if (evicted_pages_.empty()) co_return;
     cached_pages_ -= evicted_pages_;
     co_await RunUntil(backend_.DropPages(evicted_pages_), AdmitBlockingReads(stall_delay));
+    // Linux 6.12 defers writebacks in parts of fsync, close and other calls, under the inode lock.
+    if (change_count_ == 0)
+      co_await RunUntil(backend_.WaitForInodeLock(), WaitForBlockedLockHolder());
     co_await WaitForWritebacks();
   }
 }
@@ -99,6 +105,14 @@ Task<> PageGate::AdmitBlockingReads(Duration& delay) {
     ++stall_count_;
     changed_.NotifyAll();
   }
+}
+
+// A holder that waits for this gate defers nothing. One that waits for a held page sends no
+// request.
+Task<> PageGate::WaitForBlockedLockHolder() {
+  const TimePoint deadline = runtime_.GetDeadline(kInodeLockTimeout);
+  while (change_count_ == 0 && runtime_.GetTime() < deadline)
+    co_await runtime_.WaitUntil(changed_, deadline);
 }
 
 // Linux 6.12 writes back a copy of a page, and drops the page without waiting for that request. It

@@ -35,6 +35,8 @@ class PageGate {
     virtual Task<Status> AcquireGrant() = 0;
     // Waits until the kernel has dropped `pages`, after queueing a writeback for each dirty one.
     virtual Task<> DropPages(PageSet pages) = 0;
+    // Waits until the kernel's inode lock has been free. May be cancelled.
+    virtual Task<> WaitForInodeLock() = 0;
     // Waits until the handler of each request that the kernel has queued has started.
     virtual Task<> ReceiveQueuedRequests() = 0;
   };
@@ -49,6 +51,7 @@ class PageGate {
   void BeginWriteback(PageRange range);
   void EndWriteback(PageRange range);
   // Between these, the kernel has none of `pages`. Changes may overlap each other.
+  // If pages may be dirty, the caller must be a request that holds the inode lock.
   Task<> BeginChange(PageSet pages);
   void EndChange();
   // Evicts all pages. The grant must last until then, but already count as missing.
@@ -57,6 +60,7 @@ class PageGate {
  private:
   Task<> EvictPages(const PageSet& pages);
   Task<> AdmitBlockingReads(Duration& delay);
+  Task<> WaitForBlockedLockHolder();
   Task<> WaitForWritebacks();
   Task<> WaitForRelease();
 

@@ -43,6 +43,7 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
   std::vector<PageRange> queued_writebacks_;
   Status grant_status_;
   bool has_grant_ = false;
+  bool is_inode_locked_ = false;
   bool is_released_ = false;
   int drop_count_ = 0;
   TaskScope tasks_;
@@ -59,6 +60,9 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
     co_await Sleep(100us);
     while (boost::icl::intersects(pages, locked_pages_)) co_await Sleep(100us);
     valid_pages_ -= pages;
+  }
+  Task<> WaitForInodeLock() override {
+    while (is_inode_locked_) co_await Sleep(1ms);
   }
   Task<> ReceiveQueuedRequests() override {
     for (const PageRange range : std::exchange(queued_writebacks_, {})) gate_.BeginWriteback(range);
@@ -135,6 +139,22 @@ TEST_F(PageGateTest, ReleaseWaitsForWritebacksThatOutlastTheirPage) {
     gate_.EndWriteback(MakePages(0));
     co_await Sleep(1s);
     EXPECT_FALSE(is_released_);
+    gate_.EndWriteback(MakePages(0));
+    co_await Sleep(1s);
+    EXPECT_TRUE(is_released_);
+  });
+}
+
+TEST_F(PageGateTest, ReleaseWaitsForAWritebackThatTheInodeLockDefers) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
+    is_inode_locked_ = true;
+    tasks_.Spawn(ReleaseGrant());
+    co_await Sleep(100ms);
+    queued_writebacks_ = {MakePages(0)};
+    is_inode_locked_ = false;
+    co_await Sleep(1s);
+    CO_ASSERT_TRUE(!is_released_);
     gate_.EndWriteback(MakePages(0));
     co_await Sleep(1s);
     EXPECT_TRUE(is_released_);
