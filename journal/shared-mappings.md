@@ -39,7 +39,8 @@ reads during a whole-file invalidation therefore deadlocks. Answering them never
 that faults continuously, and failing them gives `SIGBUS`. The gate records which pages it delivered,
 and invalidates only those. The kernel may have reclaimed one and be reading it again, so after a
 delay that doubles from 0.5 ms the gate answers such reads, and evicts their pages in another pass.
-The delay affects only progress.
+The delay affects only progress. So does the time for which a contended grant is kept: 5 ms, and after
+the last page read twice the duration of the previous release, which grows with the machine's load.
 
 `fuse_launder_folio` writes one page and waits for it. At an estimated 1 ms each, 50 MiB of dirty pages
 would outlast the 12 s of a revocation, so a `stat` could evict a client. After 50 ms the mount

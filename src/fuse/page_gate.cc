@@ -12,6 +12,7 @@ namespace {
 // eviction without bound.
 constexpr Duration kMinStallDelay = 500us;
 constexpr Duration kMaxStallDelay = 100ms;
+constexpr Duration kMaxReleaseDelay = 200ms;
 // If a call that defers writebacks gets no CPU time for so long, they fail after the release.
 constexpr Duration kInodeLockTimeout = 500ms;
 
@@ -42,6 +43,7 @@ Task<Status> PageGate::AdmitRead(PageRange range) {
         stall_count_ != initial_stall_count && boost::icl::intersects(evicted_pages_, range);
     if (change_count_ + release_count_ == 0 || (may_block_eviction && running_change_count_ == 0)) {
       cached_pages_ += range;
+      last_read_time_ = runtime_.GetTime();
       co_return {};
     }
     co_await changed_.Wait();
@@ -77,8 +79,13 @@ void PageGate::EndChange() {
 Task<> PageGate::ReleasePages() {
   ++release_count_;
   changed_.NotifyAll();
+  // On an overloaded machine, a thread would otherwise lose each page before it runs again.
+  const Duration delay = last_read_time_ + release_delay_ - runtime_.GetTime();
+  if (delay > 0s) co_await runtime_.Sleep(delay);
   const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
+  const TimePoint start_time = runtime_.GetTime();
   co_await EvictPages(PageSet(GetPageRange(0)));
+  release_delay_ = std::min<Duration>(2 * (runtime_.GetTime() - start_time), kMaxReleaseDelay);
   --release_count_;
   changed_.NotifyAll();
 }

@@ -74,6 +74,8 @@ class PageGate {
   uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
   uint32_t release_count_ = 0;
   uint64_t stall_count_ = 0;
+  TimePoint last_read_time_;
+  Duration release_delay_{};  // After that time. Proportional to the duration of the last release.
   bool has_new_writeback_ = false;  // Of evicted_pages_.
   Semaphore eviction_mutex_{1};
   Condition changed_;
