@@ -94,3 +94,8 @@ average of 100 on 32 cores and the new build had other changes too, so only larg
 | Write and read 1,000 files of 4 KiB | 3.72, 3.95, 5.72 | 3.37, 3.93, 4.31 |
 
 A file without page reads causes no additional request or notification.
+
+Two cases are slow, each measured once on that machine. Eight processes on two mounts that mix stores, writes,
+appends and `sendfile` on the same pages waited up to 2.9 s for one step; before the wait for the inode lock
+and the longer grants, it was 0.7 s. Reading 32 MiB into a mapping, with an `msync` per MiB and a concurrent `stat`,
+took 2.2 s (same mount) and 4.9 s (another mount), against 0.6 and 0.5 s on 0.1.0.
