@@ -80,7 +80,8 @@ int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uin
   return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
     *reader = new epochfs_feed_reader{
         .executor = feed->executor,
-        .core = FeedReader(feed->executor.runtime(), *feed->core, consumer, start_cursors)};
+        .core =
+            FeedReader(*feed->core, consumer, {.start_records = MakeStartRecords(start_cursors)})};
     co_return {};
   }));
 }

@@ -8,10 +8,9 @@
 #include "cli/feed_connection.h"
 #include "cli/output.h"
 #include "cli/termination.h"
-#include "feed/feed_consumer.h"
 #include "feed/feed_json.h"
+#include "feed/feed_reader.h"
 #include "indexer/indexer.h"
-#include "runtime/wait_for_first.h"
 
 namespace epochfs {
 namespace {
@@ -81,9 +80,10 @@ Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,
   co_return Status{};
 }
 
-Status PrintBatch(ShardId shard_id, const FeedBatch& batch) {
+Status PrintBatch(const ShardBatch& batch) {
   std::string lines;
-  for (const pb::FeedRecord* record : batch.records) AppendRecordJson(shard_id, *record, lines);
+  for (const pb::FeedRecord* record : batch.records)
+    AppendRecordJson(batch.shard_id, *record, lines);
   if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size() ||
       std::fflush(stdout) != 0) {
     return MakeSystemError(errno, "cannot write to standard output");
@@ -91,51 +91,37 @@ Status PrintBatch(ShardId shard_id, const FeedBatch& batch) {
   return {};
 }
 
-// Prints one shard's records through the end that its first reply names or, with --follow, for
-// ever.
-Task<Status> PrintShard(FeedClient& client, const FeedArguments& arguments, ShardId shard_id) {
-  FeedConsumer consumer(client, arguments.consumer_name, shard_id, arguments.record.value_or(0));
-  uint64_t end_record = UINT64_MAX;
-  while (true) {
-    const Result<FeedBatch> batch =
-        co_await consumer.ReadBatch(arguments.should_follow ? kMaxFeedWait : 0s);
+Result<FeedReaderOptions> MakeReaderOptions(const ClusterMap& map, const FeedArguments& arguments) {
+  if (arguments.record == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "--from 0: records are numbered from 1");
+  }
+  FeedReaderOptions options{.should_stop_at_end = !arguments.should_follow};
+  if (arguments.shard_id) {
+    options.shard_id = ShardId{*arguments.shard_id};
+    RETURN_IF_ERROR(map.CheckShardExists(*options.shard_id));
+    options.start_records.assign(map.shard_count(), arguments.record.value_or(0));
+  }
+  return options;
+}
+
+Task<Status> PrintRecords(FeedClient& client, const FeedArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(FeedReaderOptions options,
+                      MakeReaderOptions(client.map_follower().map(), arguments));
+  FeedReader reader(client, arguments.consumer_name, std::move(options));
+  while (!reader.IsAtEnd()) {
+    const Result<ShardBatch> batch = co_await reader.ReadBatch();
     if (arguments.should_follow && !batch && IsTransientError(batch.error().code)) {
       LOG(kWarning, "{}; retrying", batch.error().message);
       continue;
     }
     if (!batch) co_return std::unexpected(batch.error());
-    CO_RETURN_IF_ERROR(PrintBatch(shard_id, *batch));
-    if (arguments.should_follow) continue;
-    end_record = std::min(end_record, batch->last_record);
-    if (batch->records.empty() || batch->records.back()->record() >= end_record) co_return Status{};
-  }
-}
-
-// Returns the first error of any shard.
-Task<Status> FollowEveryShard(FeedClient& client, const FeedArguments& arguments) {
-  std::vector<Task<Status>> readers;
-  readers.reserve(client.shard_count());
-  for (uint32_t shard_index = 0; shard_index < client.shard_count(); ++shard_index) {
-    readers.push_back(PrintShard(client, arguments, ShardId{shard_index}));
-  }
-  return WaitForFirst(std::move(readers));
-}
-
-Task<Status> PrintSelectedShards(FeedClient& client, const FeedArguments& arguments) {
-  if (arguments.shard_id)
-    co_return co_await PrintShard(client, arguments, ShardId{*arguments.shard_id});
-  if (arguments.should_follow) co_return co_await FollowEveryShard(client, arguments);
-  for (uint32_t shard_index = 0; shard_index < client.shard_count(); ++shard_index) {
-    CO_RETURN_IF_ERROR(co_await PrintShard(client, arguments, ShardId{shard_index}));
+    CO_RETURN_IF_ERROR(PrintBatch(*batch));
   }
   co_return Status{};
 }
 
 Task<Status> RunRead(SystemRuntime& runtime, FeedClient& client, const FeedArguments& arguments) {
-  if (arguments.record == 0) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "--from 0: records are numbered from 1");
-  }
-  Task<Status> task = PrintSelectedShards(client, arguments);
+  Task<Status> task = PrintRecords(client, arguments);
   if (arguments.should_follow) task = RunUntilTerminationSignal(runtime, std::move(task));
   co_return co_await task;
 }

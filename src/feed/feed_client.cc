@@ -69,9 +69,7 @@ Task<Status> FeedClient::DeregisterConsumer(std::string name) {
   const auto has_consumer = [&](const pb::FeedStatus& shard) {
     return std::ranges::count(shard.cursors(), name, &pb::FeedCursor::consumer_name) > 0;
   };
-  if (std::ranges::none_of(shards, has_consumer)) {
-    co_return MakeError(ErrorCode::kNotFound, "consumer \"{}\" is not registered", name);
-  }
+  if (std::ranges::none_of(shards, has_consumer)) co_return MakeUnknownConsumerError(name);
   CO_RETURN_IF_ERROR(
       co_await CallEveryShard(kDeregisterConsumer, MakeConsumerRequest(std::move(name))));
   co_return Status{};
@@ -91,6 +89,12 @@ Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_
 
 Task<Result<std::vector<pb::FeedStatus>>> FeedClient::GetStatus() {
   return CallEveryShard(kGetFeedStatus, pb::GetFeedStatusRequest());
+}
+
+Task<Result<pb::FeedStatus>> FeedClient::GetShardStatus(ShardId shard_id) {
+  pb::GetFeedStatusRequest request;
+  request.set_shard_id(ToInteger(shard_id));
+  return Call(kGetFeedStatus, std::move(request));
 }
 
 Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,

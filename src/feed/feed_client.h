@@ -51,6 +51,7 @@ class FeedClient {
                            AcknowledgeOptions options = {});
   // Returns each shard's last record and cursors, indexed by shard.
   Task<Result<std::vector<pb::FeedStatus>>> GetStatus();
+  Task<Result<pb::FeedStatus>> GetShardStatus(ShardId shard_id);
 
  private:
   friend class FeedConsumer;

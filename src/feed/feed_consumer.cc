@@ -26,7 +26,7 @@ Task<Result<FeedBatch>> FeedConsumer::ReadBatch(Duration max_wait) {
 }
 
 Task<Status> FeedConsumer::AcknowledgeDelivered() {
-  return client_.Acknowledge(name_, shard_id_, std::max<uint64_t>(next_record_, 1) - 1);
+  return client_.Acknowledge(name_, shard_id_, cursor());
 }
 
 // Returns the records that the shard sent, or fills fetched_blocks_.
@@ -81,7 +81,7 @@ Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
 Result<FeedBatch> FeedConsumer::ParseBatch(const Bytes& serialized_batch) {
   FeedBatch batch{.last_record = last_record_,
                   .shard_clock_origin = shard_clock_origin_,
-                  .arena = std::make_unique<google::protobuf::Arena>()};
+                  .arena = std::make_shared<google::protobuf::Arena>()};
   auto& parsed = *google::protobuf::Arena::CreateMessage<pb::FeedRecordBatch>(batch.arena.get());
   if (!parsed.ParseFromArray(serialized_batch.data(), static_cast<int>(serialized_batch.size()))) {
     return MakeError(ErrorCode::kCorrupt, "malformed batch at record={} of shard={}", next_record_,

@@ -24,11 +24,11 @@ struct FeedBatch {
   std::vector<const pb::FeedRecord*> records;  // Owned by `arena`.
   uint64_t last_record = 0;                    // The end of the shard's feed at the latest request.
   TimePoint shard_clock_origin;                // The local time at which the shard's clock was 0.
-  std::unique_ptr<google::protobuf::Arena> arena;
+  std::shared_ptr<google::protobuf::Arena> arena;
 };
 
 // Reads one shard's feed for a registered consumer: each record exactly once, in commit order and
-// without gaps, across reconnects and failovers. To follow every shard, run one in a task for each.
+// without gaps, across reconnects and failovers. FeedReader follows several shards.
 //
 //   FeedConsumer consumer(client, "indexer", shard_id);
 //   CO_ASSIGN_OR_RETURN(const FeedBatch batch, co_await consumer.ReadBatch());
@@ -49,6 +49,9 @@ class FeedConsumer {
   // Acknowledges every record that ReadBatch has returned. It may overlap a ReadBatch. Each call
   // is a journal entry, so call it a few times a second rather than for every batch.
   Task<Status> AcknowledgeDelivered();
+
+  // The record before the next one to return. 0 until a start_record of 0 is resolved.
+  uint64_t cursor() const { return std::max<uint64_t>(next_record_, 1) - 1; }
 
  private:
   Task<Result<Bytes>> FetchRecords(Duration max_wait);

@@ -42,6 +42,16 @@ class ObjectWriter {
       AddKey(fmt::format("{}_base64", key)) += nlohmann::json(absl::Base64Escape(text)).dump();
     }
   }
+  // Adds nothing if `items` is empty.
+  void AddArray(std::string_view key, const auto& items, auto append_item) {
+    if (items.empty()) return;
+    AddKey(key) += '[';
+    for (const auto& item : items) {
+      append_item(item, output_);
+      output_ += ',';
+    }
+    output_.back() = ']';
+  }
 
  private:
   std::string& output_;
@@ -62,6 +72,12 @@ void AppendAttributes(const pb::Attributes& attributes, std::string& output) {
   if (attributes.device() != 0) object.AddInteger("device", attributes.device());
 }
 
+void AppendDependency(const pb::FeedRecord::Dependency& dependency, std::string& output) {
+  ObjectWriter object(output);
+  object.AddInteger("shard", dependency.shard());
+  object.AddInteger("record", dependency.record());
+}
+
 void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& output) {
   ObjectWriter object(output);
   object.AddInteger("shard", ToInteger(shard_id));
@@ -78,18 +94,12 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
     object.AddText("new_name", record.new_name());
   }
   if (record.transaction() != 0) object.AddInteger("transaction", record.transaction());
+  object.AddArray("dependencies", record.dependencies(), AppendDependency);
   if (!record.symlink_target().empty()) object.AddText("symlink_target", record.symlink_target());
   if (!record.xattr_name().empty()) object.AddText("xattr_name", record.xattr_name());
   if (record.has_xattr_value()) object.AddText("xattr_value", record.xattr_value());
   if (record.has_attributes()) AppendAttributes(record.attributes(), object.AddKey("attributes"));
-  if (!record.other_inodes().empty()) {
-    object.AddKey("other_inodes") += '[';
-    for (const pb::Attributes& attributes : record.other_inodes()) {
-      AppendAttributes(attributes, output);
-      output += ',';
-    }
-    output.back() = ']';
-  }
+  object.AddArray("other_inodes", record.other_inodes(), AppendAttributes);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 // the request's shard, and fails with kWrongServer anywhere else.
 #pragma once
 
+#include "base/result.h"
 #include "proto/feed.pb.h"
 #include "rpc/method.h"
 
@@ -14,6 +15,10 @@ inline constexpr Duration kMaxFeedWait = 1s;
 inline constexpr Duration kConsumerLeaseDuration = 4s;
 inline constexpr Duration kMaxConsumerLeaseWait = 2 * kConsumerLeaseDuration;
 inline constexpr Role kFeedRoles = Role::kConsumer | Role::kAdmin | Role::kServer;
+
+inline std::unexpected<Error> MakeUnknownConsumerError(std::string_view consumer_name) {
+  return MakeError(ErrorCode::kNotFound, "consumer \"{}\" is not registered", consumer_name);
+}
 
 // Starts a consumer at the shard's next record. An existing consumer keeps its cursor.
 inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kRegisterConsumer{

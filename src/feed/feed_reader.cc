@@ -1,39 +1,172 @@
 #include "feed/feed_reader.h"
 
-namespace epochfs {
+#include <algorithm>
 
-FeedReader::FeedReader(Runtime& runtime, FeedClient& client, const std::string& name,
-                       std::span<const uint64_t> cursors)
-    : runtime_(runtime) {
-  for (uint32_t index = 0; index < cursors.size(); ++index) {
-    const uint64_t start_record =
-        cursors[index] == 0 ? 0 : std::min(cursors[index], UINT64_MAX - 1) + 1;
-    consumers_.emplace_back(client, name, ShardId{index}, start_record);
-    fetches_.Spawn(FetchBatch(ShardId{index}));
+namespace epochfs {
+namespace {
+
+constexpr Duration kAcknowledgementPollInterval = 20ms;
+
+}  // namespace
+
+std::vector<uint64_t> MakeStartRecords(std::span<const uint64_t> cursors) {
+  std::vector<uint64_t> start_records;
+  for (const uint64_t cursor : cursors) {
+    start_records.push_back(cursor == 0 ? 0 : std::min(cursor, UINT64_MAX - 1) + 1);
   }
+  return start_records;
+}
+
+FeedReader::FeedReader(FeedClient& client, std::string name, FeedReaderOptions options)
+    : client_(client),
+      name_(std::move(name)),
+      options_(std::move(options)),
+      map_subscription_(client.map_follower().Subscribe(
+          [this](const MapChange& /*change*/) { state_changed_.NotifyAll(); })) {
+  StartFetches();
 }
 
 Task<Result<ShardBatch>> FeedReader::ReadBatch(Duration max_wait) {
-  if (fetched_batches_.empty()) co_await RunUntil(WaitForBatch(), runtime_.Sleep(max_wait));
-  if (fetched_batches_.empty()) co_return ShardBatch{};
-  auto [shard_id, batch] = std::move(fetched_batches_.front());
-  fetched_batches_.pop_front();
-  fetches_.Spawn(FetchBatch(shard_id));
-  if (!batch) co_return std::unexpected(batch.error());
-  co_return ShardBatch{*std::move(batch), shard_id};
-}
-
-Task<> FeedReader::FetchBatch(ShardId shard_id) {
-  Result<FeedBatch> batch;
-  while (batch && batch->records.empty()) {
-    batch = co_await consumers_[ToInteger(shard_id)].ReadBatch();
+  Runtime& runtime = client_.rpc().runtime();
+  const TimePoint deadline = runtime.GetDeadline(max_wait);
+  while (true) {
+    StartFetches();
+    if (const std::optional<ShardId> shard_id = ChooseShard()) {
+      Result<ShardBatch> batch = TakeBatch(*shard_id);
+      StartFetches();
+      co_return batch;
+    }
+    if (IsAtEnd() || runtime.GetTime() >= deadline) co_return ShardBatch{};
+    co_await runtime.WaitUntil(state_changed_, deadline);
   }
-  fetched_batches_.emplace_back(shard_id, std::move(batch));
-  batch_fetched_.NotifyAll();
 }
 
-Task<> FeedReader::WaitForBatch() {
-  while (fetched_batches_.empty()) co_await batch_fetched_.Wait();
+bool FeedReader::IsAtEnd() const {
+  return options_.should_stop_at_end && !is_shard_missing_ && !has_unexamined_reply_ &&
+         std::ranges::none_of(shards_, [&](const Shard& shard) {
+           return shard.is_fetching || IsDeliverable(shard);
+         });
+}
+
+bool FeedReader::IsSelected(uint32_t shard_index) const {
+  return options_.shard_id ? *options_.shard_id == ShardId{shard_index}
+                           : shard_index % options_.worker_count == options_.worker_index;
+}
+
+bool FeedReader::IsNeeded(const Shard& shard, uint64_t record) const {
+  return !options_.should_stop_at_end ||
+         record <= std::max(shard.end_record.value_or(UINT64_MAX), shard.required_record);
+}
+
+bool FeedReader::AreDependenciesMet(const pb::FeedRecord& record) const {
+  return options_.shard_id || std::ranges::all_of(record.dependencies(), [&](auto& dependency) {
+           return dependency.shard() < shards_.size() &&
+                  dependency.record() <= shards_[dependency.shard()].cursor;
+         });
+}
+
+bool FeedReader::IsDeliverable(const Shard& shard) const {
+  return !shard.fetched || (!shard.fetched->records.empty() && IsNeeded(shard, shard.cursor + 1) &&
+                            AreDependenciesMet(*shard.fetched->records.front()));
+}
+
+// Raises required_record to the dependencies of each shard's next record, transitively.
+void FeedReader::RequireDependencies() {
+  is_shard_missing_ = false;
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (const Shard& shard : shards_) {
+      if (!shard.fetched || shard.fetched->records.empty() || !IsNeeded(shard, shard.cursor + 1)) {
+        continue;
+      }
+      for (const auto& dependency : shard.fetched->records.front()->dependencies()) {
+        if (dependency.shard() >= shards_.size()) {
+          is_shard_missing_ = true;
+        } else if (shards_[dependency.shard()].required_record < dependency.record()) {
+          shards_[dependency.shard()].required_record = dependency.record();
+          has_changed = true;
+        }
+      }
+    }
+  }
+}
+
+void FeedReader::StartFetches() {
+  has_unexamined_reply_ = false;
+  for (uint32_t index = shards_.size(); index < client_.shard_count(); ++index) {
+    const uint64_t start_record =
+        index < options_.start_records.size() ? options_.start_records[index] : 0;
+    shards_.push_back({.consumer = FeedConsumer(client_, name_, ShardId{index}, start_record)});
+    if (IsSelected(index)) shards_.back().cursor = shards_.back().consumer.cursor();
+  }
+  RequireDependencies();
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    if (shard.is_fetching || !shard.fetched || !shard.fetched->records.empty()) continue;
+    if (IsSelected(index)) {
+      if (IsNeeded(shard, shard.cursor + 1)) fetches_.Spawn(RunFetch(shard, FetchBatch(shard)));
+    } else if (shard.cursor < shard.required_record && !options_.shard_id &&
+               (!options_.should_stop_at_end || !shard.end_record)) {
+      fetches_.Spawn(RunFetch(shard, FetchAcknowledgedRecord(ShardId{index})));
+    }
+  }
+}
+
+Task<> FeedReader::RunFetch(Shard& shard, Task<Result<FeedBatch>> fetch) {
+  shard.is_fetching = true;
+  shard.fetched = co_await fetch;
+  shard.is_fetching = false;
+  has_unexamined_reply_ = true;
+  state_changed_.NotifyAll();
+}
+
+Task<Result<FeedBatch>> FeedReader::FetchBatch(Shard& shard) {
+  // The first reply has the cursor, which a record of another shard may be waiting for.
+  const bool should_wait = shard.end_record && !options_.should_stop_at_end;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(FeedBatch batch,
+                        co_await shard.consumer.ReadBatch(should_wait ? kMaxFeedWait : 0s));
+    if (!shard.end_record) shard.end_record = batch.last_record;
+    shard.cursor = shard.consumer.cursor() - batch.records.size();
+    if (!should_wait || !batch.records.empty()) co_return batch;
+  }
+}
+
+// Updates the cursor of another worker's shard, and returns no records.
+Task<Result<FeedBatch>> FeedReader::FetchAcknowledgedRecord(ShardId shard_id) {
+  Shard& shard = shards_[ToInteger(shard_id)];
+  if (shard.end_record) co_await client_.rpc().runtime().Sleep(kAcknowledgementPollInterval);
+  CO_ASSIGN_OR_RETURN(const pb::FeedStatus status, co_await client_.GetShardStatus(shard_id));
+  shard.end_record = status.last_record();
+  const auto cursor = std::ranges::find(status.cursors(), name_, &pb::FeedCursor::consumer_name);
+  if (cursor == status.cursors().end()) co_return MakeUnknownConsumerError(name_);
+  shard.cursor = cursor->acknowledged_record();
+  co_return FeedBatch{};
+}
+
+std::optional<ShardId> FeedReader::ChooseShard() {
+  for (size_t offset = 0; offset < shards_.size(); ++offset) {
+    const uint32_t index = (next_shard_index_ + offset) % shards_.size();
+    if (options_.should_stop_at_end && shards_[index].is_fetching) break;
+    if (!IsDeliverable(shards_[index])) continue;
+    if (!options_.should_stop_at_end) next_shard_index_ = index + 1;
+    return ShardId{index};
+  }
+  return std::nullopt;
+}
+
+Result<ShardBatch> FeedReader::TakeBatch(ShardId shard_id) {
+  Shard& shard = shards_[ToInteger(shard_id)];
+  ASSIGN_OR_RETURN(FeedBatch batch, std::exchange(shard.fetched, {}));
+  const auto end = std::ranges::find_if(batch.records, [&](const pb::FeedRecord* record) {
+    return !IsNeeded(shard, record->record()) || !AreDependenciesMet(*record);
+  });
+  if (end != batch.records.end()) {
+    shard.fetched = batch;
+    shard.fetched->records.assign(end, batch.records.end());
+    batch.records.erase(end, batch.records.end());
+  }
+  shard.cursor = batch.records.back()->record();
+  return ShardBatch{std::move(batch), shard_id, shard.cursor};
 }
 
 }  // namespace epochfs

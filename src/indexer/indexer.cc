@@ -31,6 +31,8 @@ class Indexer {
 
  private:
   Task<Status> RegisterConsumer();
+  Task<Status> SkipToEndOfFeed();
+  FeedReader OpenReader(bool should_stop_at_end);
   Task<Status> ScanShard(ShardId shard_id);
   Task<Status> ScanInode(InodeId inode_id);
   Task<Status> FollowFeed();
@@ -53,9 +55,10 @@ class Indexer {
 
 Task<Status> Indexer::Run() {
   if (progress_.empty()) CO_RETURN_IF_ERROR(co_await RegisterConsumer());
-  if (progress_.size() != client_.shard_count()) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "database={:?} has {} shards; expected {}",
-                        options_.database_path, progress_.size(), client_.shard_count());
+  if (progress_.size() > client_.shard_count()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "database={:?} has {} shards; expected at most {}", options_.database_path,
+                        progress_.size(), client_.shard_count());
   }
   for (uint32_t index = 0; index < progress_.size(); ++index) {
     CO_RETURN_IF_ERROR(co_await ScanShard(ShardId{index}));
@@ -70,13 +73,34 @@ Task<Status> Indexer::RegisterConsumer() {
   for (uint32_t index = 0; index < client_.shard_count(); ++index) {
     CO_RETURN_IF_ERROR(co_await AcknowledgeRecord(ShardId{index}, 0));
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_.GetStatus());
-  for (uint32_t index = 0; index < shards.size(); ++index) {
+  CO_RETURN_IF_ERROR(co_await SkipToEndOfFeed());
+  for (uint32_t index = 0; index < progress_.size(); ++index) {
     CO_ASSIGN_OR_RETURN(const auto listing, co_await source_.ListInodes(ShardId{index}, 0));
-    progress_.push_back(
-        {.record = shards[index].last_record(), .scan_end_inode = listing.end_inode()});
+    progress_[index].scan_end_inode = listing.end_inode();
   }
   co_return co_await CommitChanges();
+}
+
+// The shards report their ends at different instants, so those may include a record without its
+// dependencies. Reading on from there gives cursors that include them.
+Task<Status> Indexer::SkipToEndOfFeed() {
+  CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_.GetStatus());
+  for (const pb::FeedStatus& shard : shards) progress_.push_back({.record = shard.last_record()});
+  FeedReader reader = OpenReader(/*should_stop_at_end=*/true);
+  while (!reader.IsAtEnd()) {
+    CO_ASSIGN_OR_RETURN(const ShardBatch batch, co_await reader.ReadBatch());
+    progress_.resize(client_.shard_count());
+    if (batch.cursor != 0) progress_[ToInteger(batch.shard_id)].record = batch.cursor;
+  }
+  co_return {};
+}
+
+FeedReader Indexer::OpenReader(bool should_stop_at_end) {
+  std::vector<uint64_t> cursors;
+  std::ranges::transform(progress_, std::back_inserter(cursors), &ShardProgress::record);
+  return {client_,
+          options_.consumer_name,
+          {.start_records = MakeStartRecords(cursors), .should_stop_at_end = should_stop_at_end}};
 }
 
 Task<Status> Indexer::ScanShard(ShardId shard_id) {
@@ -114,22 +138,14 @@ Task<Status> Indexer::ScanInode(InodeId inode_id) {
 }
 
 Task<Status> Indexer::FollowFeed() {
-  CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_.GetStatus());
-  const auto is_finished = [&] {
-    return options_.should_exit_when_current &&
-           std::ranges::equal(progress_, shards, std::greater_equal(), &ShardProgress::record,
-                              &pb::FeedStatus::last_record);
-  };
-  std::vector<uint64_t> cursors;
-  std::ranges::transform(progress_, std::back_inserter(cursors), &ShardProgress::record);
-  FeedReader reader(runtime_, client_, options_.consumer_name, cursors);
-  std::vector<uint64_t> acknowledged_records(cursors.size());
+  FeedReader reader = OpenReader(options_.should_exit_when_current);
+  std::vector<uint64_t> acknowledged_records;
   CO_RETURN_IF_ERROR(co_await AcknowledgeCursors(acknowledged_records));
 
-  while (!is_finished()) {
+  while (!reader.IsAtEnd()) {
     const TimePoint commit_time = runtime_.GetDeadline(kCommitInterval);
     while (runtime_.GetTime() < commit_time && changes_.GetRowCount() < kMaxTransactionRowCount &&
-           !is_finished()) {
+           !reader.IsAtEnd()) {
       CO_ASSIGN_OR_RETURN(const ShardBatch batch,
                           co_await reader.ReadBatch(commit_time - runtime_.GetTime()));
       CO_RETURN_IF_ERROR(AddBatch(batch));
@@ -142,6 +158,8 @@ Task<Status> Indexer::FollowFeed() {
 }
 
 Status Indexer::AddBatch(const ShardBatch& batch) {
+  // An added shard needs no scan, because the consumer gets all its records.
+  progress_.resize(client_.shard_count());
   uint64_t& cursor = progress_[ToInteger(batch.shard_id)].record;
   for (const pb::FeedRecord* record : batch.records) {
     if (record->record() != cursor + 1) {
@@ -167,6 +185,7 @@ Task<Status> Indexer::CommitChanges() {
 
 // Requires that progress_ is committed.
 Task<Status> Indexer::AcknowledgeCursors(std::vector<uint64_t>& acknowledged_records) {
+  acknowledged_records.resize(progress_.size());
   const auto acknowledge_shard = [&](uint32_t index) -> Task<Status> {
     const uint64_t record = progress_[index].record;
     if (std::exchange(acknowledged_records[index], record) == record) co_return {};

@@ -47,6 +47,7 @@ class SyntheticFeedShard : public ShardServices {
   static void RegisterMethods(const ShardRoutes<SyntheticFeedShard>& routes) {
     FeedService::RegisterMethods(routes.Select(&SyntheticFeedShard::feed_));
     routes.Add(kProduceRecords, &SyntheticFeedShard::ProduceRecords);
+    routes.Add(kProduceDependentRecord, &SyntheticFeedShard::ProduceDependentRecord);
   }
 
   Task<Status> Start() override { co_return Status{}; }
@@ -67,6 +68,21 @@ class SyntheticFeedShard : public ShardServices {
         return {};
       }));
     }
+    co_return pb::FeedConsumerResponse();
+  }
+
+  Task<Result<pb::FeedConsumerResponse>> ProduceDependentRecord(
+      CallContext& /*context*/, pb::FeedRecord::Dependency& request) {
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      ASSIGN_OR_RETURN(const auto value, transaction.Get(kCounter, ""));
+      const uint64_t counter = (value ? DecodeKey(*value) : 0) + 1;
+      transaction.Put(kCounter, "", EncodeKey(counter));
+      pb::FeedRecord record = MakeRecord(shard_, counter);
+      pb::FeedRecord::Dependency& dependency = *record.add_dependencies();
+      dependency.set_shard((request.shard() + 1) % shard_.map().shard_count());
+      dependency.set_record(request.record());
+      return transaction.AddFeedRecord(std::move(record));
+    }));
     co_return pb::FeedConsumerResponse();
   }
 

@@ -64,51 +64,53 @@ Task<Status> CheckingConsumer::Register(const ClusterAccess& access) {
   CO_ASSIGN_OR_RETURN(client_, co_await FeedClient::Connect(*pool_, access.map_addresses));
   CO_RETURN_IF_ERROR(co_await client_->RegisterConsumer(name_, /*is_temporary=*/true));
   CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_->GetStatus());
-  for (const pb::FeedStatus& shard : shards) {
-    delivered_record_numbers_.push_back(shard.last_record());
-  }
-  for (uint32_t index = 0; index < shards.size(); ++index) {
-    followers_.Spawn(FollowShard(ShardId{index}));
-  }
+  for (const pb::FeedStatus& shard : shards) AddShard(shard.last_record());
+  followers_.Spawn(FollowFeed());
   co_return {};
 }
 
-Task<> CheckingConsumer::FollowShard(ShardId shard_id) {
-  uint64_t& delivered_record_number = delivered_record_numbers_[ToInteger(shard_id)];
-  FeedConsumer consumer(*client_, name_, shard_id);
-  TaskScope acknowledgements;
-  acknowledgements.Spawn(AcknowledgePeriodically(consumer));
+Task<> CheckingConsumer::FollowFeed() {
+  FeedReader reader(*client_, name_);
   while (true) {
-    const Result<FeedBatch> batch = co_await consumer.ReadBatch();
+    const Result<ShardBatch> batch = co_await reader.ReadBatch();
     if (!batch && IsTransientError(batch.error().code)) continue;
     delivered_.NotifyAll();
     if (!batch) {
       result_.failures.Check(std::unexpected(batch.error()));
-      delivered_record_number = UINT64_MAX;  // Nothing more is to be expected.
+      has_read_failed_ = true;
       co_return;
     }
     const TimePoint now = loop_.runtime().GetTime();
     for (const pb::FeedRecord* record : batch->records) {
-      result_.failures.Check(checker_.CheckChange(MakeObservedChange(shard_id, *record)));
+      result_.failures.Check(checker_.CheckChange(MakeObservedChange(batch->shard_id, *record)));
       result_.lag.Record(batch->GetLag(*record, now));
-      delivered_record_number = record->record();
     }
+    while (delivered_record_numbers_.size() < client_->shard_count()) AddShard(0);
+    delivered_record_numbers_[ToInteger(batch->shard_id)] = batch->cursor;
     result_.record_count += batch->records.size();
   }
 }
 
-Task<> CheckingConsumer::AcknowledgePeriodically(FeedConsumer& consumer) {
+void CheckingConsumer::AddShard(uint64_t delivered_record_number) {
+  const auto shard_id = static_cast<ShardId>(delivered_record_numbers_.size());
+  delivered_record_numbers_.push_back(delivered_record_number);
+  followers_.Spawn(AcknowledgePeriodically(shard_id));
+}
+
+Task<> CheckingConsumer::AcknowledgePeriodically(ShardId shard_id) {
   while (true) {
     co_await loop_.runtime().Sleep(kAcknowledgementInterval);
-    const Status status = co_await consumer.AcknowledgeDelivered();
+    const Status status = co_await client_->Acknowledge(
+        name_, shard_id, delivered_record_numbers_[ToInteger(shard_id)]);
     if (!status && !IsTransientError(status.error().code)) result_.failures.Check(status);
   }
 }
 
 Task<Status> CheckingConsumer::WaitForEndOfFeed() {
   CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client_->GetStatus());
-  for (size_t index = 0; index < delivered_record_numbers_.size(); ++index) {
-    while (delivered_record_numbers_[index] < shards[index].last_record())
+  while (delivered_record_numbers_.size() < shards.size()) AddShard(0);
+  for (size_t index = 0; index < shards.size(); ++index) {
+    while (!has_read_failed_ && delivered_record_numbers_[index] < shards[index].last_record())
       co_await delivered_.Wait();
   }
   co_return {};

@@ -5,7 +5,7 @@
 #include "bench/consumers/feed_checker.h"
 #include "bench/worker_loop.h"
 #include "config/cluster_config.h"
-#include "feed/feed_consumer.h"
+#include "feed/feed_reader.h"
 
 namespace epochfs::bench {
 
@@ -24,8 +24,9 @@ class CheckingConsumer {
 
  private:
   Task<Status> Register(const ClusterAccess& access);
-  Task<> FollowShard(ShardId shard_id);
-  Task<> AcknowledgePeriodically(FeedConsumer& consumer);
+  Task<> FollowFeed();
+  void AddShard(uint64_t delivered_record_number);
+  Task<> AcknowledgePeriodically(ShardId shard_id);
   Task<Status> WaitForEndOfFeed();
 
   WorkerLoop loop_;  // The other members belong to its thread.
@@ -35,6 +36,7 @@ class CheckingConsumer {
   std::optional<ConnectionPool> pool_;
   std::unique_ptr<FeedClient> client_;
   std::vector<uint64_t> delivered_record_numbers_;  // Indexed by shard.
+  bool has_read_failed_ = false;
   Condition delivered_;
   TaskScope followers_;
 };

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "feed/feed_methods.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -28,9 +29,7 @@ pb::FeedCursor DecodeCursor(std::string_view key, std::string_view value) {
 
 Result<pb::FeedCursor> DecodeExistingCursor(std::string_view consumer_name,
                                             std::optional<std::string_view> value) {
-  if (!value) {
-    return MakeError(ErrorCode::kNotFound, "consumer \"{}\" is not registered", consumer_name);
-  }
+  if (!value) return MakeUnknownConsumerError(consumer_name);
   return DecodeCursor(consumer_name, *value);
 }
 
