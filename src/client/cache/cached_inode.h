@@ -4,11 +4,11 @@
 #include <absl/container/btree_set.h>
 #include <sys/stat.h>
 
-#include <boost/intrusive/list.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <optional>
 #include <string>
 
+#include "base/recency_list.h"
 #include "base/units.h"
 #include "client/cache/file_layout.h"
 #include "runtime/sync.h"
@@ -32,7 +32,7 @@ struct CachedEntry {
 
 // What one client instance knows about an inode. The state is the newest that any reply has shown;
 // the grants say whether it is still current. It exists while it is referenced or has a grant.
-struct CachedInode : boost::intrusive::list_base_hook<> {
+struct CachedInode : RecencyListEntry {
   CachedInode(InodeCache& owner, InodeId inode_id) : cache(owner), id(inode_id) {}
 
   bool is_directory() const { return S_ISDIR(attributes.mode()); }

@@ -36,7 +36,7 @@ InodeReference InodeCache::GetInode(InodeId inode_id) {
 
 void InodeCache::EraseIfUnused(CachedInode& inode) {
   if (inode.attributes_grant || inode.complete_grant || !inode.entries.empty()) return;
-  if (inode.is_linked()) recency_list_.erase(recency_list_.iterator_to(inode));
+  recency_list_.Remove(inode);
   inodes_.erase(InodeId{inode.id});
 }
 
@@ -301,15 +301,12 @@ void InodeCache::ReportVersion(const CachedInode& directory, uint64_t version) {
     options_.directory_observer->HandleTimesChange(directory.id);
 }
 
-void InodeCache::MarkRecentlyUsed(CachedInode& inode) {
-  if (inode.is_linked()) recency_list_.erase(recency_list_.iterator_to(inode));
-  recency_list_.push_back(inode);
-}
+void InodeCache::MarkRecentlyUsed(CachedInode& inode) { recency_list_.MarkUsed(inode); }
 
 void InodeCache::EvictLeastRecentlyUsed() {
-  while (!recency_list_.empty() && recency_list_.size() + entry_count_ > options_.max_grant_count) {
-    const InodeReference inode = &recency_list_.front();
-    recency_list_.pop_front();
+  while (!recency_list_.empty() &&
+         recency_list_.total_weight() + entry_count_ > options_.max_grant_count) {
+    const InodeReference inode = recency_list_.PopIfAbove(0);
     ReleaseGrants(*inode);
   }
 }

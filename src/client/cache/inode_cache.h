@@ -89,7 +89,7 @@ class InodeCache {
   GenerationalMap<size_t, std::monostate, 14'000> revoked_entries_;
   absl::node_hash_map<InodeId, CachedInode> inodes_;
   absl::btree_set<InodeId> open_inodes_;
-  boost::intrusive::list<CachedInode> recency_list_;  // Every inode with a grant, oldest first.
+  RecencyList<CachedInode> recency_list_;  // Every inode with a grant.
 };
 
 }  // namespace epochfs

@@ -53,7 +53,7 @@ Status ListingCache::ReadBlocks(Transaction& transaction, InodeId directory, uin
       ASSIGN_OR_RETURN(block, BuildBlock(transaction, directory, entry_count, cookie));
       scanned_count += block->entry_count;
     }
-    recency_list_.splice(recency_list_.end(), recency_list_, recency_list_.iterator_to(*block));
+    recency_list_.MarkUsed(*block, block->GetMemorySize());
     *response.add_blocks() = block->message;
     response_size += block->message.snapshot().size() + block->message.changes().size();
     if (block->after_cookie == cookie) listed_count += block->entry_count;
@@ -112,8 +112,6 @@ Result<ListingCache::Block*> ListingCache::BuildBlock(Transaction& transaction, 
   block.after_cookie = after_cookie;
   block.entry_count = builder.entry_count();
   block.message = builder.Build();
-  size_bytes_ += block.GetMemorySize();
-  recency_list_.push_back(block);
   return &block;
 }
 
@@ -124,21 +122,19 @@ void ListingCache::ApplyChange(InodeId directory, const EntryView& entry, int en
     EraseBlock(*block);
     return;
   }
-  size_bytes_ -= block->GetMemorySize();
   AppendListingChange(entry, block->message);
-  size_bytes_ += block->GetMemorySize();
+  recency_list_.SetWeight(*block, block->GetMemorySize());
   block->entry_count += entry_count_delta;
   EvictLeastRecentlyUsed();
 }
 
 void ListingCache::EraseBlock(Block& block) {
-  size_bytes_ -= block.GetMemorySize();
-  recency_list_.erase(recency_list_.iterator_to(block));
+  recency_list_.Remove(block);
   blocks_.erase(BlockKey(block.key));
 }
 
 void ListingCache::EvictLeastRecentlyUsed() {
-  while (size_bytes_ > budget_bytes_) EraseBlock(recency_list_.front());
+  while (Block* const block = recency_list_.PopIfAbove(budget_bytes_)) EraseBlock(*block);
 }
 
 }  // namespace epochfs

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <map>
 
+#include "base/recency_list.h"
 #include "proto/cross_shard.pb.h"
 #include "protocol/listing_block.h"
 #include "shard/shard_store.h"
@@ -27,11 +27,11 @@ class ListingCache {
   void RecordChange(Transaction& transaction, InodeId directory, const std::string& name,
                     const pb::EntryTarget& previous, const pb::EntryTarget& target);
 
-  uint64_t size_bytes() const { return size_bytes_; }
+  uint64_t size_bytes() const { return recency_list_.total_weight(); }
 
  private:
   using BlockKey = std::pair<InodeId, uint64_t>;  // The directory, and the range's last cookie.
-  struct Block : boost::intrusive::list_base_hook<> {
+  struct Block : RecencyListEntry {
     uint64_t GetMemorySize() const;
 
     BlockKey key;
@@ -50,9 +50,8 @@ class ListingCache {
   void EvictLeastRecentlyUsed();
 
   const uint64_t budget_bytes_;
-  uint64_t size_bytes_ = 0;
   std::map<BlockKey, Block> blocks_;
-  boost::intrusive::list<Block> recency_list_;
+  RecencyList<Block> recency_list_;
 };
 
 }  // namespace epochfs

@@ -5,9 +5,11 @@ namespace epochfs {
 void RangeCache::Insert(ContainerId container_id, uint32_t offset, Bytes data) {
   const Position position(container_id, offset);
   Erase(position);
-  size_bytes_ += data.size();
-  entries_by_position_[position] = entries_.insert(entries_.end(), {position, std::move(data)});
-  while (size_bytes_ > capacity_bytes_) Erase(entries_.front().position);
+  auto entry = std::make_unique<Entry>(Entry{.position = position, .data = std::move(data)});
+  recency_list_.MarkUsed(*entry, entry->data.size());
+  entries_by_position_[position] = std::move(entry);
+  while (const Entry* const oldest = recency_list_.PopIfAbove(capacity_bytes_))
+    Erase(oldest->position);
 }
 
 std::optional<Bytes> RangeCache::Find(ContainerRange range) {
@@ -16,12 +18,12 @@ std::optional<Bytes> RangeCache::Find(ContainerRange range) {
        offset += slices.back().size()) {
     const auto next = entries_by_position_.upper_bound({range.container_id, offset});
     if (next == entries_by_position_.begin()) return std::nullopt;
-    const auto entry = std::prev(next)->second;
+    const auto& entry = std::prev(next)->second;
     const auto [container_id, entry_offset] = entry->position;
     if (container_id != range.container_id || entry_offset + entry->data.size() <= offset) {
       return std::nullopt;
     }
-    entries_.splice(entries_.end(), entries_, entry);
+    recency_list_.MarkUsed(*entry, entry->data.size());
     slices.push_back(entry->data.Slice(offset - entry_offset, range.end_offset() - offset));
   }
   return Concatenate(slices);
@@ -36,10 +38,8 @@ void RangeCache::EraseContainer(ContainerId container_id) {
 }
 
 void RangeCache::Erase(Position position) {
-  if (const auto node = entries_by_position_.extract(position)) {
-    size_bytes_ -= node.mapped()->data.size();
-    entries_.erase(node.mapped());
-  }
+  if (const auto node = entries_by_position_.extract(position))
+    recency_list_.Remove(*node.mapped());
 }
 
 }  // namespace epochfs

@@ -2,11 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
-#include <list>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/recency_list.h"
 #include "storage/log/entry_format.h"
 
 namespace epochfs {
@@ -21,11 +22,11 @@ class RangeCache {
   // Copies only if `range` spans several inserted ranges.
   std::optional<Bytes> Find(ContainerRange range);
   void EraseContainer(ContainerId container_id);
-  uint64_t size_bytes() const { return size_bytes_; }
+  uint64_t size_bytes() const { return recency_list_.total_weight(); }
 
  private:
   using Position = std::pair<ContainerId, uint32_t>;
-  struct Entry {
+  struct Entry : RecencyListEntry {
     Position position;
     Bytes data;
   };
@@ -33,9 +34,8 @@ class RangeCache {
   void Erase(Position position);
 
   uint64_t capacity_bytes_;
-  uint64_t size_bytes_ = 0;
-  std::list<Entry> entries_;  // The least recently used is first.
-  absl::btree_map<Position, std::list<Entry>::iterator> entries_by_position_;
+  absl::btree_map<Position, std::unique_ptr<Entry>> entries_by_position_;
+  RecencyList<Entry> recency_list_;
 };
 
 }  // namespace epochfs
