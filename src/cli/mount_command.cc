@@ -27,7 +27,8 @@ struct MountArguments {
   std::string mount_point;
   std::string config_path;
   bool should_detach = false;
-  uint64_t cache_size = ClientOptions().data_cache_bytes;
+  // Several mounts need not share this, because the kernel reclaims the cache under pressure.
+  uint64_t cache_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 2 / kMiB * kMiB;
   uint32_t retry_seconds = 0;
   std::string metrics_address;
   std::string log_path = "/dev/null";

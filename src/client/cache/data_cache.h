@@ -3,37 +3,41 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include <boost/intrusive/list.hpp>
 #include <memory>
 #include <span>
 
+#include "client/cache/reclaimable_cache.h"
 #include "stream/storage_client.h"
 
 namespace epochfs {
 
 // A bounded cache of segment ranges. Committed bytes of a segment never change, so it needs no
 // invalidation: coherence is a matter of the extent map alone.
+//
+// The heap holds readahead and a few recently read blocks, in the buffers that received them. The
+// rest of the capacity is a ReclaimableCache.
 class DataCache {
  public:
-  DataCache(StorageClient& storage, uint64_t capacity_bytes)
-      : storage_(storage), capacity_bytes_(capacity_bytes) {}
+  DataCache(StorageClient& storage, uint64_t capacity_bytes);
 
   // Returns the logical range [offset, end_offset), with zeros for holes. `extents` are ascending
   // and inside the range. Fails like StorageClient::ReadExtent.
   Task<Result<BytesList>> Read(std::span<const pb::Extent> extents, uint64_t offset,
-                               uint64_t end_offset);
-  // Starts to load `extents`, unless the loads in flight already fill the cache.
-  void Prefetch(std::span<const pb::Extent> extents);
+                               uint64_t end_offset, uint64_t file_size);
+  // Starts to load `extents`, unless the loads in flight already fill the readahead capacity.
+  void Prefetch(std::span<const pb::Extent> extents, uint64_t file_size);
 
-  uint64_t capacity_bytes() const { return capacity_bytes_; }
+  uint64_t readahead_capacity_bytes() const { return unread_capacity_bytes_; }
 
  private:
-  using BlockKey = std::pair<uint64_t, uint64_t>;  // Segment id and end offset.
-
   // The result of one storage read. The blocks of a segment do not overlap.
-  struct Block : boost::intrusive::list_base_hook<> {
-    BlockKey key;
-    uint64_t segment_offset = 0;
+  struct Block : RecencyListEntry {
+    SegmentPosition GetEndPosition() const { return {position.first, position.second + length}; }
+
+    SegmentPosition position;
+    uint64_t length = 0;
+    uint64_t file_size = 0;
+    uint64_t read_bytes = 0;  // The sum over all reads.
     Result<Bytes> data;
     Event loaded;
   };
@@ -45,17 +49,26 @@ class DataCache {
   };
   using BlockRanges = absl::InlinedVector<BlockRange, 2>;
 
-  // Returns the blocks that cover `extents`, and starts to load the missing ones.
-  BlockRanges FindOrLoadBlocks(std::span<const pb::Extent> extents);
-  std::shared_ptr<Block> FindOrLoadFirstBlock(pb::Extent extent);
+  // Each of these returns a range for a prefix of `extent`.
+  std::optional<BlockRange> FindBlock(const pb::Extent& extent) const;
+  std::optional<BlockRange> CopyReclaimableBlock(const pb::Extent& extent);
+  BlockRange StartLoad(pb::Extent extent, uint64_t file_size);
+
   Task<> LoadBlock(std::shared_ptr<Block> block, pb::Extent extent);
+  // May evict any loaded block, `block` too.
+  void RecordUse(Block& block, uint64_t read_bytes);
+  RecencyList<Block>& GetRecencyList(const Block& block);
+  void EvictBlocks(RecencyList<Block>& blocks, uint64_t capacity_bytes);
 
   StorageClient& storage_;
-  uint64_t capacity_bytes_;
-  uint64_t loaded_bytes_ = 0;
+  const uint64_t read_capacity_bytes_;
+  const uint64_t unread_capacity_bytes_;
   uint64_t loading_bytes_ = 0;
-  absl::btree_map<BlockKey, std::shared_ptr<Block>> blocks_;
-  boost::intrusive::list<Block> recency_list_;  // The loaded blocks, oldest first.
+  ReclaimableCache reclaimable_cache_;
+  absl::btree_map<SegmentPosition, std::shared_ptr<Block>> blocks_;  // By end position.
+  // Each loaded block is in one of these, depending on whether read_bytes has reached its length.
+  RecencyList<Block> read_blocks_;
+  RecencyList<Block> unread_blocks_;
   TaskScope loads_;
 };
 

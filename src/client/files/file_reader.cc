@@ -35,7 +35,7 @@ Task<Result<BytesList>> FileReader::Read(std::shared_ptr<OpenFile> file, uint64_
     CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(inode, offset, length));
     const uint64_t content_version = inode.attributes.content_version();
     ReadAhead(*file, offset, range);
-    auto data = co_await data_cache_.Read(range.extents, offset, range.end_offset);
+    auto data = co_await data_cache_.Read(range.extents, offset, range.end_offset, range.file_size);
     if (data) {
       kReadBytes.Increment(static_cast<double>(range.end_offset - offset));
       co_return data;
@@ -111,14 +111,15 @@ void FileReader::ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& r
     return;
   state.window_bytes = std::min(
       {std::max({4 * state.window_bytes, 4 * (range.end_offset - offset), kMinReadaheadBytes}),
-       kMaxReadaheadBytes, data_cache_.capacity_bytes() / 4});
+       kMaxReadaheadBytes, data_cache_.readahead_capacity_bytes() / 2});
   // Includes the part of this read that is not loaded yet, so that both share a storage request.
   const FileLayout& layout = file.inode().layout;
   const uint64_t begin_offset = std::max(offset, state.end_offset);
   const uint64_t end_offset = std::min(range.end_offset + state.window_bytes, range.file_size);
   if (begin_offset >= end_offset) return;
   state.end_offset = layout.FindUnknownOffset(begin_offset, end_offset);
-  data_cache_.Prefetch(layout.FindExtents(begin_offset, state.end_offset - begin_offset));
+  data_cache_.Prefetch(layout.FindExtents(begin_offset, state.end_offset - begin_offset),
+                       range.file_size);
 }
 
 }  // namespace epochfs
