@@ -8,7 +8,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kProbeTimeout = 5s;
-constexpr Duration kIdleTimeout = 60s;
+// A busy client of 600 nodes calls each twice a minute, and a new connection costs two round trips.
+constexpr Duration kIdleTimeout = 4min;
 constexpr size_t kMaxBatchSize = 1 * kMiB;
 
 const Gauge kChannelCount("epochfs_rpc_outgoing_connections", "Open connections to servers.");
@@ -16,7 +17,7 @@ const Gauge kChannelCount("epochfs_rpc_outgoing_connections", "Open connections 
 }  // namespace
 
 Channel::Call::Call(Channel& channel, uint16_t method_id, InstanceId instance_id,
-                    std::string message, BytesList payload)
+                    std::string message, BytesList payload, std::optional<uint32_t> payload_crc)
     : channel_(&channel),
       header_{.type = FrameType::kRequest,
               .method_id = method_id,
@@ -24,6 +25,7 @@ Channel::Call::Call(Channel& channel, uint16_t method_id, InstanceId instance_id
               .instance_id = instance_id},
       message_(std::move(message)),
       payload_(std::move(payload)),
+      payload_crc_(payload_crc),
       initial_received_frame_count_(channel.received_frame_count_) {
   channel.calls_.emplace_hint(channel.calls_.end(), header_.call_id, this);
   channel.last_call_time_ = channel.runtime_.GetTime();
@@ -130,7 +132,7 @@ void Channel::EncodeUnsentCalls() {
        entry != calls_.end() && writer_.size() < kMaxBatchSize; ++entry) {
     Call& call = *entry->second;
     writer_.AddFrame(call.header_, std::exchange(call.message_, {}),
-                     std::exchange(call.payload_, {}));
+                     std::exchange(call.payload_, {}), call.payload_crc_);
     last_sent_call_id_ = entry->first;
   }
 }

@@ -23,7 +23,7 @@ class Channel {
   class Call {
    public:
     Call(Channel& channel, uint16_t method_id, InstanceId instance_id, std::string message,
-         BytesList payload);
+         BytesList payload, std::optional<uint32_t> payload_crc);
     Call(const Call&) = delete;
     ~Call();
 
@@ -39,6 +39,7 @@ class Channel {
     FrameHeader header_;
     std::string message_;
     BytesList payload_;
+    std::optional<uint32_t> payload_crc_;
     uint64_t initial_received_frame_count_;
   };
 

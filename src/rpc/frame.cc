@@ -28,6 +28,12 @@ uint32_t ComputeHeaderCrc(const FrameHeader& header) {
   return ComputeCrc32c(GetHeaderBytes(header).substr(0, offsetof(FrameHeader, header_crc)));
 }
 
+uint32_t ComputePayloadCrc(const BytesList& payload) {
+  uint32_t crc = 0;
+  for (const Bytes& bytes : payload) crc = ComputeCrc32c(bytes.view(), crc);
+  return crc;
+}
+
 }  // namespace
 
 Status Frame::GetStatus() const {
@@ -41,11 +47,11 @@ Status CheckFrameSize(const MethodInfo& method, size_t body_size) {
                    method.name, body_size, kMaxFrameSize);
 }
 
-void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const BytesList& payload) {
+void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const BytesList& payload,
+                           std::optional<uint32_t> payload_crc) {
   header.message_size = message.size();
   header.payload_size = GetTotalSize(payload);
-  header.body_crc = ComputeCrc32c(message);
-  for (const Bytes& bytes : payload) header.body_crc = ComputeCrc32c(bytes.view(), header.body_crc);
+  header.body_crc = ComputeCrc32c(message, payload_crc ? *payload_crc : ComputePayloadCrc(payload));
   header.header_crc = ComputeHeaderCrc(header);
 
   copied_bytes_.reserve(copied_bytes_.size() + sizeof(header) + message.size());
@@ -121,7 +127,8 @@ Status FrameDecoder::CommitBody(size_t size, std::vector<Frame>& frames) {
   const Bytes body = std::exchange(body_, {}).Share();
   received_header_size_ = 0;
   received_body_size_ = 0;
-  if (ComputeCrc32c(body.view()) != header_.body_crc) {
+  const uint32_t payload_crc = ComputeCrc32c(body.view().substr(header_.message_size));
+  if (ComputeCrc32c(body.view().substr(0, header_.message_size), payload_crc) != header_.body_crc) {
     return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a frame of {} bytes", body.size());
   }
   frames.push_back(

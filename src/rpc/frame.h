@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,7 +41,7 @@ struct FrameHeader {
   // FrameWriter sets the remaining fields.
   uint32_t message_size = 0;
   uint32_t payload_size = 0;
-  uint32_t body_crc = 0;    // Covers the message and the payload.
+  uint32_t body_crc = 0;    // Covers the payload and then the message.
   uint32_t header_crc = 0;  // Covers the fields above.
 };
 static_assert(sizeof(FrameHeader) == 40 && std::endian::native == std::endian::little);
@@ -64,8 +65,10 @@ Status CheckFrameSize(const MethodInfo& method, size_t body_size);
 // Encodes frames, and sends all that have accumulated in one gathered write.
 class FrameWriter {
  public:
-  // Copies `message` and small payload buffers, and references the large ones.
-  void AddFrame(FrameHeader header, std::string_view message = {}, const BytesList& payload = {});
+  // Copies `message` and small payload buffers, and references the large ones. With `payload_crc`,
+  // the CRC32C of `payload`, it does not read the large ones.
+  void AddFrame(FrameHeader header, std::string_view message = {}, const BytesList& payload = {},
+                std::optional<uint32_t> payload_crc = std::nullopt);
   // Sends the frames added so far. More may be added while it runs.
   Task<Status> Flush(Connection& connection);
   // The bytes added since the last Flush started.

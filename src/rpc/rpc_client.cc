@@ -113,7 +113,7 @@ Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& me
   CO_ASSIGN_OR_RETURN(Channel* const channel, impl_->GetOrOpenChannel(address, options.lane));
   channel->AnnounceIdentity(identity);
   Channel::Call call(*channel, method.id, identity.instance_id, std::move(message),
-                     std::move(options.payload));
+                     std::move(options.payload), options.payload_crc);
   Task<bool> wait =
       options.should_wait_while_responsive
           ? WaitWhileResponsive(runtime(), *channel, call, options.timeout)

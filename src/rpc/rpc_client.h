@@ -24,8 +24,9 @@ inline constexpr size_t kMaxConnectionCountPerLane = 2048;
 struct CallOptions {
   Duration timeout = 5s;  // Includes connecting.
   Lane lane = Lane::kControl;
-  BytesList payload;                  // Sent after the message, outside protobuf.
-  Bytes* response_payload = nullptr;  // If set, receives the response's payload.
+  BytesList payload;                    // Sent after the message, outside protobuf.
+  std::optional<uint32_t> payload_crc;  // The CRC32C of `payload`, if the caller has it.
+  Bytes* response_payload = nullptr;    // If set, receives the response's payload.
   // Restarts the timeout for as long as the server answers pings. For requests whose repetition
   // would lengthen the queue that delays them.
   bool should_wait_while_responsive = false;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/metrics.h"
 #include "runtime/backoff.h"
 #include "stream/storage_methods.h"
@@ -71,8 +70,7 @@ class HedgedRead {
     const auto response = co_await storage_.CallNode(
         kReadSegment, node_id, request_,
         {.timeout = kReadTimeout, .lane = Lane::kData, .response_payload = &payload});
-    if (response && payload.size() == request_.length() &&
-        ComputeCrc32c(payload.view()) == response->checksum()) {
+    if (response && payload.size() == request_.length()) {
       storage_.read_latency().AddSample(storage_.runtime().GetTime() - start_time);
       storage_.retry_budget().RecordSuccess();
       data_ = std::move(payload);

@@ -91,6 +91,7 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
                       .lane = lane_,
                       .should_wait_while_responsive = lane_ == Lane::kData};
   options.payload.push_back(record.payload);
+  options.payload_crc = record.checksum;
   const TimePoint start_time = storage_.runtime().GetTime();
   request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/checksum.h"
 #include "base/metrics.h"
 #include "runtime/for_each.h"
 
@@ -98,12 +97,8 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   }
   if (!payload) co_return std::unexpected(std::move(payload).error());
   SetResponsePayload(context, *std::move(payload));
-  pb::ReadSegmentResponse response;
-  for (const Bytes& slice : context.response_payload) {
-    response.set_checksum(ComputeCrc32c(slice.view(), response.checksum()));
-  }
   kReadBytes.Increment(static_cast<double>(request.length()));
-  co_return response;
+  co_return pb::ReadSegmentResponse();
 }
 
 Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(

@@ -283,8 +283,9 @@ TEST_F(RpcTest, ServerBoundsThePendingRequestsOfAConnection) {
 TEST_F(RpcTest, ClosesIdleConnections) {
   ASSERT_OK(RunCall(kEcho, 1));
   ASSERT_OK(RunCall(kEcho, 1, {.lane = Lane::kData}));
-  EXPECT_EQ(GetConnectionCount(), 2);
   simulator_.RunFor(3min);
+  EXPECT_EQ(GetConnectionCount(), 2);
+  simulator_.RunFor(2min);
   EXPECT_EQ(GetConnectionCount(), 0);
   EXPECT_OK(RunCall(kEcho, 1));
 }

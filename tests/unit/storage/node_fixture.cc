@@ -61,11 +61,9 @@ Task<Status> NodeFixture::ReadAndCompare(NodeId node_id, pb::SegmentGrant grant,
   request.set_group_id(grant.group_id());
   request.set_length(length);
   Bytes payload;
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await server_.Call(kReadSegment, GetAddress(node_id), request,
-                                            {.response_payload = &payload}));
+  CO_RETURN_IF_ERROR(co_await server_.Call(kReadSegment, GetAddress(node_id), request,
+                                           {.response_payload = &payload}));
   EXPECT_TRUE(payload.view() == MakePayload(SegmentId{grant.segment_id()}, 0, length));
-  EXPECT_EQ(response.checksum(), ComputeCrc32c(payload.view()));
   co_return {};
 }
 
