@@ -9,8 +9,8 @@
 namespace epochfs {
 
 // Makes the event loop poll instead of block while it serves a few fast callers, whose rate is
-// limited by thread wake-ups. Slow or infrequent operations would gain little, and many concurrent
-// ones share their wake-ups, so neither causes polling. See journal/commit-latency.md.
+// limited by thread wake-ups. Slow operations, infrequent ones and short bursts would gain little,
+// and many concurrent ones share their wake-ups, so none causes polling. See journal/polling.md.
 class BusyPollPolicy {
   struct OperationFinisher {
     void operator()(BusyPollPolicy* policy) const { policy->FinishOperation(start_time); }
@@ -34,8 +34,11 @@ class BusyPollPolicy {
  private:
   // The longest period of polling after the start or the end of an operation.
   static constexpr Duration kMaxEventInterval = 1500us;
-  static constexpr Duration kMinCredit = 4ms;
-  static constexpr Duration kMaxCredit = 16ms;
+  static constexpr Duration kMinCredit = 100ms;
+  static constexpr Duration kMaxCredit = 200ms;
+  // Independent arrivals leave many long intervals, and a caller that waits for each reply few.
+  static constexpr int kLongIntervalWeight = 4;
+  static constexpr Duration kOverlapHoldTime = 16ms;
   static constexpr size_t kMaxActiveCount = 24;
   // The concurrency of a saturated process is briefly low after each group commit.
   static constexpr Duration kSaturationHoldTime = 100ms;
@@ -53,7 +56,7 @@ class BusyPollPolicy {
 
   void RecordEvent(TimePoint now) {
     const Duration interval = now - std::exchange(last_event_time_, now);
-    credit_ += interval <= kMaxEventInterval ? interval : -interval;
+    credit_ += interval <= kMaxEventInterval ? interval : -kLongIntervalWeight * interval;
     credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
     if (active_count_ > 1) last_overlap_time_ = now;
     if (active_count_ > kMaxActiveCount) saturation_end_time_ = now + kSaturationHoldTime;
@@ -62,13 +65,13 @@ class BusyPollPolicy {
       runtime_.ReachTracePoint("runtime.busy_poll");
       // One sequential caller keeps only one thread busy, so the polling ones delay no work.
       runtime_.BusyPollUntil(now + kMaxEventInterval,
-                             /*can_share_core=*/now >= last_overlap_time_ + kMaxCredit);
+                             /*can_share_core=*/now >= last_overlap_time_ + kOverlapHoldTime);
     }
   }
 
   Runtime& runtime_;
   size_t active_count_ = 0;
-  // The recent time in intervals that polling would have covered, minus that in longer intervals.
+  // The recent time in intervals that polling would have covered, minus the weighted rest.
   Duration credit_{};
   Duration mean_duration_{};
   TimePoint last_event_time_;

@@ -29,15 +29,15 @@ class BusyPollPolicyTest : public testing::Test {
 };
 
 TEST_F(BusyPollPolicyTest, PollsDuringFastSequentialOperations) {
-  RunOperations(4, 500us, 100us);
+  RunOperations(150, 500us, 100us);
   EXPECT_EQ(GetPollCount(), 0U);
-  RunOperations(100, 500us, 100us);
+  RunOperations(300, 500us, 100us);
   EXPECT_GT(GetPollCount(), 100U);
 }
 
 TEST_F(BusyPollPolicyTest, PollsBesideAFewConcurrentOperations) {
   const auto concurrent_operations = StartOperations(8);
-  RunOperations(100, 500us, 100us);
+  RunOperations(300, 500us, 100us);
   EXPECT_GT(GetPollCount(), 100U);
 }
 
@@ -48,6 +48,20 @@ TEST_F(BusyPollPolicyTest, BlocksDuringSlowOrInfrequentOperations) {
     RunOperations(20, 10us, 10us);
     simulator_.RunFor(2ms);
   }
+  EXPECT_EQ(GetPollCount(), 0U);
+}
+
+TEST_F(BusyPollPolicyTest, BlocksDuringBurstsOfAFewFiles) {
+  for (int burst_index = 0; burst_index < 20; ++burst_index) {
+    RunOperations(80, 500us, 100us);
+    simulator_.RunFor(50ms);
+  }
+  EXPECT_EQ(GetPollCount(), 0U);
+}
+
+TEST_F(BusyPollPolicyTest, BlocksDuringIndependentArrivals) {
+  for (int index = 0; index < 5000; ++index)
+    RunOperations(1, 300us, static_cast<int64_t>(simulator_.driver().GetRandom(2000)) * 1us);
   EXPECT_EQ(GetPollCount(), 0U);
 }
 
