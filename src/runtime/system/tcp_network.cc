@@ -15,6 +15,7 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxGatheredBufferCount = 256;
+constexpr Duration kMinDelayedAckTimeout = 40ms;  // Linux's TCP_DELACK_MIN.
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 struct Endpoint {
@@ -50,8 +51,7 @@ Endpoint MakeEndpoint(in_addr host, uint16_t port) {
   return {.address = {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = host}};
 }
 
-void EnableOption(const FileDescriptor& socket, int level, int option) {
-  const int value = 1;
+void SetOption(const FileDescriptor& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
 
@@ -59,8 +59,8 @@ class TcpConnection final : public Connection {
  public:
   TcpConnection(Poller& poller, FileDescriptor socket, Endpoint peer)
       : socket_(std::move(socket)), peer_(peer), watcher_(poller, socket_.get()) {
-    EnableOption(socket_, IPPROTO_TCP, TCP_NODELAY);
-    EnableOption(socket_, SOL_SOCKET, SO_KEEPALIVE);  // Frees the sockets of vanished machines.
+    SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+    SetOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);  // Frees the sockets of vanished machines.
   }
 
   // Returns the errno value, or 0.
@@ -90,6 +90,7 @@ class TcpConnection final : public Connection {
   }
 
   Task<Status> Write(std::span<const Bytes> buffers) override {
+    RestoreDelayedAcks();
     size_t sent_size = 0;  // Counted from the start of `buffers`.
     while (!buffers.empty()) {
       if (const ssize_t size = WriteSome(buffers, sent_size); size >= 0) {
@@ -109,6 +110,14 @@ class TcpConnection final : public Connection {
   Address GetPeerAddress() const override { return peer_.Format(); }
 
  private:
+  // After an idle period, Linux acknowledges the next message with a packet of its own, although
+  // the following write could carry that acknowledgement.
+  void RestoreDelayedAcks() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - std::exchange(last_write_time_, now) >= kMinDelayedAckTimeout)
+      SetOption(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
+  }
+
   // Inlining it into a coroutine could move `vectors` from the stack into the frame.
   [[gnu::noinline]] ssize_t WriteSome(std::span<const Bytes> buffers, size_t first_offset) {
     boost::container::static_vector<iovec, kMaxGatheredBufferCount> vectors;
@@ -122,6 +131,7 @@ class TcpConnection final : public Connection {
 
   FileDescriptor socket_;
   Endpoint peer_;
+  std::chrono::steady_clock::time_point last_write_time_;
   Poller::Watcher watcher_;
 };
 
@@ -166,7 +176,7 @@ class TcpNetwork final : public Network {
     Endpoint endpoint = MakeEndpoint(host, port);
     FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
     if (!socket.is_valid()) return MakeNetworkError(errno, "listen at", address);
-    EnableOption(socket, SOL_SOCKET, SO_REUSEADDR);
+    SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     if (bind(socket.get(), endpoint.data(), endpoint.size) != 0 ||
         listen(socket.get(), SOMAXCONN) != 0 ||
         getsockname(socket.get(), endpoint.data(), &endpoint.size) != 0) {
