@@ -31,10 +31,11 @@ Bytes ReclaimableCache::CopyPrefix(SegmentPosition position, uint64_t max_length
     EraseChunk(chunk);
     return {};
   }
-  if (chunk.queue != nullptr) {
-    std::exchange(chunk.queue, &reread_)->sealed_chunks.Remove(chunk);
+  if (chunk.is_linked()) {
+    chunk.queue->sealed_chunks.Remove(chunk);
     reread_.sealed_chunks.MarkUsed(chunk, kChunkSize);
   }
+  chunk.queue = &reread_;
   return *std::move(copy);
 }
 
@@ -60,8 +61,11 @@ std::optional<ReclaimableCache::Range> ReclaimableCache::FindPrefix(SegmentPosit
 
 void ReclaimableCache::StoreBlock(Queue& queue, SegmentPosition position, std::string_view data) {
   while (!data.empty()) {
-    if (queue.open_chunk == nullptr) queue.open_chunk = AllocateChunk(queue);
-    if (queue.open_chunk == nullptr) return;
+    if (queue.open_chunk == nullptr) {
+      queue.open_chunk = AllocateChunk(queue);
+      if (queue.open_chunk == nullptr) return;
+      queue.open_chunk->queue = &queue;
+    }
     Chunk& chunk = *queue.open_chunk;
     const Range range{
         .chunk = &chunk, .buffer_offset = chunk.buffer.size(), .length = chunk.buffer.Append(data)};
@@ -71,8 +75,7 @@ void ReclaimableCache::StoreBlock(Queue& queue, SegmentPosition position, std::s
     chunk.range_keys.push_back(position);
     if (chunk.buffer.size() < kChunkSize && chunk.range_keys.size() < kMaxChunkRangeCount) continue;
     chunk.buffer.Seal();
-    chunk.queue = &queue;
-    queue.sealed_chunks.MarkUsed(chunk, kChunkSize);
+    chunk.queue->sealed_chunks.MarkUsed(chunk, kChunkSize);
     queue.open_chunk = nullptr;
   }
 }
@@ -111,7 +114,7 @@ void ReclaimableCache::ClearChunk(Chunk& chunk) {
     const auto range = ranges_.find(key);
     if (range != ranges_.end() && range->second.chunk == &chunk) ranges_.erase(range);
   }
-  std::exchange(chunk.queue, nullptr)->sealed_chunks.Remove(chunk);
+  chunk.queue->sealed_chunks.Remove(chunk);
   chunk.buffer.Clear();
 }
 

@@ -42,7 +42,7 @@ class ReclaimableCache {
 
     uint64_t id;
     ReclaimableBuffer buffer;
-    Queue* queue = nullptr;  // Null until the buffer is sealed.
+    Queue* queue = nullptr;  // Its sealed_chunks has this chunk once the buffer is sealed.
     std::vector<SegmentPosition> range_keys;
   };
   struct Queue {

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "base/metrics.h"
 #include "client_fixture.h"
 
 namespace epochfs {
@@ -143,6 +144,28 @@ TEST_F(FileIoTest, StopCommitsOpenFilesSoThatNobodyWaitsForALease) {
     EXPECT_LT(simulator_.elapsed() - start_time, 1s);
     EXPECT_ERROR(co_await first_.GetAttributes(kRootInodeId), ErrorCode::kIo);
   });
+}
+
+TEST_F(FileIoTest, FileLargerThanTheHeapCacheIsFetchedOnce) {
+  constexpr uint64_t kFileSize = 48 * kMiB;
+  constexpr uint64_t kReadSize = 100 * kKiB;
+  const std::string content = simulator_.driver().GetSecureRandomBytes(kFileSize);
+  const auto get_fetched_bytes = [] {
+    return GetMetricTotals()["epochfs_client_fetched_bytes_total"];
+  };
+  const double initial_fetched_bytes = get_fetched_bytes();
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(first_, "file", content));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                            co_await OpenFileHandle(second_, "file", O_RDONLY));
+    for (int pass_index = 0; pass_index < 3; ++pass_index) {
+      for (uint64_t offset = 0; offset < kFileSize; offset += kReadSize) {
+        CO_ASSERT_TRUE(co_await ReadFile(second_, file, offset, kReadSize) ==
+                       content.substr(offset, kReadSize));
+      }
+    }
+  });
+  EXPECT_EQ(get_fetched_bytes() - initial_fetched_bytes, kFileSize);
 }
 
 // Reads sequentially and at random through a cache that is much smaller than the file.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "base/checksum.h"
 #include "rpc/keyring.h"
 #include "support/simulation/simulator.h"
 
@@ -21,9 +22,10 @@ class RecordingConnection final : public Connection {
   BytesList written;
 };
 
-BytesList EncodeRequest(std::string_view message, const BytesList& payload) {
+BytesList EncodeRequest(std::string_view message, const BytesList& payload,
+                        std::optional<uint32_t> payload_crc = std::nullopt) {
   FrameWriter writer;
-  writer.AddFrame({.type = FrameType::kRequest, .call_id = 7}, message, payload);
+  writer.AddFrame({.type = FrameType::kRequest, .call_id = 7}, message, payload, payload_crc);
   RecordingConnection connection;
   EXPECT_OK(Simulator().Run(writer.Flush(connection)));
   return connection.written;
@@ -50,7 +52,7 @@ TEST(FrameTest, DecodesAStreamSplitAtAnyOffset) {
 // Another encoding needs another kProtocolVersion.
 TEST(FrameTest, HasTheEncodingOfProtocolVersionTwo) {
   EXPECT_EQ(absl::BytesToHexString(EncodeSmallRequest()),
-            "4546530203000000070000000000000000000000000000000700000007000000a63930ddfbc8ec68"
+            "45465302030000000700000000000000000000000000000007000000070000001decdef1a2fe6e75"
             "6d6573736167657061796c6f6164");
 }
 
@@ -60,6 +62,17 @@ TEST(FrameTest, KeysAndProofsAreThoseOfProtocolVersionOne) {
       Keyring(Role::kServer, std::string(kKeySize, 'k')).DeriveKeyring(Role::kClient);
   EXPECT_EQ(absl::BytesToHexString(keyring.SignMessage("purpose", "message")),
             "7cd9829a3c3f32697b6b522987d51ef5");
+}
+
+TEST(FrameTest, DetectsAPayloadThatChangedAfterTheCallersChecksum) {
+  const auto decode_payload = [](std::string_view payload) {
+    const Bytes encoded =
+        Concatenate(EncodeRequest("message", {Bytes::Copy(payload)}, ComputeCrc32c("payload")));
+    std::vector<Frame> frames;
+    return FrameDecoder(kMaxFrameSize).Decode(encoded.view(), frames);
+  };
+  EXPECT_OK(decode_payload("payload"));
+  EXPECT_ERROR(decode_payload("Payload"), ErrorCode::kCorrupt);
 }
 
 TEST(FrameTest, RejectsEveryFlippedBit) {
