@@ -55,7 +55,10 @@ Task<ReplicaVerifier::ReplicaState> ReplicaVerifier::VerifyReplica(
     co_return ReplicaState::kUnavailable;
   }
   const pb::NodeInfo node = *map_.FindNode(node_id);
-  const Result<ReplicaState> state = co_await QueryReplica(node, extent, damage);
+  Result<ReplicaState> state = co_await QueryReplica(node, extent, damage);
+  // The pooled connection may be older than the last start of the node's host.
+  if (HasErrorCode(state, ErrorCode::kUnavailable))
+    state = co_await QueryReplica(node, extent, damage);
   if (!state && unavailable_nodes_.insert(node_id).second) {
     report_.AddProblem("cannot verify the replicas on node={}: {}", node.name(),
                        state.error().message);
