@@ -151,10 +151,13 @@ typedef struct epochfs_feed_reader epochfs_feed_reader;
 int epochfs_feed_connect(const char* config_path, epochfs_feed** feed);
 // Close the readers first.
 void epochfs_feed_disconnect(epochfs_feed* feed);
-// Returns the number of shards, which is the length of each array of record numbers below.
+// Returns the number of shards at the time of connection, which is the length of the arrays of
+// epochfs_feed_get_last_records and epochfs_feed_open_reader. Readers also deliver later shards.
 int epochfs_feed_get_shard_count(epochfs_feed* feed);
 // Stores the number of each shard's newest record. Records are numbered from 1 on each shard.
 int epochfs_feed_get_last_records(epochfs_feed* feed, uint64_t* last_records);
+// The same for the first `capacity` of the current shards. Returns the current number of shards.
+int epochfs_feed_list_last_records(epochfs_feed* feed, uint64_t* last_records, uint32_t capacity);
 // Registers `consumer` at each shard's next record, unless it exists.
 int epochfs_feed_register(epochfs_feed* feed, const char* consumer);
 int epochfs_feed_deregister(epochfs_feed* feed, const char* consumer);
@@ -164,10 +167,24 @@ int epochfs_feed_deregister(epochfs_feed* feed, const char* consumer);
 int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t shard,
                              uint64_t through_record);
 
-// Follows every shard. `cursors` holds each shard's last processed record. A cursor of 0, or NULL
-// for all, starts at the first unacknowledged record.
+// Follows every shard, and delivers each record after those that it depends on. `cursors` holds
+// each shard's last processed record. A cursor of 0, or NULL for all, starts at the first
+// unacknowledged record.
 int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uint64_t* cursors,
                              epochfs_feed_reader** reader);
+
+// A field of 0 selects the default.
+typedef struct epochfs_feed_reader_options {
+  const uint64_t* cursors;  // As above, for the first `cursor_count` shards.
+  uint32_t cursor_count;
+  // Reads the shards whose number modulo worker_count is worker_index. A record that depends on
+  // another worker's shard waits until that worker has acknowledged the dependency.
+  uint32_t worker_index;
+  uint32_t worker_count;
+} epochfs_feed_reader_options;
+int epochfs_feed_open_reader_with_options(epochfs_feed* feed, const char* consumer,
+                                          const epochfs_feed_reader_options* options,
+                                          epochfs_feed_reader** reader);
 void epochfs_feed_close_reader(epochfs_feed_reader* reader);
 // Visits the next records of one shard, as one text in the JSON Lines format of `epochfs feed
 // read`. Returns their count: 0 if none arrives within `timeout_ms`. A failure consumes nothing.

@@ -40,6 +40,13 @@ class Entry(ctypes.Structure):
     _fields_ = [("attributes", Attributes), ("name", ctypes.c_char * 256)]
 
 
+class FeedReaderOptions(ctypes.Structure):
+    _fields_ = [
+        ("cursors", ctypes.POINTER(c_uint64)),
+        *((name, c_uint32) for name in ("cursor_count", "worker_index", "worker_count")),
+    ]
+
+
 class _Bytes(ctypes.Structure):
     _fields_ = [("data", c_void_p), ("length", c_size_t), ("context", c_void_p)]
 
@@ -80,12 +87,11 @@ _SIGNATURES: dict[str, list[object]] = {
     "set_lock": [c_int, c_int64, c_int, c_uint64, c_uint64, c_int],
     "feed_connect": [c_int, c_void_p],
     "feed_disconnect": [None],
-    "feed_get_shard_count": [c_int],
-    "feed_get_last_records": [c_int, c_void_p],
+    "feed_list_last_records": [c_int, c_void_p, c_uint32],
     "feed_register": [c_int, c_char_p],
     "feed_deregister": [c_int, c_char_p],
     "feed_acknowledge": [c_int, c_char_p, c_uint32, c_uint64],
-    "feed_open_reader": [c_int, c_char_p, c_void_p, c_void_p],
+    "feed_open_reader_with_options": [c_int, c_char_p, c_void_p, c_void_p],
     "feed_close_reader": [None],
     "feed_read_batch": [c_int, c_uint32, _Visitor, c_void_p],
 }

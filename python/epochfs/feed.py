@@ -6,10 +6,19 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Any
 
-from ._library import Handle, HandleOwner, PathArgument, check_range, connect_handle, encode_string
+from ._library import (
+    FeedReaderOptions,
+    Handle,
+    HandleOwner,
+    PathArgument,
+    check_range,
+    connect_handle,
+    encode_string,
+)
 
 # Decoding this much JSON at a time keeps the records in the CPU cache.
 _CHUNK_SIZE = 32 * 1024
+_MAX_SHARD_COUNT = 1024
 
 
 class FeedBatch:
@@ -44,7 +53,11 @@ class Feed(HandleOwner):
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
         self._handle = Handle(connect_handle("feed_connect", config_path), "feed_disconnect")
         self._reader_handles: set[Handle] = set()
-        self.shard_count = self._handle.call_function("feed_get_shard_count")
+
+    @property
+    def shard_count(self) -> int:
+        """The current number of shards, which `epochfs shard add` increases."""
+        return self._handle.call_function("feed_list_last_records", None, 0)
 
     def register_consumer(self, consumer: str) -> None:
         """Register `consumer` at each shard's next record, unless it exists."""
@@ -67,16 +80,30 @@ class Feed(HandleOwner):
 
     def get_last_records(self) -> list[int]:
         """Return the number of each shard's newest record."""
-        last_records = (ctypes.c_uint64 * self.shard_count)()
-        self._handle.call_function("feed_get_last_records", last_records)
-        return list(last_records)
+        last_records = (ctypes.c_uint64 * _MAX_SHARD_COUNT)()
+        count = self._handle.call_function("feed_list_last_records", last_records, _MAX_SHARD_COUNT)
+        return list(last_records[:count])
 
-    def open_reader(self, consumer: str, cursors: Sequence[int] | None = None) -> "FeedReader":
-        """Read after saved `FeedReader.cursors`, or else from the first unacknowledged records."""
-        cursors = [0] * self.shard_count if cursors is None else cursors
-        if len(cursors) != self.shard_count:
+    def open_reader(
+        self,
+        consumer: str,
+        cursors: Sequence[int] | None = None,
+        *,
+        worker_index: int = 0,
+        worker_count: int = 1,
+    ) -> "FeedReader":
+        """Read after saved `FeedReader.cursors`, or else from the first unacknowledged records.
+
+        The reader has the shards whose number modulo `worker_count` is `worker_index`.
+        """
+        cursors = [check_range("cursor", cursor) for cursor in cursors or ()]
+        if len(cursors) > self.shard_count:
             raise ValueError(f"cursors has {len(cursors)} items; expected {self.shard_count}")
-        return FeedReader(self, consumer, [check_range("cursor", cursor) for cursor in cursors])
+        options = FeedReaderOptions(
+            worker_index=check_range("worker_index", worker_index, worker_count),
+            worker_count=check_range("worker_count", worker_count, 2**32),
+        )
+        return FeedReader(self, consumer, cursors, options)
 
     def close(self) -> None:
         """Close the readers and the connection."""
@@ -84,11 +111,13 @@ class Feed(HandleOwner):
             self._close_reader_handle(handle)
         super().close()
 
-    def _open_reader_handle(self, consumer: str, cursors: Sequence[int]) -> Handle:
+    def _open_reader_handle(self, consumer: str, options: FeedReaderOptions) -> Handle:
         pointer = ctypes.c_void_p()
-        array = (ctypes.c_uint64 * self.shard_count)(*cursors)
         self._handle.call_function(
-            "feed_open_reader", encode_string(consumer), array, ctypes.byref(pointer)
+            "feed_open_reader_with_options",
+            encode_string(consumer),
+            ctypes.byref(options),
+            ctypes.byref(pointer),
         )
         handle = Handle(pointer, "feed_close_reader")
         self._reader_handles.add(handle)
@@ -102,11 +131,14 @@ class Feed(HandleOwner):
 class FeedReader(HandleOwner):
     """An endless iterator over the batches of every shard, for one thread at a time."""
 
-    def __init__(self, feed: Feed, consumer: str, cursors: list[int]) -> None:
+    def __init__(
+        self, feed: Feed, consumer: str, cursors: list[int], options: FeedReaderOptions
+    ) -> None:
         self._feed = feed
         self._consumer = consumer
-        self._cursors = cursors
-        self._handle = feed._open_reader_handle(consumer, cursors)
+        self._cursors = cursors + [0] * (feed.shard_count - len(cursors))
+        self._options = options
+        self._handle = self._open_handle()
 
     @property
     def cursors(self) -> list[int]:
@@ -125,8 +157,9 @@ class FeedReader(HandleOwner):
             # A signal handler's exception can discard a batch that the library has consumed.
             if self._handle in self._feed._reader_handles:
                 self.close()
-                self._handle = self._feed._open_reader_handle(self._consumer, self._cursors)
+                self._handle = self._open_handle()
             raise
+        self._cursors += [0] * (batch.shard + 1 - len(self._cursors))
         self._cursors[batch.shard] = batch.last_record
         return batch
 
@@ -141,3 +174,8 @@ class FeedReader(HandleOwner):
         while True:
             if (batch := self.read_batch()) is not None:
                 yield batch
+
+    def _open_handle(self) -> Handle:
+        self._options.cursors = (ctypes.c_uint64 * len(self._cursors))(*self._cursors)
+        self._options.cursor_count = len(self._cursors)
+        return self._feed._open_reader_handle(self._consumer, self._options)

@@ -51,11 +51,18 @@ void epochfs_feed_disconnect(epochfs_feed* feed) {
 int epochfs_feed_get_shard_count(epochfs_feed* feed) { return static_cast<int>(feed->shard_count); }
 
 int epochfs_feed_get_last_records(epochfs_feed* feed, uint64_t* last_records) {
-  return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const auto shards, co_await feed->core->GetStatus());
-    std::ranges::transform(shards, last_records, &pb::FeedStatus::last_record);
-    co_return {};
-  }));
+  return std::min(epochfs_feed_list_last_records(feed, last_records, feed->shard_count), 0);
+}
+
+int epochfs_feed_list_last_records(epochfs_feed* feed, uint64_t* last_records, uint32_t capacity) {
+  return static_cast<int>(
+      ToReturnValue(feed->executor.RunForValue<uint64_t>([&]() -> Task<Result<uint64_t>> {
+        if (capacity == 0) co_return feed->core->shard_count();
+        CO_ASSIGN_OR_RETURN(const auto shards, co_await feed->core->GetStatus());
+        std::ranges::transform(std::span(shards).first(std::min<size_t>(shards.size(), capacity)),
+                               last_records, &pb::FeedStatus::last_record);
+        co_return shards.size();
+      })));
 }
 
 int epochfs_feed_register(epochfs_feed* feed, const char* consumer) {
@@ -75,13 +82,22 @@ int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t 
 
 int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uint64_t* cursors,
                              epochfs_feed_reader** reader) {
-  std::vector<uint64_t> start_cursors(feed->shard_count);
-  if (cursors != nullptr) start_cursors.assign(cursors, cursors + feed->shard_count);
+  const epochfs_feed_reader_options options{.cursors = cursors, .cursor_count = feed->shard_count};
+  return epochfs_feed_open_reader_with_options(feed, consumer, &options, reader);
+}
+
+int epochfs_feed_open_reader_with_options(epochfs_feed* feed, const char* consumer,
+                                          const epochfs_feed_reader_options* options,
+                                          epochfs_feed_reader** reader) {
+  const FeedReaderOptions reader_options{
+      .start_records = MakeStartRecords(
+          {options->cursors, options->cursors == nullptr ? 0 : options->cursor_count}),
+      .worker_index = options->worker_index,
+      .worker_count = std::max(options->worker_count, 1U)};
   return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
-    *reader = new epochfs_feed_reader{
-        .executor = feed->executor,
-        .core =
-            FeedReader(*feed->core, consumer, {.start_records = MakeStartRecords(start_cursors)})};
+    CO_RETURN_IF_ERROR(ValidateReaderOptions(reader_options, *feed->core));
+    *reader = new epochfs_feed_reader{.executor = feed->executor,
+                                      .core = FeedReader(*feed->core, consumer, reader_options)};
     co_return {};
   }));
 }

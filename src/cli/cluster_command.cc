@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/host_name.h"
+#include "cli/admin/shard_command.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/readiness.h"
@@ -154,10 +155,30 @@ Status RunDown(const ClusterArguments& arguments) {
 }
 
 Task<Status> RunAddStorage(SystemRuntime& runtime, const ClusterArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const ClusterConfig config,
-                      AddLocalStorageNode(arguments.directory, arguments.size.storage_quota_bytes));
+  CO_ASSIGN_OR_RETURN(
+      const ClusterConfig config,
+      AddLocalNode(arguments.directory, NodeRole::kStorage, arguments.size.storage_quota_bytes));
   CO_RETURN_IF_ERROR(co_await StartNodes(runtime, config, {&config.nodes.back(), 1}));
   fmt::print("{}\n", config.nodes.back().name);
+  co_return {};
+}
+
+Task<Status> RunAddMetadata(SystemRuntime& runtime, const ClusterArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterDirectory(arguments.directory));
+  CO_ASSIGN_OR_RETURN(const ClusterAccess access, LoadClusterAccess(config.path, Role::kAdmin));
+  AdminConnection connection(runtime, access);
+  CO_RETURN_IF_ERROR(co_await connection.FetchMap());  // A stopped cluster stays unchanged.
+  CO_ASSIGN_OR_RETURN(config, AddLocalNode(arguments.directory, NodeRole::kMetadata));
+  const NodeConfig node = config.nodes.back();
+  CO_RETURN_IF_ERROR(co_await StartNodes(runtime, config, {&node, 1}));
+  // The server must join first, so that it gets the shard. Other servers may be stopped.
+  std::erase_if(config.nodes, [&](const NodeConfig& other) {
+    return other.role != NodeRole::kMap && other.name != node.name;
+  });
+  CO_RETURN_IF_ERROR(co_await WaitUntilClusterIsReady(runtime, config, {&node, 1},
+                                                      arguments.timeout_seconds * 1s));
+  CO_RETURN_IF_ERROR(co_await AddShards(connection, 1));
+  fmt::print("{}\n", node.name);
   co_return {};
 }
 
@@ -226,6 +247,12 @@ void AddClusterCommand(Command root) {
   add_storage.AddSizeOption("--storage-quota",
                             &SetClusterHandler(add_storage, RunAddStorage).size.storage_quota_bytes,
                             "Its disk space (default: that of the last storage node)");
+
+  SetClusterHandler(
+      cluster.AddCommand("add-metadata",
+                         "Add a metadata server and a shard to a local cluster, and print its name",
+                         "epochfs cluster add-metadata /tmp/cluster"),
+      RunAddMetadata);
 
   Command init =
       cluster.AddCommand("init", "Write the configuration and keys of a cluster on several hosts",

@@ -16,6 +16,7 @@ void AddInfoCommand(Command root);
 void AddMapCommand(Command root);
 void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);
+void AddShardCommand(Command root);
 void AddStatusCommand(Command root);
 void AddTopCommand(Command root);
 void AddClusterCommand(Command root);

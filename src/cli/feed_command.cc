@@ -20,6 +20,8 @@ struct FeedArguments {
   std::string consumer_name;
   std::optional<uint32_t> shard_id;
   std::optional<uint64_t> record;
+  uint32_t worker_index = 0;
+  uint32_t worker_count = 1;
   std::string database_path;
   bool should_follow = false;
   bool should_exit_when_current = false;
@@ -91,22 +93,23 @@ Status PrintBatch(const ShardBatch& batch) {
   return {};
 }
 
-Result<FeedReaderOptions> MakeReaderOptions(const ClusterMap& map, const FeedArguments& arguments) {
+Result<FeedReaderOptions> MakeReaderOptions(FeedClient& client, const FeedArguments& arguments) {
   if (arguments.record == 0) {
     return MakeError(ErrorCode::kInvalidArgument, "--from 0: records are numbered from 1");
   }
-  FeedReaderOptions options{.should_stop_at_end = !arguments.should_follow};
+  FeedReaderOptions options{.worker_index = arguments.worker_index,
+                            .worker_count = arguments.worker_count,
+                            .should_stop_at_end = !arguments.should_follow};
   if (arguments.shard_id) {
     options.shard_id = ShardId{*arguments.shard_id};
-    RETURN_IF_ERROR(map.CheckShardExists(*options.shard_id));
-    options.start_records.assign(map.shard_count(), arguments.record.value_or(0));
+    options.start_records.assign(client.shard_count(), arguments.record.value_or(0));
   }
+  RETURN_IF_ERROR(ValidateReaderOptions(options, client));
   return options;
 }
 
 Task<Status> PrintRecords(FeedClient& client, const FeedArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(FeedReaderOptions options,
-                      MakeReaderOptions(client.map_follower().map(), arguments));
+  CO_ASSIGN_OR_RETURN(FeedReaderOptions options, MakeReaderOptions(client, arguments));
   FeedReader reader(client, arguments.consumer_name, std::move(options));
   while (!reader.IsAtEnd()) {
     const Result<ShardBatch> batch = co_await reader.ReadBatch();
@@ -149,6 +152,11 @@ void AddReadCommand(Command feed) {
   FeedArguments& arguments = SetConsumerHandler<RunRead>(read);
   const Option shard = read.AddOption("--shard", &arguments.shard_id, "Read only this shard");
   read.AddOption("--from", &arguments.record, "The first record to print").SetDependentOn(shard);
+  Option workers = read.AddOption("--workers", &arguments.worker_count,
+                                  "Divide the shards among this many processes");
+  workers.SetExclusiveWith(shard);
+  read.AddOption("--worker", &arguments.worker_index, "This process's index among them, from 0")
+      .SetDependentOn(workers);
   read.AddFlag("--follow", &arguments.should_follow, "Keep printing new records");
 }
 

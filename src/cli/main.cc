@@ -16,6 +16,7 @@ void AddCommands(Command root) {
   AddClientCommand(root);
   AddPoolCommand(root);
   AddNodeCommand(root);
+  AddShardCommand(root);
   AddMapCommand(root);
   AddFeedCommand(root);
   AddMountCommand(root);

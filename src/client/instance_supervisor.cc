@@ -125,6 +125,7 @@ void InstanceSupervisor::CancelOperations() {
 void InstanceSupervisor::ConfirmEviction() {
   const InstanceContext& context = instance_->context();
   for (const ShardId shard_id : instance_->sessions().ListActiveShards()) {
+    if (!context.map_follower.map().CheckShardExists(shard_id)) continue;
     const Address& address = context.map_follower.map().FindShard(shard_id)->active().address();
     if (!address.empty()) confirmations_.Spawn(SendConfirmation(context.rpc, shard_id, address));
   }

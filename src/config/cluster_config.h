@@ -55,7 +55,7 @@ struct ClusterConfig {
 
   std::string path;  // The absolute path of the file.
   std::string key_directory = "keys";
-  uint32_t shard_count = 0;  // Fixed when the cluster first starts.
+  uint32_t shard_count = 0;  // Used only when the cluster first starts.
   // How long a storage node is down before its data is repaired elsewhere. 0 is the default.
   uint32_t repair_delay_seconds = 0;
   std::vector<NodeConfig> nodes;

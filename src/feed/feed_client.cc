@@ -45,14 +45,16 @@ Task<Result<Response>> FeedClient::Call(const Method<Request, Response>& method,
 template <typename Request, typename Response>
 Task<Result<std::vector<Response>>> FeedClient::CallEveryShard(
     const Method<Request, Response>& method, Request request) {
-  std::vector<Task<Result<Response>>> calls;
-  for (uint32_t shard_index = 0; shard_index < shard_count(); ++shard_index) {
-    request.set_shard_id(shard_index);
-    calls.push_back(Call(method, request));
-  }
   std::vector<Response> responses;
-  for (Result<Response>& response : co_await WaitForAll(std::move(calls))) {
-    CO_ASSIGN_OR_RETURN(responses.emplace_back(), std::move(response));
+  while (responses.size() < shard_count()) {  // A response may reveal added shards.
+    std::vector<Task<Result<Response>>> calls;
+    for (uint32_t shard_index = responses.size(); shard_index < shard_count(); ++shard_index) {
+      request.set_shard_id(shard_index);
+      calls.push_back(Call(method, request));
+    }
+    for (Result<Response>& response : co_await WaitForAll(std::move(calls))) {
+      CO_ASSIGN_OR_RETURN(responses.emplace_back(), std::move(response));
+    }
   }
   co_return responses;
 }

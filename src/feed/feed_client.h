@@ -32,7 +32,7 @@ class FeedClient {
   // Ends the instance. Without this call, the map service ends it later.
   Task<Status> Close() { return map_service_->EndInstance(); }
 
-  // Shards are numbered from 0.
+  // Shards are numbered from 0. The count can grow at every suspension.
   uint32_t shard_count() const { return map_follower_.map().shard_count(); }
 
   const RpcClient& rpc() const { return rpc_; }

@@ -9,6 +9,18 @@ constexpr Duration kAcknowledgementPollInterval = 20ms;
 
 }  // namespace
 
+Status ValidateReaderOptions(const FeedReaderOptions& options, FeedClient& client) {
+  if (options.worker_index >= options.worker_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "worker_index={} is not below worker_count={}",
+                     options.worker_index, options.worker_count);
+  }
+  if (options.start_records.size() > client.shard_count()) {
+    return MakeError(ErrorCode::kInvalidArgument, "cursor_count={} exceeds shard_count={}",
+                     options.start_records.size(), client.shard_count());
+  }
+  return client.map_follower().map().CheckShardExists(options.shard_id.value_or(ShardId{}));
+}
+
 std::vector<uint64_t> MakeStartRecords(std::span<const uint64_t> cursors) {
   std::vector<uint64_t> start_records;
   for (const uint64_t cursor : cursors) {
@@ -42,7 +54,7 @@ Task<Result<ShardBatch>> FeedReader::ReadBatch(Duration max_wait) {
 }
 
 bool FeedReader::IsAtEnd() const {
-  return options_.should_stop_at_end && !is_shard_missing_ && !has_unexamined_reply_ &&
+  return options_.should_stop_at_end && !has_unexamined_reply_ &&
          std::ranges::none_of(shards_, [&](const Shard& shard) {
            return shard.is_fetching || IsDeliverable(shard);
          });
@@ -72,16 +84,14 @@ bool FeedReader::IsDeliverable(const Shard& shard) const {
 
 // Raises required_record to the dependencies of each shard's next record, transitively.
 void FeedReader::RequireDependencies() {
-  is_shard_missing_ = false;
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     for (const Shard& shard : shards_) {
       if (!shard.fetched || shard.fetched->records.empty() || !IsNeeded(shard, shard.cursor + 1)) {
         continue;
       }
       for (const auto& dependency : shard.fetched->records.front()->dependencies()) {
-        if (dependency.shard() >= shards_.size()) {
-          is_shard_missing_ = true;
-        } else if (shards_[dependency.shard()].required_record < dependency.record()) {
+        if (dependency.shard() < shards_.size() &&
+            shards_[dependency.shard()].required_record < dependency.record()) {
           shards_[dependency.shard()].required_record = dependency.record();
           has_changed = true;
         }

@@ -27,6 +27,8 @@ struct FeedReaderOptions {
   bool should_stop_at_end = false;
 };
 
+// Fails with kInvalidArgument for a shard or a worker that does not exist.
+Status ValidateReaderOptions(const FeedReaderOptions& options, FeedClient& client);
 // Returns the start_records that follow `cursors`, each shard's last processed record or 0.
 std::vector<uint64_t> MakeStartRecords(std::span<const uint64_t> cursors);
 
@@ -35,6 +37,7 @@ std::vector<uint64_t> MakeStartRecords(std::span<const uint64_t> cursors);
 // on each shard.
 class FeedReader {
  public:
+  // `options` must be valid.
   FeedReader(FeedClient& client, std::string name, FeedReaderOptions options = {});
 
   // Returns the next records of any shard, or none after `max_wait` or at the end. A failed or
@@ -72,7 +75,6 @@ class FeedReader {
   FeedReaderOptions options_;
   std::deque<Shard> shards_;  // Indexed by shard, selected or not.
   size_t next_shard_index_ = 0;
-  bool is_shard_missing_ = false;      // A dependency names a shard that the map lacks.
   bool has_unexamined_reply_ = false;  // A fetch has ended since StartFetches.
   Condition state_changed_;
   MapFollower::Subscription map_subscription_;

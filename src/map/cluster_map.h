@@ -98,6 +98,8 @@ class ClusterMap {
   // Indexed by ShardId. The count is fixed from epoch 1 on.
   std::span<const pb::ShardAssignment> shards() const { return shards_; }
   uint32_t shard_count() const { return shards_.size(); }
+  // An epoch whose map has the same shards.
+  uint64_t shard_epoch() const { return shards_.empty() ? 0 : shards_.back().creation_epoch(); }
   const pb::ShardAssignment* FindShard(ShardId shard_id) const;
   Status CheckShardExists(ShardId shard_id) const;  // Fails with kInvalidArgument.
 

@@ -62,6 +62,7 @@ class MapFollower {
 
   // While suspended, the follower discards every update, as if the network withheld the maps.
   void SetSuspended(bool is_suspended);
+  bool is_suspended() const { return is_suspended_; }
 
  private:
   std::vector<Address> ListPollSources() const;

@@ -99,6 +99,14 @@ inline constexpr Method<pb::SetPoolQuotaRequest, pb::EpochResponse> kSetPoolQuot
 inline constexpr Method<pb::ChangeNodeRequest, pb::EpochResponse> kChangeNode{
     {132, "ChangeNode", Role::kServer | Role::kAdmin}};
 
+// Shards are never removed, and each needs memory on two servers.
+inline constexpr uint32_t kMaxShardsPerServer = 16;
+
+// Idempotent. Fails with kTooLarge beyond kMaxShardCount or kMaxShardsPerServer. A new shard serves
+// only once every older one has applied the map that has it.
+inline constexpr Method<pb::AddShardsRequest, pb::AddShardsResponse> kAddShards{
+    {134, "AddShards", Role::kServer | Role::kAdmin}};
+
 // Replaces the state in etcd with the newest records among a backup and the storage nodes' mirrors,
 // and blocklists every instance. Fails with kBusy unless etcd is empty or has lost state.
 inline constexpr Method<pb::RestoreRequest, pb::EpochResponse> kRestoreState{

@@ -20,6 +20,7 @@ Task<Status> CallShard(const RpcClient& rpc, MapFollower& map_follower, ShardId 
 
 // Repeats `request`, which must be idempotent and outlive the task, after each transient error, and
 // as soon as the map reassigns the shard. Returns a transient error only after options.timeout.
+// If the response has a shard_epoch, the caller's map then has every shard that the server's had.
 template <typename Request, typename Response>
 Task<Result<Response>> CallShard(const RpcClient& rpc, MapFollower& map_follower, ShardId shard_id,
                                  const Method<Request, Response>& method, const Request& request,
@@ -27,6 +28,10 @@ Task<Result<Response>> CallShard(const RpcClient& rpc, MapFollower& map_follower
   Response response;
   CO_RETURN_IF_ERROR(
       co_await CallShard(rpc, map_follower, shard_id, method, request, response, options));
+  if constexpr (requires { response.shard_epoch(); }) {
+    CO_RETURN_IF_ERROR(
+        co_await map_follower.WaitForEpoch(Epoch{response.shard_epoch()}, options.timeout));
+  }
   co_return response;
 }
 

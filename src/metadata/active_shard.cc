@@ -13,6 +13,7 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
 }
 
 Task<Status> ActiveShard::Start() {
+  CO_RETURN_IF_ERROR(co_await feed_service_.Start());
   CO_RETURN_IF_ERROR(co_await sessions_.LoadSessions());
   CO_RETURN_IF_ERROR(co_await streams_.LoadWriteGrants(sessions_));
   CO_RETURN_IF_ERROR(co_await locks_.LoadLocks(sessions_));

@@ -39,7 +39,7 @@ class ShardServices {
   virtual ~ShardServices() = default;
 
   // Loads state from the store and starts background tasks. Requests are parked until it returns,
-  // so it must not wait for a client or another shard. An error ends the server process.
+  // so it must not wait for a client, or for a shard that is not older. An error ends the process.
   virtual Task<Status> Start() = 0;
   // Adds problems for `epochfs status`. Called for each heartbeat after Start.
   virtual void ReportProblems(pb::ShardReport& /*report*/) {}

@@ -39,7 +39,6 @@ Task<Status> ShardRouter::WaitForTarget(ShardId shard_id) {
   const ClusterMap& map = map_follower_.map();
   const TimePoint deadline = runtime.GetDeadline(kMaxParkingDuration);
   while (!IsAcceptingRequests(shard_id)) {
-    if (map.shard_count() > 0) CO_RETURN_IF_ERROR(map.CheckShardExists(shard_id));
     const pb::ShardAssignment* assignment = map.FindShard(shard_id);
     if (assignment == nullptr || assignment->active().name() != server_name_ ||
         !co_await runtime.WaitUntil(target_added_, deadline)) {

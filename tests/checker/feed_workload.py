@@ -44,13 +44,14 @@ class FeedWorkload:
         self._cursors = self._initial_cursors | {
             row["shard"]: get_last_record(row) for row in read_json_lines(output_path)
         }
-        self._threads = [
-            threading.Thread(target=self._follow_shard, args=(shard,), daemon=True)
-            for shard in self._cursors
-        ]
+        self._threads: dict[int, threading.Thread] = {}
 
     def start_readers(self) -> None:
-        for thread in self._threads:
+        """Follow each shard that has no reader yet. An added shard starts at record 1."""
+        for shard in self._get_positions("last_record").keys() - self._threads.keys():
+            self._cursors.setdefault(shard, self._initial_cursors.setdefault(shard, 0))
+            thread = threading.Thread(target=self._follow_shard, args=(shard,), daemon=True)
+            self._threads[shard] = thread
             thread.start()
 
     def kill_readers(self) -> None:
@@ -69,13 +70,14 @@ class FeedWorkload:
     def finish_reading(self) -> dict[int, tuple[int, int]]:
         """Read to the current end, deregister, and return each shard's first and last record."""
         last_records = self._get_positions("last_record")
+        self.start_readers()
         self._is_paused = False
         wait_until(
             lambda: all(self._cursors[shard] >= last for shard, last in last_records.items()),
             f"consumer {self._name} has read through {last_records}",
         )
         self.stop_readers()
-        for thread in self._threads:
+        for thread in self._threads.values():
             thread.join()
         run_epochfs("feed", "deregister", self._name, *self._config_option)
         return {

@@ -130,9 +130,10 @@ TEST_F(AuthorizationTest, OnlyAnAdministratorCallsAdminMethods) {
   for (Caller* caller : {&client_, &consumer_}) {
     ExpectRoleIsRefused(
         caller->CallMapService(kBlocklist), caller->CallMapService(kSetPoolQuota),
-        caller->CallMapService(kChangeNode), caller->CallMapService(kRestoreState),
-        caller->CallMapService(kGetBackupRecords), caller->CallMapService(kGetClusterStatus),
-        caller->CallNode(kQuerySegment, node_id_), caller->CallNode(kVerifySegments, node_id_));
+        caller->CallMapService(kAddShards), caller->CallMapService(kChangeNode),
+        caller->CallMapService(kRestoreState), caller->CallMapService(kGetBackupRecords),
+        caller->CallMapService(kGetClusterStatus), caller->CallNode(kQuerySegment, node_id_),
+        caller->CallNode(kVerifySegments, node_id_));
   }
   ExpectRoleIsRefused(client_.CallRootShard(kDumpInode));
   EXPECT_OK(admin_.CallMapService(kGetClusterStatus));

@@ -72,6 +72,7 @@ Task<> ClusterSimulation::RunRound(Client& crashing_client) {
     for (int index = 0; index < kTasksPerClient; ++index) tasks.Spawn(RunSteps(*client));
   }
   tasks.Spawn(RunStepsUntilCrash(crashing_client));
+  if (should_add_shards_) tasks.Spawn(faults_.AddShardsDuringFault());
   if (random_.DrawInteger(4) == 0) tasks.Spawn(faults_.InjectStorageLoss());
   for (uint64_t fault_count = random_.DrawInteger(6); fault_count > 0; --fault_count) {
     const Duration max_delay = random_.DrawInteger(4) == 0 ? 3s : Duration(20ms);

@@ -16,6 +16,8 @@ class ClusterSimulation {
 
   // Returns how often each trace point was reached.
   Simulator::TracePointCounts RunScenario();
+  // Makes each round add shards.
+  void EnableShardAdditions() { should_add_shards_ = true; }
 
  private:
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
@@ -37,6 +39,7 @@ class ClusterSimulation {
   FeedVerifier feed_{fixture_};
   FaultInjector faults_{cluster_, fixture_.clients(), feed_.process()};
   Workloads workloads_;
+  bool should_add_shards_ = false;
   bool is_healed_ = false;
   std::map<const SimulatedProcess*, uint64_t> eviction_counts_;
   std::map<uint64_t, Epoch> barrier_epochs_;  // The highest that was granted, by inode.

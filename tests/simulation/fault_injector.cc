@@ -112,7 +112,7 @@ Task<> FaultInjector::InjectTransientFault() {
       {"fault.eviction_during_pause", &FaultInjector::EvictPausedClient},
   });
   // These two often miss their race, so they are drawn more often.
-  if (random_.DrawInteger(4) == 0) return StopServerAtTracePoint();
+  if (random_.DrawInteger(4) == 0) return StopServerAtTracePoint(kTriggerPoints);
   if (random_.DrawInteger(8) == 0) return DelayClientMap();
   return InjectRandomFault(kFaults);
 }
@@ -130,6 +130,15 @@ Task<> FaultInjector::InjectStorageLoss() {
   CO_ASSERT_TRUE(co_await cluster_.WaitUntilHealthy());
 }
 
+Task<> FaultInjector::AddShardsDuringFault() {
+  TaskScope faults;
+  faults.Spawn(random_.DrawInteger(4) == 0 ? FillPool()
+                                           : StopServerAtTracePoint(kShardAdditionSteps));
+  co_await simulator_.driver().Sleep(random_.DrawDuration({0s, 50ms}));
+  EXPECT_OK(co_await cluster_.AddShards(1 + random_.DrawInteger(2)));
+  co_await faults.Join();
+}
+
 Task<> FaultInjector::InjectRandomFault(std::span<const Fault> faults) {
   const Fault& fault = faults[random_.DrawInteger(faults.size())];
   simulator_.driver().ReachTracePoint(fault.trace_point);
@@ -141,10 +150,10 @@ Task<> FaultInjector::CrashServer() {
   return RestartServersAfterDelay();
 }
 
-Task<> FaultInjector::StopServerAtTracePoint() {
+Task<> FaultInjector::StopServerAtTracePoint(std::span<const char* const> trace_points) {
   constexpr std::array kActions = {&SimulatedProcess::Crash, &SimulatedProcess::CutPower,
                                    &SimulatedProcess::Pause};
-  Trigger trigger{.trace_point = kTriggerPoints[random_.DrawInteger(kTriggerPoints.size())],
+  Trigger trigger{.trace_point = trace_points[random_.DrawInteger(trace_points.size())],
                   .action = kActions[random_.DrawInteger(kActions.size())]};
   if (random_.DrawInteger(3) == 0) trigger.target = &DrawElement(servers_);
   {

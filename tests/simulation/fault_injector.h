@@ -22,6 +22,8 @@ class FaultInjector {
   // Destroys the data of up to two storage nodes of a healthy cluster, or replaces one, and waits
   // for the repair. Only transient faults may overlap with it.
   Task<> InjectStorageLoss();
+  // Adds one or two shards while a pool is full, or stops a server at one step of the addition.
+  Task<> AddShardsDuringFault();
 
   // True once a pool or a disk has been full.
   bool has_limited_space() const { return has_limited_space_; }
@@ -43,7 +45,7 @@ class FaultInjector {
   Task<> InjectRandomFault(std::span<const Fault> faults);
 
   Task<> CrashServer();
-  Task<> StopServerAtTracePoint();
+  Task<> StopServerAtTracePoint(std::span<const char* const> trace_points);
   Task<> RestartServerDuringPause();
   Task<> CutServerPower();
   Task<> CutClusterPower();

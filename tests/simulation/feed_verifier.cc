@@ -20,14 +20,20 @@ FeedVerifier::FeedVerifier(NamespaceFixture& fixture)
       process_(fixture.simulator().AddProcess("consumer")),
       feeds_(fixture.ReadFeeds()) {
   EXPECT_OK(fixture.simulator().Run(fixture.feed_client().RegisterConsumer(kLiveConsumerName)));
-  for (uint32_t shard = 0; shard < feeds_.size(); ++shard) {
-    cursors_.push_back({kLiveConsumerName, ShardId{shard}, 500ms, feeds_[shard].size() + 1});
-    cursors_.push_back({NamespaceFixture::kConsumerName, ShardId{shard}, 60s});
-  }
+  AddCursors(feeds_.size());
   process_.Start([this](Runtime& runtime) { return RunConsumers(runtime); });
 }
 
+void FeedVerifier::AddCursors(size_t shard_count) {
+  feeds_.resize(std::max(feeds_.size(), shard_count));
+  for (uint32_t shard = cursors_.size() / 2; shard < shard_count; ++shard) {
+    cursors_.push_back({kLiveConsumerName, ShardId{shard}, 500ms, feeds_[shard].size() + 1});
+    cursors_.push_back({NamespaceFixture::kConsumerName, ShardId{shard}, 60s});
+  }
+}
+
 const ShardFeeds& FeedVerifier::VerifyFeeds() {
+  AddCursors(fixture_.cluster().map().shard_count());
   Simulator& simulator = fixture_.simulator();
   simulator.RunFor(1s);  // Participants commit after the client has its reply.
   for (Cursor& cursor : cursors_) cursor.max_delay = 1ms;
@@ -61,8 +67,11 @@ Task<> FeedVerifier::RunConsumers(Runtime& runtime) {
     client = co_await FeedClient::Connect(pool, fixture_.cluster().addresses());
   }
   TaskScope tasks;
-  for (Cursor& cursor : cursors_) tasks.Spawn(FollowShard(**client, cursor));
-  co_await tasks.Join();
+  for (size_t index = 0;; co_await (*client)->map_follower().history().epoch_advanced().Wait()) {
+    const size_t shard_count = (*client)->shard_count();
+    AddCursors(shard_count);
+    while (index < 2 * shard_count) tasks.Spawn(FollowShard(**client, cursors_[index++]));
+  }
 }
 
 Task<> FeedVerifier::FollowShard(FeedClient& client, Cursor& cursor) {

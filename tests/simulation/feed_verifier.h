@@ -49,6 +49,7 @@ class FeedVerifier {
     uint64_t next_record = 1;
   };
 
+  void AddCursors(size_t shard_count);
   Task<> RunConsumers(Runtime& runtime);
   Task<> FollowShard(FeedClient& client, Cursor& cursor);
   void ApplyRecord(Cursor& cursor, const pb::FeedRecord& record);
@@ -56,7 +57,7 @@ class FeedVerifier {
   NamespaceFixture& fixture_;
   SimulatedProcess& process_;
   ShardFeeds feeds_;
-  std::vector<Cursor> cursors_;
+  std::deque<Cursor> cursors_;  // Two for each shard.
   std::map<std::pair<pb::FeedRecord::Type, std::string>, CountRange> expected_counts_;
 };
 

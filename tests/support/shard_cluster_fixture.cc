@@ -61,4 +61,13 @@ Task<bool> ShardClusterFixture::WaitUntilShardsServe() {
   co_return true;
 }
 
+Task<Status> ShardClusterFixture::AddShards(uint32_t count) {
+  pb::AddShardsRequest request;
+  request.set_count(count);
+  request.set_request_id(1 + simulator().random().DrawInteger(UINT32_MAX));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client().Call(kAddShards, request, 5min));
+  while (map().shard_count() <= response.first_shard_id()) co_await follower().WaitForChange(1s);
+  co_return {};
+}
+
 }  // namespace epochfs

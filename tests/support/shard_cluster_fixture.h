@@ -6,6 +6,10 @@
 
 namespace epochfs {
 
+inline constexpr std::array kShardAdditionSteps = {
+    "shard_addition.requested", "shard_addition.map_committed", "shard_addition.activated",
+    "shard_addition.cursors_fetched", "shard_addition.cursors_stored"};
+
 struct SimulatedClusterOptions {
   uint32_t shard_count = 2;
   size_t metadata_server_count = 2;
@@ -34,6 +38,8 @@ class ShardClusterFixture : public StorageClusterFixture {
   Task<Result<pb::ShardImage>> GetShardImage(ShardId shard_id);
   // Waits until every shard has completed its takeover. Returns false after a timeout.
   Task<bool> WaitUntilShardsServe();
+  // Returns once the fixture's map has the new shards, which may not serve yet.
+  Task<Status> AddShards(uint32_t count);
 
  private:
   SimulatedProcess& GetServer(const pb::ShardAssignment::Server& server) const;

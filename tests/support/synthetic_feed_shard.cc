@@ -50,7 +50,7 @@ class SyntheticFeedShard : public ShardServices {
     routes.Add(kProduceDependentRecord, &SyntheticFeedShard::ProduceDependentRecord);
   }
 
-  Task<Status> Start() override { co_return Status{}; }
+  Task<Status> Start() override { return feed_.Start(); }
   void ReportProblems(pb::ShardReport& report) override { feed_.AddProblems(report); }
 
  private:

@@ -127,8 +127,8 @@ Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::stri
   return config;
 }
 
-Result<ClusterConfig> AddLocalStorageNode(const std::string& directory,
-                                          std::optional<uint64_t> quota_bytes) {
+Result<ClusterConfig> AddLocalNode(const std::string& directory, NodeRole role,
+                                   std::optional<uint64_t> quota_bytes) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterDirectory(directory));
   HostLayout host = MakeLocalHostLayout(config, GetHost(config.nodes.front().address));
@@ -142,7 +142,7 @@ Result<ClusterConfig> AddLocalStorageNode(const std::string& directory,
   }
   host.storage_quota_bytes = quota_bytes.value_or(host.storage_quota_bytes);
   RETURN_IF_ERROR(ValidateQuota(host.storage_quota_bytes));
-  RETURN_IF_ERROR(AddNodes(config, host, NodeRole::kStorage, 1));
+  RETURN_IF_ERROR(AddNodes(config, host, role, 1));
   // Appending to the text keeps an administrator's comments.
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(config.path));
   RETURN_IF_ERROR(

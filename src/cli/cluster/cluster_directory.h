@@ -29,9 +29,9 @@ Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory);
 Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,
                                                const LocalClusterSize& size);
 
-// Appends a storage node to the configuration of a local cluster, and returns the result, in which
-// it is the last node. The default quota is that of the last storage node.
-Result<ClusterConfig> AddLocalStorageNode(const std::string& directory,
-                                          std::optional<uint64_t> quota_bytes);
+// Appends a node to the configuration of a local cluster, and returns the result, in which
+// it is the last node. A storage node's default quota is that of the previous one.
+Result<ClusterConfig> AddLocalNode(const std::string& directory, NodeRole role,
+                                   std::optional<uint64_t> quota_bytes = {});
 
 }  // namespace epochfs

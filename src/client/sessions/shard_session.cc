@@ -145,8 +145,12 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
     co_return MakeError(ErrorCode::kBlocklisted, "instance_id={} has ended",
                         context_.rpc.instance_id());
   const pb::ShardAssignment* assignment = context_.map_follower.map().FindShard(shard_id_);
-  if (assignment == nullptr)
-    co_return MakeError(ErrorCode::kStale, "shard={} does not exist", shard_id_);
+  if (assignment == nullptr) {
+    // A reply that names an added shard also has its map, unless the follower has discarded that.
+    co_return MakeError(
+        context_.map_follower.is_suspended() ? ErrorCode::kWrongServer : ErrorCode::kStale,
+        "shard={} does not exist", shard_id_);
+  }
   std::optional<Status> status;
   if (const Address& address = assignment->active().address(); !address.empty()) {
     status = co_await server_calls_.Run(context_.rpc.pool().Call(

@@ -7,6 +7,7 @@
 
 #include "base/size.h"
 #include "feed/server/feed_tables.h"
+#include "feed/server/shard_addition.h"
 #include "map/health_problem.h"
 
 namespace epochfs {
@@ -30,9 +31,17 @@ Status ValidateConsumerName(std::string_view name) {
                    kMaxConsumerNameLength);
 }
 
+pb::FeedConsumerResponse MakeConsumerResponse(const ClusterMap& map) {
+  pb::FeedConsumerResponse response;
+  response.set_shard_epoch(map.shard_epoch());
+  return response;
+}
+
 }  // namespace
 
 FeedService::FeedService(const ShardContext& shard) : shard_(shard), archiver_(shard) {}
+
+Task<Status> FeedService::Start() { return JoinOlderShards(shard_); }
 
 void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
   routes.Add(kRegisterConsumer, &FeedService::RegisterConsumer);
@@ -63,7 +72,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
     transaction.OnCommit([this, cursors] { leases_.RetainLeases(cursors); });
     return {};
   }));
-  co_return pb::FeedConsumerResponse();
+  co_return MakeConsumerResponse(shard_.map());
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::DeregisterConsumer(
@@ -74,7 +83,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::DeregisterConsumer(
     return {};
   }));
   archiver_.NotifyCursorChange();
-  co_return pb::FeedConsumerResponse();
+  co_return MakeConsumerResponse(shard_.map());
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
@@ -99,7 +108,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
     return {};
   }));
   archiver_.NotifyCursorChange();
-  co_return pb::FeedConsumerResponse();
+  co_return MakeConsumerResponse(shard_.map());
 }
 
 // Waits for the consumer's lease and acquires it. A cursor of an index database needs no lease.
@@ -128,12 +137,15 @@ Status FeedService::ClaimCursor(Transaction& transaction, const pb::FeedCursor& 
 }
 
 Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/,
-                                                        pb::GetFeedStatusRequest& /*request*/) {
+                                                        pb::GetFeedStatusRequest& request) {
+  CO_RETURN_IF_ERROR(
+      co_await shard_.map_follower.WaitForEpoch(Epoch{request.min_epoch()}, kMaxFeedWait));
   pb::FeedStatus status;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const auto cursors, FeedCursorTable(transaction).ListCursors());
     ASSIGN_OR_RETURN(const uint64_t archive_bytes, FeedArchiveIndex(transaction).GetArchiveBytes());
     status.set_last_record(shard_.feed_buffer.last_record());
+    status.set_shard_epoch(shard_.map().shard_epoch());
     status.set_archive_bytes(archive_bytes);
     status.mutable_cursors()->Assign(cursors.begin(), cursors.end());
     return {};
@@ -193,6 +205,7 @@ Status FeedService::SelectRecords(Transaction& transaction, const pb::ReadFeedRe
   }
   response.clear_blocks();
   payload.clear();
+  response.set_shard_epoch(shard_.map().shard_epoch());
   response.set_start_record(start_record);
   response.set_last_record(buffer.last_record());
   if (start_record > buffer.released_record()) {

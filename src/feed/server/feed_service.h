@@ -14,6 +14,8 @@ class FeedService {
   explicit FeedService(const ShardContext& shard);
 
   static void RegisterMethods(const ShardRoutes<FeedService>& routes);
+  // Await it before the shard's first mutation.
+  Task<Status> Start();
   // Adds a warning to `report` if a lagging consumer holds much space.
   void AddProblems(pb::ShardReport& report) const;
 

@@ -14,7 +14,9 @@ constexpr Partition kRuns{Table::kFeedBlock};                // Last record: pb:
 constexpr Partition kSegments{Table::kFeedState, 0};         // Segment id: nothing.
 constexpr Partition kPendingSegments{Table::kFeedState, 1};  // Segment id: group id.
 constexpr Partition kTotals{Table::kFeedState, 2};           // kArchiveBytesKey: byte count.
+constexpr Partition kFlags{Table::kFeedState, 3};            // kInheritedKey: nothing.
 constexpr std::string_view kArchiveBytesKey = "archive_bytes";
+constexpr std::string_view kInheritedKey = "cursors_inherited";
 
 constexpr size_t kMaxRemovedRunCount = 64;
 
@@ -107,6 +109,19 @@ Status FeedCursorTable::DeleteAbandonedCursors(const ClusterMap& map) {
       DeleteCursor(cursor.consumer_name());
   }
   return {};
+}
+
+void FeedCursorTable::InheritCursors(const pb::FeedStatus& source) {
+  for (pb::FeedCursor cursor : source.cursors()) {
+    cursor.set_acknowledged_record(0);
+    PutCursor(cursor);
+  }
+  transaction_.Put(kFlags, kInheritedKey, "");
+}
+
+Result<bool> FeedCursorTable::HasInheritedCursors() {
+  ASSIGN_OR_RETURN(const auto value, transaction_.Get(kFlags, kInheritedKey));
+  return value.has_value();
 }
 
 void FeedArchiveIndex::RegisterSegment(SegmentLocation segment) {

@@ -29,6 +29,9 @@ class FeedCursorTable {
   void DeleteCursor(std::string_view consumer_name);
   // Deletes the cursors of the temporary consumers whose instances `map` blocklists.
   Status DeleteAbandonedCursors(const ClusterMap& map);
+  // Registers the consumers of another shard at record 1.
+  void InheritCursors(const pb::FeedStatus& source);
+  Result<bool> HasInheritedCursors();
 
  private:
   Transaction& transaction_;

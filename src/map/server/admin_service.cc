@@ -14,6 +14,19 @@ constexpr Duration kStatusPausePerNode = 1ms;
 constexpr Duration kMinStatusPause = 10ms;
 constexpr Duration kMaxStatusPause = 500ms;
 
+Status CheckShardLimit(const ClusterMap& map, uint64_t added_count) {
+  const uint64_t server_count = map.metadata_servers().size();
+  if (map.shard_count() + added_count <=
+      std::min<uint64_t>(kMaxShardCount, kMaxShardsPerServer * server_count)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kTooLarge,
+                   "cannot add count={} to shard_count={}: the limit is {} for each of the {} "
+                   "metadata servers, and {} in all",
+                   added_count, map.shard_count(), kMaxShardsPerServer, server_count,
+                   kMaxShardCount);
+}
+
 }  // namespace
 
 Task<> AdminService::ExportMetrics() {
@@ -102,6 +115,35 @@ Task<Result<pb::EpochResponse>> AdminService::SetPoolQuota(const CallContext& /*
   monitor_.usage().SetQuota(committer_.editor(), kAllPools[request.pool_id()],
                             request.quota_bytes());
   co_return co_await committer_.CommitAndGetEpoch();
+}
+
+Task<Result<pb::AddShardsResponse>> AdminService::AddShards(const CallContext& /*context*/,
+                                                            const pb::AddShardsRequest& request) {
+  if (request.count() == 0 || request.request_id() == 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "count={} and request_id={} must not be 0",
+                        request.count(), request.request_id());
+  }
+  MapEditor& editor = committer_.editor();
+  const auto shards = editor.map().shards();
+  pb::AddShardsResponse response;
+  response.set_first_shard_id(
+      std::ranges::find(shards, request.request_id(), &pb::ShardAssignment::creation_request_id) -
+      shards.begin());
+  if (response.first_shard_id() == shards.size()) {
+    CO_RETURN_IF_ERROR(CheckShardLimit(editor.map(), request.count()));
+    for (uint32_t index = 0; index < request.count(); ++index) {
+      const ShardId shard_id{response.first_shard_id() + index};
+      editor.AddShard();
+      editor.EditShard(shard_id).set_creation_epoch(editor.next_epoch());
+      editor.EditShard(shard_id).set_creation_request_id(request.request_id());
+      committer_.EditManifest(shard_id);
+    }
+    committer_.RefreshMapBackup();  // A restored map must have every shard that holds inodes.
+    rpc_.runtime().ReachTracePoint("shard_addition.requested");
+  }
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  rpc_.runtime().ReachTracePoint("shard_addition.map_committed");
+  co_return response;
 }
 
 Task<Result<pb::BackupRecords>> AdminService::GetBackup(

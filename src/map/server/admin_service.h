@@ -7,7 +7,8 @@
 
 namespace epochfs {
 
-// The leader's status, quota, backup and restore methods. See map_methods.h for the contracts.
+// The leader's status, quota, shard, backup and restore methods. See map_methods.h for the
+// contracts.
 class AdminService {
  public:
   AdminService(RpcClient rpc, std::string leader_name, Committer& committer, ServerMonitor& monitor,
@@ -28,6 +29,8 @@ class AdminService {
                                              const pb::GetSpaceUsageRequest& request);
   Task<Result<pb::EpochResponse>> SetPoolQuota(const CallContext& context,
                                                const pb::SetPoolQuotaRequest& request);
+  Task<Result<pb::AddShardsResponse>> AddShards(const CallContext& context,
+                                                const pb::AddShardsRequest& request);
   Task<Result<pb::BackupRecords>> GetBackup(const CallContext& context,
                                             const pb::GetBackupRecordsRequest& request);
   Task<Result<pb::EpochResponse>> RestoreState(const CallContext& context,

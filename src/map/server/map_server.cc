@@ -69,6 +69,7 @@ class MapServer::Impl {
     Route(kFindUnregisteredSegments, &Term::authority, &SegmentAuthority::FindUnregisteredSegments);
     Route(kGetSpaceUsage, &Term::admin, &AdminService::GetSpaceUsage);
     Route(kSetPoolQuota, &Term::admin, &AdminService::SetPoolQuota);
+    Route(kAddShards, &Term::admin, &AdminService::AddShards);
     Route(kGetBackupRecords, &Term::admin, &AdminService::GetBackup);
     Route(kGetClusterStatus, &Term::admin, &AdminService::GetStatus,
           /*is_served_when_halted=*/true);

@@ -63,6 +63,7 @@ Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& call,
     return {};
   }));
   dump.set_epoch(ToInteger(context_.map().epoch()));
+  dump.set_shard_epoch(context_.map().shard_epoch());
   co_return dump;
 }
 

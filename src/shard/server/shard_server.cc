@@ -51,14 +51,34 @@ class ShardServer {
   Task<Status> RunInstance() {
     MapServiceClient map_service(server_.connections, server_.server_options.map_addresses);
     CO_ASSIGN_OR_RETURN(const InstanceId instance_id, co_await JoinCluster(map_service));
-    while (hosts_.size() < map_.shard_count()) {
-      hosts_.emplace_back(server_, static_cast<ShardId>(hosts_.size()));
-    }
     std::vector<Task<Status>> tasks;
     tasks.push_back(SendHeartbeats(map_service));
     tasks.push_back(PersistEpochs());
-    for (ShardHost& host : hosts_) tasks.push_back(host.Run(instance_id));
+    tasks.push_back(RunHosts(instance_id));
     co_return co_await WaitForFirst(std::move(tasks));
+  }
+
+  // Runs a host for each shard, added ones included, and returns the status of the first to end.
+  Task<Status> RunHosts(InstanceId instance_id) {
+    std::optional<Status> first_status;
+    Event ended;
+    TaskScope runs;
+    const auto run_host = [&](ShardHost& host) -> Task<> {
+      Status status = co_await host.Run(instance_id);
+      if (!first_status) first_status = std::move(status);
+      ended.Set();
+    };
+    const auto start_hosts = [&]() -> Task<> {
+      for (uint32_t index = 0;; ++index) {
+        while (index == map_.shard_count()) {
+          co_await server_.map_follower.history().epoch_advanced().Wait();
+        }
+        if (index == hosts_.size()) hosts_.emplace_back(server_, ShardId{index});
+        runs.Spawn(run_host(hosts_[index]));
+      }
+    };
+    co_await RunUntil(start_hosts(), ended.Wait());
+    co_return first_status.value_or(Status{});
   }
 
   Task<Result<InstanceId>> JoinCluster(MapServiceClient& map_service) {

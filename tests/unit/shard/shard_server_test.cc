@@ -66,7 +66,7 @@ TEST_F(ShardServerTest, RefusesRequestsForShardsThatAreNotActiveHere) {
                ErrorCode::kWrongServer);
   request.set_shard_id(2);
   EXPECT_ERROR(simulator.Run(rpc.Call(kGetTakeoverEpoch, standby_address, request)),
-               ErrorCode::kInvalidArgument);
+               ErrorCode::kWrongServer);  // A newer map may have that shard.
 }
 
 TEST_F(ShardServerTest, HandsAShardBackWithoutALeaseWaitOrAFailedCall) {
