@@ -3,10 +3,11 @@
 # `scripts/scale.sh summary REPORT...` merges the reports of all hosts.
 # `scripts/scale.sh tail-latency DIRECTORY` measures the main job beside background work.
 # `scripts/scale.sh one-machine DIRECTORY CASE...` measures the cases of docs/performance.md.
+# `scripts/scale.sh stragglers DIRECTORY` measures the main job with slow and stalling nodes.
 set -euo pipefail
 tests_directory="$(dirname "$0")/../tests"
 export PYTHONPATH="$tests_directory:$tests_directory/integration"
-if [[ ${1-} == summary || ${1-} == tail-latency || ${1-} == one-machine ]]; then
+if [[ ${1-} =~ ^(summary|tail-latency|one-machine|stragglers)$ ]]; then
   exec /usr/bin/python3 -m "scale.${1//-/_}" "${@:2}"
 fi
 exec /usr/bin/python3 -m scale "$@"
