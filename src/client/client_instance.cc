@@ -49,6 +49,7 @@ Task<Result<ClientInstance::OpenResult>> ClientInstance::Create(pb::CreateReques
                                                                 int flags) {
   Credentials caller = request.header().credentials();
   request.set_should_open_stream((flags & O_ACCMODE) != O_RDONLY);
+  request.mutable_header()->set_affinity_seed(context_.storage.TakeAffinitySeed());
   CO_ASSIGN_OR_RETURN(const auto created, co_await namespace_writer_.Create(std::move(request)));
   const pb::EntryResponse& response = created.reply.message;
   const auto file =

@@ -2,7 +2,9 @@
 #include "map/cluster_map.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "base/checksum.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
@@ -11,10 +13,10 @@ namespace {
 // How many random groups are tried before a scan.
 constexpr int kSampleCount = 24;
 
-size_t CountMembersIn(const ReplicaGroup& group, std::span<const NodeId> node_ids) {
-  return std::ranges::count_if(group.node_ids, [&](NodeId member) {
-    return std::ranges::find(node_ids, member) != node_ids.end();
-  });
+// Every process computes the same value.
+uint32_t HashSeed(uint64_t seed) {
+  const auto bytes = std::bit_cast<std::array<char, sizeof(seed)>>(seed);
+  return ComputeCrc32c(std::string_view(bytes.data(), bytes.size()));
 }
 
 }  // namespace
@@ -104,24 +106,67 @@ const ReplicaGroup* ClusterMap::ChooseWritableGroup(
   for (size_t max_overlap = 0; max_overlap <= kReplicaCount; ++max_overlap) {
     const ReplicaGroup* chosen =
         ChooseWritableGroupIf(runtime, pool_id, [&](const ReplicaGroup& group) {
-          return CountMembersIn(group, avoided_node_ids) <= max_overlap;
+          return group.CountMembersIn(avoided_node_ids) <= max_overlap;
         });
     if (chosen != nullptr) return chosen;
   }
   return nullptr;
 }
 
+size_t ClusterMap::CountSharedFailureDomains(const ReplicaGroup& left,
+                                             const ReplicaGroup& right) const {
+  const auto get_domain = [&](NodeId node_id) -> std::string_view {
+    return nodes_.at(node_id).failure_domain();
+  };
+  std::array<std::string_view, kReplicaCount> left_domains;
+  std::ranges::transform(left.node_ids, left_domains.begin(), get_domain);
+  return std::ranges::count_if(right.node_ids, [&](NodeId node_id) {
+    return std::ranges::count(left_domains, get_domain(node_id)) > 0;
+  });
+}
+
+const ReplicaGroup* ClusterMap::SamplePreferredGroup(Runtime& runtime, PoolId pool_id,
+                                                     const ReplicaGroup* previous,
+                                                     std::span<const NodeId> avoided_node_ids,
+                                                     const GroupPreferences& preferences) const {
+  const std::span<const ReplicaGroup> candidates = groups(pool_id);
+  if (candidates.empty()) return nullptr;
+  const ReplicaGroup* best = nullptr;
+  size_t best_cost = SIZE_MAX;
+  for (int attempt = 0; attempt < kSampleCount && best_cost > 0; ++attempt) {
+    const ReplicaGroup& group =
+        candidates[preferences.affinity_seed == 0
+                       ? runtime.GetRandom(candidates.size())
+                       : HashSeed(preferences.affinity_seed + attempt) % candidates.size()];
+    if (group.CountMembersIn(avoided_node_ids) > 0 ||
+        (previous != nullptr && group.CountMembersIn(previous->node_ids) > 0)) {
+      continue;
+    }
+    size_t cost = std::ranges::count_if(group.node_ids, [&](NodeId node_id) {
+      return std::ranges::binary_search(preferences.slow_node_ids, node_id);
+    });
+    if (previous != nullptr && cost < best_cost)
+      cost += CountSharedFailureDomains(*previous, group);
+    if (cost < best_cost && IsGroupWritable(group)) {
+      best = &group;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
 std::vector<const ReplicaGroup*> ClusterMap::ChooseWritableGroups(
-    Runtime& runtime, PoolId pool_id, size_t count,
-    std::span<const NodeId> avoided_node_ids) const {
+    Runtime& runtime, PoolId pool_id, size_t count, std::span<const NodeId> avoided_node_ids,
+    const GroupPreferences& preferences) const {
   std::vector<const ReplicaGroup*> chosen;
   while (chosen.size() < count) {
-    const ReplicaGroup* next = nullptr;
+    const ReplicaGroup* next = SamplePreferredGroup(
+        runtime, pool_id, chosen.empty() ? nullptr : chosen.back(), avoided_node_ids, preferences);
     for (size_t max_overlap = 0; !chosen.empty() && next == nullptr && max_overlap < kReplicaCount;
          ++max_overlap) {
       next = ChooseWritableGroupIf(runtime, pool_id, [&](const ReplicaGroup& group) {
-        return CountMembersIn(group, chosen.back()->node_ids) <= max_overlap &&
-               CountMembersIn(group, avoided_node_ids) == 0;
+        return group.CountMembersIn(chosen.back()->node_ids) <= max_overlap &&
+               group.CountMembersIn(avoided_node_ids) == 0;
       });
     }
     if (next == nullptr) next = ChooseWritableGroup(runtime, pool_id, avoided_node_ids);

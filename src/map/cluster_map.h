@@ -29,6 +29,14 @@ struct MapChange {
   std::vector<ShardId> shard_ids;
 };
 
+// Which of the otherwise equal groups ChooseWritableGroups returns.
+struct GroupPreferences {
+  // Unless it is 0, equal seeds give the same groups, and the next seed mostly starts with the
+  // second of them.
+  uint64_t affinity_seed = 0;
+  std::span<const NodeId> slow_node_ids;  // Sorted.
+};
+
 // The cluster map at one epoch: a copyable value of about 40 bytes per group.
 // Applying a delta invalidates pointers into it, so do not keep one across a suspension.
 // Invariant: every member and former member of a group is a node of the map.
@@ -86,11 +94,11 @@ class ClusterMap {
   // Returns a random one of the writable groups with the fewest `avoided_node_ids`, or nullptr.
   const ReplicaGroup* ChooseWritableGroup(Runtime& runtime, PoolId pool_id,
                                           std::span<const NodeId> avoided_node_ids = {}) const;
-  // Returns `count` such groups of which each shares few nodes with the previous one, or none if no
-  // group is writable. A group may repeat.
+  // Returns `count` such groups of which each shares few nodes and failure domains with the
+  // previous one, or none if no group is writable. A group may repeat.
   std::vector<const ReplicaGroup*> ChooseWritableGroups(
-      Runtime& runtime, PoolId pool_id, size_t count,
-      std::span<const NodeId> avoided_node_ids = {}) const;
+      Runtime& runtime, PoolId pool_id, size_t count, std::span<const NodeId> avoided_node_ids = {},
+      const GroupPreferences& preferences = {}) const;
 
   const MetadataServers& metadata_servers() const { return metadata_servers_; }
   // Returns the addresses of the metadata servers that are up.
@@ -106,6 +114,13 @@ class ClusterMap {
  private:
   friend class MapEditor;
 
+  // Returns the best of a few writable groups that have no avoided node and no member of
+  // `previous`, which may be null. Returns nullptr if it finds none.
+  const ReplicaGroup* SamplePreferredGroup(Runtime& runtime, PoolId pool_id,
+                                           const ReplicaGroup* previous,
+                                           std::span<const NodeId> avoided_node_ids,
+                                           const GroupPreferences& preferences) const;
+  size_t CountSharedFailureDomains(const ReplicaGroup& left, const ReplicaGroup& right) const;
   Status ValidateDelta(const pb::MapDelta& delta) const;
   void PutGroup(const ReplicaGroup& group);
   void RemoveGroup(GroupId group_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "base/ids.h"
@@ -50,6 +51,11 @@ struct ReplicaGroup {
     return index < kReplicaCount ? std::optional(index) : std::nullopt;
   }
   bool HasMember(NodeId node_id) const { return FindMemberIndex(node_id).has_value(); }
+  size_t CountMembersIn(std::span<const NodeId> candidates) const {
+    return std::ranges::count_if(node_ids, [&](NodeId member) {
+      return std::ranges::find(candidates, member) != candidates.end();
+    });
+  }
   bool HasTrustedMember(NodeId node_id) const {
     const std::optional<size_t> index = FindMemberIndex(node_id);
     return index && member_states[*index] == MemberState::kTrusted;

@@ -5,7 +5,8 @@
 namespace epochfs {
 namespace {
 
-// Keeps the requests that waited through an outage from inflating later timeouts.
+// Keeps the requests that waited through an outage from inflating later timeouts. The limit grows
+// with the mean, which can therefore follow a lasting overload.
 constexpr Duration kMaxLatencySample = 1s;
 constexpr double kRetriesPerSuccess = 0.1;
 constexpr double kRetriesPerSecond = 20;
@@ -15,7 +16,7 @@ constexpr Duration kSuspicionDuration = 5s;
 }  // namespace
 
 void LatencyEstimator::AddSample(Duration latency) {
-  latency = std::min(latency, kMaxLatencySample);
+  latency = std::min(latency, std::max(kMaxLatencySample, 2 * mean_));
   deviation_ += (std::chrono::abs(latency - mean_) - deviation_) / 8;
   mean_ += (latency - mean_) / 8;
 }
@@ -26,6 +27,7 @@ Duration LatencyEstimator::GetTimeout(Duration minimum) const {
 
 void SlowReplicaDetector::AddSample(size_t replica_index, TimePoint start_time,
                                     TimePoint end_time) {
+  if (policy_.max_segment_count == 0) return;
   latency_sums_[replica_index] += end_time - start_time;
   ++sample_counts_[replica_index];
   window_start_time_ = std::min(window_start_time_, start_time);
@@ -53,6 +55,7 @@ bool RetryBudget::TryConsume(TimePoint now) {
 }
 
 void SuspectNodes::Add(NodeId node_id, TimePoint now) {
+  absl::erase_if(expiry_times_, [now](const auto& entry) { return entry.second <= now; });
   expiry_times_[node_id] = now + kSuspicionDuration;
 }
 

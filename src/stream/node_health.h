@@ -64,6 +64,16 @@ class RetryBudget {
   TimePoint refill_time_;
 };
 
+// An instance's recent requests to one storage node.
+struct NodeActivity {
+  // Whether a request needs no handshake. An idle connection stays open for longer than this.
+  bool IsConnected(TimePoint now) const { return now < response_time + 50s; }
+
+  TimePoint response_time = TimePoint::min();
+  TimePoint bulk_append_time = TimePoint::min();  // When it last acknowledged a large record.
+  uint32_t pending_read_count = 0;
+};
+
 // The storage nodes that recently failed or delayed a request of this instance. It is only a hint
 // for choosing segments and replicas: a suspect node is still used if there is no alternative.
 class SuspectNodes {

@@ -1,5 +1,7 @@
 #include "stream/replica_read.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
@@ -43,6 +45,7 @@ class HedgedRead {
   }
 
  private:
+  bool is_small() const { return request_.length() <= kMaxSmallTransferSize; }
   // Only a trusted member answers kNotFound, but one node may have an obsolete map.
   bool IsSegmentDeleted() const { return not_found_count_ >= 2; }
 
@@ -51,11 +54,18 @@ class HedgedRead {
     Runtime& runtime = storage_.runtime();
     const Duration delay = storage_.read_latency().GetTimeout(kMinHedgeDelay) +
                            static_cast<int64_t>(request_.length()) * kHedgeDelayPerByte;
+    // A small read is hedged early if that budget allows, and otherwise like a large one.
+    HedgePolicy& policy = storage_.read_hedge_policy();
+    bool is_early = is_small() && storage_.GetActivity(node_id).IsConnected(runtime.GetTime());
     while (!data_ && !IsSegmentDeleted() && !calls_.empty()) {
       if (is_last_replica) {
         co_await call_ended_.Wait();
-      } else if (!co_await runtime.WaitUntil(call_ended_, runtime.GetTime() + delay) && !data_ &&
-                 storage_.retry_budget().TryConsume(runtime.GetTime())) {
+        continue;
+      }
+      const TimePoint deadline = runtime.GetDeadline(is_early ? policy.GetDelay() : delay);
+      if (co_await runtime.WaitUntil(call_ended_, deadline) || data_) continue;
+      if (std::exchange(is_early, false) ? policy.TryStartHedge(request_.length())
+                                         : storage_.retry_budget().TryConsume(runtime.GetTime())) {
         runtime.ReachTracePoint("stream.read_hedged");
         kHedgedReadCount.Increment();
         storage_.MarkSlowForReads(node_id);
@@ -66,12 +76,18 @@ class HedgedRead {
 
   Task<> ReadReplica(NodeId node_id) {
     const TimePoint start_time = storage_.runtime().GetTime();
+    NodeActivity& activity = storage_.GetActivity(node_id);
+    ++activity.pending_read_count;
+    const absl::Cleanup end_read = [&activity] { --activity.pending_read_count; };
     Bytes payload;
     const auto response = co_await storage_.CallNode(
         kReadSegment, node_id, request_,
         {.timeout = kReadTimeout, .lane = Lane::kData, .response_payload = &payload});
     if (response && payload.size() == request_.length()) {
-      storage_.read_latency().AddSample(storage_.runtime().GetTime() - start_time);
+      activity.response_time = storage_.runtime().GetTime();
+      const Duration latency = activity.response_time - start_time;
+      storage_.read_latency().AddSample(latency);
+      if (is_small()) storage_.read_hedge_policy().RecordSuccess(latency, payload.size());
       storage_.retry_budget().RecordSuccess();
       data_ = std::move(payload);
     } else if (response || HasErrorCode(response, ErrorCode::kCorrupt)) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "stream/storage_methods.h"
-
 namespace epochfs {
 namespace {
 
@@ -26,11 +24,14 @@ SegmentAppender::SegmentAppender(StorageClient& storage, pb::SegmentGrant grant,
 }
 
 void SegmentAppender::AppendFirst(PendingRecordList& records) {
-  if (records_.empty()) progress_time_ = storage_.runtime().GetTime();
+  const TimePoint now = storage_.runtime().GetTime();
+  if (records_.empty()) progress_time_ = now;
   records_.splice(records_.end(), records, records.begin());
   PendingRecord& record = records_.back();
   record.segment_offset = length_;
   record.synced_replicas.reset();
+  record.send_time = now;
+  storage_.affinity().AddWrittenBytes(record.payload.size());
   length_ += record.payload.size();
   ++record_count_;
   max_sequence_ = std::max(max_sequence_, record.header.sequence());
@@ -43,10 +44,15 @@ PendingRecordList SegmentAppender::TakeDurableRecords() {
     durable_records.splice(durable_records.end(), records_, records_.begin());
     storage_.retry_budget().RecordSuccess();
   }
-  if (!durable_records.empty()) {
-    const TimePoint now = storage_.runtime().GetTime();
-    storage_.append_latency().AddSample(now - std::exchange(progress_time_, now));
-    resend_backoff_.Reset();
+  if (durable_records.empty()) return durable_records;
+  const TimePoint now = storage_.runtime().GetTime();
+  const Duration wait_duration = now - std::exchange(progress_time_, now);
+  resend_backoff_.Reset();
+  if (is_redundant_) return durable_records;  // They may have been durable for a long time.
+  storage_.GetAppendLatency(durable_records.front().is_small()).AddSample(wait_duration);
+  for (const PendingRecord& record : durable_records) {
+    if (!record.is_small()) continue;
+    storage_.append_hedge_policy().RecordSuccess(now - record.send_time, record.payload.size());
   }
   return durable_records;
 }
@@ -61,6 +67,31 @@ void SegmentAppender::Resend() {
   calls_.Cancel();
   resend_time_ = storage_.runtime().GetTime() + resend_backoff_.TakeNextDelay();
   for (PendingRecord& record : records_) SendRecord(record);
+}
+
+std::optional<TimePoint> SegmentAppender::GetHedgeTime(Duration delay) const {
+  const PendingRecord& record = records_.front();
+  if (record.synced_replicas.none()) return std::nullopt;
+  return record.send_time + std::max(delay, 2 * (record.first_sync_time - record.send_time));
+}
+
+void SegmentAppender::ReportStragglers() {
+  const TimePoint now = storage_.runtime().GetTime();
+  for (const NodeId node_id : GetBlockingNodes()) {
+    storage_.late_append_nodes().Add(node_id, now);
+    // The stream may end before the response arrives, so this estimates the remaining time.
+    storage_.delay_samples().AddSample(node_id, 2 * (now - records_.front().first_sync_time));
+  }
+}
+
+TimePoint SegmentAppender::GetProgressTime() const {
+  if (records_.front().is_small()) return progress_time_;
+  TimePoint queue_progress_time = storage_.runtime().GetTime();
+  for (const NodeId node_id : GetBlockingNodes()) {
+    queue_progress_time =
+        std::min(queue_progress_time, storage_.GetActivity(node_id).bulk_append_time);
+  }
+  return std::max(progress_time_, queue_progress_time);
 }
 
 std::vector<NodeId> SegmentAppender::GetBlockingNodes() const {
@@ -96,14 +127,37 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
   if (response) {
-    storage_.suspect_nodes().Remove(node_id);
     slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());
-    if (record.synced_replicas.set(replica_index).all()) changed_.NotifyAll();
+    RecordSync(record, replica_index);
   } else if (record.status) {
     record.status = std::unexpected(std::move(response).error());
     record.failed_node = node_id;
     changed_.NotifyAll();
   }
+}
+
+void SegmentAppender::RecordSync(PendingRecord& record, size_t replica_index) {
+  const NodeId node_id = replicas_[replica_index];
+  const TimePoint now = storage_.runtime().GetTime();
+  const bool is_first_sync = record.synced_replicas.none();
+  NodeActivity& activity = storage_.GetActivity(node_id);
+  if (is_first_sync) {
+    record.first_sync_time = now;
+    record.did_first_sync_need_handshake = !activity.IsConnected(now);
+  }
+  if (!record.is_small()) {
+    activity.bulk_append_time = now;
+  } else if (activity.IsConnected(now) || record.did_first_sync_need_handshake) {
+    // A handshake that only this replica needed would be no delay of the node.
+    storage_.delay_samples().AddSample(node_id, now - record.first_sync_time);
+  }
+  activity.response_time = now;
+  storage_.suspect_nodes().Remove(node_id);
+  if (now - record.send_time < storage_.append_hedge_policy().GetDelay()) {
+    storage_.late_append_nodes().Remove(node_id);
+  }
+  // The first sync determines GetHedgeTime.
+  if (record.synced_replicas.set(replica_index).all() || is_first_sync) changed_.NotifyAll();
 }
 
 }  // namespace epochfs

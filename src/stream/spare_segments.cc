@@ -1,7 +1,5 @@
 #include "stream/spare_segments.h"
 
-#include <absl/algorithm/container.h>
-
 #include <algorithm>
 
 namespace epochfs {
@@ -19,7 +17,7 @@ SpareSegments::SpareSegments(StorageClient& storage, SegmentAllocator& allocator
 SegmentHealth SpareSegments::GetHealth(const pb::SegmentGrant& grant) const {
   if (storage_.GetEpoch() < Epoch{grant.epoch()}) return SegmentHealth::kUnknown;
   const ReplicaGroup* group = storage_.FindGroup(GroupId{grant.group_id()});
-  if (!group || group->version != grant.group_version() || HasFullNode(*group)) {
+  if (!group || group->version != grant.group_version() || group->CountMembersIn(full_nodes_) > 0) {
     return SegmentHealth::kUnusable;
   }
   SegmentHealth health = SegmentHealth::kHealthy;
@@ -36,12 +34,42 @@ bool SpareSegments::HasHealthySpare() const {
       grants_, [&](const auto& grant) { return GetHealth(grant) == SegmentHealth::kHealthy; });
 }
 
+size_t SpareSegments::CountMembers(const pb::SegmentGrant& grant,
+                                   std::span<const NodeId> node_ids) const {
+  const ReplicaGroup* group = storage_.FindGroup(GroupId{grant.group_id()});
+  return group != nullptr ? group->CountMembersIn(node_ids) : 0;
+}
+
+std::pair<SegmentHealth, size_t> SpareSegments::GetRank(const pb::SegmentGrant& grant) const {
+  const std::vector<NodeId> late_nodes =
+      storage_.late_append_nodes().GetNodes(storage_.runtime().GetTime());
+  return {GetHealth(grant),
+          CountMembers(grant, late_nodes) + CountMembers(grant, storage_.GetSlowNodes())};
+}
+
+const pb::SegmentGrant* SpareSegments::FindHedgeSpare(
+    std::span<const NodeId> excluded_nodes) const {
+  const pb::SegmentGrant* best = nullptr;
+  for (const pb::SegmentGrant& grant : grants_) {
+    if (GetHealth(grant) <= SegmentHealth::kSuspect && CountMembers(grant, excluded_nodes) == 0 &&
+        (best == nullptr || GetRank(grant) < GetRank(*best))) {
+      best = &grant;
+    }
+  }
+  return best;
+}
+
 std::optional<pb::SegmentGrant> SpareSegments::TakeBest() {
   const auto best =
-      std::ranges::min_element(grants_, {}, [&](const auto& grant) { return GetHealth(grant); });
+      std::ranges::min_element(grants_, {}, [&](const auto& grant) { return GetRank(grant); });
   if (best == grants_.end() || GetHealth(*best) >= SegmentHealth::kUnknown) return std::nullopt;
-  pb::SegmentGrant grant = std::move(*best);
-  grants_.erase(best);
+  return TakeSpare(*best);
+}
+
+pb::SegmentGrant SpareSegments::TakeSpare(const pb::SegmentGrant& spare) {
+  const auto position = grants_.begin() + (&spare - grants_.data());
+  pb::SegmentGrant grant = std::move(*position);
+  grants_.erase(position);
   required_status_ = {};
   return grant;
 }
@@ -68,15 +96,6 @@ std::vector<SegmentId> SpareSegments::GetSegmentIds() const {
   std::vector<SegmentId> segment_ids = discarded_segments_;
   for (const auto& grant : grants_) segment_ids.push_back(SegmentId{grant.segment_id()});
   return segment_ids;
-}
-
-bool SpareSegments::HasFullNode(const ReplicaGroup& group) const {
-  return absl::c_find_first_of(full_nodes_, group.node_ids) != full_nodes_.end();
-}
-
-bool SpareSegments::HasFullNode(const pb::SegmentGrant& grant) const {
-  const ReplicaGroup* group = storage_.FindGroup(GroupId{grant.group_id()});
-  return group && HasFullNode(*group);
 }
 
 void SpareSegments::DiscardUnusableSpares() {

@@ -26,12 +26,19 @@ class SpareSegments {
                 std::vector<pb::SegmentGrant> grants, uint32_t target_count, Condition& changed);
 
   SegmentHealth GetHealth(const pb::SegmentGrant& grant) const;
+  // Counts the members of the group of `grant` that are among `node_ids`.
+  size_t CountMembers(const pb::SegmentGrant& grant, std::span<const NodeId> node_ids) const;
   bool HasHealthySpare() const;
   bool is_replenished() const { return grants_.size() >= target_count_; }
   // True if the authority answered the latest request with kNoSpace.
   bool is_pool_full() const { return is_pool_full_; }
-  // Removes and returns the healthiest spare that may accept appends.
+  // Removes and returns the healthiest spare that may accept appends, and among equals the one with
+  // the fewest late and slow nodes.
   std::optional<pb::SegmentGrant> TakeBest();
+  // Returns the best spare whose nodes are up and not among `excluded_nodes`, or nullptr.
+  const pb::SegmentGrant* FindHedgeSpare(std::span<const NodeId> excluded_nodes) const;
+  // Removes and returns `spare`, which FindHedgeSpare has just returned.
+  pb::SegmentGrant TakeSpare(const pb::SegmentGrant& spare);
 
   // Requests segments if fewer than target_count are left. Ignores errors.
   void Replenish();
@@ -44,7 +51,10 @@ class SpareSegments {
   // A node that refused a record for lack of space makes its segments unusable until the stream
   // makes progress again.
   void AddFullNode(NodeId node_id) { full_nodes_.push_back(node_id); }
-  void ClearFullNodes() { full_nodes_.clear(); }
+  void ClearFullNodes() {
+    full_nodes_.clear();
+    required_status_ = {};
+  }
 
   // Returns the spares and the discarded segments.
   std::vector<SegmentId> GetSegmentIds() const;
@@ -53,8 +63,11 @@ class SpareSegments {
   void CancelRequest() { request_.Cancel(); }
 
  private:
-  bool HasFullNode(const ReplicaGroup& group) const;
-  bool HasFullNode(const pb::SegmentGrant& grant) const;
+  // Lower is better.
+  std::pair<SegmentHealth, size_t> GetRank(const pb::SegmentGrant& grant) const;
+  bool HasFullNode(const pb::SegmentGrant& grant) const {
+    return CountMembers(grant, full_nodes_) > 0;
+  }
   void DiscardUnusableSpares();
   Task<> WaitForGrantEpochs();
   Task<Status> Allocate(bool should_avoid_suspects);

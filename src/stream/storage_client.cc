@@ -6,6 +6,7 @@
 
 #include "map/map_follower.h"
 #include "map/map_service_client.h"
+#include "runtime/for_each.h"
 #include "stream/extent_map.h"
 #include "stream/replica_read.h"
 #include "stream/storage_methods.h"
@@ -14,6 +15,8 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 16;  // For one ReadRange.
+// A handshake takes two round trips, so it counts like this many pending reads.
+constexpr uint32_t kHandshakeCost = 2;
 
 // Returns the parts of `extents` in [begin_offset, end_offset), split to at most kMaxReadSize.
 std::vector<pb::Extent> SplitIntoReads(std::span<const pb::Extent> extents, uint64_t begin_offset,
@@ -51,24 +54,13 @@ Task<Result<Bytes>> StorageClient::ReadRange(std::span<const pb::Extent> extents
   }
   std::memset(buffer.data() + hole_offset, 0, length - hole_offset);
 
-  Status status;
-  size_t next_index = 0;
-  const auto run_reads = [&]() -> Task<> {
-    while (status && next_index < reads.size()) {
-      const pb::Extent& read = reads[next_index++];
-      if (Result<Bytes> data = co_await ReadFromReplicas(*this, read)) {
-        std::memcpy(buffer.data() + (read.offset() - offset), data->data(), data->size());
-      } else {
-        status = std::unexpected(std::move(data).error());
-      }
-    }
+  const auto read_into_buffer = [&](const pb::Extent& read) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const Bytes data, co_await ReadFromReplicas(*this, read));
+    std::memcpy(buffer.data() + (read.offset() - offset), data.data(), data.size());
+    co_return Status{};
   };
-  TaskScope workers;
-  for (size_t count = 0; count < std::min(reads.size(), kMaxConcurrentReadCount); ++count) {
-    workers.Spawn(run_reads());
-  }
-  co_await workers.Join();
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(reads, kMaxConcurrentReadCount, read_into_buffer));
   co_return buffer.Share();
 }
 
@@ -84,8 +76,7 @@ Task<Status> StorageClient::DeleteSegments(std::vector<SegmentLocation> segments
     if (GetNodeHealth(node_id) == NodeHealth::kDown) continue;
     deletions.push_back(DeleteFromNode(node_id, std::move(node_segments)));
   }
-  for (const Status& status : co_await WaitForAll(std::move(deletions))) CO_RETURN_IF_ERROR(status);
-  co_return Status{};
+  co_return co_await WaitForAllToSucceed(std::move(deletions));
 }
 
 Task<Status> StorageClient::DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments) {
@@ -102,6 +93,8 @@ Task<Status> StorageClient::DeleteFromNode(NodeId node_id, std::vector<SegmentLo
   co_return Status{};
 }
 
+uint64_t StorageClient::TakeAffinitySeed() { return affinity_.TakeSeed(map().nodes().size()); }
+
 const ClusterMap& StorageClient::map() const { return map_follower_.map(); }
 
 Epoch StorageClient::GetEpoch() const { return map_follower_.epoch(); }
@@ -112,16 +105,20 @@ const ReplicaGroup* StorageClient::FindGroup(GroupId group_id) const {
   return map().FindGroup(group_id);
 }
 
-StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) const {
+StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) {
   const ReplicaGroup* group = FindGroup(group_id);
   if (group == nullptr) return {};
   const TimePoint now = runtime().GetTime();
   const size_t rotation = runtime().GetRandom(kReplicaCount);
-  std::array<std::tuple<NodeHealth, bool, size_t, NodeId>, kReplicaCount> ranks;
+  std::array<std::tuple<NodeHealth, bool, uint32_t, size_t, NodeId>, kReplicaCount> ranks;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const NodeId node_id = group->node_ids[(index + rotation) % kReplicaCount];
-    ranks[index] = {GetNodeHealth(node_id), slow_read_nodes_.Contains(node_id, now), index,
-                    node_id};
+    const NodeActivity& activity = GetActivity(node_id);
+    const bool is_slow =
+        slow_read_nodes_.Contains(node_id, now) || late_append_nodes_.Contains(node_id, now);
+    const uint32_t cost =
+        activity.pending_read_count + (activity.IsConnected(now) ? 0 : kHandshakeCost);
+    ranks[index] = {GetNodeHealth(node_id), is_slow, cost, index, node_id};
   }
   std::ranges::sort(ranks);
   NodeList sources;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include <span>
 #include <vector>
@@ -12,6 +13,9 @@
 #include "proto/segment.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/busy_poll_policy.h"
+#include "stream/group_affinity.h"
+#include "stream/hedge_policy.h"
+#include "stream/node_delays.h"
 #include "stream/node_health.h"
 
 namespace epochfs {
@@ -53,6 +57,17 @@ class StorageClient {
   // collects them after its restart. Idempotent: retry after an error. Requires Role::kServer.
   Task<Status> DeleteSegments(std::vector<SegmentLocation> segments);
 
+  // For a client's requests that open a stream, and for its commits.
+  uint64_t TakeAffinitySeed();
+  NodeDelaySamples& delay_samples() { return delay_samples_; }
+  // For a shard: see NodeDelayTable.
+  void AddDelayReport(const NodeDelayReport& report) {
+    delay_table_.AddReport(map(), report, runtime().GetTime());
+  }
+  std::span<const NodeId> GetSlowNodes() {
+    return delay_table_.GetSlowNodes(map(), runtime().GetTime());
+  }
+
   // The remaining methods serve the writer and recovery.
 
   // Sends `request` to a node of the current map, once.
@@ -72,8 +87,9 @@ class StorageClient {
   Task<> WaitForEpoch(Epoch epoch);
   // Returns nullptr for an unknown group. The pointer is valid until the next suspension.
   const ReplicaGroup* FindGroup(GroupId group_id) const;
-  // Returns a group's members by health and otherwise at random, followed by its former members.
-  NodeList ListReadSources(GroupId group_id) const;
+  // Returns a group's members by health, then by expected latency and otherwise at random, followed
+  // by its former members.
+  NodeList ListReadSources(GroupId group_id);
   NodeHealth GetNodeHealth(NodeId node_id) const;
   void MarkSuspect(NodeId node_id) { suspect_nodes_.Add(node_id, runtime().GetTime()); }
   // Affects only ListReadSources: one slow read is no reason for writers to change segments.
@@ -81,7 +97,16 @@ class StorageClient {
 
   Runtime& runtime() const { return rpc_.runtime(); }
   SuspectNodes& suspect_nodes() { return suspect_nodes_; }
-  LatencyEstimator& append_latency() { return append_latency_; }
+  // The nodes that caused a hedge. New segments avoid them, but open ones stay.
+  SuspectNodes& late_append_nodes() { return late_append_nodes_; }
+  // The reference stays valid.
+  NodeActivity& GetActivity(NodeId node_id) { return activities_[node_id]; }
+  GroupAffinity& affinity() { return affinity_; }
+  HedgePolicy& append_hedge_policy() { return append_hedge_policy_; }
+  HedgePolicy& read_hedge_policy() { return read_hedge_policy_; }
+  LatencyEstimator& GetAppendLatency(bool is_small) {
+    return is_small ? small_append_latency_ : bulk_append_latency_;
+  }
   LatencyEstimator& read_latency() { return read_latency_; }
   BusyPollPolicy& busy_poll_policy() { return busy_poll_policy_; }
   RetryBudget& retry_budget() { return retry_budget_; }
@@ -97,7 +122,15 @@ class StorageClient {
   MapServiceClient* failure_reporter_;
   SuspectNodes suspect_nodes_;
   SuspectNodes slow_read_nodes_;
-  LatencyEstimator append_latency_;
+  SuspectNodes late_append_nodes_;
+  absl::node_hash_map<NodeId, NodeActivity> activities_;
+  NodeDelaySamples delay_samples_;
+  NodeDelayTable delay_table_;
+  GroupAffinity affinity_{runtime()};
+  HedgePolicy append_hedge_policy_;
+  HedgePolicy read_hedge_policy_;
+  LatencyEstimator small_append_latency_;
+  LatencyEstimator bulk_append_latency_;
   LatencyEstimator read_latency_;
   RetryBudget retry_budget_;
   BusyPollPolicy busy_poll_policy_{runtime()};

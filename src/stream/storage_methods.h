@@ -14,6 +14,8 @@
 namespace epochfs {
 
 inline constexpr size_t kMaxRecordSize = 1 * kMiB;  // Payload bytes; a record has at least one.
+// Up to this size, the latency of an append or a read matters more than its bandwidth.
+inline constexpr size_t kMaxSmallTransferSize = 96 * kKiB;
 inline constexpr size_t kMaxSegmentRecordCount = 32768;
 inline constexpr size_t kMaxReadSize = 4 * kMiB;
 inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request.

@@ -145,13 +145,15 @@ Result<uint64_t> ValidateAcknowledgedSequence(const RecoveryRequest& request,
   return request.committed_sequence;
 }
 
-// Returns the extents that may have fewer than three replicas.
+// Returns the extents that may have fewer than three replicas. Every trusted replica reports the
+// copy that made a write acknowledged, so a part without another copy is that one.
 std::vector<pb::Extent*> ListTailExtents(std::vector<std::vector<StoredPart>>& parts_by_write,
                                          uint64_t acknowledged_sequence) {
   std::vector<pb::Extent*> extents;
   for (std::vector<StoredPart>& parts : parts_by_write) {
     for (StoredPart& part : parts) {
-      if (!part.has_all_replicas && part.header.sequence() > acknowledged_sequence) {
+      if (!part.has_all_replicas &&
+          (part.has_other_copy || part.header.sequence() > acknowledged_sequence)) {
         extents.push_back(&part.extent);
       }
     }

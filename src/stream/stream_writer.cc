@@ -26,12 +26,16 @@ constexpr int kMaxTimeoutDoublingCount = 4;
 // How often a stalled segment is compared with the map and the retry budget again.
 constexpr Duration kStallCheckInterval = 50ms;
 constexpr Duration kSpaceRetryInterval = 1s;
+constexpr int kMaxStandbyCount = 3;
 
 const Counter kAbandonedSegmentCount(
     "epochfs_stream_abandoned_segments_total",
     "Segments whose pending records were resent to another group.");
 const Counter kSlowSegmentCount("epochfs_stream_slow_segments_total",
                                 "Segments sealed early because one replica was slow.");
+const Counter kHedgedAppendCount(
+    "epochfs_stream_hedged_appends_total",
+    "Small appends also sent to a second group because a replica was slow.");
 const Counter kDeferredResendCount("epochfs_stream_deferred_resends_total",
                                    "Resends that a budget postponed.");
 
@@ -49,8 +53,8 @@ bool IsFatalAppendError(ErrorCode code) {
 }  // namespace
 
 // One task, which runs only while a write is pending, makes every decision.
-// Invariant: a record is in unsent_records_ or in exactly one segment, so only the copy with the
-// highest attempt number can be acknowledged. Recovery relies on that.
+// Invariant: a part that is not durable is in unsent_records_ or in exactly one segment that is not
+// redundant. Redundant segments may have more copies of it, and any copy can make it durable.
 class StreamWriter::Impl {
  public:
   Impl(StorageClient& storage, SegmentAllocator& allocator, StreamId stream_id,
@@ -86,8 +90,10 @@ class StreamWriter::Impl {
 
   void SealSegment() {
     slow_segment_count_ = 0;
-    if (!segments_.empty()) segments_.back().is_sealed = true;
+    for (OpenSegment& segment : segments_) segment.is_sealed = true;
   }
+
+  void EnableHedging(Duration min_delay) { min_hedge_delay_ = min_delay; }
 
   void Abort(Error error) {
     if (!status_) return;
@@ -112,6 +118,7 @@ class StreamWriter::Impl {
   const Status& status() const { return status_; }
   uint64_t last_sequence() const { return last_sequence_; }
   uint64_t acknowledged_sequence() const { return acknowledged_sequence_; }
+  uint64_t hedge_count() const { return hedge_count_; }
   const SpareSegments& spares() const { return spares_; }
 
  private:
@@ -126,10 +133,18 @@ class StreamWriter::Impl {
           appender(writer.storage_, std::move(grant), replicas, writer.options_.lane,
                    writer.options_.slow_replica_policy, writer.changed_) {}
 
+    // Only the last segment can be active.
+    bool is_active() const { return !is_sealed && !appender.is_redundant(); }
+    // It lost a hedge and has caught up, so it can become active again.
+    bool is_standby() const {
+      return !is_sealed && appender.is_redundant() && !appender.has_pending_records();
+    }
+
     bool was_healthy;
-    bool is_sealed = false;  // True for every segment but the last.
+    bool is_sealed = false;
     SegmentAppender appender;
   };
+  using SegmentList = std::list<OpenSegment>;
   struct ClosedSegment {
     SegmentId segment_id;
     uint64_t max_sequence;
@@ -179,15 +194,31 @@ class StreamWriter::Impl {
     for (OpenSegment& segment : segments_) CollectDurableRecords(segment.appender);
     AcknowledgeWrites();
     for (OpenSegment& segment : segments_) {
-      if (segment.appender.has_pending_records()) RETURN_IF_ERROR(HandleStall(segment));
+      SegmentAppender& appender = segment.appender;
+      if (!appender.has_pending_records()) continue;
+      if (std::ranges::all_of(appender.pending_records(),
+                              std::bind_front(&Impl::IsDurable, this))) {
+        appender.set_is_redundant(true);
+      }
+      RETURN_IF_ERROR(HandleStall(segment));
     }
+    HedgeIfDue();
     RETURN_IF_ERROR(SendRecords());
     CloseDrainedSegments();
     return {};
   }
 
+  // Returns whether any copy of `record` has three replicas.
+  bool IsDurable(const PendingRecord& record) const {
+    const pb::RecordHeader& header = record.header;
+    return header.sequence() <= acknowledged_sequence_ ||
+           pending_writes_.at(header.sequence())->write.extents[header.part_index()].length() > 0;
+  }
+
   void CollectDurableRecords(SegmentAppender& appender) {
     for (const PendingRecord& record : appender.TakeDurableRecords()) {
+      in_flight_bytes_ -= record.payload.size();
+      if (IsDurable(record)) continue;
       PendingWrite& pending = *pending_writes_.at(record.header.sequence());
       pb::Extent& extent = pending.write.extents[record.header.part_index()];
       extent.set_offset(record.header.offset());
@@ -196,7 +227,6 @@ class StreamWriter::Impl {
       extent.set_group_id(appender.grant().group_id());
       extent.set_segment_offset(record.segment_offset);
       --pending.remaining_part_count;
-      in_flight_bytes_ -= record.payload.size();
       timeout_doubling_count_ = 0;
       spares_.ClearFullNodes();
     }
@@ -212,9 +242,10 @@ class StreamWriter::Impl {
   }
 
   TimePoint GetStallTime(const OpenSegment& segment) const {
-    const Duration timeout = storage_.append_latency().GetTimeout(
+    const bool is_small = segment.appender.pending_records().front().is_small();
+    const Duration timeout = storage_.GetAppendLatency(is_small).GetTimeout(
         segment.was_healthy ? kMinResendTimeout : kMinSuspectResendTimeout);
-    return segment.appender.progress_time() + timeout * (1 << timeout_doubling_count_);
+    return segment.appender.GetProgressTime() + timeout * (1 << timeout_doubling_count_);
   }
 
   TimePoint GetNextCheckTime() const {
@@ -226,7 +257,43 @@ class StreamWriter::Impl {
           segment.appender.status() ? GetStallTime(segment) : segment.appender.resend_time();
       check_time = std::min(check_time, deadline > now ? deadline : now + kStallCheckInterval);
     }
-    return check_time;
+    return std::min(check_time, hedge_check_time_);
+  }
+
+  // Returns nullopt unless the last segment has small records that wait for a straggler.
+  std::optional<TimePoint> GetHedgeTime() const {
+    if (!min_hedge_delay_ || segments_.empty()) return std::nullopt;
+    const SegmentAppender& appender = segments_.back().appender;
+    if (appender.is_redundant() || !appender.has_pending_records() || !appender.status() ||
+        appender.pending_bytes() > kMaxSmallTransferSize) {
+      return std::nullopt;
+    }
+    return appender.GetHedgeTime(
+        std::max(*min_hedge_delay_, storage_.append_hedge_policy().GetDelay()));
+  }
+
+  void HedgeIfDue() {
+    hedge_check_time_ = GetHedgeTime().value_or(TimePoint::max());
+    const TimePoint now = storage_.runtime().GetTime();
+    if (now < hedge_check_time_) return;
+    hedge_check_time_ = now + kStallCheckInterval;
+    SegmentAppender& appender = segments_.back().appender;
+    const std::vector<NodeId> stragglers = appender.GetBlockingNodes();
+    const auto standby = FindFastStandby(stragglers);
+    // The spares are a reserve for an outage of the allocator.
+    const pb::SegmentGrant* spare =
+        spares_.is_replenished() ? spares_.FindHedgeSpare(stragglers) : nullptr;
+    if ((standby == segments_.end() && spare == nullptr) ||
+        !storage_.append_hedge_policy().TryStartHedge(appender.pending_bytes())) {
+      return;
+    }
+    storage_.runtime().ReachTracePoint("stream.append_hedged");
+    kHedgedAppendCount.Increment();
+    ++hedge_count_;
+    appender.ReportStragglers();
+    appender.set_is_redundant(true);
+    unsent_records_.merge(PendingRecordList(appender.pending_records()), IsEarlierRecord);
+    if (!ActivateStandby(standby) && spare != nullptr) OpenSpare(spares_.TakeSpare(*spare));
   }
 
   // Abandons `segment` if it can never accept its records, or if it is stalled and a healthy spare
@@ -243,6 +310,10 @@ class StreamWriter::Impl {
     for (const NodeId node_id : appender.GetBlockingNodes()) {
       if (HasErrorCode(status, ErrorCode::kNoSpace)) spares_.AddFullNode(node_id);
       if (!HasErrorCode(status, ErrorCode::kVersionMismatch)) storage_.MarkSuspect(node_id);
+    }
+    if (appender.is_redundant()) {
+      AbandonSegment(segment);
+      return {};
     }
     const SegmentHealth health = spares_.GetHealth(appender.grant());
     const bool is_unusable =
@@ -265,28 +336,27 @@ class StreamWriter::Impl {
     return {};
   }
 
-  // Returns the size of the records that must be sent again.
+  // Returns the size of its pending records.
   uint64_t AbandonSegment(OpenSegment& segment) {
     storage_.runtime().ReachTracePoint("stream.segment_abandoned");
     kAbandonedSegmentCount.Increment();
     segment.is_sealed = true;
-    PendingRecordList records = segment.appender.Abandon();
-    uint64_t size = 0;
-    for (PendingRecord& record : records) {
-      record.header.set_attempt(record.header.attempt() + 1);
-      size += record.payload.size();
-    }
+    const uint64_t size = segment.appender.pending_bytes();
     in_flight_bytes_ -= size;
-    unsent_records_.merge(records, IsEarlierRecord);
+    PendingRecordList records = segment.appender.Abandon();
+    if (!segment.appender.is_redundant()) unsent_records_.merge(records, IsEarlierRecord);
     return size;
   }
 
   Status SendRecords() {
+    while (!unsent_records_.empty() && IsDurable(unsent_records_.front())) {
+      unsent_records_.pop_front();
+    }
     if (unsent_records_.empty()) return {};
     SealUnhealthySegment();
     SealSlowSegment();
     while (!unsent_records_.empty() && in_flight_bytes_ < kMaxInFlightBytes) {
-      if ((segments_.empty() || segments_.back().is_sealed) && !OpenNextSegment()) {
+      if ((segments_.empty() || !segments_.back().is_active()) && !OpenNextSegment()) {
         const Status status = spares_.RequestRequired();
         // The records in flight already have their space, so they finish first.
         return HasErrorCode(status, ErrorCode::kNoSpace) && in_flight_bytes_ > 0 ? Status{}
@@ -319,7 +389,7 @@ class StreamWriter::Impl {
     if (slow_segment_count_ == options_.slow_replica_policy.max_segment_count || segments_.empty())
       return;
     OpenSegment& segment = segments_.back();
-    if (segment.is_sealed || !segment.appender.has_slow_replica()) return;
+    if (!segment.is_active() || !segment.appender.has_slow_replica()) return;
     // The spares are a reserve for an outage of the allocator.
     if (!spares_.is_replenished() || !spares_.HasHealthySpare()) return;
     storage_.runtime().ReachTracePoint("stream.slow_segment_sealed");
@@ -328,16 +398,43 @@ class StreamWriter::Impl {
     segment.is_sealed = true;
   }
 
-  bool OpenNextSegment() {
-    std::optional<pb::SegmentGrant> grant = spares_.TakeBest();
-    if (!grant) return false;
-    const ReplicaGroup* group = storage_.FindGroup(GroupId{grant->group_id()});
-    CHECK(group != nullptr, "group_id={}", grant->group_id());
-    segments_.emplace_back(*this, *std::move(grant), group->node_ids);
+  SegmentList::iterator FindFastStandby(std::span<const NodeId> excluded_nodes) {
+    return std::ranges::find_if(segments_, [&](const OpenSegment& segment) {
+      const pb::SegmentGrant& grant = segment.appender.grant();
+      return segment.is_standby() && !segment.appender.has_slow_replica() &&
+             spares_.GetHealth(grant) == SegmentHealth::kHealthy &&
+             spares_.CountMembers(grant, excluded_nodes) == 0 &&
+             spares_.CountMembers(grant, storage_.GetSlowNodes()) == 0;
+    });
+  }
+
+  // Returns false if `standby` is the end of segments_.
+  bool ActivateStandby(SegmentList::iterator standby) {
+    if (standby == segments_.end()) return false;
+    standby->appender.set_is_redundant(false);
+    segments_.splice(segments_.end(), segments_, standby);
     return true;
   }
 
+  void OpenSpare(pb::SegmentGrant grant) {
+    const ReplicaGroup* group = storage_.FindGroup(GroupId{grant.group_id()});
+    CHECK(group != nullptr, "group_id={}", grant.group_id());
+    segments_.emplace_back(*this, std::move(grant), group->node_ids);
+  }
+
+  bool OpenNextSegment() {
+    if (ActivateStandby(FindFastStandby({}))) return true;
+    if (std::optional<pb::SegmentGrant> grant = spares_.TakeBest()) {
+      OpenSpare(*std::move(grant));
+      return true;
+    }
+    return ActivateStandby(std::ranges::find_if(segments_, &OpenSegment::is_standby));
+  }
+
   void CloseDrainedSegments() {
+    if (std::ranges::count_if(segments_, &OpenSegment::is_standby) > kMaxStandbyCount) {
+      std::ranges::find_if(segments_, &OpenSegment::is_standby)->is_sealed = true;
+    }
     segments_.remove_if([&](const OpenSegment& segment) {
       const SegmentAppender& appender = segment.appender;
       if (!segment.is_sealed || appender.has_pending_records()) return false;
@@ -357,12 +454,15 @@ class StreamWriter::Impl {
   uint64_t duplicated_bytes_ = 0;  // By timeouts, since the last acknowledged write.
   int timeout_doubling_count_ = 0;
   uint32_t slow_segment_count_ = 0;
+  std::optional<Duration> min_hedge_delay_;  // Set if hedging is enabled.
+  TimePoint hedge_check_time_ = TimePoint::max();
+  uint64_t hedge_count_ = 0;
   Condition changed_;
   absl::btree_map<uint64_t, std::shared_ptr<PendingWrite>> pending_writes_;  // By sequence number.
   PendingRecordList unsent_records_;
   std::vector<ClosedSegment> closed_segments_;
   SpareSegments spares_;
-  std::list<OpenSegment> segments_;
+  SegmentList segments_;
   TaskScope driver_;
 };
 
@@ -377,6 +477,8 @@ Task<Result<StreamWrite>> StreamWriter::Write(uint64_t offset, int64_t mtime_ns,
   return impl_->Write(offset, mtime_ns, std::move(data), space_class);
 }
 
+void StreamWriter::EnableHedging(Duration min_delay) { impl_->EnableHedging(min_delay); }
+
 void StreamWriter::SealSegment() { impl_->SealSegment(); }
 
 void StreamWriter::Abort(Error error) { impl_->Abort(std::move(error)); }
@@ -386,6 +488,8 @@ const Status& StreamWriter::status() const { return impl_->status(); }
 uint64_t StreamWriter::last_sequence() const { return impl_->last_sequence(); }
 
 uint64_t StreamWriter::acknowledged_sequence() const { return impl_->acknowledged_sequence(); }
+
+uint64_t StreamWriter::hedge_count() const { return impl_->hedge_count(); }
 
 std::vector<SegmentId> StreamWriter::GetUnusedSegments() const {
   return impl_->spares().GetSegmentIds();

@@ -42,6 +42,10 @@ class StreamWriter {
   Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
                                   pb::SpaceClass space_class);
 
+  // From now on, small records that wait for a straggler are also sent to a second segment, after
+  // HedgePolicy's delay but at least `min_delay`. The first copy with three replicas counts, and
+  // the stream continues in its segment.
+  void EnableHedging(Duration min_delay = HedgePolicy::kMinDelay);
   // Makes the records that are not sent yet use another segment.
   void SealSegment();
   // Ends the stream with `error`, unless it has already failed.
@@ -53,6 +57,7 @@ class StreamWriter {
   uint64_t last_sequence() const;
   // Every write through this one is durable, though its Write task may not have resumed yet.
   uint64_t acknowledged_sequence() const;
+  uint64_t hedge_count() const;
 
   // Returns the granted segments that nothing was sent to, which need no deletion.
   std::vector<SegmentId> GetUnusedSegments() const;

@@ -14,13 +14,17 @@ StoredPart::StoredPart(const pb::SegmentGrant& segment, const pb::RecordInfo& re
 }
 
 void WriteAssembler::AddPart(StoredPart part) {
-  acknowledged_sequence_ = std::max(acknowledged_sequence_, part.header.acknowledged_sequence());
+  acknowledged_sequence_ = std::max({acknowledged_sequence_, part.header.acknowledged_sequence(),
+                                     part.header.legacy_acknowledged_sequence()});
   if (part.header.sequence() < next_sequence_) return;
-  const std::pair key(part.header.sequence(), part.header.part_index());
-  const auto existing = parts_.find(key);
-  if (existing == parts_.end() || existing->second.header.attempt() < part.header.attempt()) {
-    parts_.insert_or_assign(key, std::move(part));
-  }
+  const auto [position, is_first_copy] =
+      parts_.try_emplace({part.header.sequence(), part.header.part_index()}, part);
+  if (is_first_copy) return;
+  const auto get_rank = [](const StoredPart& copy) {
+    return std::pair(!copy.has_all_replicas, copy.extent.segment_id());
+  };
+  if (get_rank(part) < get_rank(position->second)) position->second = std::move(part);
+  position->second.has_other_copy = true;
 }
 
 std::vector<StoredPart> WriteAssembler::TakeNextWrite() {

@@ -15,6 +15,7 @@ struct StoredPart {
   pb::RecordHeader header;
   pb::Extent extent;
   bool has_all_replicas = false;
+  bool has_other_copy = false;  // In another segment. The writer may have counted either one.
 };
 
 // Turns the records of a stream's segments, in any order and with duplicates, back into its writes.
@@ -23,7 +24,7 @@ class WriteAssembler {
  public:
   explicit WriteAssembler(uint64_t after_sequence) : next_sequence_(after_sequence + 1) {}
 
-  // Of several copies of a part, keeps the last attempt: the writer counted no other.
+  // Of several copies of a part, prefers one that has all replicas, then the lowest segment id.
   void AddPart(StoredPart part);
   // Removes and returns the parts of write next_sequence() in order. Returns nothing if a part is
   // missing, or if the parts do not form one logical range.

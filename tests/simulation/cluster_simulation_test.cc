@@ -34,6 +34,7 @@ constexpr std::array kExpectedTracePoints = {
     "storage.disk_check_failed",
     "storage.records_copied",
     "storage.request_parked",
+    "stream.append_hedged",
     "stream.segment_abandoned",
     "stream.tail_rewritten",
     "transaction.aborting",

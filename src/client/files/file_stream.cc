@@ -14,9 +14,8 @@ constexpr size_t kMaxUncommittedExtentCount = 512;
 constexpr Duration kMinPageGrantDuration = 5ms;
 
 constexpr Duration kNoSpaceRetryDelay = 200ms;
-// Most files end after a few writes, so one write decides. A wrong decision costs a second segment.
-constexpr SlowReplicaPolicy kSlowReplicaPolicy{
-    .max_segment_count = 1, .min_sample_count = 1, .margin = 8ms};
+// Later segments are placed without regard to latency, which evens out the use of space.
+constexpr uint64_t kMinBulkFileSize = kMiB;
 
 }  // namespace
 
@@ -31,8 +30,9 @@ FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCac
       is_shared_(grant.capability() == pb::CAPABILITY_SHARED_WRITE),
       barrier_epoch_(Epoch{grant.barrier_epoch()}),
       release_pages_(release_pages),
-      writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()},
-              {.slow_replica_policy = kSlowReplicaPolicy}) {}
+      writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()}) {
+  writer_.EnableHedging();
+}
 
 FileStream::Use FileStream::AcquireUse() {
   CHECK(!is_closing_, "stream_id={}", id_);
@@ -119,6 +119,7 @@ Task<Result<std::vector<pb::SegmentGrant>>> FileStream::AllocateSegments(
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_segment_count(count);
+  request.set_is_bulk(pending_end_offset_ >= kMinBulkFileSize);
   request.set_is_page_stream(is_page_stream());
   for (const NodeId node_id : avoided_nodes) request.add_avoided_nodes(ToInteger(node_id));
   // Cancelling this mutation is safe: closing the stream deregisters whatever it has added.
@@ -197,6 +198,7 @@ pb::CommitStreamRequest FileStream::MakeCommitRequest(uint64_t through_sequence,
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_through_sequence(through_sequence);
+  context_.storage.delay_samples().MoveToReport(*request.mutable_node_delays());
   if (should_finish_segments) {
     for (const SegmentId segment_id : writer_.TakeFinishedSegments(through_sequence))
       request.add_finished_segments(ToInteger(segment_id));

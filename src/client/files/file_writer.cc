@@ -121,6 +121,7 @@ Task<Result<FileWriter::UsedStream>> FileWriter::OpenStream(
   auto request = MakeInodeRequest<pb::OpenStreamRequest>(file.opener(), inode->id);
   request.set_write_token(file.write_token());
   request.set_is_page_stream(release_pages != nullptr);
+  request.mutable_header()->set_affinity_seed(context_.storage.TakeAffinitySeed());
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);
   CO_ASSIGN_OR_RETURN(const auto reply,

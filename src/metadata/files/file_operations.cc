@@ -22,7 +22,7 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
         IssueWriteToken(request.instance_id(), InodeId{inode.attributes().inode()}));
     if (streams_.CheckSpace()) {
       streams_.OpenStream(transaction, request.session.grants, pb::CAPABILITY_EXCLUSIVE_WRITE,
-                          inode, *response.mutable_stream());
+                          request.header.affinity_seed(), inode, *response.mutable_stream());
     }
   }
   InodeTable::Store(transaction, inode);

@@ -75,8 +75,8 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
     ASSIGN_OR_RETURN(
         const pb::Capability capability,
         AcquireWriteCapability(transaction, context, inode_id, request.is_page_stream()));
-    streams_.OpenStream(transaction, context.session.grants, capability, inode,
-                        *response.mutable_stream());
+    streams_.OpenStream(transaction, context.session.grants, capability,
+                        context.header.affinity_seed(), inode, *response.mutable_stream());
     if (ClearPrivilegeBits(context.credentials(), attributes)) {
       attributes.set_ctime_ns(shard_.clock.GenerateTimestamp());
       InodeTable::Store(transaction, inode);
@@ -148,10 +148,12 @@ Task<Result<pb::AddSegmentsResponse>> FileService::AddSegments(
       if (avoided_nodes.size() < kMaxAvoidedNodeCount) avoided_nodes.push_back(NodeId{node});
     }
     const uint32_t count = std::clamp(request.segment_count(), 1U, kMaxAddedSegmentCount);
+    GroupPreferences preferences;
+    if (!request.is_bulk()) preferences.slow_node_ids = shard_.storage.GetSlowNodes();
     const auto groups = request.is_page_stream()
                             ? streams_.ChooseGroupsForReserve(count, avoided_nodes)
                             : shard_.map().ChooseWritableGroups(shard_.runtime, PoolId::kData,
-                                                                count, avoided_nodes);
+                                                                count, avoided_nodes, preferences);
     return streams_.AddSegments(transaction, stream, groups, context.instance_id(),
                                 *response.mutable_segments());
   };
@@ -163,6 +165,7 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
   const InodeId inode_id{request.inode()};
   const StreamId stream_id{request.stream_id()};
   const Epoch last_seen_epoch{request.header().epoch()};
+  shard_.storage.AddDelayReport(request.node_delays());
   // As the file's barrier, an epoch that does not exist would block every later grant.
   if (request.should_close() && last_seen_epoch > shard_.map().epoch()) {
     CO_RETURN_IF_ERROR(co_await shard_.map_follower.WaitForEpoch(last_seen_epoch, kEpochTimeout));

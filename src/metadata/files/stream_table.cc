@@ -142,8 +142,8 @@ std::vector<const ReplicaGroup*> StreamTable::ChooseGroupsForReserve(
 }
 
 void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
-                             pb::Capability capability, pb::StoredInode& inode,
-                             pb::StreamGrant& grant) {
+                             pb::Capability capability, uint64_t affinity_seed,
+                             pb::StoredInode& inode, pb::StreamGrant& grant) {
   const InodeId inode_id{inode.attributes().inode()};
   const uint64_t stream_id = transaction.AllocateId();
   pb::StoredStream stream;
@@ -154,8 +154,9 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
 
   // Without a writable group the stream starts empty, and its writer asks for segments.
   ContentEditor editor(transaction, deletions_, inode);
-  for (const ReplicaGroup* group :
-       shard_.map().ChooseWritableGroups(shard_.runtime, PoolId::kData, kEmbeddedSegmentCount)) {
+  const GroupPreferences preferences{affinity_seed, shard_.storage.GetSlowNodes()};
+  for (const ReplicaGroup* group : shard_.map().ChooseWritableGroups(
+           shard_.runtime, PoolId::kData, kEmbeddedSegmentCount, {}, preferences)) {
     const SegmentId segment_id = inode.attributes().version() == 0
                                      ? MakeEmbeddedSegmentId(inode_id, grant.segments_size())
                                      : MakeSegmentId(shard_.shard_id, transaction.AllocateId());

@@ -31,7 +31,7 @@ class StreamTable {
   // Opens a stream without checking for conflicts. The caller stores `inode`, which is new if its
   // version is 0.
   void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
-                  pb::StoredInode& inode, pb::StreamGrant& grant);
+                  uint64_t affinity_seed, pb::StoredInode& inode, pb::StreamGrant& grant);
   // Opens a stream without a file or a write grant, for segments that the shard itself writes.
   static void OpenShardStream(Transaction& transaction, StreamId stream_id);
   // Registers a segment in each of `groups`, and adds its grant for `writer_id` to `grants`.

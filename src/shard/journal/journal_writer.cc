@@ -22,6 +22,11 @@ constexpr StreamWriterOptions kStreamOptions{.lane = Lane::kControl,
 // A segment holds a limited number of records, so fewer batches make the spares last longer then.
 constexpr Duration kOutageThreshold = 10s;
 constexpr Duration kOutageBatchInterval = 10ms;
+// A hedge can add extents to the manifest, at once or in a recovery. To bound its size, the minimum
+// delay of a hedge doubles with each such number of extents and of hedges since the last
+// checkpoint.
+constexpr uint64_t kExtentsPerHedgeDelayDoubling = 256;
+constexpr uint64_t kMaxHedgeDelayDoublingCount = 20;
 
 const Counter kJournalBytes("epochfs_shard_journal_bytes_total", "Acknowledged journal bytes.");
 const LatencyHistogram kBatchLatency(
@@ -66,6 +71,11 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
   pending_batches_.back().end_offset = open_batch_offset_;
   ++sent_batch_count_;
   const TimePoint send_time = runtime_.GetTime();
+  const uint64_t extent_count =
+      manifest_.extent_count() + stream_.hedge_count() - sealed_hedge_count_;
+  const uint64_t doubling_count =
+      std::min(extent_count / kExtentsPerHedgeDelayDoubling, kMaxHedgeDelayDoublingCount);
+  stream_.EnableHedging(HedgePolicy::kMinDelay * (1 << doubling_count));
   // A batch mixes all kinds of mutations, so growth is refused at admission and not here.
   const Result<StreamWrite> write =
       co_await stream_.Write(offset, /*mtime_ns=*/0, batch, pb::SPACE_CLASS_JOURNAL);

@@ -48,7 +48,10 @@ class JournalWriter {
   Duration GetPendingDuration() const;
 
   // Makes later batches use another segment, so that trimming frees the earlier ones.
-  void SealSegment() { stream_.SealSegment(); }
+  void SealSegment() {
+    stream_.SealSegment();
+    sealed_hedge_count_ = stream_.hedge_count();
+  }
   void ReportFinishedSegments();
 
  private:
@@ -70,6 +73,7 @@ class JournalWriter {
   uint64_t open_batch_offset_;
   std::deque<PendingBatch> pending_batches_;  // The sent ones, then the open one if requested.
   size_t sent_batch_count_ = 0;
+  uint64_t sealed_hedge_count_ = 0;  // At the last SealSegment.
   bool has_queued_batch_ = false;  // The open batch was requested before the last acknowledgement.
   TimePoint lease_expiry_time_ = TimePoint::min();
   Condition changed_;

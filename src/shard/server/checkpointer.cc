@@ -10,7 +10,7 @@ namespace {
 // Bounds the records that stream recovery lists.
 constexpr uint64_t kMaxBatchCount = 32768;
 // Bounds the size of the manifest.
-constexpr size_t kMaxExtentCount = 256;
+constexpr size_t kMaxExtentCount = 1024;
 // Returns the journal's space on a shard that has become idle.
 constexpr Duration kMaxInterval = 30s;
 constexpr Duration kReleaseTimeout = 300ms;

@@ -54,8 +54,9 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   const auto operation = busy_poll_policy_.StartOperation();
   Semaphore& mutex = admission_mutexes_.try_emplace(segment_id, 1).first->second;
   Semaphore::Permit permit = co_await mutex.Acquire();
+  Semaphore::Permit queue_permit;
   const Result<Admission> admission =
-      co_await Admit(context.instance_id, request, std::move(record), start_time + kParkTimeout);
+      co_await Admit(context, request, std::move(record), queue_permit);
   permit.reset();
   if (mutex.is_idle()) admission_mutexes_.erase(segment_id);
   if (!admission) {
@@ -104,18 +105,31 @@ Result<Record> AppendHandler::ValidateRequest(CallContext& context,
                         request.checksum());
 }
 
-Task<Result<AppendHandler::Admission>> AppendHandler::Admit(InstanceId writer,
+Task<Result<AppendHandler::Admission>> AppendHandler::Admit(const CallContext& context,
                                                             const pb::AppendRequest& request,
-                                                            Record record, TimePoint deadline) {
+                                                            Record record,
+                                                            Semaphore::Permit& queue_permit) {
+  const TimePoint deadline = runtime_.GetDeadline(kParkTimeout);
   const pb::SegmentGrant& grant = request.grant();
   const Result<SegmentPtr> segment =
       co_await store_.LoadSegment({GroupId{grant.group_id()}, SegmentId{grant.segment_id()}});
   if (!segment) co_return MakeError(ErrorCode::kUnavailable, "{}", segment.error().message);
   const Epoch epoch{std::max(request.epoch(), grant.epoch())};
+  const bool needs_permit = GetPool(GroupId{grant.group_id()}) == PoolId::kData &&
+                            record.payload.size() > kMaxSmallTransferSize;
   while (true) {
     CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForMap(epoch, deadline));
-    Result<Admission> admission = TryAdmit(writer, request, record, **segment);
+    if (needs_permit) {
+      queue_permit = co_await queued_bulk_bytes_.Acquire(record.payload.size());
+      if (context.is_cancelled) {
+        runtime_.ReachTracePoint("storage.cancelled_append_dropped");
+        co_return MakeError(ErrorCode::kUnavailable, "the append to segment_id={} was cancelled",
+                            grant.segment_id());
+      }
+    }
+    Result<Admission> admission = TryAdmit(context.instance_id, request, record, **segment);
     if (!HasErrorCode(admission, ErrorCode::kWouldBlock)) co_return admission;
+    queue_permit.reset();
     if (runtime_.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "{}", admission.error().message);
     }

@@ -29,14 +29,18 @@ class AppendHandler {
   Task<Result<pb::AppendResponse>> Append(CallContext& context, const pb::AppendRequest& request);
 
  private:
+  // Several commits of the largest size, so that the disk does not idle.
+  static constexpr uint64_t kMaxQueuedBulkBytes = 8 * kMiB;
+
   struct Admission {
     CommitPtr commit;
     Epoch epoch;
   };
 
   Result<Record> ValidateRequest(CallContext& context, const pb::AppendRequest& request) const;
-  Task<Result<Admission>> Admit(InstanceId writer, const pb::AppendRequest& request, Record record,
-                                TimePoint deadline);
+  // Sets `queue_permit` for a large record of a file. The caller keeps it until the commit ends.
+  Task<Result<Admission>> Admit(const CallContext& context, const pb::AppendRequest& request,
+                                Record record, Semaphore::Permit& queue_permit);
   Result<Admission> TryAdmit(InstanceId writer, const pb::AppendRequest& request,
                              const Record& record, Segment& segment);
 
@@ -47,6 +51,9 @@ class AppendHandler {
   HeartbeatSender& heartbeats_;
   RepairThrottle& repair_throttle_;
   BusyPollPolicy busy_poll_policy_{runtime_};
+  // Large records wait here instead of in the log, where they could not be cancelled and would
+  // delay small ones.
+  Semaphore queued_bulk_bytes_{kMaxQueuedBulkBytes};
   // Each is held from an append's arrival to its admission, and exists only while it is in use.
   absl::node_hash_map<SegmentId, Semaphore> admission_mutexes_;
 };

@@ -91,5 +91,17 @@ TEST(StreamSimulationTest, RecoversEveryAcknowledgedWriteUnderRandomFaults) {
   EXPECT_GT(abandoned_segment_count, 0U);
 }
 
+TEST(StreamSimulationTest, RecoversEveryAcknowledgedWriteOfAHedgingWriter) {
+  uint64_t hedge_count = 0;
+  for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/30)) {
+    StreamSimulation simulation(seed);
+    simulation.writer.EnableHedging();
+    simulation.WriteUnderFaults();
+    simulation.RecoverAndVerify();
+    hedge_count += simulation.writer.hedge_count();
+  }
+  EXPECT_GT(hedge_count, 0U);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -1,0 +1,94 @@
+// Where the data of new files goes, and how often it is sent.
+#include <gmock/gmock.h>
+
+#include "support/client_files.h"
+#include "support/simulated_cluster.h"
+
+namespace epochfs {
+namespace {
+
+struct PlacementFixture {
+  explicit PlacementFixture(size_t node_count)
+      : cluster(simulator, {.storage_node_count = node_count}) {
+    simulator.AddAuditObserver([this](const SimulatedProcess& node, const AuditEvent& event) {
+      if (event.type == AuditEventType::kAppendApplied &&
+          GetPool(event.group_id) == PoolId::kData) {
+        ++append_counts[node.name()];
+      }
+    });
+  }
+
+  // Each file has its own top-level directory, which spreads the files over the shards.
+  Task<Status> WriteNewFile(Client& client, size_t size) {
+    const std::string directory = fmt::format("/{}", ++file_count);
+    CO_RETURN_IF_ERROR(co_await MakeDirectory(client, directory));
+    co_return co_await WriteFile(client, directory + "/file", std::string(size, 'x'));
+  }
+
+  // Resets append_counts first.
+  void WriteFiles(Client& client, int count, size_t size, Duration interval) {
+    append_counts.clear();
+    for (int index = 0; index < count; ++index) {
+      EXPECT_OK(simulator.Run(WriteNewFile(client, size)));
+      simulator.RunFor(interval);
+    }
+  }
+
+  std::map<std::string, int> append_counts;  // Of file data, by node name.
+  int file_count = 0;
+  Simulator simulator;
+  SimulatedCluster cluster;
+};
+
+TEST(PlacementTest, ClientAvoidsANodeThatAnotherClientFoundSlowUntilItRecovers) {
+  PlacementFixture fixture(/*node_count=*/12);
+  SimulatedProcess& node = *fixture.cluster.nodes()[0];
+  // No client has a measurement of its own.
+  const auto count_appends_of_new_clients = [&] {
+    int append_count = 0;
+    for (int index = 0; index < 40; ++index) {
+      fixture.WriteFiles(fixture.cluster.AddClient(), 1, kKiB, 50ms);
+      append_count += fixture.append_counts[node.name()];
+    }
+    return append_count;
+  };
+  node.disk().SetLatency({12ms, 14ms});
+  EXPECT_GT(count_appends_of_new_clients(), 0);
+  EXPECT_EQ(count_appends_of_new_clients(), 0);
+  node.disk().SetLatency({0s, 100us});
+  fixture.simulator.RunFor(30s);
+  EXPECT_GT(count_appends_of_new_clients(), 4);
+}
+
+TEST(PlacementTest, ClientStaysOnFewNodesUnlessItWritesManyFilesOrBytes) {
+  PlacementFixture fixture(/*node_count=*/32);
+  Client& client = fixture.cluster.AddClient();
+  fixture.WriteFiles(client, 40, kKiB, 200ms);
+  EXPECT_LE(fixture.append_counts.size(), 12);
+  fixture.WriteFiles(client, 100, kKiB, 0s);
+  EXPECT_GE(fixture.append_counts.size(), 28);
+  fixture.simulator.RunFor(1s);
+  fixture.WriteFiles(client, 5, 15 * kMiB, 0s);
+  EXPECT_GE(fixture.append_counts.size(), 7);
+}
+
+TEST(PlacementTest, SaturatedDisksGetFewResends) {
+  constexpr int kFileCount = 48;
+  PlacementFixture fixture(/*node_count=*/6);
+  Client& client = fixture.cluster.AddClient();
+  fixture.WriteFiles(client, 8, kMiB, 0s);
+  fixture.append_counts.clear();
+  for (SimulatedProcess* node : fixture.cluster.nodes()) node->disk().SetLatency({40ms, 50ms});
+  std::vector<Task<Status>> writes;
+  while (writes.size() < kFileCount) writes.push_back(fixture.WriteNewFile(client, kMiB));
+  for (const Status& status : fixture.simulator.Run(WaitForAll(std::move(writes)))) {
+    EXPECT_OK(status);
+  }
+  fixture.simulator.RunFor(5s);
+  int append_count = 0;
+  for (const auto& [name, count] : fixture.append_counts) append_count += count;
+  EXPECT_LE(append_count, kFileCount * kReplicaCount * 11 / 10);
+}
+
+}  // namespace
+}  // namespace epochfs
