@@ -26,7 +26,9 @@ PartitionCache::PartitionCache(uint64_t budget_bytes)
 
 PartitionCache::~PartitionCache() {
   for (auto& [key, partition] : partitions_.entries()) {
-    partition.entries.clear_and_dispose(std::default_delete<Entry>());
+    for (Entry* entry = partition.first_entry; entry != nullptr;) {
+      delete std::exchange(entry, entry->next);
+    }
   }
 }
 
@@ -35,7 +37,7 @@ std::optional<PartitionCache::Lookup> PartitionCache::Find(Partition partition,
   const Entry* entry = FindCoveringEntry(partition, key);
   if (entry == nullptr) return std::nullopt;
   Lookup lookup{.write_offset = entry->write_offset};
-  if (entry->key == key) lookup.value = entry->value;
+  if (entry->key() == key) lookup.value = entry->value;
   return lookup;
 }
 
@@ -44,12 +46,12 @@ std::optional<std::string> PartitionCache::Scan(
     absl::FunctionRef<bool(std::string_view, std::string_view)> visitor, uint64_t& write_offset) {
   Entry* const first_entry = FindCoveringEntry(partition, begin_key);
   if (first_entry == nullptr) return std::string(begin_key);
-  const Entry* const skipped_entry = first_entry->key == begin_key ? nullptr : first_entry;
-  for (Entry* entry = first_entry; entry != nullptr; entry = GetNext(*entry)) {
+  const Entry* const skipped_entry = first_entry->key() == begin_key ? nullptr : first_entry;
+  for (Entry* entry = first_entry; entry != nullptr; entry = entry->next) {
     MarkUsed(*entry);
     write_offset = std::max(write_offset, entry->write_offset);
-    if (entry != skipped_entry && entry->value && !visitor(entry->key, *entry->value)) break;
-    if (!entry->is_gap_empty) return entry->key;
+    if (entry != skipped_entry && entry->value && !visitor(entry->key(), *entry->value)) break;
+    if (!entry->is_gap_empty) return std::string(entry->key());
   }
   return std::nullopt;
 }
@@ -67,7 +69,7 @@ void PartitionCache::AddLoadedRange(Partition partition, std::string_view begin_
   for (auto& [key, value] : pairs) AddLoadedKey(partition, key, std::move(value));
   AddLoadedKey(partition, begin_key, std::nullopt);
   for (Entry* entry = FindCoveringEntry(partition, begin_key);
-       entry != nullptr && (is_end || entry->key < pairs.back().key); entry = GetNext(*entry)) {
+       entry != nullptr && (is_end || entry->key() < pairs.back().key); entry = entry->next) {
     entry->is_gap_empty = true;
     entry->access_tick = tick_;
   }
@@ -87,7 +89,7 @@ std::optional<uint64_t> PartitionCache::Write(Partition partition, std::string_v
 void PartitionCache::Commit(uint64_t write_offset) {
   for (const UndoRecord& record : undo_log_) {
     Entry& entry = *record.entry;
-    Entry* const previous = !entry.value && entry.is_gap_empty ? GetPrevious(entry) : nullptr;
+    Entry* const previous = !entry.value && entry.is_gap_empty ? entry.previous : nullptr;
     if (previous != nullptr && previous->is_gap_empty) {
       // Merging the gaps keeps scans of a queue from skipping its deleted keys.
       previous->write_offset = write_offset;
@@ -131,7 +133,7 @@ bool PartitionCache::TryEvict(Entry& entry, uint64_t flushed_offset) {
     return candidate.write_offset > pin.flushed_offset_ || candidate.access_tick >= pin.tick_;
   };
   if (is_needed(entry)) return false;
-  Entry* const previous = GetPrevious(entry);
+  Entry* const previous = entry.previous;
   if (previous != nullptr && previous->is_gap_empty && (entry.value || !entry.is_gap_empty)) {
     if (is_needed(*previous)) return false;
     previous->is_gap_empty = false;
@@ -140,33 +142,44 @@ bool PartitionCache::TryEvict(Entry& entry, uint64_t flushed_offset) {
   return true;
 }
 
-PartitionCache::SearchKey PartitionCache::MakeSearchKey(std::string_view key) {
-  uint64_t prefix = 0;
+PartitionCache::SearchKey::SearchKey(std::string_view key) : bytes(key) {
   key.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
-  return {boost::endian::big_to_native(prefix), key};
+  boost::endian::big_to_native_inplace(prefix);
 }
 
-PartitionCache::Entry* PartitionCache::GetPrevious(Entry& entry) {
-  const auto position = EntrySet::s_iterator_to(entry);
-  return position == entry.partition->entries.begin() ? nullptr : &*std::prev(position);
+PartitionCache::Entry* PartitionCache::CachedPartition::FindFloor(
+    std::string_view entry_key) const {
+  if (const auto next = index.upper_bound(SearchKey(entry_key)); next != index.begin()) {
+    return std::prev(next)->entry;
+  }
+  return first_entry != nullptr && first_entry->key() <= entry_key ? first_entry : nullptr;
 }
 
-PartitionCache::Entry* PartitionCache::GetNext(Entry& entry) {
-  const auto next = std::next(EntrySet::s_iterator_to(entry));
-  return next == entry.partition->entries.end() ? nullptr : &*next;
+void PartitionCache::CachedPartition::LinkEntry(Entry& entry, Entry* previous) {
+  entry.partition = this;
+  entry.previous = previous;
+  entry.next = std::exchange(previous != nullptr ? previous->next : first_entry, &entry);
+  if (entry.next != nullptr) entry.next->previous = &entry;
+  if (Entry* const indexed_entry = previous != nullptr ? &entry : entry.next) {
+    index.insert({SearchKey(indexed_entry->key()).prefix, indexed_entry});
+  }
+}
+
+void PartitionCache::CachedPartition::UnlinkEntry(Entry& entry) {
+  if (const Entry* indexed_entry = entry.previous != nullptr ? &entry : entry.next) {
+    index.erase(index.lower_bound(SearchKey(indexed_entry->key())));
+  }
+  (entry.previous != nullptr ? entry.previous->next : first_entry) = entry.next;
+  if (entry.next != nullptr) entry.next->previous = entry.previous;
 }
 
 PartitionCache::Entry* PartitionCache::FindCoveringEntry(Partition partition,
                                                          std::string_view key) {
-  CachedPartition* const cached = partitions_.Find({partition.table, partition.owner});
-  if (cached == nullptr) return nullptr;
-  EntrySet& entries = cached->entries;
-  const auto next = entries.upper_bound(MakeSearchKey(key));
-  if (next == entries.begin()) return nullptr;
-  Entry& entry = *std::prev(next);
-  if (!entry.is_gap_empty && entry.key != key) return nullptr;
-  MarkUsed(entry);
-  return &entry;
+  const CachedPartition* const cached = partitions_.Find({partition.table, partition.owner});
+  Entry* const entry = cached == nullptr ? nullptr : cached->FindFloor(key);
+  if (entry == nullptr || (!entry->is_gap_empty && entry->key() != key)) return nullptr;
+  MarkUsed(*entry);
+  return entry;
 }
 
 std::pair<PartitionCache::Entry&, bool> PartitionCache::InsertEntry(Partition partition,
@@ -174,22 +187,18 @@ std::pair<PartitionCache::Entry&, bool> PartitionCache::InsertEntry(Partition pa
   const PartitionKey partition_key{partition.table, partition.owner};
   CachedPartition& cached = partitions_.FindOrInsert(partition_key).second;
   cached.key = partition_key;
-  const SearchKey search_key = MakeSearchKey(key);
-  EntrySet::insert_commit_data insertion;
-  const auto [existing, is_new] = cached.entries.insert_check(search_key, insertion);
-  if (!is_new) {
-    MarkUsed(*existing);
-    return {*existing, false};
+  Entry* const previous_entry = cached.FindFloor(key);
+  if (previous_entry != nullptr && previous_entry->key() == key) {
+    MarkUsed(*previous_entry);
+    return {*previous_entry, false};
   }
-  Entry& entry = *new Entry;  // Owned by the intrusive set.
-  entry.key_prefix = search_key.first;
-  entry.key = key;
-  entry.partition = &cached;
+  Entry& entry = *new Entry;  // Owned by the partition.
+  entry.key_bytes.assign(key.begin(), key.end());
   entry.access_tick = tick_;
-  cached.entries.insert_commit(entry, insertion);
-  if (const Entry* previous = GetPrevious(entry); previous != nullptr && previous->is_gap_empty) {
+  cached.LinkEntry(entry, previous_entry);
+  if (previous_entry != nullptr && previous_entry->is_gap_empty) {
     entry.is_gap_empty = true;
-    entry.write_offset = previous->write_offset;
+    entry.write_offset = previous_entry->write_offset;
   }
   return {entry, true};
 }
@@ -197,8 +206,9 @@ std::pair<PartitionCache::Entry&, bool> PartitionCache::InsertEntry(Partition pa
 void PartitionCache::RemoveEntry(Entry& entry) {
   GetQueue(entry).size_bytes -= entry.charged_bytes;
   CachedPartition& partition = *entry.partition;
-  partition.entries.erase_and_dispose(EntrySet::s_iterator_to(entry), std::default_delete<Entry>());
-  if (partition.entries.empty()) partitions_.Erase(partition.key);
+  partition.UnlinkEntry(entry);
+  delete &entry;
+  if (partition.first_entry == nullptr) partitions_.Erase(partition.key);
 }
 
 void PartitionCache::MarkUsed(Entry& entry) const {
@@ -218,8 +228,8 @@ void PartitionCache::UpdateCharge(Entry& entry) {
     entry.is_charged_as_absent = is_absent;
     GetQueue(entry).entries.push_back(entry);
   }
-  entry.charged_bytes =
-      sizeof(Entry) + kEntryOverhead + entry.key.size() + (is_absent ? 0 : entry.value->capacity());
+  entry.charged_bytes = sizeof(Entry) + kEntryOverhead + entry.key().size() +
+                        (is_absent ? 0 : entry.value->capacity());
   GetQueue(entry).size_bytes += entry.charged_bytes;
   charge_count_ += entry.charged_bytes / sizeof(Entry);
 }

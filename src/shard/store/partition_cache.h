@@ -9,8 +9,10 @@
 //    evicted only once the database has the write that it came from.
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
 #include <boost/intrusive/list.hpp>
-#include <boost/intrusive/set.hpp>
 
 #include "base/split_hash_map.h"
 #include "runtime/key_value_store.h"
@@ -27,9 +29,13 @@ class PartitionCache {
 
  public:
   // Stays at its address until it is evicted, rolled back or committed as deleted.
-  struct Entry : ListHook, boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>> {
-    uint64_t key_prefix = 0;  // See SearchKey.
-    std::string key;
+  struct Entry : ListHook {
+    std::string_view key() const { return {key_bytes.data(), key_bytes.size()}; }
+
+    // The neighbors in the partition, in key order.
+    Entry* previous = nullptr;
+    Entry* next = nullptr;
+    absl::InlinedVector<char, 32> key_bytes;
     std::optional<std::string> value;
     // The journal offset after the last write of the key or of a key in the gap; 0 if loaded.
     uint64_t write_offset = 0;
@@ -91,19 +97,37 @@ class PartitionCache {
   uint64_t size_bytes() const { return present_.size_bytes + absent_.size_bytes; }
 
  private:
-  // Orders like the key. The prefix decides most comparisons without a cache miss on the key's
-  // bytes.
-  using SearchKey = std::pair<uint64_t, std::string_view>;
-  struct EntryKey {
-    using type = SearchKey;
-    type operator()(const Entry& entry) const { return {entry.key_prefix, entry.key}; }
+  // The first eight bytes of a key decide most comparisons, without a cache miss on its entry.
+  struct SearchKey {
+    explicit SearchKey(std::string_view key);
+    std::string_view key() const { return bytes; }
+    uint64_t prefix = 0;
+    std::string_view bytes;
   };
-  using EntrySet = boost::intrusive::set<Entry, boost::intrusive::key_of_value<EntryKey>,
-                                         boost::intrusive::constant_time_size<false>>;
+  struct IndexSlot {
+    std::string_view key() const { return entry->key(); }
+    uint64_t prefix;
+    Entry* entry;
+  };
+  struct KeyOrder {
+    using is_transparent = void;
+    bool operator()(const auto& left, const auto& right) const {
+      return left.prefix != right.prefix ? left.prefix < right.prefix : left.key() < right.key();
+    }
+  };
   using PartitionKey = std::pair<Table, uint64_t>;
+  // Owns its entries, of which it has at least one.
   struct CachedPartition {
+    // Returns the last entry whose key is at most `entry_key`, or nullptr.
+    Entry* FindFloor(std::string_view entry_key) const;
+    // `previous` is the result of FindFloor.
+    void LinkEntry(Entry& entry, Entry* previous);
+    void UnlinkEntry(Entry& entry);
+
     PartitionKey key;
-    EntrySet entries;  // Not empty.
+    Entry* first_entry = nullptr;
+    // The other entries. Most partitions have none, and then it allocates nothing.
+    absl::btree_set<IndexSlot, KeyOrder> index;
   };
   // Replaced by the CLOCK algorithm.
   struct EvictionQueue {
@@ -117,9 +141,6 @@ class PartitionCache {
     std::optional<std::string> value;
   };
 
-  static SearchKey MakeSearchKey(std::string_view key);
-  static Entry* GetPrevious(Entry& entry);
-  static Entry* GetNext(Entry& entry);
   // Returns the entry for `key`, or the one whose empty gap contains `key`, or nullptr.
   Entry* FindCoveringEntry(Partition partition, std::string_view key);
   // Returns the entry for `key`, and whether it is new. A new one inherits the state of its gap.
