@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "runtime/compute_on_worker.h"
@@ -10,6 +11,8 @@
 namespace epochfs {
 namespace {
 
+constexpr size_t kJournalBytesPerKey = 384;  // Per distinct key, for small files.
+
 struct NetUpdate {
   JournalUpdate last_update;
   bool was_absent;  // Before the first batch.
@@ -17,10 +20,14 @@ struct NetUpdate {
 
 Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batches) {
   std::deque<NetUpdate> net_updates;
-  absl::flat_hash_map<std::string_view, NetUpdate*> net_updates_by_key;
+  absl::flat_hash_map<absl::string_view, NetUpdate*> net_updates_by_key;
+  size_t total_size = 0;
+  for (const Bytes& batch : batches) total_size += batch.size();
+  // A rehash would read every key again.
+  net_updates_by_key.reserve(total_size / kJournalBytesPerKey);
   for (const Bytes& batch : batches) {
     RETURN_IF_ERROR(VisitUpdates(batch, [&](const JournalUpdate& update) {
-      NetUpdate*& net_update = net_updates_by_key[update.key];
+      NetUpdate*& net_update = net_updates_by_key[{update.key.data(), update.key.size()}];
       if (net_update == nullptr) {
         net_update = &net_updates.emplace_back(update, update.type == UpdateType::kInsert);
       }
@@ -36,6 +43,8 @@ Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batch
     updates.push_back({.key = std::string(update.key)});
     if (!is_deleted) updates.back().value.emplace(update.value);
   }
+  // The key-value store inserts ascending keys without a search.
+  std::ranges::sort(updates, {}, &KeyUpdate::key);
   return updates;
 }
 
