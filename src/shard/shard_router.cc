@@ -19,7 +19,12 @@ ShardRouter::Target::Target(ShardRouter& router, ShardId shard_id, ShardServices
   router_.target_added_.NotifyAll();
 }
 
-ShardRouter::Target::~Target() { router_.targets_.erase(shard_id_); }
+ShardRouter::Target::~Target() {
+  router_.targets_.erase(shard_id_);
+  while (!handlers_.empty())
+    handlers_.pop_back_and_dispose(std::mem_fn(&RunningHandler::CancelTask));
+  cancelled_.NotifyAll();
+}
 
 bool ShardRouter::Target::IsAcceptingRequests() const {
   return journal_.GetPendingDuration() < kMaxAcceptedStall;

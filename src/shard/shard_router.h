@@ -8,8 +8,7 @@
 //   }
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
+#include <boost/intrusive/list.hpp>
 #include <functional>
 #include <map>
 
@@ -22,6 +21,12 @@ class JournalWriter;
 class ShardServices;
 
 class ShardRouter {
+  struct RunningHandler : boost::intrusive::list_base_hook<
+                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    virtual ~RunningHandler() = default;
+    virtual void CancelTask() = 0;
+  };
+
  public:
   // Makes a shard's services reachable while it exists. Destroying it cancels the running handlers,
   // whose callers get kWrongServer. It must be destroyed before the RpcServer.
@@ -35,29 +40,47 @@ class ShardRouter {
     // False during a long stall of the journal, in which the retries of requests would accumulate.
     bool IsAcceptingRequests() const;
 
+    // Awaits a handler's task, or returns kWrongServer if the target is destroyed first.
     template <typename Response>
-    Task<Result<Response>> RunHandler(Task<Result<Response>> handler) {
-      const ShardId shard_id = shard_id_;
-      std::optional<Result<Response>> response;
-      Event ended;
-      handlers_.Spawn(AwaitHandler(std::move(handler), response, ended));
-      if (!ended.is_set()) co_await ended.Wait();
-      if (!response) co_return MakeInactiveError(shard_id);
-      co_return *std::move(response);
+    class HandlerAwaiter final : public RunningHandler {
+     public:
+      HandlerAwaiter(Target& target, Task<Result<Response>> task)
+          : shard_id_(target.shard_id_),
+            cancellation_(target.cancelled_.Wait()),
+            task_(std::move(task)) {
+        target.handlers_.push_back(*this);
+      }
+
+      bool await_ready() const noexcept { return false; }
+      std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
+        cancellation_.await_suspend(caller);
+        return task_->await_suspend(caller);
+      }
+      Result<Response> await_resume() {
+        if (!task_) return MakeInactiveError(shard_id_);
+        return task_->await_resume();
+      }
+
+     private:
+      void CancelTask() override { task_.reset(); }
+
+      ShardId shard_id_;
+      Condition::Awaiter cancellation_;
+      std::optional<Task<Result<Response>>> task_;
+    };
+
+    template <typename Response>
+    Task<Result<Response>> RunHandler(Task<Result<Response>> task) {
+      co_return co_await HandlerAwaiter<Response>(*this, std::move(task));
     }
 
    private:
-    template <typename T>
-    static Task<> AwaitHandler(Task<T> handler, std::optional<T>& response, Event& ended) {
-      const absl::Cleanup notify_caller = [&] { ended.Set(); };
-      response.emplace(co_await handler);
-    }
-
     ShardRouter& router_;
     ShardId shard_id_;
     ShardServices& services_;
     const JournalWriter& journal_;
-    TaskScope handlers_;
+    boost::intrusive::list<RunningHandler, boost::intrusive::constant_time_size<false>> handlers_;
+    Condition cancelled_;
   };
 
   // `server_name` is this process's name in the map.
@@ -72,8 +95,8 @@ class ShardRouter {
           const ShardId shard_id = GetRequestShard(request);
           if (!IsAcceptingRequests(shard_id)) CO_RETURN_IF_ERROR(co_await WaitForTarget(shard_id));
           Target& target = *targets_.at(shard_id);
-          co_return co_await target.RunHandler<Response>(
-              handler(target.services(), context, request));
+          co_return co_await Target::HandlerAwaiter<Response>(
+              target, handler(target.services(), context, request));
         });
   }
 

@@ -1,5 +1,7 @@
 #include "shard/server/shard_activation.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/backoff.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/shard_methods.h"

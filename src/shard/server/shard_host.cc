@@ -1,5 +1,7 @@
 #include "shard/server/shard_host.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "map/shard_call.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/shard_methods.h"
