@@ -114,6 +114,7 @@ class SimulatedNetwork::SimulatedConnection final : public Connection {
       socket_->unread_byte_count += buffer.size();
       network_.sent_byte_counts_[&socket_->process] += buffer.size();
     }
+    ++network_.write_counts_[&socket_->process];
     network_.Transmit(*socket_);
     co_return {};
   }

@@ -45,6 +45,7 @@ class SimulatedNetwork {
   void ResetConnections(const SimulatedProcess& process);
 
   uint64_t GetSentByteCount(const SimulatedProcess& process) { return sent_byte_counts_[&process]; }
+  uint64_t GetWriteCount(const SimulatedProcess& process) { return write_counts_[&process]; }
   // Counts the connections that `process` has open.
   size_t GetConnectionCount(const SimulatedProcess& process) const;
 
@@ -67,6 +68,7 @@ class SimulatedNetwork {
   std::set<std::pair<const SimulatedProcess*, const SimulatedProcess*>> blocked_directions_;
   std::set<const SimulatedProcess*> isolated_processes_;
   std::map<const SimulatedProcess*, uint64_t> sent_byte_counts_;
+  std::map<const SimulatedProcess*, uint64_t> write_counts_;
   std::map<const SimulatedProcess*, LinkFaults> link_faults_;
   std::map<Address, SimulatedListener*> listeners_;
   std::map<uint64_t, Socket*> open_sockets_;  // In creation order, for determinism.
