@@ -64,7 +64,8 @@ Task<Result<Bytes>> StorageClient::ReadRange(std::span<const pb::Extent> extents
   co_return buffer.Share();
 }
 
-Task<Status> StorageClient::DeleteSegments(std::vector<SegmentLocation> segments) {
+Task<Status> StorageClient::DeleteSegments(std::vector<SegmentLocation> segments,
+                                           Duration request_interval) {
   std::map<NodeId, std::vector<SegmentLocation>> segments_by_node;
   for (const SegmentLocation& segment : segments) {
     const ReplicaGroup* group = FindGroup(segment.group_id);
@@ -74,12 +75,15 @@ Task<Status> StorageClient::DeleteSegments(std::vector<SegmentLocation> segments
   std::vector<Task<Status>> deletions;
   for (auto& [node_id, node_segments] : segments_by_node) {
     if (GetNodeHealth(node_id) == NodeHealth::kDown) continue;
-    deletions.push_back(DeleteFromNode(node_id, std::move(node_segments)));
+    deletions.push_back(DeleteFromNode(node_id, std::move(node_segments),
+                                       std::ssize(deletions) * request_interval));
   }
   co_return co_await WaitForAllToSucceed(std::move(deletions));
 }
 
-Task<Status> StorageClient::DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments) {
+Task<Status> StorageClient::DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments,
+                                           Duration delay) {
+  if (delay > 0s) co_await runtime().Sleep(delay);
   for (size_t index = 0; index < segments.size();) {
     pb::DeleteSegmentsRequest request;
     for (const size_t end = std::min(segments.size(), index + kMaxSegmentBatchSize); index < end;

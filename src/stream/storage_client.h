@@ -55,7 +55,9 @@ class StorageClient {
 
   // Deletes deregistered segments, with one request for each node that is up; a node that is down
   // collects them after its restart. Idempotent: retry after an error. Requires Role::kServer.
-  Task<Status> DeleteSegments(std::vector<SegmentLocation> segments);
+  // The requests start `request_interval` apart.
+  Task<Status> DeleteSegments(std::vector<SegmentLocation> segments,
+                              Duration request_interval = {});
 
   // For a client's requests that open a stream, and for its commits.
   uint64_t TakeAffinitySeed();
@@ -115,7 +117,8 @@ class StorageClient {
   const ClusterMap& map() const;
   const Address* FindAddress(NodeId node_id) const;
   void ReportFailure(NodeId node_id, ErrorCode error_code) const;
-  Task<Status> DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments);
+  Task<Status> DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments,
+                              Duration delay);
 
   RpcClient rpc_;
   MapFollower& map_follower_;

@@ -74,6 +74,8 @@ Task<Status> DeletionQueue::ProcessBatch() {
     return {};
   }));
   has_backlog_ = batch.is_full;
+  request_interval_ = std::clamp(has_backlog_ ? request_interval_ / 2 : request_interval_ * 2,
+                                 kMinRequestInterval, kMaxRequestInterval);
   if (batch.row_ids.empty()) co_return Status{};
   shard_.runtime.ReachTracePoint("deletion.batch_read");
 
@@ -81,7 +83,7 @@ Task<Status> DeletionQueue::ProcessBatch() {
   for (const pb::SegmentUsage& segment : batch.merged.segments()) {
     segments.push_back({SegmentId{segment.segment_id()}, GroupId{segment.group_id()}});
   }
-  const Status status = co_await shard_.storage.DeleteSegments(std::move(segments));
+  const Status status = co_await DeleteFromStorage(std::move(segments));
   if (status) kDeletedCount.Increment(batch.merged.segments_size());
   for (const uint64_t extent_partition : batch.extent_partitions) {
     CO_RETURN_IF_ERROR(co_await DeleteExtentPartition(extent_partition));
@@ -97,6 +99,19 @@ Task<Status> DeletionQueue::ProcessBatch() {
   }));
   next_row_id_ = batch.row_ids.back() + 1;
   co_return status;
+}
+
+Task<Status> DeletionQueue::DeleteFromStorage(std::vector<SegmentLocation> segments) const {
+  while (!segments.empty()) {
+    const Epoch start_epoch = shard_.map().epoch();
+    CO_RETURN_IF_ERROR(co_await shard_.storage.DeleteSegments(segments, request_interval_));
+    // A member that has started meanwhile may have copied a segment from one that still had it.
+    std::erase_if(segments, [&](const SegmentLocation& segment) {
+      const ReplicaGroup* group = shard_.map().FindGroup(segment.group_id);
+      return group == nullptr || Epoch{group->version} <= start_epoch;
+    });
+  }
+  co_return Status{};
 }
 
 Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition) {

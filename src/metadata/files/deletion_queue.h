@@ -16,6 +16,9 @@ class DeletionQueue {
   Task<> Run();
 
  private:
+  static constexpr Duration kMinRequestInterval = 10us;
+  static constexpr Duration kMaxRequestInterval = 8ms;
+
   struct Batch {
     std::vector<uint64_t> row_ids;
     pb::StoredDeletion merged;  // The segments of all rows.
@@ -25,6 +28,7 @@ class DeletionQueue {
 
   Result<Batch> ReadBatch(Transaction& transaction) const;
   Task<Status> ProcessBatch();
+  Task<Status> DeleteFromStorage(std::vector<SegmentLocation> segments) const;
   Task<Status> DeleteExtentPartition(uint64_t extent_partition);
 
   const ShardContext& shard_;
@@ -32,6 +36,9 @@ class DeletionQueue {
   uint64_t next_row_id_ = 0;
   bool may_have_rows_ = true;
   bool has_backlog_ = false;
+  // Between the requests to two nodes. It bounds the request rate, so that batches grow with the
+  // node count, and it shrinks only during a backlog. See journal/shard-cost.md.
+  Duration request_interval_ = kMaxRequestInterval;
   Condition row_added_;
 };
 
