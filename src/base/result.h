@@ -53,6 +53,7 @@ enum class ErrorCode : uint8_t {
   kNoSession,          // The session must be opened or reconnected first.
   kCorrupt,            // A checksum or a format check failed.
   kRetry,              // Internal to a shard: see Transaction::RetryAfter.
+  kMoved,              // A split has moved the name to another partition of its directory.
 };
 
 struct Error {

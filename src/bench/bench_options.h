@@ -24,13 +24,14 @@ struct BenchCase {
   uint64_t default_size_bytes = 0;
   bool has_single_directory = false;
   bool has_temporary_names = true;
-  bool is_each_write_synced = false;  // Otherwise `should_fsync` applies once, before close.
+  bool are_temporary_names_random = false;  // As from mkstemp, unrelated to the final names.
+  bool is_each_write_synced = false;        // Otherwise `should_fsync` applies once, before close.
   bool is_read_phase_primary = false;
   std::string_view write_operation = "create to rename";  // What one latency sample covers.
   std::string_view read_operation = "open to close";
 };
 
-inline constexpr std::array<BenchCase, 7> kBenchCases = {{
+inline constexpr std::array<BenchCase, 8> kBenchCases = {{
     {.name = "main",
      .workload = Workload::kMainJob,
      .default_concurrency = 128,
@@ -45,6 +46,12 @@ inline constexpr std::array<BenchCase, 7> kBenchCases = {{
      .default_concurrency = 64,
      .default_size_bytes = 16 * kKiB,
      .has_single_directory = true},
+    {.name = "mkstemp",
+     .workload = Workload::kSmallFiles,
+     .default_concurrency = 64,
+     .default_size_bytes = 16 * kKiB,
+     .has_single_directory = true,
+     .are_temporary_names_random = true},
     {.name = "creates",
      .workload = Workload::kSmallFiles,
      .default_concurrency = 512,

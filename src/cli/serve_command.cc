@@ -94,7 +94,10 @@ Task<Status> RunServer(Runtime& runtime, const ClusterConfig& config, const Node
   if (node.role == NodeRole::kMap) co_return co_await RunMapServer(runtime, config, options);
   const uint64_t memory_budget_bytes = GetLocalMemoryBudget(config, node);
   if (node.role == NodeRole::kMetadata) {
-    MetadataServer server(runtime, options, {.memory_budget_bytes = memory_budget_bytes});
+    DirectorySplitOptions split;
+    if (config.directory_split_entries != 0) split.max_entry_count = config.directory_split_entries;
+    MetadataServer server(runtime, options,
+                          {.memory_budget_bytes = memory_budget_bytes, .split = split});
     co_return co_await server.Run();
   }
   CO_ASSIGN_OR_RETURN(const uint64_t quota_bytes,

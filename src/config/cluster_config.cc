@@ -95,6 +95,7 @@ Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
     config.key_directory = root.GetString("key_directory", config.key_directory);
     config.shard_count = root.GetInteger("shard_count", 1, kMaxShardCount);
     config.repair_delay_seconds = root.GetInteger("repair_delay_seconds", 1, INT32_MAX, 0);
+    config.directory_split_entries = root.GetInteger("directory_split_entries", 2, INT32_MAX, 0);
     ReadNodes(root, config);
   }));
   return config;
@@ -107,6 +108,9 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
       kFormatVersion, QuoteTomlString(config.key_directory), config.shard_count);
   if (config.repair_delay_seconds != 0) {
     text += fmt::format("repair_delay_seconds = {}\n", config.repair_delay_seconds);
+  }
+  if (config.directory_split_entries != 0) {
+    text += fmt::format("directory_split_entries = {}\n", config.directory_split_entries);
   }
   for (const NodeConfig& node : config.nodes) text += FormatNodeConfig(node);
   return text;

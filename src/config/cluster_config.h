@@ -58,6 +58,8 @@ struct ClusterConfig {
   uint32_t shard_count = 0;  // Used only when the cluster first starts.
   // How long a storage node is down before its data is repaired elsewhere. 0 is the default.
   uint32_t repair_delay_seconds = 0;
+  uint32_t directory_split_entries =
+      0;  // DirectorySplitOptions::max_entry_count; 0 is the default.
   std::vector<NodeConfig> nodes;
 
   bool operator==(const ClusterConfig&) const = default;

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/utf8.h"
+#include "protocol/directory_partition.h"
 
 namespace epochfs {
 namespace {
@@ -70,6 +71,11 @@ void AppendAttributes(const pb::Attributes& attributes, std::string& output) {
   object.AddInteger("mtime", attributes.mtime_ns());
   object.AddInteger("ctime", attributes.ctime_ns());
   if (attributes.device() != 0) object.AddInteger("device", attributes.device());
+  if (BelongsToSplitDirectory(attributes))
+    object.AddInteger("mtime_change", attributes.mtime_change_ns());
+  if (!attributes.is_partition()) return;
+  object.AddInteger("directory", attributes.parent());
+  object.AddInteger("subdirectory_delta", attributes.subdirectory_delta());
 }
 
 void AppendDependency(const pb::FeedRecord::Dependency& dependency, std::string& output) {
@@ -85,6 +91,7 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
   object.AddText("type", absl::AsciiStrToLower(pb::FeedRecord::Type_Name(record.type())));
   object.AddInteger("time", record.time_ns());
   object.AddInteger("inode", record.inode());
+  object.AddArray("partitions", record.partitions(), AppendAttributes);
   if (record.parent() != 0) {
     object.AddInteger("parent", record.parent());
     object.AddText("name", record.name());
@@ -92,6 +99,7 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
   if (record.new_parent() != 0) {
     object.AddInteger("new_parent", record.new_parent());
     object.AddText("new_name", record.new_name());
+    object.AddInteger("new_entry_shard", ToInteger(GetNewEntryShard(record)));
   }
   if (record.transaction() != 0) object.AddInteger("transaction", record.transaction());
   object.AddArray("dependencies", record.dependencies(), AppendDependency);

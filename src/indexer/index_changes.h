@@ -31,6 +31,8 @@ struct IndexChanges {
   size_t GetRowCount() const { return inodes.size() + entries.size(); }
 
   absl::btree_map<uint64_t, Inode> inodes;
+  // Of split directories, including their own inodes. A link_count of 0 deletes the row.
+  absl::btree_map<uint64_t, pb::Attributes> partitions;
   // By parent and name. An inode of 0 deletes the row.
   absl::btree_map<std::pair<uint64_t, std::string>, uint64_t> entries;
 };

@@ -4,12 +4,13 @@
 #include <SQLiteCpp/VariadicBind.h>
 
 #include "base/utf8.h"
+#include "protocol/directory_partition.h"
 
 namespace epochfs {
 namespace {
 
 constexpr int kApplicationId = 0x45504958;  // "EPIX"
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr int kBusyTimeoutMs = 60'000;
 
 // `paths` joins on inodes.parent, which excludes a cycle while one shard's records lag.
@@ -33,6 +34,13 @@ constexpr const char* kSchema = R"(
         JOIN inodes ON inodes.inode = entries.inode
       WHERE coalesce(inodes.parent, tree.inode) = tree.inode)
     SELECT iif(path = '', '/', path) AS path, inodes.* FROM tree JOIN inodes USING (inode);
+)";
+
+// Turns version 1, which kSchema creates, into version 2.
+constexpr const char* kPartitionSchema = R"(
+  CREATE TABLE partitions(directory INTEGER, inode INTEGER, link_delta INTEGER, mtime INTEGER,
+    mtime_change INTEGER, ctime INTEGER, PRIMARY KEY (directory, inode)) WITHOUT ROWID;
+  PRAGMA user_version = 2;
 )";
 
 // Bytes that are not UTF-8 become a BLOB, which SQLite's language bindings can read.
@@ -81,15 +89,16 @@ Status IndexDatabase::Load(const std::string& consumer_name) {
   const auto query_integer = [&](const char* sql) { return database_->execAndGet(sql).getInt64(); };
   SQLite::Transaction transaction(*database_, SQLite::TransactionBehavior::IMMEDIATE);
   if (query_integer("SELECT count(*) FROM sqlite_schema") == 0) {
-    database_->exec(fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", kSchema,
-                                kApplicationId, kFormatVersion));
+    database_->exec(fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = 1", kSchema,
+                                kApplicationId));
     SQLite::Statement insert(*database_,
                              "INSERT INTO consumer VALUES (?, abs(random() / 2) + 1, 0)");
     insert.bind(1, consumer_name);
     insert.exec();
   }
-  if (query_integer("PRAGMA application_id") != kApplicationId ||
-      query_integer("PRAGMA user_version") != kFormatVersion) {
+  const bool is_index = query_integer("PRAGMA application_id") == kApplicationId;
+  if (is_index && query_integer("PRAGMA user_version") == 1) database_->exec(kPartitionSchema);
+  if (!is_index || query_integer("PRAGMA user_version") != kFormatVersion) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "database={:?} is not an EpochFS index of format version {}",
                      database_->getFilename(), kFormatVersion);
@@ -124,6 +133,7 @@ Status IndexDatabase::Commit(const IndexChanges& changes,
                      database_->getFilename());
   }
   WriteInodes(changes);
+  WritePartitions(changes);
   WriteEntries(changes);
   SQLite::Statement put_cursor(*database_, "REPLACE INTO cursors VALUES (?, ?, ?, ?)");
   for (size_t shard_index = 0; shard_index < progress.size(); ++shard_index) {
@@ -156,6 +166,29 @@ void IndexDatabase::WriteInodes(const IndexChanges& changes) {
     ExecuteStatement(put, inode, attributes.mode(), attributes.uid(), attributes.gid(),
                      attributes.link_count(), attributes.size(), attributes.atime_ns(),
                      attributes.mtime_ns(), attributes.ctime_ns(), attributes.parent());
+  }
+}
+
+void IndexDatabase::WritePartitions(const IndexChanges& changes) {
+  SQLite::Statement erase(*database_, "DELETE FROM partitions WHERE directory = ? AND inode = ?");
+  SQLite::Statement put(*database_, "REPLACE INTO partitions VALUES (?, ?, ?, ?, ?, ?)");
+  SQLite::Statement combine(*database_, R"(
+    UPDATE inodes SET
+      (link_count, ctime) = (SELECT max(sum(link_delta), 2), max(ctime) FROM partitions
+                             WHERE directory = ?1),
+      mtime = (SELECT mtime FROM partitions WHERE directory = ?1 ORDER BY mtime_change DESC)
+    WHERE inode = ?1 AND EXISTS (SELECT * FROM partitions WHERE directory = ?1 AND inode = ?1))");
+  for (const auto& [inode, attributes] : changes.partitions) {
+    const InodeId directory = GetDirectoryId(attributes);
+    if (attributes.link_count() == 0) {
+      ExecuteStatement(erase, directory, inode);
+      continue;
+    }
+    ExecuteStatement(
+        put, directory, inode,
+        attributes.is_partition() ? attributes.subdirectory_delta() : attributes.link_count(),
+        attributes.mtime_ns(), attributes.mtime_change_ns(), attributes.ctime_ns());
+    ExecuteStatement(combine, directory);
   }
 }
 

@@ -36,6 +36,8 @@ class IndexDatabase {
 
   Status Load(const std::string& consumer_name);
   void WriteInodes(const IndexChanges& changes);
+  // Also combines them in the rows of their directories, so it follows WriteInodes.
+  void WritePartitions(const IndexChanges& changes);
   void WriteEntries(const IndexChanges& changes);
 
   std::unique_ptr<SQLite::Database> database_;

@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "feed/feed_reader.h"
 #include "indexer/index_database.h"
-#include "inspection/inode_source.h"
+#include "inspection/whole_inode_source.h"
 #include "runtime/for_each.h"
 
 namespace epochfs {
@@ -24,7 +24,7 @@ class Indexer {
         client_(client),
         options_(std::move(options)),
         database_(std::move(database)),
-        source_(client.rpc(), client.map_follower()),
+        stored_inodes_(client.rpc(), client.map_follower()),
         progress_(database_->progress()) {}
 
   Task<Status> Run();
@@ -45,7 +45,8 @@ class Indexer {
   FeedClient& client_;
   IndexerOptions options_;
   std::shared_ptr<IndexDatabase> database_;
-  ClusterInodeSource source_;
+  ClusterInodeSource stored_inodes_;
+  WholeInodeSource source_{stored_inodes_};
   IndexChanges changes_;
   std::vector<ShardProgress> progress_;  // Includes changes_.
   Semaphore commit_semaphore_{1};

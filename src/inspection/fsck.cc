@@ -6,6 +6,7 @@
 
 #include "inspection/link_checker.h"
 #include "inspection/replica_verifier.h"
+#include "inspection/whole_inode_source.h"
 #include "runtime/for_each.h"
 #include "stream/extent_map.h"
 
@@ -31,6 +32,8 @@ struct InodeSummary {
 };
 
 void InodeSummary::AddPage(const pb::InodeDump& page) {
+  problems.insert(problems.end(), page.partition_problems().begin(),
+                  page.partition_problems().end());
   for (const pb::DirectoryEntry& entry : page.entries()) {
     ++entry_count;
     if (S_ISDIR(entry.file_type())) ++subdirectory_count;
@@ -78,7 +81,7 @@ class Checker {
   Task<Status> CheckInode(InodeId inode_id);
   Task<Status> VerifyReplicas(InodeSummary& summary);
 
-  InodeSource& source_;
+  WholeInodeSource source_;
   FsckReport& report_;
   ReplicaVerifier replicas_;
   LinkChecker links_;
@@ -97,6 +100,9 @@ Task<Status> Checker::CheckAllShards() {
   }
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       end_inodes, kShardConcurrency, [&](InodeId end_inode) { return CheckShard(end_inode); }));
+  CO_ASSIGN_OR_RETURN(const auto partitions, co_await source_.ListUnreachablePartitions());
+  for (const InodeId partition : partitions)
+    report_.AddProblem("partition={} is unreachable", partition);
   co_return co_await links_.ReportMismatches(source_, scan_start_ns, report_);
 }
 

@@ -19,6 +19,10 @@ class InodeSource {
   virtual Task<Result<pb::ListInodesResponse>> ListInodes(ShardId shard_id,
                                                           uint64_t begin_inode) = 0;
   virtual Task<Result<pb::InodeDump>> DumpInode(InodeId inode_id, uint64_t cursor) = 0;
+  // Dumps the partition of `split`, once it has the entries that `split` has moved.
+  virtual Task<Result<pb::InodeDump>> DumpPartition(pb::DirectorySplit split, uint64_t cursor) {
+    co_return co_await DumpInode(InodeId{split.partition()}, cursor);
+  }
 };
 
 // Reads from a running cluster. `map_follower` must have a map.
@@ -30,6 +34,7 @@ class ClusterInodeSource : public InodeSource {
   uint32_t GetShardCount() const override;
   Task<Result<pb::ListInodesResponse>> ListInodes(ShardId shard_id, uint64_t begin_inode) override;
   Task<Result<pb::InodeDump>> DumpInode(InodeId inode_id, uint64_t cursor) override;
+  Task<Result<pb::InodeDump>> DumpPartition(pb::DirectorySplit split, uint64_t cursor) override;
 
  private:
   const RpcClient& rpc_;

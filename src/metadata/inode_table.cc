@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "protocol/directory_cookie.h"
+#include "protocol/directory_partition.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -36,6 +38,38 @@ Result<std::optional<pb::StoredInode>> InodeTable::PeekDirectory(Transaction& tr
   RETURN_IF_ERROR(ParseValue(*value, inode));
   if (!S_ISDIR(inode.attributes().mode())) return std::nullopt;
   return inode;
+}
+
+Status InodeTable::CheckHoldsName(Transaction& transaction, const pb::StoredInode& directory,
+                                  std::string_view name) {
+  if (FindReceivingPartition(directory.splits(), name) != InodeId{}) {
+    return MakeError(ErrorCode::kMoved, "name={:?} has left partition={}", name,
+                     directory.attributes().inode());
+  }
+  if (!directory.has_partition()) return {};
+  if (!IsInKeyRange(directory.partition(), ComputeRoutingKey(name))) {
+    return MakeError(ErrorCode::kInvalidArgument, "name={:?} does not belong in partition={}", name,
+                     directory.attributes().inode());
+  }
+  return CheckReceived(transaction, directory, ComputeCookie(name));
+}
+
+Status InodeTable::CheckReceived(Transaction& transaction, const pb::StoredInode& directory,
+                                 uint64_t cookie) {
+  if (!directory.has_partition() ||
+      std::min(cookie, kMaxCookie) <= directory.partition().received_cookie()) {
+    return {};
+  }
+  return transaction.RetryAfter(WaitForBatch(received_batch_count_ + 1));
+}
+
+void InodeTable::NotifyEntriesReceived() {
+  ++received_batch_count_;
+  entries_received_.NotifyAll();
+}
+
+Task<> InodeTable::WaitForBatch(uint64_t batch_count) {
+  while (received_batch_count_ < batch_count) co_await entries_received_.Wait();
 }
 
 InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode) {
@@ -76,6 +110,17 @@ pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::Attributes& a
   record.set_inode(attributes.inode());
   *record.mutable_attributes() = attributes;
   return record;
+}
+
+void AddChangedInode(const pb::Attributes& attributes, pb::FeedRecord& record) {
+  const bool is_subject = attributes.inode() == record.inode();
+  if (!attributes.is_partition()) {
+    *(is_subject ? record.mutable_attributes() : record.add_other_inodes()) = attributes;
+    return;
+  }
+  *record.add_partitions() = attributes;
+  if (is_subject) record.set_inode(attributes.parent());
+  if (record.parent() == attributes.inode()) record.set_parent(attributes.parent());
 }
 
 }  // namespace epochfs

@@ -27,6 +27,14 @@ class InodeTable {
   // Returns whether Load with the default mode would wait for a lock.
   bool IsLocked(InodeId inode_id) const { return locks_.HasConflict({.inode_id = inode_id}); }
 
+  // Fails with kMoved if a split has moved `name` out of `directory`, and with kRetry while the
+  // batch that moves it there is in transit.
+  Status CheckHoldsName(Transaction& transaction, const pb::StoredInode& directory,
+                        std::string_view name);
+  // Fails with kRetry until a partition has received the entries up to `cookie`.
+  Status CheckReceived(Transaction& transaction, const pb::StoredInode& directory, uint64_t cookie);
+  void NotifyEntriesReceived();
+
   // Returns an unused id, and declares the partitions that an inode with `mode` owns as new.
   static InodeId AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode);
   // Increments the version of `inode` and writes it. The change needs a feed record.
@@ -39,10 +47,17 @@ class InodeTable {
   PreparedLocks& locks() { return locks_; }
 
  private:
+  Task<> WaitForBatch(uint64_t batch_count);
+
   PreparedLocks locks_;
+  uint64_t received_batch_count_ = 0;
+  Condition entries_received_;
 };
 
 // Returns the record of a change of one inode, at its ctime. Call it after InodeTable::Store.
 pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::Attributes& attributes);
+
+// Adds a changed inode to `record`. For a partition, it also makes `record` name the directory.
+void AddChangedInode(const pb::Attributes& attributes, pb::FeedRecord& record);
 
 }  // namespace epochfs

@@ -4,11 +4,19 @@
 
 namespace epochfs {
 
+struct DirectorySplitOptions {
+  double min_requests_per_second = 4000;  // Of a partition that is split because of its load.
+  uint64_t max_entry_count = 524288;      // A partition of this size is split at any load.
+  uint64_t batch_entry_count = 8192;      // Read per batch, of which about half are moved.
+  Duration window = 500ms;                // Over which the load is measured.
+};
+
 struct MetadataServerOptions {
   // For the caches and write buffers of all of the server's shards. Allocated on demand.
   uint64_t memory_budget_bytes = 4 * kGiB;
   // The most journal bytes between two checkpoints. A small or nearly full cluster uses fewer.
   uint64_t max_checkpoint_interval_bytes = 256 * kMiB;
+  DirectorySplitOptions split;
 };
 
 }  // namespace epochfs

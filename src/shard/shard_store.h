@@ -42,6 +42,7 @@ enum class Table : uint8_t {
   kFeedBlock,
   kFeedState,
   kFeedChunk,  // Private to the store.
+  kEntryBatch,
 };
 
 // The keys of one table that share an owner, such as a directory's entries. It is the unit of

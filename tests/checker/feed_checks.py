@@ -1,7 +1,7 @@
 """Checks delivered feed records against the recorded operations."""
 
 import stat
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from checker.history import JsonObject, Operation, get_file_name, get_temporary_name
@@ -116,6 +116,23 @@ def check_feed_sizes(
                 yield f"the last feed record has size={size}: {operation}"
 
 
+def order_by_dependencies(records: Iterable[JsonObject]) -> Iterator[JsonObject]:
+    """Delay each record, and the later ones of its shard, until after its dependencies."""
+    queues: dict[int, deque[JsonObject]] = defaultdict(deque)
+    last_records: dict[int, int] = defaultdict(int)
+
+    def is_ready(record: JsonObject) -> bool:
+        dependencies = record.get("dependencies", ())
+        return all(last_records[other["shard"]] >= other["record"] for other in dependencies)
+
+    for record in records:
+        queues[record["shard"]].append(record)
+        while ready := [queue for queue in queues.values() if queue and is_ready(queue[0])]:
+            row = ready[0].popleft()
+            last_records[row["shard"]] = row["record"] + row.get("count", 1) - 1
+            yield row
+
+
 def replay_entries(
     records: Iterable[JsonObject], entries: dict[tuple[int, str], int]
 ) -> Iterator[str]:
@@ -123,6 +140,7 @@ def replay_entries(
     for record in records:
         # A shard reports the attributes of exactly those parents whose entries it has changed.
         local_parents = {attributes["inode"] for attributes in record.get("other_inodes", ())}
+        local_parents |= {partition["directory"] for partition in record.get("partitions", ())}
         if record.get("parent") in local_parents:
             key = record["parent"], record["name"]
             if record["type"] in ("unlink", "rmdir", "rename", "entry_remove"):
@@ -132,7 +150,8 @@ def replay_entries(
                 if key in entries and record["type"] != "entry_add":
                     yield f"the record adds an entry that the feed has not removed: {record}"
                 entries[key] = record["inode"]
-        if record.get("new_parent") in local_parents:
+        is_local = record.get("new_entry_shard") == record.get("shard")
+        if record.get("new_parent") in local_parents and is_local:
             entries[record["new_parent"], record["new_name"]] = record["inode"]
 
 

@@ -36,7 +36,9 @@ class FeedFilter:
             if not self._has_own_record(line):
                 skipped_lines.append(line)
                 continue
-            if (inode := b"%d" % json.loads(line)["inode"]) not in self._own_inodes:
+            record = json.loads(line)
+            inode = b"%d" % record["inode"]
+            if inode not in self._own_inodes and "dependencies" not in record:
                 self._own_inodes.add(inode)
                 self._inodes_writer.write(inode + b"\n")
             yield from self._summarize_lines(skipped_lines)
@@ -45,6 +47,8 @@ class FeedFilter:
         yield from self._summarize_lines(skipped_lines)
 
     def _has_own_record(self, text: bytes) -> bool:
+        if b'"dependencies"' in text:  # Its directory may be unknown to this filter yet.
+            return True
         return self._name in text or not self._own_inodes.isdisjoint(INODE_PATTERN.findall(text))
 
     def _summarize_lines(self, lines: list[bytes]) -> Iterator[bytes]:

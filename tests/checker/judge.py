@@ -14,6 +14,7 @@ from checker.feed_checks import (
     check_feed_replay,
     check_feed_sequence,
     check_feed_sizes,
+    order_by_dependencies,
 )
 from checker.history import (
     FEED_FILE,
@@ -146,7 +147,8 @@ def judge_history(
         violations += check_feed_changes(file_calls, records, summary["prefix"])
         violations += check_feed_sizes(file_calls, records)
         scan_rows = list(read_json_lines(history_directory / SCAN_FILE))
-        violations += check_feed_replay(records, scan_rows, summary["prefix"])
+        ordered_records = list(order_by_dependencies(records))
+        violations += check_feed_replay(ordered_records, scan_rows, summary["prefix"])
     else:
         violations.append(f"the recording did not finish: {summary_path} is missing")
 

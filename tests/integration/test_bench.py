@@ -11,7 +11,9 @@ import pytest
 
 from harness import EPOCHFS, Cluster, Mount, run_epochfs, wait_until
 
-PHASED_CASES = ["private-directories", "shared-directory", "small-reads", "appends", "streams"]
+PHASED_CASES = [
+    "private-directories", "shared-directory", "mkstemp", "small-reads", "appends", "streams"
+]
 FILES_PER_TASK = 8
 
 

@@ -8,10 +8,11 @@ constexpr int kTasksPerClient = 3;
 constexpr int kRoundCount = 4;
 constexpr int kStepsPerTask = 12;
 
-SimulatedClusterOptions MakeClusterOptions(uint64_t seed) {
+SimulatedClusterOptions MakeClusterOptions(uint64_t seed, const DirectorySplitOptions& split) {
   const auto shard_count = static_cast<uint32_t>(1 + (seed % 3));
   SimulatedClusterOptions options{.shard_count = shard_count,
-                                  .metadata_server_count = shard_count + 1};
+                                  .metadata_server_count = shard_count + 1,
+                                  .metadata = {.split = split}};
   if (seed % 2 == 0) options.metadata.max_checkpoint_interval_bytes = 64 * kKiB;
   if (seed % 4 == 0) options.metadata.memory_budget_bytes = 1 * kMiB;
   // A copy then fetches few records at a time, as the copy of a large group does.
@@ -27,9 +28,9 @@ ClientOptions MakeClientOptions(uint64_t seed) {
 
 }  // namespace
 
-ClusterSimulation::ClusterSimulation(uint64_t seed)
+ClusterSimulation::ClusterSimulation(uint64_t seed, const DirectorySplitOptions& split)
     : client_options_(MakeClientOptions(seed)),
-      fixture_(MakeClusterOptions(seed), client_options_, seed, kClientCount) {
+      fixture_(MakeClusterOptions(seed, split), client_options_, seed, kClientCount) {
   AddContentWorkloads({simulator_, feed_}, workloads_);
   AddNamespaceWorkloads({simulator_, feed_}, workloads_);
   simulator_.AddAuditObserver(std::bind_front(&ClusterSimulation::CheckAuditEvent, this));

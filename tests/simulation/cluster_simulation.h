@@ -12,7 +12,7 @@ namespace epochfs {
 // The seed also selects the shard count, the cache sizes and the checkpoint interval.
 class ClusterSimulation {
  public:
-  explicit ClusterSimulation(uint64_t seed);
+  explicit ClusterSimulation(uint64_t seed, const DirectorySplitOptions& split = {});
 
   // Returns how often each trace point was reached.
   Simulator::TracePointCounts RunScenario();

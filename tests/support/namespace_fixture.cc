@@ -2,6 +2,7 @@
 
 #include "client/paths.h"
 #include "feed/feed_consumer.h"
+#include "protocol/directory_partition.h"
 
 namespace epochfs {
 namespace {
@@ -14,6 +15,7 @@ class FeedReplica {
   void ApplyRecord(ShardId shard_id, const pb::FeedRecord& record) {
     if (record.has_attributes()) ApplyAttributes(shard_id, record.attributes());
     for (const pb::Attributes& other : record.other_inodes()) ApplyAttributes(shard_id, other);
+    for (const pb::Attributes& other : record.partitions()) ApplyAttributes(shard_id, other);
     const pb::FeedRecord::Type type = record.type();
     if (type == pb::FeedRecord::UNLINK || type == pb::FeedRecord::RMDIR ||
         type == pb::FeedRecord::RENAME) {
@@ -21,7 +23,7 @@ class FeedReplica {
     } else if (record.parent() != 0) {
       entries_[record.parent()][record.name()] = record.inode();
     }
-    if (type == pb::FeedRecord::RENAME && GetShard(InodeId{record.new_parent()}) == shard_id) {
+    if (type == pb::FeedRecord::RENAME && GetNewEntryShard(record) == shard_id) {
       entries_[record.new_parent()][record.new_name()] = record.inode();
     }
   }
@@ -29,6 +31,13 @@ class FeedReplica {
   void AddSubtree(const std::string& path, uint64_t inode, NamespaceSnapshot& snapshot) {
     snapshot[path] = inodes_[inode];
     reachable_inodes_.insert(inode);
+    if (inodes_[inode].split_count() > 0) {
+      for (const auto& [partition, attributes] : inodes_) {
+        if (!attributes.is_partition() || attributes.parent() != inode) continue;
+        AddPartitionAttributes(attributes, snapshot[path]);
+        reachable_inodes_.insert(partition);
+      }
+    }
     for (const auto& [name, child] : entries_[inode]) {
       AddSubtree(fmt::format("{}/{}", path, name), child, snapshot);
     }
@@ -51,9 +60,14 @@ class FeedReplica {
 
 NamespaceSnapshot ReplayFeeds(ShardFeeds feeds, RandomSource& random) {
   FeedReplica replica;
+  const auto is_applied = [&](const pb::FeedRecord::Dependency& dependency) {
+    const auto& feed = feeds[dependency.shard()];
+    return feed.empty() || feed.front().record() > dependency.record();
+  };
   while (!std::ranges::all_of(feeds, &ShardFeeds::value_type::empty)) {
     const uint64_t shard = random.DrawInteger(feeds.size());
     for (uint64_t count = random.DrawInteger(feeds[shard].size() + 1); count > 0; --count) {
+      if (!std::ranges::all_of(feeds[shard].front().dependencies(), is_applied)) break;
       replica.ApplyRecord(static_cast<ShardId>(shard), feeds[shard].front());
       feeds[shard].pop_front();
     }

@@ -49,7 +49,7 @@ class Worker {
     while (budget.ReserveWrite()) {
       const std::string path = GetFilePath(file_count_);
       const std::string initial_path =
-          options_.bench_case.has_temporary_names ? path + ".tmp" : path;
+          options_.bench_case.has_temporary_names ? GetTemporaryPath(file_count_) : path;
       const TimePoint start_time = Clock::now();
       CO_RETURN_IF_ERROR(co_await WriteFile(file_system, initial_path, PlanFile(file_count_),
                                             kMaxWriteSize, options_.should_fsync));
@@ -94,10 +94,10 @@ class Worker {
       CO_RETURN_IF_ERROR(co_await file_system.RemoveFile(GetFilePath(index)));
       ++context_.step_item_count;
     }
-    for (const char* suffix : {"", ".tmp"}) {  // What a failed write may have left.
+    // What a failed write may have left.
+    for (const std::string& path : {GetFilePath(file_count_), GetTemporaryPath(file_count_)}) {
       CO_RETURN_IF_ERROR(
-          IgnoreErrorCode(co_await file_system.RemoveFile(GetFilePath(file_count_) + suffix),
-                          ErrorCode::kNotFound));
+          IgnoreErrorCode(co_await file_system.RemoveFile(path), ErrorCode::kNotFound));
     }
     if (options_.bench_case.has_single_directory) co_return {};
     co_return co_await file_system.RemoveDirectory(directory_path_);
@@ -106,6 +106,11 @@ class Worker {
  private:
   std::string GetFilePath(uint64_t file_index) const {
     return fmt::format("{}/{:016x}-{}", directory_path_, seed_, file_index);
+  }
+
+  std::string GetTemporaryPath(uint64_t file_index) const {
+    if (!options_.bench_case.are_temporary_names_random) return GetFilePath(file_index) + ".tmp";
+    return fmt::format("{}/tmp{:016x}", directory_path_, GetRandomWord(seed_, file_index));
   }
 
   FilePlan PlanFile(uint64_t file_index) const {

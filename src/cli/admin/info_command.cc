@@ -35,7 +35,8 @@ nlohmann::ordered_json ConvertToJson(const pb::Attributes& attributes) {
           {"gid", attributes.gid()},
           {"link_count", attributes.link_count()},
           {"size", attributes.size()},
-          {"version", attributes.version()}};
+          {"version", attributes.version()},
+          {"split_count", attributes.split_count()}};
 }
 
 void PrintInfoAsJson(const PathInfo& info) {

@@ -13,6 +13,7 @@ void CachedInode::UpdateAttributes(const pb::Attributes& new_attributes, TimePoi
   if (new_attributes.content_version() != attributes.content_version())
     layout.ClearCommittedExtents();
   attributes = new_attributes;
+  directory_id = GetDirectoryId(attributes);
 }
 
 pb::Attributes CachedInode::GetVisibleAttributes() const {

@@ -61,6 +61,7 @@ struct CachedInode : RecencyListEntry {
   Condition changed;  // A name was unlocked, or a commit finished.
 
   // Directories. Invariant: without complete_grant, each entry has a lookup_grant.
+  InodeId directory_id = id;  // Differs for a partition of a split directory.
   HeldGrant complete_grant;
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.

@@ -25,13 +25,19 @@ GrantKey MakeKey(pb::Capability capability, const CachedInode& inode, std::strin
 }
 
 size_t HashEntry(const CachedInode& directory, std::string_view name) {
-  return absl::HashOf(directory.id, name);
+  return absl::HashOf(directory.directory_id, name);
 }
 
 }  // namespace
 
 InodeReference InodeCache::GetInode(InodeId inode_id) {
   return &inodes_.try_emplace(inode_id, *this, inode_id).first->second;
+}
+
+InodeReference InodeCache::GetPartition(InodeId directory, std::string_view name) {
+  InodeReference partition = GetInode(splits_.FindPartition(directory, name));
+  partition->directory_id = directory;
+  return partition;
 }
 
 void InodeCache::EraseIfUnused(CachedInode& inode) {
@@ -59,6 +65,7 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
   EvictLeastRecentlyUsed();
   InodeReference inode = GetInode(InodeId{state.attributes().inode()});
   inode->UpdateAttributes(state.attributes(), stamp.start_time);
+  splits_.StoreSplits(inode->id, state.splits());
   if (inode->is_directory()) ReportVersion(*inode, inode->attributes.version());
   if (S_ISLNK(state.attributes().mode())) inode->symlink_target = state.symlink_target();
   if (S_ISREG(state.attributes().mode()) &&
@@ -220,9 +227,9 @@ std::vector<InodeId> InodeCache::ListOpenInodes(ShardId shard_id) const {
 
 void InodeCache::ReportEviction() {
   for (const CachedInode& inode : recency_list_) {
-    if (inode.is_directory()) ReportRelease(MakeKey(pb::CAPABILITY_PERMISSIONS, inode));
+    if (inode.is_directory()) ReportRelease(inode, MakeKey(pb::CAPABILITY_PERMISSIONS, inode));
     for (const auto& [name, entry] : inode.entries)
-      ReportRelease(MakeKey(pb::CAPABILITY_LOOKUP, inode, name));
+      ReportRelease(inode, MakeKey(pb::CAPABILITY_LOOKUP, inode, name));
   }
 }
 
@@ -269,7 +276,7 @@ void InodeCache::ReleaseHeldGrant(CachedInode& inode, GrantKey key, HeldGrant& h
                                   uint64_t revoked_sequence) {
   // The cached state may be newer than a reply in flight, and is about to be discarded.
   sessions_.GetSession(inode.id).calls().RecordChange(key);
-  if (held && key.capability != pb::CAPABILITY_READ) ReportRelease(key);
+  if (held && key.capability != pb::CAPABILITY_READ) ReportRelease(inode, key);
   const uint64_t sequence = std::max(std::exchange(held, {}).sequence, revoked_sequence);
   if (sequence != 0) SendRelease(inode, std::move(key), sequence);
 }
@@ -292,13 +299,18 @@ void InodeCache::RecordRevokedEntry(const CachedInode& directory, std::string_vi
     revoked_entries_.Store(HashEntry(directory, name), {});
 }
 
-void InodeCache::ReportRelease(const GrantKey& key) {
-  if (options_.directory_observer != nullptr) options_.directory_observer->HandleGrantRelease(key);
+void InodeCache::ReportRelease(const CachedInode& directory, GrantKey key) {
+  const bool is_partition = directory.directory_id != directory.id;
+  if (options_.directory_observer == nullptr ||
+      (is_partition && key.capability != pb::CAPABILITY_LOOKUP))
+    return;
+  key.inode_id = directory.directory_id;
+  options_.directory_observer->HandleGrantRelease(key);
 }
 
 void InodeCache::ReportVersion(const CachedInode& directory, uint64_t version) {
   if (options_.directory_observer != nullptr && version > directory.leased_version)
-    options_.directory_observer->HandleTimesChange(directory.id);
+    options_.directory_observer->HandleTimesChange(directory.directory_id);
 }
 
 void InodeCache::MarkRecentlyUsed(CachedInode& inode) { recency_list_.MarkUsed(inode); }

@@ -9,6 +9,7 @@
 
 #include "base/generational_map.h"
 #include "client/cache/cached_inode.h"
+#include "client/cache/split_cache.h"
 #include "client/client_types.h"
 #include "client/sessions/shard_sessions.h"
 
@@ -23,6 +24,9 @@ class InodeCache {
 
   // Returns the record of `inode_id`, which is empty if it is new.
   InodeReference GetInode(InodeId inode_id);
+  // Returns the record of the partition of `directory` that holds `name`, as far as is known.
+  InodeReference GetPartition(InodeId directory, std::string_view name);
+  const SplitCache& splits() const { return splits_; }
   void EraseIfUnused(CachedInode& inode);
 
   // Returns whether `grant` on `inode` is held, leased and past its barrier.
@@ -76,7 +80,7 @@ class InodeCache {
   void ReleaseOpenGrantIfClosed(CachedInode& inode);
   void SendRelease(CachedInode& inode, GrantKey key, uint64_t sequence);
   void RecordRevokedEntry(const CachedInode& directory, std::string_view name);
-  void ReportRelease(const GrantKey& key);
+  void ReportRelease(const CachedInode& directory, GrantKey key);
   void ReportVersion(const CachedInode& directory, uint64_t version);
   void MarkRecentlyUsed(CachedInode& inode);
   void EvictLeastRecentlyUsed();
@@ -84,6 +88,7 @@ class InodeCache {
   EpochGate& gate_;
   ShardSessions& sessions_;
   const ClientOptions& options_;
+  SplitCache splits_;
   size_t entry_count_ = 0;
   // The hashes of the existing entries whose grants were recently revoked.
   GenerationalMap<size_t, std::monostate, 14'000> revoked_entries_;

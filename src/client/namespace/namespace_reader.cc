@@ -2,9 +2,9 @@
 
 #include <unistd.h>
 
+#include "client/namespace/directory_lister.h"
 #include "client/requests.h"
 #include "protocol/limits.h"
-#include "protocol/listing_block.h"
 #include "protocol/permissions.h"
 
 namespace epochfs {
@@ -22,21 +22,35 @@ TimePoint GetTimesExpiry(const CachedInode& directory, TimePoint now) {
 Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, InodeId parent,
                                                      std::string_view name, Freshness freshness) {
   CO_RETURN_IF_ERROR(ValidateName(name));
-  const InodeReference directory = cache_.GetInode(parent);
+  InodeReference directory = cache_.GetPartition(parent, name);
   CO_ASSIGN_OR_RETURN(std::optional<InodeId> inode_id,
                       co_await LookupInCache(caller, *directory, name));
   InodeId removed_inode_id{};
   while (true) {
     if (!inode_id) {
-      auto request = MakeEntryRequest<pb::LookupRequest>(caller, parent, name);
-      CO_ASSIGN_OR_RETURN(const auto reply, co_await sessions_.GetSession(parent).Query(
-                                                metadata_methods::kLookup, request));
+      auto request = MakeEntryRequest<pb::LookupRequest>(caller, directory->id, name);
+      const auto result =
+          co_await sessions_.GetSession(directory->id).Query(metadata_methods::kLookup, request);
+      if (HasErrorCode(result, ErrorCode::kMoved)) {
+        std::ignore = co_await FetchInode(*directory, {});  // The next lookup repeats an error.
+        directory = cache_.GetPartition(parent, name);
+        continue;
+      }
+      if (!result) co_return std::unexpected(result.error());
+      const Reply<pb::EntryResponse>& reply = *result;
       const pb::DirectoryEntry& entry = reply.message.entry();
       cache_.ApplyEntry(*directory, name, entry, reply.stamp);
       cache_.ApplyDirectoryVersion(*directory, name, reply.message, context_.runtime.GetTime());
       if (entry.has_state()) {
         const InodeReference inode = cache_.ApplyState(entry.state(), reply.stamp);
         pb::Attributes attributes = co_await WaitUntilUsable(*inode);
+        if (attributes.split_count() > 0) {
+          auto gathered = co_await GatherAttributes(*inode, freshness);
+          if (HasErrorCode(gathered, ErrorCode::kStale) &&
+              std::exchange(removed_inode_id, inode->id) != inode->id)
+            continue;
+          co_return gathered;
+        }
         if (!inode->is_directory())
           co_await PrefetchSiblings(caller, *directory, reply.message.listable_entry_count());
         co_return attributes;
@@ -86,7 +100,32 @@ Task<Result<std::optional<InodeId>>> NamespaceReader::LookupInCache(const Creden
 Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Freshness freshness) {
   const InodeReference inode = cache_.GetInode(inode_id);
   if (!TryUseCache(*inode, freshness)) CO_RETURN_IF_ERROR(co_await FetchInode(*inode, {}));
+  if (inode->attributes.split_count() > 0) co_return co_await GatherAttributes(*inode, freshness);
   co_return inode->GetVisibleAttributes();
+}
+
+Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& directory,
+                                                               Freshness freshness) {
+  if (freshness == Freshness::kDirectoryPermissions) co_return directory.attributes;
+  std::vector<InodeReference> partitions;
+  const auto refresh_partition =
+      [&](const pb::DirectorySplit& split) -> Task<Result<DirectorySplits>> {
+    CachedInode& partition = *partitions.emplace_back(cache_.GetInode(InodeId{split.partition()}));
+    const DirectorySplits& splits = cache_.splits().GetSplits(partition.id);
+    if (std::cmp_greater_equal(splits.size(), partition.attributes.split_count()) &&
+        (&partition == &directory || TryUseCache(partition, freshness))) {
+      co_return splits;
+    }
+    CO_ASSIGN_OR_RETURN(const auto response, co_await FetchInode(partition, {}));
+    co_return response.state().splits();
+  };
+  std::vector<pb::DirectorySplit> splits = cache_.splits().ListAllSplits(directory.id);
+  splits.insert(splits.begin(), MakeRootSplit(directory.id));
+  CO_RETURN_IF_ERROR(co_await VisitPartitions(std::move(splits), refresh_partition));
+  pb::Attributes attributes = directory.attributes;
+  for (const InodeReference& partition : std::span(partitions).subspan(1))
+    AddPartitionAttributes(partition->attributes, attributes);
+  co_return attributes;
 }
 
 Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Credentials& caller,
@@ -95,31 +134,7 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Credentials& ca
   auto request = MakeInodeRequest<pb::ReadDirectoryRequest>(caller, directory);
   request.set_cookie(cookie);
   request.set_should_include_states(should_prefetch);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await sessions_.GetSession(directory).Query(
-                                      metadata_methods::kReadDirectory, request));
-  cache_.ApplyListing(reply.message, reply.stamp);
-
-  DirectoryPage page{.parent = InodeId{reply.message.directory().attributes().parent()},
-                     .is_end = reply.message.is_end()};
-  size_t max_entry_count = reply.message.entries_size();
-  for (const pb::ListingBlock& block : reply.message.blocks()) {
-    max_entry_count += GetMaxEntryCount(block);
-  }
-  page.entries.reserve(max_entry_count);
-  for (pb::DirectoryEntry& entry : *reply.message.mutable_entries()) {
-    page.entries.push_back({.name = std::move(*entry.mutable_name()),
-                            .inode = InodeId{entry.inode()},
-                            .file_type = entry.file_type(),
-                            .cookie = entry.cookie()});
-  }
-  for (const pb::ListingBlock& block : reply.message.blocks()) {
-    CO_RETURN_IF_ERROR(VisitListingBlock(block, [&](const EntryView& entry) {
-      if (entry.cookie <= cookie) return;
-      page.entries.emplace_back(std::string(entry.name), entry.inode_id, entry.file_type,
-                                entry.cookie);
-    }));
-  }
-  co_return page;
+  return ReadDirectoryPage(sessions_, cache_, std::move(request));
 }
 
 Task<Result<std::string>> NamespaceReader::ReadSymlink(InodeId inode_id) {
@@ -150,20 +165,32 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
 bool NamespaceReader::HasEntryGrants(InodeId parent, std::string_view name,
                                      const pb::Attributes& attributes) {
   if (!HasAttributesGrant(attributes)) return false;
-  const InodeReference directory = cache_.GetInode(parent);
+  const InodeReference directory = cache_.GetPartition(parent, name);
   // CAPABILITY_COMPLETE is not enough, because its release does not name the entry.
   return cache_.TryUseEntry(*directory, name) == InodeId{attributes.inode()} &&
          directory->entries.find(name)->second.lookup_grant;
 }
 
 Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
-  if (!HasAttributesGrant(attributes)) return 0s;
-  const InodeReference inode = cache_.GetInode(InodeId{attributes.inode()});
+  const InodeId directory{attributes.inode()};
+  absl::InlinedVector<InodeReference, 1> partitions = {cache_.GetInode(directory)};
+  for (const pb::DirectorySplit& split : cache_.splits().ListAllSplits(directory))
+    partitions.push_back(cache_.GetInode(InodeId{split.partition()}));
   const TimePoint now = context_.runtime.GetTime();
-  const TimePoint deadline =
-      std::min(GetTimesExpiry(*inode, now), sessions_.GetSession(inode->id).lease_expiry());
-  if (deadline <= now) return 0s;
-  inode->leased_version = attributes.version();
+  TimePoint deadline = TimePoint::max();
+  uint64_t version = 0;
+  size_t split_count = 0;
+  for (const InodeReference& partition : partitions) {
+    if (!cache_.TryUseGrant(*partition, partition->attributes_grant)) return 0s;
+    deadline = std::min({deadline, GetTimesExpiry(*partition, now),
+                         sessions_.GetSession(partition->id).lease_expiry()});
+    version += partition->attributes.version();
+    split_count += partition->attributes.split_count();
+  }
+  if (deadline <= now || version != attributes.version() || split_count >= partitions.size())
+    return 0s;
+  for (const InodeReference& partition : partitions)
+    partition->leased_version = partition->attributes.version();
   return deadline - now;
 }
 

@@ -35,6 +35,8 @@ class NamespaceReader {
   Task<Result<pb::InodeResponse>> FetchInode(CachedInode& inode, pb::GetInodeRequest request);
   // Returns the attributes of `inode`, which a reply to the calling operation has updated.
   Task<pb::Attributes> WaitUntilUsable(CachedInode& inode);
+  // Returns the attributes of a split directory, whose own inode already has that `freshness`.
+  Task<Result<pb::Attributes>> GatherAttributes(CachedInode& directory, Freshness freshness);
 
  private:
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,

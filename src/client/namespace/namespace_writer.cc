@@ -5,20 +5,35 @@
 
 namespace epochfs {
 
+template <typename Request, typename Sender>
+std::invoke_result_t<Sender, const EntryName&> NamespaceWriter::SendToPartition(Request& request,
+                                                                                Sender send) {
+  const uint64_t directory = request.parent();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const EntryName entry, MakeEntryName(directory, request.name()));
+    request.set_parent(ToInteger(entry.directory->id));
+    auto result = co_await send(entry);
+    if (!HasErrorCode(result, ErrorCode::kMoved)) co_return result;
+    runtime_.ReachTracePoint("client.redirected");
+    std::ignore = co_await reader_.FetchInode(*entry.directory, {});  // `send` repeats an error.
+  }
+}
+
 Task<Result<NamespaceWriter::CreatedInode>> NamespaceWriter::Create(pb::CreateRequest request) {
-  CO_ASSIGN_OR_RETURN(const EntryName entry, MakeEntryName(request.parent(), request.name()));
-  PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
-  co_await mutation.LockNames(entry);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await mutation.Send(metadata_methods::kCreate, request));
-  cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
-  co_return CreatedInode{.inode = cache_.GetInode(InodeId{reply.message.entry().inode()}),
-                         .reply = std::move(reply)};
+  const auto send = [&](const EntryName& entry) -> Task<Result<CreatedInode>> {
+    PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
+    co_await mutation.LockNames(entry);
+    CO_ASSIGN_OR_RETURN(auto reply, co_await mutation.Send(metadata_methods::kCreate, request));
+    cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
+    co_return CreatedInode{.inode = cache_.GetInode(InodeId{reply.message.entry().inode()}),
+                           .reply = std::move(reply)};
+  };
+  co_return co_await SendToPartition(request, send);
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::MakeNode(pb::CreateRequest request) {
-  const ShardId parent_shard = GetShard(InodeId{request.parent()});
   CO_ASSIGN_OR_RETURN(const CreatedInode created, co_await Create(std::move(request)));
-  if (GetShard(created.inode->id) != parent_shard) {
+  if (!created.reply.message.entry().has_state()) {
     // Only the new directory's own shard can grant CAPABILITY_COMPLETE. This fails if another
     // client has already removed the directory.
     if (co_await reader_.FetchInode(*created.inode, {})) co_return created.inode->attributes;
@@ -27,30 +42,47 @@ Task<Result<pb::Attributes>> NamespaceWriter::MakeNode(pb::CreateRequest request
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::Link(pb::LinkRequest request) {
-  CO_ASSIGN_OR_RETURN(const EntryName entry, MakeEntryName(request.parent(), request.name()));
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
-  PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
-  co_await mutation.LockNames(entry);
-  mutation.DeclareChangedInode(inode);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kLink, request));
-  cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
-  co_return co_await GetNewAttributes(*inode, reply.message);
+  const auto send = [&](const EntryName& entry) -> Task<Result<pb::Attributes>> {
+    PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
+    co_await mutation.LockNames(entry);
+    mutation.DeclareChangedInode(inode);
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kLink, request));
+    cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
+    co_return co_await GetNewAttributes(*inode, reply.message);
+  };
+  co_return co_await SendToPartition(request, send);
 }
 
 Task<Status> NamespaceWriter::Remove(pb::RemoveRequest request) {
-  CO_ASSIGN_OR_RETURN(const EntryName entry, MakeEntryName(request.parent(), request.name()));
-  PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
-  co_await mutation.LockNames(entry);
-  mutation.DeclareRemovedTarget(entry);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kRemove, request));
-  cache_.ApplyEntryChange(*entry.directory, entry.name, pb::DirectoryEntry(), reply.stamp);
-  co_return {};
+  const auto send = [&](const EntryName& entry) -> Task<Status> {
+    PendingMutation mutation(cache_, sessions_.GetSession(entry.directory->id));
+    co_await mutation.LockNames(entry);
+    mutation.DeclareRemovedTarget(entry);
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await mutation.Send(metadata_methods::kRemove, request));
+    cache_.ApplyEntryChange(*entry.directory, entry.name, pb::DirectoryEntry(), reply.stamp);
+    co_return {};
+  };
+  co_return co_await SendToPartition(request, send);
 }
 
 Task<Status> NamespaceWriter::Rename(pb::RenameRequest request) {
-  CO_ASSIGN_OR_RETURN(const EntryName source, MakeEntryName(request.parent(), request.name()));
-  CO_ASSIGN_OR_RETURN(const EntryName destination,
-                      MakeEntryName(request.new_parent(), request.new_name()));
+  const uint64_t new_directory = request.new_parent();
+  const auto send = [&](const EntryName& source) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const EntryName destination,
+                        MakeEntryName(new_directory, request.new_name()));
+    request.set_new_parent(ToInteger(destination.directory->id));
+    const Status status = co_await SendRename(request, source, destination);
+    if (HasErrorCode(status, ErrorCode::kMoved) && destination.directory != source.directory)
+      std::ignore = co_await reader_.FetchInode(*destination.directory, {});
+    co_return status;
+  };
+  co_return co_await SendToPartition(request, send);
+}
+
+Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const EntryName& source,
+                                         const EntryName& destination) {
   PendingMutation mutation(cache_, sessions_.GetSession(source.directory->id));
   co_await mutation.LockNames(source, destination);
   mutation.DeclareMovedTarget(source);
@@ -90,6 +122,11 @@ Task<Result<pb::Attributes>> NamespaceWriter::SendAttributes(InodeReference inod
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);
   CO_RETURN_IF_ERROR(co_await mutation.Send(metadata_methods::kSetAttributes, request));
+  if (inode->attributes.split_count() > 0) {
+    // This fails if another client has already removed the directory.
+    auto attributes = co_await reader_.GatherAttributes(*inode, Freshness::kExact);
+    if (attributes) co_return attributes;
+  }
   co_return co_await reader_.WaitUntilUsable(*inode);
 }
 
@@ -124,9 +161,9 @@ Task<Result<pb::Attributes>> NamespaceWriter::GetNewAttributes(CachedInode& inod
   co_return co_await reader_.WaitUntilUsable(inode);
 }
 
-Result<EntryName> NamespaceWriter::MakeEntryName(uint64_t parent, const std::string& name) {
+Result<EntryName> NamespaceWriter::MakeEntryName(uint64_t directory, const std::string& name) {
   RETURN_IF_ERROR(ValidateName(name));
-  return EntryName{.directory = cache_.GetInode(InodeId{parent}), .name = name};
+  return EntryName{.directory = cache_.GetPartition(InodeId{directory}, name), .name = name};
 }
 
 }  // namespace epochfs

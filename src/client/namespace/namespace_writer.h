@@ -33,11 +33,16 @@ class NamespaceWriter {
   Task<Status> SetXattr(pb::SetXattrRequest request);
 
  private:
+  // Awaits `send(entry)` with `request` addressed to the partition of its name, again after kMoved.
+  template <typename Request, typename Sender>
+  std::invoke_result_t<Sender, const EntryName&> SendToPartition(Request& request, Sender send);
+  Task<Status> SendRename(pb::RenameRequest& request, const EntryName& source,
+                          const EntryName& destination);
   Task<Result<pb::Attributes>> SendAttributes(InodeReference inode,
                                               pb::SetAttributesRequest request);
   Task<Result<pb::Attributes>> GetNewAttributes(CachedInode& inode,
                                                 const pb::EntryResponse& response);
-  Result<EntryName> MakeEntryName(uint64_t parent, const std::string& name);
+  Result<EntryName> MakeEntryName(uint64_t directory, const std::string& name);
 
   Runtime& runtime_;
   ShardSessions& sessions_;

@@ -54,6 +54,7 @@ InodeReference PendingMutation::FindTarget(const EntryName& entry) {
 }
 
 void PendingMutation::ListExemptInodes(pb::RequestHeader& header) const {
+  header.clear_exempt_inodes();
   for (const EntryName& entry : locked_names_)
     header.add_exempt_inodes(ToInteger(entry.directory->id));
   for (const InodeReference& inode : changed_inodes_)

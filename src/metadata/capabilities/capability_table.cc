@@ -43,12 +43,23 @@ bool CapabilityTable::GrantOnInode(Transaction& transaction, GrantHolder& holder
 void CapabilityTable::GrantLookup(Transaction& transaction, GrantHolder& holder,
                                   InodeId directory_id, std::string_view name,
                                   pb::DirectoryEntry& entry) {
+  if (is_lookup_excluded_ && is_lookup_excluded_(directory_id, name)) return;
   if (!S_ISDIR(entry.file_type()) &&
       FindGrant(holder.instance_id, {pb::CAPABILITY_COMPLETE, directory_id}) != nullptr) {
     return;
   }
   TryGrant(transaction, holder, {pb::CAPABILITY_LOOKUP, directory_id, std::string(name)}, Epoch{},
            [&] { return entry.mutable_grant(); });
+}
+
+std::vector<std::string> CapabilityTable::ListGrantedNames(InodeId directory_id) {
+  std::vector<std::string> names;
+  for (const auto& [key, resource] : resources_.entries()) {
+    if (key.inode_id == directory_id && key.capability == pb::CAPABILITY_LOOKUP)
+      names.push_back(key.name);
+  }
+  std::ranges::sort(names);  // The order of the table differs between runs of one seed.
+  return names;
 }
 
 bool CapabilityTable::GrantComplete(Transaction& transaction, GrantHolder& holder,

@@ -36,6 +36,12 @@ class CapabilityTable {
   // Ends the holder's CAPABILITY_LOOKUP on an entry that its own request removes.
   void EndLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,
                  std::string_view name);
+  // GrantLookup omits the grant if `is_excluded` returns true for the directory and the name.
+  void SetLookupExclusion(std::function<bool(InodeId, std::string_view)> is_excluded) {
+    is_lookup_excluded_ = std::move(is_excluded);
+  }
+  // Returns the names in `directory_id` with a CAPABILITY_LOOKUP. Visits all grants of the shard.
+  std::vector<std::string> ListGrantedNames(InodeId directory_id);
   // Returns the barrier of a new grant on a file, or with Epoch{0} on any other inode.
   Epoch GetBarrierEpoch(Epoch file_barrier_epoch) const {
     return std::max(takeover_epoch_, file_barrier_epoch);
@@ -106,6 +112,7 @@ class CapabilityTable {
   size_t unknown_holder_count_ = 0;
   Condition reconnect_window_closed_;
   std::function<void(InodeId)> use_observer_;
+  std::function<bool(InodeId, std::string_view)> is_lookup_excluded_;
 };
 
 }  // namespace epochfs

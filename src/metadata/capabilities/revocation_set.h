@@ -43,6 +43,9 @@ class RevocationSet {
   // Fails with kRetry while another request waits in RevokeWriters or RevokeExclusiveWriter.
   Status CheckStreamsUnblocked(Transaction& transaction, InodeId inode_id);
 
+  InstanceId requester_id() const { return requester_id_; }
+  std::span<const uint64_t> exempt_inodes() const { return exempt_inodes_; }
+
  private:
   bool IsConflicting(const HeldGrant& grant) const;
   bool HasBlocked(const GrantKey& key) const;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "metadata/files/extent_table.h"
+#include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 
 namespace epochfs {
@@ -37,7 +38,9 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
   *state.mutable_attributes() = attributes;
   if (S_ISDIR(attributes.mode())) {
     capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_PERMISSIONS, Epoch{}, state);
-    if (inode.entry_count() == 0) capabilities.GrantComplete(transaction, holder, state);
+    *state.mutable_splits() = inode.splits();
+    if (inode.entry_count() == 0 && !BelongsToSplitDirectory(attributes))
+      capabilities.GrantComplete(transaction, holder, state);
     return {};
   }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/ids.h"
+#include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -129,7 +130,7 @@ Result<pb::StoredInode> MakeNewInode(const pb::CreateRequest& request,
       return inode;
     case S_IFDIR:
       InitializeDirectory(attributes, (mode & (S_ISVTX | ACCESSPERMS)) | parent_setgid,
-                          request.parent());
+                          ToInteger(GetDirectoryId(parent.attributes())));
       inode.set_depth(parent.depth() + 1);
       return inode;
     case S_IFLNK:
@@ -195,6 +196,8 @@ void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeCha
   if (changes.is_mtime_now() || HasContentChange(changes)) attributes.set_mtime_ns(time_ns);
   if (changes.has_atime_ns()) attributes.set_atime_ns(changes.atime_ns());
   if (changes.has_mtime_ns()) attributes.set_mtime_ns(changes.mtime_ns());
+  if (attributes.split_count() > 0 && (changes.has_mtime_ns() || changes.is_mtime_now()))
+    attributes.set_mtime_change_ns(time_ns);
   attributes.set_ctime_ns(time_ns);
 }
 

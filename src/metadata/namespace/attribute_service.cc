@@ -7,6 +7,7 @@
 #include "metadata/files/stream_table.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/xattr_table.h"
+#include "protocol/directory_partition.h"
 
 namespace epochfs {
 namespace {
@@ -27,34 +28,63 @@ Status CheckCommitted(Transaction& transaction, const pb::StreamPosition& positi
                    position.stream_id(), position.sequence());
 }
 
+Status CheckNotPartition(const pb::Attributes& attributes) {
+  if (!attributes.is_partition()) return {};
+  return MakeError(ErrorCode::kStale, "inode={} is a partition", attributes.inode());
+}
+
+// Involves every partition even in a change of the times, which orders it with their clocks.
+Status PlanPartitionChanges(OperationPlan& plan, const pb::StoredInode& directory,
+                            const pb::SetAttributesRequest& request) {
+  return plan.ReadPartitions(directory, [&](const auto& split, const auto& /*partition*/) {
+    pb::Attributes changed = directory.attributes();
+    ApplyAttributeChanges(request.header().credentials(), request.changes(), /*time_ns=*/0,
+                          changed);
+    pb::InodeStep& step = plan.ChangeInode(InodeId{split.partition()}, /*link_delta=*/0);
+    CopyReplicatedAttributes(changed, *step.mutable_replicated_attributes());
+    return Status();
+  });
+}
+
 }  // namespace
 
-Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(CallContext& call,
+Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coordinator,
+                                                                CallContext& call,
                                                                 pb::SetAttributesRequest& request) {
-  const auto body = [this, &request](Transaction& transaction, RequestContext& context,
-                                     pb::InodeResponse& response) -> Status {
+  const auto body = [this, &coordinator, &request](Transaction& transaction,
+                                                   RequestContext& context,
+                                                   pb::InodeResponse& response) -> Status {
     const InodeId inode_id{request.inode()};
     const pb::AttributeChanges& changes = request.changes();
-    ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+    pb::StoredInode inode;
+    const auto planner = [&](OperationPlan& plan) -> Status {
+      ASSIGN_OR_RETURN(inode, inodes_.Load(transaction, inode_id));
+      const pb::Attributes& attributes = inode.attributes();
+      RETURN_IF_ERROR(CheckNotPartition(attributes));
+      if (request.has_required_commit())
+        RETURN_IF_ERROR(CheckCommitted(transaction, request.required_commit()));
+      const bool is_open_for_writing = !request.write_token().empty();
+      if (is_open_for_writing) {
+        RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));
+      }
+      RETURN_IF_ERROR(
+          CheckAttributeChanges(context.credentials(), attributes, changes, is_open_for_writing));
+      RevokeCachedAttributes(context.revocations, attributes);
+      if (S_ISREG(attributes.mode())) context.revocations.RevokeWriters(inode_id);
+      RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+      plan.record().set_type(pb::FeedRecord::SETATTR);
+      plan.record().set_inode(request.inode());
+      return PlanPartitionChanges(plan, inode, request);
+    };
+    ASSIGN_OR_RETURN(auto record, coordinator.ApplyPlan(transaction, context.revocations, planner));
+
     pb::Attributes& attributes = *inode.mutable_attributes();
-    if (request.has_required_commit())
-      RETURN_IF_ERROR(CheckCommitted(transaction, request.required_commit()));
-    const bool is_open_for_writing = !request.write_token().empty();
-    if (is_open_for_writing) {
-      RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));
-    }
-    RETURN_IF_ERROR(
-        CheckAttributeChanges(context.credentials(), attributes, changes, is_open_for_writing));
-
-    RevokeCachedAttributes(context.revocations, attributes);
-    if (S_ISREG(attributes.mode())) context.revocations.RevokeWriters(inode_id);
-    RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
-
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
     if (S_ISDIR(attributes.mode())) transaction.AddPeekBarrier();
-    ApplyAttributeChanges(context.credentials(), changes, clock_.GenerateTimestamp(), attributes);
+    ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     InodeTable::Store(transaction, inode);
-    RETURN_IF_ERROR(transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, attributes)));
+    AddChangedInode(attributes, record);
+    RETURN_IF_ERROR(transaction.AddFeedRecord(std::move(record)));
     return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
   };
   return executor_.ExecuteMutation<pb::InodeResponse>(call, request.header(), body);
@@ -77,6 +107,7 @@ Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(CallContext& call,
                                      pb::EmptyResponse& response) -> Status {
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, InodeId{request.inode()}));
     pb::Attributes& attributes = *inode.mutable_attributes();
+    RETURN_IF_ERROR(CheckNotPartition(attributes));
     RETURN_IF_ERROR(WriteXattr(transaction, request, attributes));
     RevokeCachedAttributes(context.revocations, attributes);
     RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));

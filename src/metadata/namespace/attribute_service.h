@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/inode_table.h"
+#include "metadata/namespace/coordinator.h"
 #include "metadata/sessions/request_executor.h"
 
 namespace epochfs {
@@ -18,7 +18,8 @@ class AttributeService {
         files_(files),
         clock_(clock) {}
 
-  Task<Result<pb::InodeResponse>> SetAttributes(CallContext& call,
+  // `coordinator` takes the change to the other partitions of a split directory.
+  Task<Result<pb::InodeResponse>> SetAttributes(Coordinator& coordinator, CallContext& call,
                                                 pb::SetAttributesRequest& request);
   Task<Result<pb::GetXattrResponse>> GetXattr(CallContext& call, pb::GetXattrRequest& request);
   Task<Result<pb::EmptyResponse>> SetXattr(CallContext& call, pb::SetXattrRequest& request);

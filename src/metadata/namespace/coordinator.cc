@@ -21,10 +21,24 @@ const Counter kAbortCount("epochfs_cross_shard_aborts_total",
 Result<InodeId> Coordinator::Execute(Transaction& transaction, RequestContext& request,
                                      Planner planner, pb::ResponseHeader& header,
                                      StepExecutor::NewInodeWriter write_new_inode) {
+  ASSIGN_OR_RETURN(auto record,
+                   ApplyPlan(transaction, request.revocations, planner, write_new_inode));
+  if (record.type() == pb::FeedRecord::TYPE_UNSPECIFIED) return InodeId{};
+  *header.mutable_changed_inodes() = record.other_inodes();
+  header.mutable_changed_inodes()->MergeFrom(record.partitions());
+  if (record.attributes().version() > 1) *header.add_changed_inodes() = record.attributes();
+  const InodeId inode_id{record.inode()};
+  RETURN_IF_ERROR(transaction.AddFeedRecord(std::move(record)));
+  return inode_id;
+}
+
+Result<pb::FeedRecord> Coordinator::ApplyPlan(Transaction& transaction, RevocationSet& revocations,
+                                              Planner planner,
+                                              StepExecutor::NewInodeWriter write_new_inode) {
   OperationPlan plan(transaction, context_.shard_id, inodes_, remote_state_);
-  RETURN_IF_ERROR(ValidatePlan(transaction, request, planner, plan));
+  RETURN_IF_ERROR(ValidatePlan(transaction, revocations, planner, plan));
   pb::FeedRecord& record = plan.record();
-  if (record.type() == pb::FeedRecord::TYPE_UNSPECIFIED) return InodeId{};  // Nothing changes.
+  if (record.type() == pb::FeedRecord::TYPE_UNSPECIFIED) return std::move(record);
 
   record.set_time_ns(context_.clock.GenerateTimestamp());
   if (attempt_) {
@@ -32,22 +46,15 @@ Result<InodeId> Coordinator::Execute(Transaction& transaction, RequestContext& r
     DecideCommit(transaction, record);
   }
   RETURN_IF_ERROR(steps_.Apply(transaction, plan.local_steps(), record, write_new_inode));
-  *header.mutable_changed_inodes() = record.other_inodes();
-  if (record.has_attributes() && !plan.local_steps().has_new_inode()) {
-    *header.add_changed_inodes() = record.attributes();
-  }
-  const InodeId inode_id{record.inode()};
-  RETURN_IF_ERROR(transaction.AddFeedRecord(std::move(record)));
-  return inode_id;
+  return std::move(record);
 }
 
-Status Coordinator::ValidatePlan(Transaction& transaction, RequestContext& request, Planner planner,
-                                 OperationPlan& plan) {
+Status Coordinator::ValidatePlan(Transaction& transaction, RevocationSet& revocations,
+                                 Planner planner, OperationPlan& plan) {
   RETURN_IF_ERROR(prepare_status_);
   const uint64_t lock_conflict_count = inodes_.locks().conflict_count();
   Status status = planner(plan);
-  if (status)
-    status = steps_.ResolveConflicts(transaction, plan.local_steps(), request.revocations);
+  if (status) status = steps_.ResolveConflicts(transaction, plan.local_steps(), revocations);
   if (HasErrorCode(status, ErrorCode::kRetry)) {
     const bool is_lock_wait = inodes_.locks().conflict_count() != lock_conflict_count;
     const bool is_higher_shard_locked =
@@ -60,7 +67,7 @@ Status Coordinator::ValidatePlan(Transaction& transaction, RequestContext& reque
   if (IsPrepared(plan.remote_steps())) return status;
   Abort();
   if (plan.remote_steps().empty()) return status;
-  return transaction.RetryAfter(PrepareShards(request, plan.remote_steps()));
+  return transaction.RetryAfter(PrepareShards(revocations, plan.remote_steps()));
 }
 
 bool Coordinator::IsPrepared(const OperationPlan::RemoteSteps& steps) const {
@@ -70,13 +77,14 @@ bool Coordinator::IsPrepared(const OperationPlan::RemoteSteps& steps) const {
          });
 }
 
-Task<> Coordinator::PrepareShards(const RequestContext& request, OperationPlan::RemoteSteps steps) {
+Task<> Coordinator::PrepareShards(const RevocationSet& revocations,
+                                  OperationPlan::RemoteSteps steps) {
   attempt_.emplace(Attempt{.steps = std::move(steps)});
   *attempt_->decision.mutable_id() = decisions_.BeginTransaction();
   context_.runtime.ReachTracePoint("transaction.begun");
   Status status;
   for (auto next = attempt_->steps.begin(); status && next != attempt_->steps.end(); ++next) {
-    status = co_await PrepareShard(request, next->first);
+    status = co_await PrepareShard(revocations, next->first);
   }
   if (status) co_return;
   Abort();
@@ -88,14 +96,14 @@ Task<> Coordinator::PrepareShards(const RequestContext& request, OperationPlan::
   }
 }
 
-Task<Status> Coordinator::PrepareShard(const RequestContext& request, ShardId shard_id) {
+Task<Status> Coordinator::PrepareShard(const RevocationSet& revocations, ShardId shard_id) {
   pb::CommitDecision::Vote& vote = *attempt_->decision.add_votes();
   vote.set_shard(ToInteger(shard_id));
   pb::PrepareRequest prepare;
   *prepare.mutable_transaction()->mutable_id() = attempt_->decision.id();
   *prepare.mutable_transaction()->mutable_steps() = attempt_->steps.at(shard_id);
-  prepare.set_requester_instance_id(ToInteger(request.instance_id()));
-  *prepare.mutable_exempt_inodes() = request.header.exempt_inodes();
+  prepare.set_requester_instance_id(ToInteger(revocations.requester_id()));
+  for (const uint64_t inode : revocations.exempt_inodes()) prepare.add_exempt_inodes(inode);
   CO_ASSIGN_OR_RETURN(
       const auto response,
       co_await CallPeerShard(context_, shard_id, kPrepare, std::move(prepare), kPrepareTimeout));

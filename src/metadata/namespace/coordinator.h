@@ -37,6 +37,11 @@ class Coordinator {
       Transaction& transaction, RequestContext& request, Planner planner,
       pb::ResponseHeader& header,
       StepExecutor::NewInodeWriter write_new_inode = StepExecutor::WriteNewInode);
+  // The same, but returns the feed record, which the caller completes and adds. Its type is
+  // TYPE_UNSPECIFIED if nothing changes.
+  Result<pb::FeedRecord> ApplyPlan(
+      Transaction& transaction, RevocationSet& revocations, Planner planner,
+      StepExecutor::NewInodeWriter write_new_inode = StepExecutor::WriteNewInode);
 
  private:
   struct Attempt {
@@ -46,11 +51,11 @@ class Coordinator {
   };
 
   // Succeeds once the plan is valid and nothing conflicts with it, on any shard.
-  Status ValidatePlan(Transaction& transaction, RequestContext& request, Planner planner,
+  Status ValidatePlan(Transaction& transaction, RevocationSet& revocations, Planner planner,
                       OperationPlan& plan);
   bool IsPrepared(const OperationPlan::RemoteSteps& steps) const;
-  Task<> PrepareShards(const RequestContext& request, OperationPlan::RemoteSteps steps);
-  Task<Status> PrepareShard(const RequestContext& request, ShardId shard_id);
+  Task<> PrepareShards(const RevocationSet& revocations, OperationPlan::RemoteSteps steps);
+  Task<Status> PrepareShard(const RevocationSet& revocations, ShardId shard_id);
   void DecideCommit(Transaction& transaction, pb::FeedRecord& record);
   void Abort();
   void EndAttempt();

@@ -18,6 +18,8 @@ inline constexpr Method<pb::GetDecisionRequest, pb::GetDecisionResponse> kGetDec
     {403, "GetDecision", Role::kServer}};
 inline constexpr Method<pb::GetShardLoadRequest, pb::GetShardLoadResponse> kGetShardLoad{
     {404, "GetShardLoad", Role::kServer}};
+inline constexpr Method<pb::ReceiveEntriesRequest, pb::ReceiveEntriesResponse> kReceiveEntries{
+    {405, "ReceiveEntries", Role::kServer}};
 
 // Addresses `request` to `shard_id`, and sends it with CallShard.
 template <typename Request, typename Response>

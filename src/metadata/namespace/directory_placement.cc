@@ -33,13 +33,35 @@ ShardId DirectoryPlacement::ChooseShard(uint32_t depth) {
     return static_cast<ShardId>(spread_count_++ % context_.map().shard_count());
   }
   if (requests_per_second_ < kMinBusyRequestsPerSecond) return context_.shard_id;
-  if (sampling_.empty()) sampling_.Spawn(SamplePeerLoads());
-  double total_load = requests_per_second_;
-  for (const PeerLoad& peer : peer_loads_) total_load += peer.requests_per_second;
-  const double mean_load = total_load / static_cast<double>(peer_loads_.size() + 1);
+  if (sampling_.empty()) {
+    sampling_.Spawn([this]() -> Task<> {
+      co_await SamplePeerLoads();
+      co_await context_.runtime.Sleep(kSampleInterval);
+    });
+  }
+  const double mean_load = GetMeanLoad();
   if (requests_per_second_ <= kMaxLoadToMeanRatio * mean_load) return context_.shard_id;
   kOffloadCount.Increment();
   return ChoosePeer(mean_load);
+}
+
+ShardId DirectoryPlacement::ChoosePartitionShard(int split_depth) {
+  // Doubling the distance gives distinct shards to partitions that split at the same time.
+  const uint32_t shard_count = context_.map().shard_count();
+  const uint32_t distance = std::max((1U << split_depth) % shard_count, 1U);
+  const auto preferred =
+      static_cast<ShardId>((ToInteger(context_.shard_id) + distance) % shard_count);
+  const double mean_load = GetMeanLoad();
+  const auto peer = std::ranges::find(peer_loads_, preferred, &PeerLoad::shard_id);
+  if (peer == peer_loads_.end() || peer->requests_per_second < mean_load) return preferred;
+  const ShardId chosen = ChoosePeer(mean_load);
+  return chosen == context_.shard_id ? preferred : chosen;
+}
+
+double DirectoryPlacement::GetMeanLoad() const {
+  double total_load = requests_per_second_;
+  for (const PeerLoad& peer : peer_loads_) total_load += peer.requests_per_second;
+  return total_load / static_cast<double>(peer_loads_.size() + 1);
 }
 
 Task<Result<pb::GetShardLoadResponse>> DirectoryPlacement::GetShardLoad(
@@ -84,7 +106,6 @@ Task<> DirectoryPlacement::SamplePeerLoads() {
   }
   co_await calls.Join();
   peer_loads_ = std::move(loads);
-  co_await context_.runtime.Sleep(kSampleInterval);
 }
 
 }  // namespace epochfs

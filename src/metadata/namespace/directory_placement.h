@@ -20,6 +20,13 @@ class DirectoryPlacement {
   // Counts a namespace request toward this shard's load.
   void CountRequest();
   ShardId ChooseShard(uint32_t depth);
+  // Returns another shard, for half of a partition that results from `split_depth` splits.
+  ShardId ChoosePartitionShard(int split_depth);
+
+  Task<> SamplePeerLoads();
+  // Of this shard and the peers of the last sample.
+  double GetMeanLoad() const;
+  double requests_per_second() const { return requests_per_second_; }
 
   Task<Result<pb::GetShardLoadResponse>> GetShardLoad(CallContext& call,
                                                       pb::GetShardLoadRequest& request);
@@ -33,7 +40,6 @@ class DirectoryPlacement {
   void DecayLoad();
   // Returns a shard below `mean_load`, with a probability in proportion to the difference.
   ShardId ChoosePeer(double mean_load);
-  Task<> SamplePeerLoads();
 
   const ShardContext& context_;
   uint64_t spread_count_;

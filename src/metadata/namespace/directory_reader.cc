@@ -7,6 +7,7 @@
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/directory_table.h"
 #include "metadata/namespace/name_operations.h"
+#include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -28,9 +29,11 @@ Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context
     return CheckSearch(context.credentials(), directory->attributes(), name);
   }
   RETURN_IF_ERROR(ValidateName(name));
+  RETURN_IF_ERROR(inodes_.CheckHoldsName(transaction, *searchable, name));
   RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, {parent, name}));
   ASSIGN_OR_RETURN(const pb::EntryTarget target, FindEntry(transaction, parent, name));
   if (searchable->entry_count() <= kPageSizeWithStates &&
+      !BelongsToSplitDirectory(searchable->attributes()) &&
       !capabilities_.contention().IsContended(parent))
     response.set_listable_entry_count(searchable->entry_count());
   response.set_directory_version(searchable->attributes().version());
@@ -53,6 +56,8 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
   const InodeId directory_id{request.inode()};
   ASSIGN_OR_RETURN(const pb::StoredInode directory, inodes_.Load(transaction, directory_id));
   RETURN_IF_ERROR(CheckDirectoryAccess(context.credentials(), directory.attributes(), R_OK));
+  RETURN_IF_ERROR(inodes_.CheckReceived(transaction, directory, request.min_received_cookie()));
+  const bool is_split = BelongsToSplitDirectory(directory.attributes());
   const uint64_t entry_count = directory.entry_count();
   const bool has_states =
       (request.should_include_states() || entry_count <= kMaxSmallDirectorySize) &&
@@ -63,9 +68,10 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
   pb::InodeState& state = *response.mutable_directory();
   RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, directory, state));
   const bool is_complete = request.cookie() == 0 && entry_count > 0 && entry_count <= page_size &&
-                           capabilities_.GrantComplete(transaction, holder, state);
+                           !is_split && capabilities_.GrantComplete(transaction, holder, state);
   if (!has_states && !is_complete) {
-    return listings_.ReadBlocks(transaction, directory_id, entry_count, request.cookie(), response);
+    return listings_.ReadBlocks(transaction, directory_id, entry_count, request.cookie(), response,
+                                request.max_entry_count());
   }
 
   const auto add_entry = [&](const EntryView& entry) {

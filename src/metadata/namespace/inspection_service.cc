@@ -18,6 +18,8 @@ Result<pb::InodeDump> ReadDump(Transaction& transaction, const pb::StoredInode& 
   dump.set_entry_count(inode.entry_count());
   dump.set_symlink_target(inode.symlink_target());
   if (S_ISDIR(inode.attributes().mode())) {
+    *dump.mutable_splits() = inode.splits();
+    if (inode.has_partition()) *dump.mutable_partition() = inode.partition();
     const auto add_entry = [&](const EntryView& entry) {
       *dump.add_entries() = MakeDirectoryEntry(entry);
     };
@@ -59,6 +61,7 @@ Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& call,
   pb::InodeDump dump;
   CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, InodeId{request.inode()}));
+    RETURN_IF_ERROR(inodes_.CheckReceived(transaction, inode, request.min_received_cookie()));
     ASSIGN_OR_RETURN(dump, ReadDump(transaction, inode, request.cursor(), call.role));
     return {};
   }));

@@ -37,16 +37,18 @@ uint64_t ListingCache::Block::GetMemorySize() const {
 }
 
 Status ListingCache::ReadBlocks(Transaction& transaction, InodeId directory, uint64_t entry_count,
-                                uint64_t cookie, pb::ReadDirectoryResponse& response) {
+                                uint64_t cookie, pb::ReadDirectoryResponse& response,
+                                size_t max_entry_count) {
+  if (max_entry_count == 0 || max_entry_count > kMaxResponseEntryCount)
+    max_entry_count = kMaxResponseEntryCount;
   const absl::Cleanup enforce_budget = [this] { EvictLeastRecentlyUsed(); };
   size_t listed_count = 0;  // Excludes a block that starts before `cookie`.
   size_t scanned_count = 0;
   size_t response_size = 0;
   while (cookie < kMaxCookie) {
     Block* block = FindBlock(directory, cookie + 1);
-    if (listed_count > 0 &&
-        (listed_count >= kMaxResponseEntryCount || response_size >= kMaxResponseSize ||
-         (block == nullptr && scanned_count >= kMaxScannedEntryCount))) {
+    if (listed_count > 0 && (listed_count >= max_entry_count || response_size >= kMaxResponseSize ||
+                             (block == nullptr && scanned_count >= kMaxScannedEntryCount))) {
       break;
     }
     if (block == nullptr) {

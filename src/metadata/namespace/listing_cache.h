@@ -22,7 +22,8 @@ class ListingCache {
   // The body must write nothing, and must have read the directory's inode, which has `entry_count`.
   // Every change of an entry writes that inode, so the outcome waits for all listed changes.
   Status ReadBlocks(Transaction& transaction, InodeId directory, uint64_t entry_count,
-                    uint64_t cookie, pb::ReadDirectoryResponse& response);
+                    uint64_t cookie, pb::ReadDirectoryResponse& response,
+                    size_t max_entry_count = 0);
   // Must accompany each StoreEntry. `previous` is the entry's target before the change.
   void RecordChange(Transaction& transaction, InodeId directory, const std::string& name,
                     const pb::EntryTarget& previous, const pb::EntryTarget& target);

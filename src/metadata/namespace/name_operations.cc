@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "metadata/namespace/attribute_rules.h"
+#include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -17,7 +18,8 @@ struct ResolvedName {
   std::string_view name;
   pb::EntryTarget target;
 
-  InodeId parent() const { return InodeId{directory.attributes().inode()}; }
+  InodeId parent() const { return GetDirectoryId(directory.attributes()); }
+  InodeId partition() const { return InodeId{directory.attributes().inode()}; }
   InodeId inode_id() const { return InodeId{target.inode()}; }
   bool exists() const { return target.inode() != 0; }
   bool is_directory() const { return S_ISDIR(target.file_type()); }
@@ -32,7 +34,7 @@ Result<ResolvedName> ResolveName(OperationPlan& plan, const pb::Credentials& cal
                                  uint64_t parent, std::string_view name) {
   ASSIGN_OR_RETURN(pb::StoredInode directory, plan.ReadInode(InodeId{parent}, name));
   RETURN_IF_ERROR(CheckSearch(caller, directory.attributes(), name));
-  ASSIGN_OR_RETURN(pb::EntryTarget target, plan.ReadEntry(InodeId{parent}, name));
+  ASSIGN_OR_RETURN(pb::EntryTarget target, plan.ReadEntry(directory, name));
   return ResolvedName{std::move(directory), name, std::move(target)};
 }
 
@@ -94,7 +96,17 @@ Status CheckNotAncestor(OperationPlan& plan, const ResolvedName& entry, InodeId 
 Status PlanLinkDelta(OperationPlan& plan, const pb::StoredInode& inode, int32_t link_delta) {
   RETURN_IF_ERROR(CheckLinkDelta(inode, link_delta));
   plan.ChangeInode(InodeId{inode.attributes().inode()}, link_delta);
-  return {};
+  const auto remove_partition = [&](const pb::DirectorySplit& split,
+                                    const pb::StoredInode& partition) -> Status {
+    if (split.moved_entry_count() != partition.partition().received_entry_count()) {
+      return MakeError(ErrorCode::kNotEmpty, "entries are moving to partition={}",
+                       split.partition());
+    }
+    RETURN_IF_ERROR(CheckLinkDelta(partition, link_delta));
+    plan.ChangeInode(InodeId{split.partition()}, link_delta);
+    return {};
+  };
+  return plan.ReadPartitions(inode, remove_partition);
 }
 
 void DescribeOperation(OperationPlan& plan, pb::FeedRecord::Type type, const ResolvedName& entry) {
@@ -147,7 +159,7 @@ Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request,
   ASSIGN_OR_RETURN(pb::StoredInode inode, MakeNewInode(request, entry.directory));
   DescribeOperation(plan, GetCreationType(request.mode()), entry);
   const ShardId shard_id =
-      S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.parent());
+      S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.partition());
   plan.CreateInode(shard_id, std::move(inode));
   return {};
 }
@@ -160,7 +172,7 @@ Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request) {
   RETURN_IF_ERROR(PlanLinkDelta(plan, inode, 1));
   entry.target.set_inode(request.inode());
   entry.target.set_file_type(inode.attributes().mode() & S_IFMT);
-  plan.ChangeEntry(entry.parent(), entry.name, entry.target);
+  plan.ChangeEntry(entry.partition(), entry.name, entry.target);
   DescribeOperation(plan, pb::FeedRecord::LINK, entry);
   return {};
 }
@@ -171,7 +183,7 @@ Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
   ASSIGN_OR_RETURN(const auto inode, ReadForRemoval(plan, caller, entry, request.is_directory()));
   RETURN_IF_ERROR(CheckExpectedInode(entry, request.expected_inode()));
   RETURN_IF_ERROR(PlanLinkDelta(plan, inode, -1));
-  plan.ChangeEntry(entry.parent(), entry.name, {});
+  plan.ChangeEntry(entry.partition(), entry.name, {});
   DescribeOperation(plan, entry.is_directory() ? pb::FeedRecord::RMDIR : pb::FeedRecord::UNLINK,
                     entry);
   return {};
@@ -203,10 +215,12 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
   if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, *replaced, -1));
 
   plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
-  plan.ChangeEntry(source.parent(), source.name, {});
-  plan.ChangeEntry(destination.parent(), destination.name, source.target);
+  plan.ChangeEntry(source.partition(), source.name, {});
+  plan.ChangeEntry(destination.partition(), destination.name, source.target);
   DescribeOperation(plan, pb::FeedRecord::RENAME, source);
-  plan.record().set_new_parent(request.new_parent());
+  plan.record().set_new_parent(ToInteger(destination.parent()));
+  if (destination.partition() != destination.parent())
+    plan.record().set_new_entry_shard(ToInteger(GetShard(destination.partition())));
   plan.record().set_new_name(request.new_name());
   return source.target;
 }

@@ -29,9 +29,9 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kLink, &NamespaceService::Link);
   routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
   routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
+  routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
 
   const auto attributes = routes.Select(&NamespaceService::attributes_);
-  attributes.Add(metadata_methods::kSetAttributes, &AttributeService::SetAttributes);
   attributes.Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
   attributes.Add(metadata_methods::kSetXattr, &AttributeService::SetXattr);
 
@@ -44,6 +44,8 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   participant.Add(kPrepare, &Participant::Prepare);
   participant.Add(kFinish, &Participant::Finish);
   routes.Select(&NamespaceService::decisions_).Add(kGetDecision, &DecisionLog::GetDecision);
+  routes.Select(&NamespaceService::splitter_)
+      .Add(kReceiveEntries, &DirectorySplitter::ReceiveEntries);
   routes.Select(&NamespaceService::placement_)
       .Add(kGetShardLoad, &DirectoryPlacement::GetShardLoad);
 }
@@ -54,12 +56,13 @@ Task<Status> NamespaceService::Start() {
         [&](Transaction& transaction) { return CreateRootIfAbsent(transaction); }));
   }
   CO_RETURN_IF_ERROR(co_await decisions_.Start());
-  co_return co_await participant_.Start();
+  CO_RETURN_IF_ERROR(co_await participant_.Start());
+  co_return co_await splitter_.Start();
 }
 
 Task<Result<pb::EntryResponse>> NamespaceService::Lookup(CallContext& call,
                                                          pb::LookupRequest& request) {
-  placement_.CountRequest();
+  split_policy_.CountRequest(call.instance_id, request.parent(), request.name());
   return executor_.ExecuteQuery<pb::EntryResponse>(
       call, request.header(),
       [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
@@ -74,13 +77,17 @@ Task<Result<pb::ReadDirectoryResponse>> NamespaceService::ReadDirectory(
   return executor_.ExecuteQuery<pb::ReadDirectoryResponse>(
       call, request.header(),
       [this, &request](Transaction& transaction, RequestContext& context, auto& response) {
-        return reader_.ReadPage(transaction, context, request, response);
+        Status status = reader_.ReadPage(transaction, context, request, response);
+        // A split divides the blocks, but every partition gets the request.
+        for (int index = 1; status && index < response.blocks_size(); ++index)
+          split_policy_.CountRequest(context.instance_id(), request.inode(), /*name=*/{});
+        return status;
       });
 }
 
 Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
                                                          pb::CreateRequest& request) {
-  Coordinator coordinator = BeginOperation();
+  Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
   std::optional<ShardId> directory_shard;  // Every run of the body must plan the same steps.
   const auto choose_shard = [&](uint32_t depth) {
     if (!directory_shard) directory_shard = placement_.ChooseShard(depth);
@@ -112,7 +119,7 @@ Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
 
 Task<Result<pb::EntryResponse>> NamespaceService::Link(CallContext& call,
                                                        pb::LinkRequest& request) {
-  Coordinator coordinator = BeginOperation();
+  Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
   const auto planner = [&](OperationPlan& plan) { return PlanLink(plan, request); };
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::EntryResponse& response) -> Status {
@@ -125,7 +132,7 @@ Task<Result<pb::EntryResponse>> NamespaceService::Link(CallContext& call,
 
 Task<Result<pb::EmptyResponse>> NamespaceService::Remove(CallContext& call,
                                                          pb::RemoveRequest& request) {
-  Coordinator coordinator = BeginOperation();
+  Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
   const auto planner = [&](OperationPlan& plan) { return PlanRemove(plan, request); };
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::EmptyResponse& response) -> Status {
@@ -139,7 +146,7 @@ Task<Result<pb::EmptyResponse>> NamespaceService::Remove(CallContext& call,
 
 Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
                                                           pb::RenameRequest& request) {
-  Coordinator coordinator = BeginOperation();
+  Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
   std::optional<pb::EntryTarget> target;
   const auto planner = [&](OperationPlan& plan) -> Status {
     ASSIGN_OR_RETURN(target, PlanRename(plan, request));
@@ -163,6 +170,12 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
   co_return co_await executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body);
 }
 
+Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& call,
+                                                                pb::SetAttributesRequest& request) {
+  Coordinator coordinator(context_, inodes_, steps_, decisions_);
+  co_return co_await attributes_.SetAttributes(coordinator, call, request);
+}
+
 Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {
   ASSIGN_OR_RETURN(const auto existing, inodes_.Find(transaction, kRootInodeId, LockMode::kNone));
   if (existing) return {};
@@ -171,8 +184,9 @@ Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {
   return StepExecutor::WriteNewInode(transaction, root);
 }
 
-Coordinator NamespaceService::BeginOperation() {
-  placement_.CountRequest();
+Coordinator NamespaceService::BeginOperation(const CallContext& call, uint64_t parent,
+                                             std::string_view name) {
+  split_policy_.CountRequest(call.instance_id, parent, name);
   return {context_, inodes_, steps_, decisions_};
 }
 

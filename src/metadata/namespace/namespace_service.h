@@ -6,11 +6,10 @@
 #include "metadata/namespace/directory_reader.h"
 #include "metadata/namespace/inspection_service.h"
 #include "metadata/namespace/participant.h"
+#include "metadata/namespace/split_policy.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
-
-class Coordinator;
 
 // Serves the names and attributes of one shard, to clients and to other shards.
 class NamespaceService {
@@ -19,7 +18,7 @@ class NamespaceService {
                    CapabilityTable& capabilities, FileOperations& files);
 
   static void RegisterMethods(const ShardRoutes<NamespaceService>& routes);
-  // Creates the root directory if necessary, and resumes the cross-shard transactions.
+  // Creates the root directory if necessary, and resumes the cross-shard transactions and splits.
   Task<Status> Start();
 
  private:
@@ -30,9 +29,11 @@ class NamespaceService {
   Task<Result<pb::EntryResponse>> Link(CallContext& call, pb::LinkRequest& request);
   Task<Result<pb::EmptyResponse>> Remove(CallContext& call, pb::RemoveRequest& request);
   Task<Result<pb::RenameResponse>> Rename(CallContext& call, pb::RenameRequest& request);
+  Task<Result<pb::InodeResponse>> SetAttributes(CallContext& call,
+                                                pb::SetAttributesRequest& request);
 
   Status CreateRootIfAbsent(Transaction& transaction);
-  Coordinator BeginOperation();
+  Coordinator BeginOperation(const CallContext& call, uint64_t parent, std::string_view name);
 
   const ShardContext& context_;
   InodeTable& inodes_;
@@ -47,6 +48,8 @@ class NamespaceService {
   DirectoryPlacement placement_{context_};
   DecisionLog decisions_{context_};
   Participant participant_{context_, inodes_, capabilities_, steps_};
+  DirectorySplitter splitter_{context_, inodes_, capabilities_, listings_, steps_, decisions_};
+  SplitPolicy split_policy_{context_, inodes_, placement_, splitter_};
 };
 
 }  // namespace epochfs

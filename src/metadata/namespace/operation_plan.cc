@@ -26,11 +26,18 @@ Result<pb::StoredInode> OperationPlan::ReadInode(InodeId inode_id, std::string_v
   step.set_expected_uid(attributes.uid());
   step.set_expected_gid(attributes.gid());
   step.set_expected_parent(attributes.parent());
+  step.set_expected_split_count(attributes.split_count());
+  if (!inode->splits().empty())
+    step.set_expected_moved_entry_count(inode->splits().rbegin()->moved_entry_count());
   return *std::move(inode);
 }
 
-Result<pb::EntryTarget> OperationPlan::ReadEntry(InodeId parent, std::string_view name) {
+Result<pb::EntryTarget> OperationPlan::ReadEntry(const pb::StoredInode& directory,
+                                                 std::string_view name) {
+  const InodeId parent{directory.attributes().inode()};
   const ShardId shard_id = GetShard(parent);
+  // Another shard checks this for the fetch, and again when it prepares.
+  if (shard_id == shard_id_) RETURN_IF_ERROR(inodes_.CheckHoldsName(transaction_, directory, name));
   RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction_, {parent, name}));
   ASSIGN_OR_RETURN(auto target, shard_id == shard_id_
                                     ? FindEntry(transaction_, parent, name)
@@ -40,6 +47,18 @@ Result<pb::EntryTarget> OperationPlan::ReadEntry(InodeId parent, std::string_vie
   step.set_name(name.data(), name.size());
   if (target.inode() != 0) *step.mutable_expected() = target;
   return target;
+}
+
+Status OperationPlan::ReadPartitions(
+    const pb::StoredInode& directory,
+    absl::FunctionRef<Status(const pb::DirectorySplit&, const pb::StoredInode&)> visitor) {
+  std::vector<pb::DirectorySplit> splits(directory.splits().begin(), directory.splits().end());
+  for (size_t index = 0; index < splits.size(); ++index) {
+    ASSIGN_OR_RETURN(const auto partition, ReadInode(InodeId{splits[index].partition()}));
+    RETURN_IF_ERROR(visitor(splits[index], partition));
+    splits.insert(splits.end(), partition.splits().begin(), partition.splits().end());
+  }
+  return {};
 }
 
 void OperationPlan::ChangeEntry(InodeId parent, std::string_view name,
@@ -52,13 +71,15 @@ void OperationPlan::ChangeEntry(InodeId parent, std::string_view name,
   *step->mutable_replacement() = target;
 }
 
-void OperationPlan::ChangeInode(InodeId inode_id, int32_t link_delta, InodeId new_parent) {
+pb::InodeStep& OperationPlan::ChangeInode(InodeId inode_id, int32_t link_delta,
+                                          InodeId new_parent) {
   auto& steps = *GetSteps(GetShard(inode_id)).mutable_inodes();
   const auto step = std::ranges::find(steps, ToInteger(inode_id), &pb::InodeStep::inode);
   CHECK(step != steps.end(), "inode={} was not read", inode_id);
   step->set_is_change(true);
   step->set_link_delta(link_delta);
   step->set_new_parent(ToInteger(new_parent));
+  return *step;
 }
 
 void OperationPlan::CreateInode(ShardId shard_id, pb::StoredInode inode) {
@@ -72,8 +93,13 @@ void OperationPlan::CreateInode(ShardId shard_id, pb::StoredInode inode) {
   *GetSteps(shard_id).mutable_new_inode() = std::move(inode);
 }
 
+void OperationPlan::CreatePartition(ShardId shard_id, pb::StoredInode partition) {
+  *remote_steps_[shard_id].mutable_new_inode() = std::move(partition);
+}
+
 void OperationPlan::SetNewInodeId(InodeId inode_id) {
-  local_steps_.mutable_entries()->rbegin()->mutable_replacement()->set_inode(ToInteger(inode_id));
+  if (!local_steps_.entries().empty())
+    local_steps_.mutable_entries()->rbegin()->mutable_replacement()->set_inode(ToInteger(inode_id));
   record_.set_inode(ToInteger(inode_id));
 }
 

@@ -27,14 +27,21 @@ class OperationPlan {
 
   // Fails with kNotFound if the inode does not exist. `next_name` saves ReadEntry a round trip.
   Result<pb::StoredInode> ReadInode(InodeId inode_id, std::string_view next_name = {});
-  Result<pb::EntryTarget> ReadEntry(InodeId parent, std::string_view name);
+  // `directory` is a result of ReadInode. Fails with kMoved if it has given `name` away.
+  Result<pb::EntryTarget> ReadEntry(const pb::StoredInode& directory, std::string_view name);
+  // Reads the other partitions of `directory`, and passes each with its split to `visitor`.
+  Status ReadPartitions(
+      const pb::StoredInode& directory,
+      absl::FunctionRef<Status(const pb::DirectorySplit&, const pb::StoredInode&)> visitor);
 
   // The entry or inode must have been read. An empty `target` removes the entry.
   void ChangeEntry(InodeId parent, std::string_view name, const pb::EntryTarget& target);
-  void ChangeInode(InodeId inode_id, int32_t link_delta, InodeId new_parent = {});
+  pb::InodeStep& ChangeInode(InodeId inode_id, int32_t link_delta, InodeId new_parent = {});
   // Creates `inode` on `shard_id`, as the target of the local entry that was read last.
   void CreateInode(ShardId shard_id, pb::StoredInode inode);
-  // Completes CreateInode on another shard with the id that it assigned.
+  // Creates `partition` on another shard. Its id becomes the inode of the record.
+  void CreatePartition(ShardId shard_id, pb::StoredInode partition);
+  // Completes a creation on another shard with the id that it assigned.
   void SetNewInodeId(InodeId inode_id);
 
   pb::ShardSteps& local_steps() { return local_steps_; }

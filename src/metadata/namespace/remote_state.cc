@@ -80,6 +80,8 @@ Result<pb::FetchStateResponse> ReadStateForPeer(Transaction& transaction, InodeT
   } while (ancestor != InodeId{} && ancestor != kRootInodeId &&
            response.inodes_size() <= kMaxAncestorCount);
   if (!request.name().empty()) {
+    if (!response.inodes().empty())
+      RETURN_IF_ERROR(inodes.CheckHoldsName(transaction, response.inodes(0), request.name()));
     RETURN_IF_ERROR(inodes.locks().CheckAvailable(transaction, {inode_id, request.name()}));
     ASSIGN_OR_RETURN(*response.mutable_entry(), FindEntry(transaction, inode_id, request.name()));
     RETURN_IF_ERROR(add_inode(InodeId{response.entry().inode()}, /*is_parent=*/false));

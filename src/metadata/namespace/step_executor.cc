@@ -6,21 +6,21 @@
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/directory_table.h"
 #include "metadata/namespace/name_operations.h"
+#include "protocol/directory_partition.h"
 
 namespace epochfs {
 namespace {
-
-void AddChangedInode(const pb::StoredInode& inode, pb::FeedRecord& record) {
-  const bool is_subject = inode.attributes().inode() == record.inode();
-  *(is_subject ? record.mutable_attributes() : record.add_other_inodes()) = inode.attributes();
-}
 
 // `delta` is 1 for an added entry, and -1 for a removed one.
 void CountEntry(pb::StoredInode& directory, const pb::EntryTarget& target, int delta) {
   if (target.inode() == 0) return;
   directory.set_entry_count(directory.entry_count() + delta);
-  if (S_ISDIR(target.file_type())) {
-    directory.mutable_attributes()->set_link_count(directory.attributes().link_count() + delta);
+  if (!S_ISDIR(target.file_type())) return;
+  pb::Attributes& attributes = *directory.mutable_attributes();
+  if (attributes.is_partition()) {
+    attributes.set_subdirectory_delta(attributes.subdirectory_delta() + delta);
+  } else {
+    attributes.set_link_count(attributes.link_count() + delta);
   }
 }
 
@@ -28,6 +28,9 @@ bool MeetsRequirement(const pb::StoredInode& inode, const pb::InodeStep& step) {
   const pb::Attributes& attributes = inode.attributes();
   return attributes.mode() == step.expected_mode() && attributes.uid() == step.expected_uid() &&
          attributes.gid() == step.expected_gid() && attributes.parent() == step.expected_parent() &&
+         attributes.split_count() == step.expected_split_count() &&
+         (step.link_delta() >= 0 || inode.splits().empty() ||
+          inode.splits().rbegin()->moved_entry_count() == step.expected_moved_entry_count()) &&
          CheckLinkDelta(inode, step.link_delta());
 }
 
@@ -85,6 +88,10 @@ Status StepExecutor::CheckRequirements(Transaction& transaction, const pb::Shard
     if (!MeetsRequirement(inode ? *inode : pb::StoredInode::default_instance(), step)) {
       return MakeError(ErrorCode::kVersionMismatch, "inode={} has changed", step.inode());
     }
+    for (const pb::EntryStep& entry : steps.entries()) {
+      if (inode && entry.parent() == step.inode())
+        RETURN_IF_ERROR(inodes_.CheckHoldsName(transaction, *inode, entry.name()));
+    }
   }
   return {};
 }
@@ -93,10 +100,10 @@ Status StepExecutor::Apply(Transaction& transaction, pb::ShardSteps& steps, pb::
                            NewInodeWriter write_new_inode) {
   if (steps.has_new_inode()) {
     pb::StoredInode& inode = *steps.mutable_new_inode();
-    SetCreationTime(*inode.mutable_attributes(), record.time_ns());
+    if (!inode.has_partition()) SetCreationTime(*inode.mutable_attributes(), record.time_ns());
     RETURN_IF_ERROR(write_new_inode(transaction, inode));
     if (S_ISLNK(inode.attributes().mode())) record.set_symlink_target(inode.symlink_target());
-    AddChangedInode(inode, record);
+    AddChangedInode(inode.attributes(), record);
   }
   for (const pb::InodeStep& step : steps.inodes()) {
     if (step.is_change()) RETURN_IF_ERROR(ChangeInode(transaction, step, record));
@@ -113,7 +120,9 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
                                  pb::FeedRecord& record) {
   ASSIGN_OR_RETURN(auto inode, inodes_.Load(transaction, InodeId{step.inode()}, LockMode::kNone));
   pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_ctime_ns(record.time_ns());
+  if (!attributes.is_partition()) attributes.set_ctime_ns(record.time_ns());
+  if (step.has_replicated_attributes())
+    CopyReplicatedAttributes(step.replicated_attributes(), attributes);
   attributes.set_link_count(attributes.link_count() + step.link_delta());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   if (S_ISDIR(attributes.mode()) && step.link_delta() < 0) {
@@ -125,7 +134,7 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
   } else {
     InodeTable::Store(transaction, inode);
   }
-  AddChangedInode(inode, record);
+  AddChangedInode(inode.attributes(), record);
   return {};
 }
 
@@ -148,8 +157,9 @@ Status StepExecutor::ChangeEntries(Transaction& transaction, const pb::ShardStep
     pb::Attributes& attributes = *directory.mutable_attributes();
     attributes.set_ctime_ns(record.time_ns());
     attributes.set_mtime_ns(attributes.ctime_ns());
+    if (BelongsToSplitDirectory(attributes)) attributes.set_mtime_change_ns(record.time_ns());
     InodeTable::Store(transaction, directory);
-    AddChangedInode(directory, record);
+    AddChangedInode(attributes, record);
   }
   return {};
 }

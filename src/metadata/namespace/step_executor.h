@@ -25,7 +25,7 @@ class StepExecutor {
   // Fails with kRetry until no lock and no grant conflicts with `steps`.
   Status ResolveConflicts(Transaction& transaction, const pb::ShardSteps& steps,
                           RevocationSet& revocations);
-  // Fails with kVersionMismatch if the state differs from what the plan read.
+  // Fails with kVersionMismatch if the state differs from what the plan read, or with kMoved.
   Status CheckRequirements(Transaction& transaction, const pb::ShardSteps& steps);
   // Makes the changes at record.time_ns(), and adds the changed inodes to `record`. Waits for no
   // lock and no grant.

@@ -16,8 +16,9 @@ Task<Result<pb::ShardManifest>> ReadManifest(const ShardWriter& writer) {
 
 Result<pb::JournalManifest> ParseBody(const pb::ShardManifest& manifest) {
   ASSIGN_OR_RETURN(auto body, ParseValue<pb::JournalManifest>(manifest.body()));
-  if (!manifest.body().empty() && body.format_version() != kJournalFormatVersion) {
-    return MakeError(ErrorCode::kUnsupported, "the journal has format_version={}; expected {}",
+  if (!manifest.body().empty() &&
+      (body.format_version() == 0 || body.format_version() > kJournalFormatVersion)) {
+    return MakeError(ErrorCode::kUnsupported, "the journal has format_version={}; expected 1 to {}",
                      body.format_version(), kJournalFormatVersion);
   }
   return body;

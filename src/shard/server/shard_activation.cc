@@ -120,7 +120,8 @@ Task<Status> ShardActivation::Serve() {
                        .store = store,
                        .feed_buffer = store.feed_buffer(),
                        .grant_budget_bytes = server_.GetShardMemoryBudget().grant_bytes,
-                       .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes};
+                       .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes,
+                       .split_options = server_.options.split};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   CO_RETURN_IF_ERROR(co_await services->Start());
 

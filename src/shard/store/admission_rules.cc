@@ -8,6 +8,7 @@ ChangeKind ClassifyChange(const pb::FeedRecord& record) {
     case pb::FeedRecord::ENTRY_ADD:
     case pb::FeedRecord::ENTRY_REMOVE:
     case pb::FeedRecord::INODE_UPDATE:
+    case pb::FeedRecord::SPLIT_TARGET:
       return ChangeKind::kCompletion;
     case pb::FeedRecord::UNLINK:
       return record.attributes().link_count() == 0 && record.attributes().allocated_bytes() > 0

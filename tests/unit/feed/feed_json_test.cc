@@ -28,7 +28,8 @@ TEST(FeedJsonTest, FormatsRenameWithEscapedAndBinaryNames) {
   record.set_new_name("\xff");
   EXPECT_EQ(ConvertToJson(record), nlohmann::json::parse(R"({
       "shard": 3, "record": 9, "type": "rename", "time": 5, "inode": 18446744073709551615,
-      "parent": 1, "name": "\"é\\\n", "new_parent": 2, "new_name_base64": "/w=="})"));
+      "parent": 1, "name": "\"é\\\n", "new_parent": 2, "new_name_base64": "/w==",
+      "new_entry_shard": 0})"));
 }
 
 TEST(FeedJsonTest, FormatsAttributesAndEmptyXattrValue) {

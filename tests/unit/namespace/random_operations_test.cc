@@ -115,10 +115,25 @@ class NamespaceModel {
   int last_file_number_ = 0;
 };
 
-TEST(RandomOperationsTest, SequentialOperationsMatchTheModel) {
+// The parameter is the entry count at which a directory is split.
+class RandomOperationsTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static SimulatedClusterOptions MakeOptions(uint32_t shard_count) {
+    return {.shard_count = shard_count,
+            .metadata_server_count = shard_count + 1,
+            .metadata = {
+                .split = {.max_entry_count = GetParam(), .batch_entry_count = 1, .window = 20ms}}};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(SplitThresholds, RandomOperationsTest,
+                         testing::Values(DirectorySplitOptions().max_entry_count, 2));
+
+TEST_P(RandomOperationsTest, SequentialOperationsMatchTheModel) {
   std::set<int> errnos;
   for (const uint64_t seed : GetTestSeeds(10)) {
-    NamespaceFixture fixture(/*shard_count=*/1 + (seed % 5), seed);
+    NamespaceFixture fixture(MakeOptions(/*shard_count=*/1 + (seed % 5)), {}, seed,
+                             /*client_count=*/2);
     NamespaceModel model;
     NamespaceSnapshot snapshot = fixture.TakeSnapshot();
     for (int count = 1; count <= 600; ++count) {
@@ -143,10 +158,10 @@ std::optional<PathOperation::Type> GetOperationType(pb::FeedRecord::Type type) {
   return std::nullopt;
 }
 
-TEST(RandomOperationsTest, ConcurrentOperationsTakeEffectOnceDespiteFaults) {
+TEST_P(RandomOperationsTest, ConcurrentOperationsTakeEffectOnceDespiteFaults) {
   uint64_t stale_plan_count = 0;
   for (const uint64_t seed : GetTestSeeds(10)) {
-    NamespaceFixture fixture(/*shard_count=*/4, seed, /*client_count=*/4);
+    NamespaceFixture fixture(MakeOptions(/*shard_count=*/4), {}, seed, /*client_count=*/4);
     Simulator& simulator = fixture.simulator();
     std::map<PathOperation::Type, int> success_counts = {{kMakeNode, 4}};  // By the fixture.
     NamespaceSnapshot snapshot;

@@ -1,0 +1,273 @@
+#include "metadata/namespace/directory_splitter.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/metrics.h"
+#include "metadata/namespace/coordinator.h"
+#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/namespace/directory_table.h"
+#include "protocol/directory_partition.h"
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Partition kBatchPartition{Table::kEntryBatch};
+constexpr size_t kMaxBatchBytes = 512 * kKiB;
+constexpr uint64_t kScanPageSize = 512;
+constexpr size_t kNamesPerRevocationSet = 128;
+constexpr size_t kConcurrentRevocationSetCount = 64;
+constexpr Duration kRetryDelay = 5s;
+
+const Counter kSplitCount("epochfs_directory_splits_total", "Splits of directories finished.");
+const Counter kMovedEntryCount("epochfs_directory_split_entries_total",
+                               "Directory entries that splits moved to other shards.");
+
+pb::StoredInode MakePartition(const pb::StoredInode& giver, uint64_t min_key) {
+  pb::StoredInode partition;
+  partition.set_depth(giver.depth());
+  pb::Attributes& attributes = *partition.mutable_attributes();
+  CopyReplicatedAttributes(giver.attributes(), attributes);
+  attributes.set_link_count(2);
+  attributes.set_is_partition(true);
+  attributes.set_parent(ToInteger(GetDirectoryId(giver.attributes())));
+  pb::PartitionState& state = *partition.mutable_partition();
+  state.set_min_key(min_key);
+  state.set_max_key(giver.has_partition() ? giver.partition().max_key() : UINT64_MAX);
+  if (!giver.splits().empty()) state.set_max_key(giver.splits().rbegin()->min_key() - 1);
+  state.set_split_depth(giver.partition().split_depth() + giver.splits_size() + 1);
+  return partition;
+}
+
+// Returns the entries that `split` moves next, out of about `scan_count`.
+Result<pb::EntryBatch> ReadNextBatch(Transaction& transaction, InodeId giver,
+                                     const pb::DirectorySplit& split, uint64_t scan_count) {
+  pb::EntryBatch batch;
+  batch.set_partition(split.partition());
+  batch.set_min_key(split.min_key());
+  batch.set_last_cookie(split.moved_cookie());
+  size_t name_bytes = 0;
+  const auto add_entry = [&](const EntryView& view) {
+    batch.set_last_cookie(view.cookie);
+    if (ComputeRoutingKey(view.name) < split.min_key()) return;
+    pb::EntryBatch::Entry& entry = *batch.add_entries();
+    entry.set_name(view.name.data(), view.name.size());
+    entry.mutable_target()->set_inode(ToInteger(view.inode_id));
+    entry.mutable_target()->set_file_type(view.file_type);
+    name_bytes += view.name.size();
+  };
+  while (scan_count > 0 && name_bytes < kMaxBatchBytes && batch.last_cookie() < kMaxCookie) {
+    const uint64_t page_size = std::min(scan_count, kScanPageSize);
+    ASSIGN_OR_RETURN(const bool is_end,
+                     ScanEntries(transaction, giver, batch.last_cookie(), page_size, add_entry));
+    if (is_end) batch.set_last_cookie(kMaxCookie);
+    scan_count -= page_size;
+  }
+  return batch;
+}
+
+pb::FeedRecord MakeSplitRecord(pb::FeedRecord::Type type, const pb::StoredInode& partition,
+                               HybridClock& clock) {
+  pb::FeedRecord record;
+  record.set_type(type);
+  record.set_time_ns(clock.GenerateTimestamp());
+  record.set_inode(ToInteger(GetDirectoryId(partition.attributes())));
+  return record;
+}
+
+}  // namespace
+
+DirectorySplitter::DirectorySplitter(const ShardContext& context, InodeTable& inodes,
+                                     CapabilityTable& capabilities, ListingCache& listings,
+                                     StepExecutor& steps, DecisionLog& decisions)
+    : context_(context),
+      inodes_(inodes),
+      capabilities_(capabilities),
+      listings_(listings),
+      steps_(steps),
+      decisions_(decisions) {
+  capabilities_.SetLookupExclusion(std::bind_front(&DirectorySplitter::IsMoving, this));
+}
+
+Task<Status> DirectorySplitter::Start() {
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      co_await LoadPartition<pb::EntryBatch>(context_.store, kBatchPartition));
+  for (const auto& [key, batch] : rows) {
+    context_.runtime.ReachTracePoint("split.resumed");
+    tasks_.Spawn(RunSplit(InodeId{DecodeKey(key)}, batch.min_key(), std::nullopt));
+  }
+  co_return {};
+}
+
+void DirectorySplitter::StartSplit(InodeId giver, uint64_t min_key, ShardId target_shard) {
+  tasks_.Spawn(RunSplit(giver, min_key, target_shard));
+}
+
+Task<> DirectorySplitter::RunSplit(InodeId giver, uint64_t min_key,
+                                   std::optional<ShardId> target_shard) {
+  moving_min_keys_[giver] = min_key;
+  const absl::Cleanup allow_grants = [&] { moving_min_keys_.erase(giver); };
+  const auto attempt_split = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await RevokeLookupGrants(giver));
+    context_.runtime.ReachTracePoint("split.revoked");
+    if (target_shard) CO_RETURN_IF_ERROR(co_await CreatePartition(giver, min_key, *target_shard));
+    target_shard.reset();
+    co_return co_await MoveEntries(giver);
+  };
+  while (true) {
+    const Status status = co_await attempt_split();
+    if (status || HasErrorCode(status, ErrorCode::kNotFound)) co_return;
+    context_.runtime.ReachTracePoint("split.paused");
+    LOG(kWarning, "shard={} pauses the split of inode={}: {}", context_.shard_id, giver,
+        status.error().message);
+    co_await context_.runtime.Sleep(kRetryDelay);
+  }
+}
+
+Task<Status> DirectorySplitter::RevokeLookupGrants(InodeId giver) {
+  co_await capabilities_.WaitForReconnectWindow();
+  std::vector<std::vector<std::string>> groups;
+  for (std::string& name : capabilities_.ListGrantedNames(giver)) {
+    if (!IsMoving(giver, name)) continue;
+    if (groups.empty() || groups.back().size() == kNamesPerRevocationSet) groups.emplace_back();
+    groups.back().push_back(std::move(name));
+  }
+  const auto revoke_group = [&](const std::vector<std::string>& names) -> Task<Status> {
+    RevocationSet revocations(capabilities_);
+    co_return co_await context_.store.Execute([&](Transaction& transaction) {
+      for (const std::string& name : names) revocations.RevokeEntry(giver, name);
+      return revocations.CheckReleased(transaction);
+    });
+  };
+  co_return co_await ForEachConcurrently(groups, kConcurrentRevocationSetCount, revoke_group);
+}
+
+Task<Status> DirectorySplitter::CreatePartition(InodeId giver, uint64_t min_key,
+                                                ShardId target_shard) {
+  Coordinator coordinator(context_, inodes_, steps_, decisions_);
+  RevocationSet revocations(capabilities_);
+  pb::StoredInode inode;
+  const auto planner = [&](OperationPlan& plan) -> Status {
+    ASSIGN_OR_RETURN(inode, plan.ReadInode(giver));
+    revocations.RevokeDirectoryAttributes(giver);
+    plan.CreatePartition(target_shard, MakePartition(inode, min_key));
+    plan.record().set_type(pb::FeedRecord::SPLIT_SOURCE);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(auto record, coordinator.ApplyPlan(transaction, revocations, planner));
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    if (!BelongsToSplitDirectory(attributes)) attributes.set_mtime_change_ns(attributes.ctime_ns());
+    pb::DirectorySplit& split = *inode.add_splits();
+    split.set_partition(record.inode());
+    split.set_min_key(min_key);
+    attributes.set_split_count(inode.splits_size());
+    InodeTable::Store(transaction, inode);
+    transaction.AddPeekBarrier();
+    ASSIGN_OR_RETURN(const auto batch, ReadNextBatch(transaction, giver, split, /*scan_count=*/0));
+    PutMessage(transaction, kBatchPartition, EncodeKey(giver), batch);
+    transaction.OnCommit([this] { context_.runtime.ReachTracePoint("split.beginning"); });
+    record.set_inode(ToInteger(giver));
+    AddChangedInode(attributes, record);
+    return transaction.AddFeedRecord(std::move(record));
+  }));
+  context_.runtime.ReachTracePoint("split.begun");
+  LOG(kInfo, "shard={} splits directory={} with entry_count={} to shard={}", context_.shard_id,
+      GetDirectoryId(inode.attributes()), inode.entry_count(), target_shard);
+  co_return {};
+}
+
+Task<Status> DirectorySplitter::MoveEntries(InodeId giver) {
+  for (bool is_delivered = false;; is_delivered = true) {
+    std::optional<pb::EntryBatch> batch;
+    CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+      if (is_delivered) RETURN_IF_ERROR(StoreNextBatch(transaction, giver));
+      ASSIGN_OR_RETURN(batch,
+                       GetMessage<pb::EntryBatch>(transaction, kBatchPartition, EncodeKey(giver)));
+      return {};
+    }));
+    if (!batch) break;
+    if (batch->last_cookie() == 0) continue;
+    context_.runtime.ReachTracePoint("split.moved");
+    kMovedEntryCount.Increment(batch->entries_size());
+    const ShardId target_shard = GetShard(InodeId{batch->partition()});
+    pb::ReceiveEntriesRequest request;
+    *request.mutable_batch() = *std::move(batch);
+    request.set_source_shard(ToInteger(context_.shard_id));
+    request.set_source_record(context_.feed_buffer.last_record());
+    CO_RETURN_IF_ERROR(
+        co_await CallPeerShard(context_, target_shard, kReceiveEntries, std::move(request)));
+    context_.runtime.ReachTracePoint("split.delivered");
+  }
+  context_.runtime.ReachTracePoint("split.finished");
+  kSplitCount.Increment();
+  co_return {};
+}
+
+Status DirectorySplitter::StoreNextBatch(Transaction& transaction, InodeId giver_id) {
+  // Every prepared transaction that uses an entry has a shared lock on this inode.
+  ASSIGN_OR_RETURN(auto giver, inodes_.Find(transaction, giver_id));
+  if (!giver || giver->splits().rbegin()->moved_cookie() == kMaxCookie) {
+    transaction.Delete(kBatchPartition, EncodeKey(giver_id));
+    return {};
+  }
+  RETURN_IF_ERROR(transaction.AddFeedRecord(
+      MakeSplitRecord(pb::FeedRecord::SPLIT_SOURCE, *giver, context_.clock)));
+  pb::DirectorySplit& split = *giver->mutable_splits()->rbegin();
+  ASSIGN_OR_RETURN(const auto batch, ReadNextBatch(transaction, giver_id, split,
+                                                   context_.split_options.batch_entry_count));
+  for (const pb::EntryBatch::Entry& entry : batch.entries()) {
+    StoreEntry(transaction, giver_id, entry.name(), {});
+    listings_.RecordChange(transaction, giver_id, entry.name(), entry.target(), {});
+  }
+  split.set_moved_cookie(batch.last_cookie());
+  split.set_moved_entry_count(split.moved_entry_count() + batch.entries_size());
+  giver->set_entry_count(giver->entry_count() - batch.entries_size());
+  InodeTable::StoreSameVersion(transaction, *giver);
+  transaction.AddPeekBarrier();
+  PutMessage(transaction, kBatchPartition, EncodeKey(giver_id), batch);
+  transaction.OnCommit([this] { context_.runtime.ReachTracePoint("split.moving"); });
+  return {};
+}
+
+Task<Result<pb::ReceiveEntriesResponse>> DirectorySplitter::ReceiveEntries(
+    CallContext& /*call*/, pb::ReceiveEntriesRequest& request) {
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute(
+      [&](Transaction& transaction) { return ApplyBatch(transaction, request); }));
+  co_return pb::ReceiveEntriesResponse();
+}
+
+// Needs no lock and no revocation, because no request has been admitted for these names.
+Status DirectorySplitter::ApplyBatch(Transaction& transaction,
+                                     const pb::ReceiveEntriesRequest& request) {
+  const pb::EntryBatch& batch = request.batch();
+  const InodeId receiver_id{batch.partition()};
+  ASSIGN_OR_RETURN(auto receiver, inodes_.Find(transaction, receiver_id, LockMode::kNone));
+  if (!receiver || receiver->partition().received_cookie() >= batch.last_cookie()) return {};
+  for (const pb::EntryBatch::Entry& entry : batch.entries()) {
+    StoreEntry(transaction, receiver_id, entry.name(), entry.target());
+    listings_.RecordChange(transaction, receiver_id, entry.name(), {}, entry.target());
+  }
+  pb::PartitionState& state = *receiver->mutable_partition();
+  state.set_received_cookie(batch.last_cookie());
+  state.set_received_entry_count(state.received_entry_count() + batch.entries_size());
+  receiver->set_entry_count(receiver->entry_count() + batch.entries_size());
+  InodeTable::StoreSameVersion(transaction, *receiver);
+  transaction.AddPeekBarrier();
+  transaction.OnCommit([this] {
+    context_.runtime.ReachTracePoint("split.receiving");
+    inodes_.NotifyEntriesReceived();
+  });
+  pb::FeedRecord record = MakeSplitRecord(pb::FeedRecord::SPLIT_TARGET, *receiver, context_.clock);
+  pb::FeedRecord::Dependency& dependency = *record.add_dependencies();
+  dependency.set_shard(request.source_shard());
+  dependency.set_record(request.source_record());
+  return transaction.AddFeedRecord(std::move(record));
+}
+
+bool DirectorySplitter::IsMoving(InodeId directory, std::string_view name) const {
+  const auto found = moving_min_keys_.find(directory);
+  return found != moving_min_keys_.end() && ComputeRoutingKey(name) >= found->second;
+}
+
+}  // namespace epochfs

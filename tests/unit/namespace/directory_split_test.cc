@@ -1,0 +1,282 @@
+// Directories that are split over shards while they are in use.
+#include <gmock/gmock.h>
+
+#include "client/paths.h"
+#include "protocol/directory_partition.h"
+#include "support/namespace_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint32_t kShardCount = 3;
+constexpr int kEntryCount = 120;
+constexpr Duration kSplitDuration = 3s;
+
+std::string GetPath(int index) { return fmt::format("/a/{}", index); }
+
+Task<Result<std::vector<std::string>>> ListNames(Client& client, InodeId directory) {
+  std::vector<std::string> names;
+  for (DirectoryPage page; !page.is_end;) {
+    const uint64_t cookie = page.entries.empty() ? 0 : page.entries.back().cookie;
+    CO_ASSIGN_OR_RETURN(page, co_await client.ReadDirectory({}, directory, cookie));
+    for (const DirectoryPage::Entry& entry : page.entries) names.push_back(entry.name);
+  }
+  co_return names;
+}
+
+// Has kEntryCount entries in /a, which splits at the end of the current load window.
+class SplitFixture : public NamespaceFixture {
+ public:
+  explicit SplitFixture(uint64_t seed = 1)
+      : NamespaceFixture({.shard_count = kShardCount,
+                          .metadata_server_count = kShardCount + 2,
+                          .metadata = {.split = {.max_entry_count = 40, .batch_entry_count = 16}}},
+                         {}, seed, /*client_count=*/3),
+        directory_(GetInodeId("/a")) {
+    std::vector<Task<Status>> creations;
+    creations.reserve(kEntryCount);
+    for (int index = 0; index < kEntryCount; ++index) {
+      const std::string path = GetPath(index);
+      creations.push_back(ExecuteOperation(DrawClient(), {},
+                                           index % 4 == 0 ? MakeDirectory(path) : MakeFile(path)));
+    }
+    for (const Status& status : simulator().Run(WaitForAll(std::move(creations))))
+      EXPECT_OK(status);
+  }
+
+  uint64_t GetSplitCount() { return simulator().GetTracePointCount("split.finished"); }
+
+  // Results in four partitions.
+  void CompleteSplits() {
+    for (int round = 0; round < 2; ++round) {
+      TakeSnapshot();
+      simulator().RunFor(kSplitDuration);
+    }
+    ASSERT_EQ(GetSplitCount(), 3);
+  }
+
+  // Changes names of its own, and checks what random clients see, until `end_time`.
+  Task<> UseDirectory(int worker, Duration end_time) {
+    for (int count = 0; simulator().elapsed() < end_time; ++count) {
+      const std::string created = fmt::format("/a/created-{}-{}", worker, count % 3);
+      const std::string renamed = fmt::format("/a/renamed-{}-{}", worker, count % 5);
+      CO_ASSERT_OK(co_await ExecuteOperation(DrawClient(), {}, MakeFile(created)));
+      CO_ASSERT_OK(co_await ResolvePath(DrawClient(), {}, created));
+      CO_ASSERT_OK(co_await ExecuteOperation(DrawClient(), {}, RenamePath(created, renamed)));
+      EXPECT_FALSE(co_await ResolvePath(DrawClient(), {}, created));
+      CO_ASSERT_OK(co_await ResolvePath(DrawClient(), {}, renamed));
+      EXPECT_TRUE(HasErrorCode(
+          co_await ExecuteOperation(DrawClient(), {}, MakeFile(GetPath(count % kEntryCount))),
+          ErrorCode::kAlreadyExists));
+      CO_ASSERT_OK_AND_ASSIGN(auto names, co_await ListNames(DrawClient(), directory_));
+      EXPECT_EQ(std::ranges::count(names, renamed.substr(3)), 1);
+      std::erase_if(names, [](const std::string& name) { return name.contains('-'); });
+      EXPECT_EQ(names.size(), kEntryCount);
+      EXPECT_EQ(std::set(names.begin(), names.end()).size(), kEntryCount);
+      CO_ASSERT_OK(co_await ExecuteOperation(DrawClient(), {}, UnlinkPath(renamed)));
+      EXPECT_FALSE(co_await ResolvePath(DrawClient(), {}, renamed));
+      co_await simulator().driver().Sleep(simulator().random().DrawDuration({0s, 20ms}));
+    }
+  }
+
+ private:
+  InodeId directory_;
+};
+
+TEST(RoutingKeyTest, TemporaryNamesStayNextToTheirFinalNames) {
+  for (const auto& [temporary_format, final_format] :
+       std::vector<std::pair<std::string, std::string>>{{"x{}.tmp", "x{}.out"},
+                                                        {"x{}.bam.part", "x{}.bam"},
+                                                        {".x{}.bam.Ab3dE9", "x{}.bam"},
+                                                        {"x{}.bam.Ab3dE9", "x{}.bam"},
+                                                        {"x{}~", "x{}"},
+                                                        {"part.{}.tmp", "part.{}.csv"},
+                                                        {"a.b.c.{}.tmp", "a.b.c.{}"},
+                                                        {".a.b.c.{}.Ab3dE9", "a.b.c.{}"}}) {
+    constexpr int kPairCount = 100;
+    std::map<uint64_t, int> indexes;
+    for (int index = 0; index < kPairCount; ++index) {
+      for (const std::string& format : {temporary_format, final_format})
+        indexes[ComputeRoutingKey(fmt::format(fmt::runtime(format), index))] = index;
+    }
+    ASSERT_EQ(indexes.size(), 2 * kPairCount) << temporary_format;
+    // A cut separates the pairs of which it has passed one name.
+    std::set<int> separated;
+    for (const auto& [key, index] : indexes) {
+      if (!separated.insert(index).second) separated.erase(index);
+      EXPECT_LE(separated.size(), 2) << temporary_format;
+    }
+  }
+}
+
+TEST(DirectorySplitTest, SplitChangesNoAttributeAndReportsNoFalseChange) {
+  SplitFixture fixture;
+  const pb::Attributes before = fixture.GetAttributes("/a");
+  ASSERT_EQ(before.split_count(), 0);
+  fixture.CompleteSplits();
+  const pb::Attributes after = fixture.GetAttributes("/a");
+  EXPECT_EQ(std::tuple(after.link_count(), after.mtime_ns(), after.ctime_ns()),
+            std::tuple(before.link_count(), before.mtime_ns(), before.ctime_ns()));
+  int entry_change_count = 0;
+  for (const auto& feed : fixture.ReadFeeds())
+    entry_change_count += std::ranges::count(feed, before.inode(), &pb::FeedRecord::parent);
+  EXPECT_EQ(entry_change_count, kEntryCount);
+  fixture.ExpectConsistency();
+}
+
+TEST(DirectorySplitTest, ModeAndOwnerApplyToEveryPartition) {
+  SplitFixture fixture;
+  fixture.CompleteSplits();
+  Credentials user;
+  user.set_uid(1000);
+  fixture.ExpectSuccess({SetAttributes("/a", "mode: 0700")});
+  for (int index = 0; index < kEntryCount; ++index)
+    ASSERT_EQ(fixture.Execute(MakeFile(GetPath(index) + "new"), user), EACCES);
+  fixture.ExpectSuccess({SetAttributes("/a", "uid: 1000 gid: 7 mode: 02700")});
+  for (int index = 0; index < kEntryCount; ++index) {
+    ASSERT_EQ(fixture.Execute(MakeFile(GetPath(index) + "new"), user), 0);
+    ASSERT_EQ(fixture.GetAttributes(GetPath(index) + "new").gid(), 7);
+  }
+  fixture.ExpectConsistency();
+}
+
+TEST(DirectorySplitTest, TimesAndLinkCountCoverEveryPartition) {
+  SplitFixture fixture;
+  fixture.CompleteSplits();
+  for (int index = 0; index < 24; ++index) {
+    const int64_t mtime_ns = index % 2 == 0 ? 5 : INT64_MAX;
+    fixture.ExpectSuccess({SetAttributes("/a", fmt::format("mtime_ns: {}", mtime_ns))});
+    const pb::Attributes before = fixture.GetAttributes("/a");
+    ASSERT_EQ(before.mtime_ns(), mtime_ns);
+    const std::string path = GetPath(kEntryCount + index);
+    fixture.ExpectSuccess({MakeDirectory(path)});
+    EXPECT_EQ(fixture.GetAttributes(path + "/..").inode(), before.inode());
+    const pb::Attributes after = fixture.GetAttributes("/a");
+    EXPECT_GT(after.ctime_ns(), before.ctime_ns());
+    EXPECT_EQ(after.mtime_ns(), after.ctime_ns());
+    EXPECT_EQ(after.link_count(), before.link_count() + 1);
+    fixture.ExpectSuccess({SetAttributes("/a", "mode: 0777"), SetXattr("/a", "user.x", "y")});
+    EXPECT_EQ(fixture.GetAttributes("/a").mtime_ns(), after.mtime_ns());
+  }
+  fixture.ExpectConsistency();
+}
+
+TEST(DirectorySplitTest, DirectoryIsRemovedOnlyOnceEveryPartitionIsEmpty) {
+  for (const PathOperation& removal : {RemoveDirectory("/a"), RenamePath("/b", "/a")}) {
+    SplitFixture fixture;
+    fixture.CompleteSplits();
+    EXPECT_EQ(fixture.Execute(RenamePath("/a", "/a/0/below")), EINVAL);
+    fixture.ExpectSuccess({RenamePath("/a", "/c/moved"), RenamePath("/c/moved", "/a")});
+    for (int index = 0; index < kEntryCount; ++index) {
+      ASSERT_EQ(fixture.Execute(removal), ENOTEMPTY);
+      const std::string path = GetPath(index);
+      fixture.ExpectSuccess({index % 4 == 0 ? RemoveDirectory(path) : UnlinkPath(path)});
+    }
+    fixture.ExpectSuccess({removal});
+    fixture.ExpectConsistency();
+  }
+}
+
+// The giving partition is empty, and so is the receiving one, whose shard is paused.
+TEST(DirectorySplitTest, EntriesInTransitKeepTheDirectoryFromBeingRemoved) {
+  for (const uint64_t seed : GetTestSeeds(5)) {
+    NamespaceFixture fixture({.metadata = {.split = {.max_entry_count = 2}}}, {}, seed, 2);
+    Simulator& simulator = fixture.simulator();
+    simulator.RunFor(kSplitDuration);
+    std::array<std::string, 2> names = {"x", "y"};
+    std::ranges::sort(names, {}, ComputeRoutingKey);
+    const InodeId directory = fixture.GetInodeId("/a");
+    simulator.RunFor(kSplitDuration);  // The root has finished its splits.
+    Client& client = fixture.DrawClient();
+    const Credentials root;
+    for (const std::string& name : names)
+      ASSERT_OK(simulator.Run(client.MakeNode(root, directory, name, S_IFREG)));
+    const uint64_t move_count = simulator.GetTracePointCount("split.moving");
+    simulator.Run([&]() -> Task<> {
+      while (simulator.GetTracePointCount("split.moving") == move_count)
+        co_await simulator.driver().Sleep(50us);
+      TaskScope removal;
+      removal.Spawn(
+          [&]() -> Task<> { EXPECT_OK(co_await client.Unlink(root, directory, names[0])); });
+      for (int count = 0; count < 10; ++count) {
+        EXPECT_TRUE(HasErrorCode(co_await client.RemoveDirectory(root, kRootInodeId, "a"),
+                                 ErrorCode::kNotEmpty));
+      }
+      co_await removal.Join();
+    });
+    fixture.ExpectSuccess({UnlinkPath("/a/" + names[1]), RemoveDirectory("/a")});
+    fixture.ExpectConsistency();
+  }
+}
+
+TEST(DirectorySplitTest, ClientsSeeNoDifferenceDespiteACrashAtEachStep) {
+  for (const std::string step :
+       {"revoked", "beginning", "begun", "moving", "moved", "receiving", "delivered"}) {
+    // Bit 0 crashes the giving shard, and bit 1 the others.
+    for (const int crash_mask : {1, 2}) {
+      for (const uint64_t seed : GetTestSeeds(1)) {
+        SCOPED_TRACE(fmt::format("step={} crash_mask={}", step, crash_mask));
+        SplitFixture fixture(seed);
+        Simulator& simulator = fixture.simulator();
+        const ShardId giver = GetShard(fixture.GetInodeId("/a"));
+        const auto targets = std::make_shared<std::vector<SimulatedProcess*>>();
+        for (uint32_t shard = 0; shard < kShardCount; ++shard) {
+          if ((crash_mask & (ShardId{shard} == giver ? 1 : 2)) != 0)
+            targets->push_back(&fixture.cluster().GetActiveServer(ShardId{shard}));
+        }
+        simulator.AddTracePointObserver([targets, step](auto&, std::string_view name) {
+          if (name != "split." + step) return;
+          for (SimulatedProcess* target : std::exchange(*targets, {})) target->Crash();
+        });
+        for (int round = 0; fixture.GetSplitCount() < 3; ++round) {
+          ASSERT_LT(round, 30);
+          TaskScope workers;
+          for (int worker = 0; worker < 3; ++worker)
+            workers.Spawn(fixture.UseDirectory(worker, simulator.elapsed() + 600ms));
+          while (!workers.empty()) {
+            ASSERT_THAT(fixture.RunFsck().problems, testing::IsEmpty());
+            simulator.RunFor(10ms);
+          }
+        }
+        EXPECT_TRUE(targets->empty()) << "the step was not reached";
+        simulator.RunFor(kSplitDuration);
+        fixture.ExpectConsistency();
+      }
+    }
+  }
+}
+
+// Returns the number of splits after `client_count` clients have looked up names at a high rate.
+uint64_t CountSplitsUnderLoad(size_t client_count, uint64_t name_count) {
+  NamespaceFixture fixture({.shard_count = 4,
+                            .metadata_server_count = 4,
+                            .metadata = {.split = {.min_requests_per_second = 200}}},
+                           {.max_grant_count = 0}, /*seed=*/1, client_count);
+  Simulator& simulator = fixture.simulator();
+  const InodeId directory = fixture.GetInodeId("/a");
+  const Duration end_time = simulator.elapsed() + 8s;
+  const auto run_worker = [&]() -> Task<> {
+    while (simulator.elapsed() < end_time) {
+      // The names differ only in what the routing key ranks last.
+      const std::string name =
+          fmt::format(".a.b.{:06}", simulator.random().DrawInteger(name_count));
+      EXPECT_TRUE(HasErrorCode(co_await fixture.DrawClient().Unlink({}, directory, name),
+                               ErrorCode::kNotFound));
+      co_await simulator.driver().Sleep(2ms);
+    }
+  };
+  TaskScope workers;
+  for (int count = 0; count < 4; ++count) workers.Spawn(run_worker());
+  simulator.Run(workers.Join());
+  return simulator.GetTracePointCount("split.finished");
+}
+
+TEST(DirectorySplitTest, LoadSplitsADirectoryOnlyAsFarAsThatHelps) {
+  EXPECT_THAT(CountSplitsUnderLoad(/*client_count=*/6, /*name_count=*/100'000),
+              testing::AllOf(testing::Ge(3), testing::Le(5)));
+  EXPECT_EQ(CountSplitsUnderLoad(/*client_count=*/1, /*name_count=*/100'000), 0);
+  EXPECT_EQ(CountSplitsUnderLoad(/*client_count=*/6, /*name_count=*/2), 0);
+}
+
+}  // namespace
+}  // namespace epochfs
