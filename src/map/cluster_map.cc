@@ -79,6 +79,16 @@ size_t ClusterMap::CountAvailableReplicas(const ReplicaGroup& group) const {
   return replica_count;
 }
 
+bool ClusterMap::IsGroupRecoverable(const ReplicaGroup& group) const {
+  size_t reindexed_count = 0;
+  for (const NodeId node_id : group.node_ids) {
+    if (FindNode(node_id)->is_lost()) continue;
+    if (group.HasIntactMember(node_id)) return true;
+    if (group.HasMemberInState(node_id, MemberState::kReindexed)) ++reindexed_count;
+  }
+  return reindexed_count >= 2;
+}
+
 bool ClusterMap::IsGroupWritable(const ReplicaGroup& group) const {
   if (group.is_retired || !group.AreAllMembersTrusted()) return false;
   return std::ranges::all_of(group.node_ids, [&](NodeId node_id) {

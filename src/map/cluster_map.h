@@ -83,6 +83,9 @@ class ClusterMap {
   // A replica is available if its member is trusted and up.
   bool IsReplicaAvailable(const ReplicaGroup& group, size_t index) const;
   size_t CountAvailableReplicas(const ReplicaGroup& group) const;
+  // True if the members that are not lost are known to hold every acknowledged record between them:
+  // one has passed its disk checks, or two have only rebuilt their indexes.
+  bool IsGroupRecoverable(const ReplicaGroup& group) const;
   // True if the group is not retired and each member is up, trusted and, in the data pool, not
   // full. Does not consider the pool's own full flag.
   bool IsGroupWritable(const ReplicaGroup& group) const;

@@ -27,7 +27,7 @@ Status ValidateGroups(const ClusterMap& map, const pb::MapDelta& delta) {
   const int row_count = table.group_ids_size();
   const int64_t member_count = row_count * int64_t{kReplicaCount};
   const auto is_valid_state = [](uint32_t state) {
-    return state <= ToInteger(MemberState::kIncomplete);
+    return state <= ToInteger(MemberState::kReindexed);
   };
   if (table.versions_size() != row_count || table.retired_flags_size() != row_count ||
       table.node_ids_size() != member_count || table.former_node_ids_size() != member_count ||

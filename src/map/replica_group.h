@@ -31,6 +31,8 @@ enum class MemberState : uint8_t {
   kTrusted = 0,     // It has caught up since its start, or the group is newer than its start.
   kRestarted = 1,   // It was trusted, and has passed the disk check at every start since.
   kIncomplete = 2,  // It is new in the group, or has failed a disk check.
+  // Like kRestarted, but it has rebuilt its index, and so cannot tell if a container is missing.
+  kReindexed = 3,
 };
 
 using GroupMembers = std::array<NodeId, kReplicaCount>;
@@ -56,14 +58,16 @@ struct ReplicaGroup {
       return std::ranges::find(candidates, member) != candidates.end();
     });
   }
-  bool HasTrustedMember(NodeId node_id) const {
+  bool HasMemberInState(NodeId node_id, MemberState state) const {
     const std::optional<size_t> index = FindMemberIndex(node_id);
-    return index && member_states[*index] == MemberState::kTrusted;
+    return index && member_states[*index] == state;
+  }
+  bool HasTrustedMember(NodeId node_id) const {
+    return HasMemberInState(node_id, MemberState::kTrusted);
   }
   // True for a trusted or a restarted member.
   bool HasIntactMember(NodeId node_id) const {
-    const std::optional<size_t> index = FindMemberIndex(node_id);
-    return index && member_states[*index] != MemberState::kIncomplete;
+    return HasTrustedMember(node_id) || HasMemberInState(node_id, MemberState::kRestarted);
   }
   bool HasFormerMember(NodeId node_id) const {
     return std::ranges::count(former_node_ids, node_id) > 0;

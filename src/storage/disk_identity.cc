@@ -43,9 +43,7 @@ Task<Status> DiskIdentity::Load(const std::string& node_name) {
 }
 
 Task<Result<bool>> DiskIdentity::CheckDisk(uint64_t disk_id, const pb::NodeInfo* node) {
-  const bool is_intact =
-      node == nullptr || (node->disk_id() == disk_id && content_.disk_id() == disk_id &&
-                          boot_count() >= node->boot_count());
+  const bool is_intact = node == nullptr || (node->disk_id() == disk_id && IsCurrent(*node));
   content_.set_disk_id(is_intact ? disk_id : 0);
   content_.set_boot_count(std::max(boot_count(), node == nullptr ? 0 : node->boot_count()) + 1);
   CO_RETURN_IF_ERROR(co_await WriteFile());

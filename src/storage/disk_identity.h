@@ -19,6 +19,10 @@ class DiskIdentity {
   // Fails if the directory belongs to another node or has another format version.
   Task<Status> Load(const std::string& node_name);
 
+  // Returns whether the file is the one that `node` last started with. Call it before CheckDisk.
+  bool IsCurrent(const pb::NodeInfo& node) const {
+    return content_.disk_id() == node.disk_id() && boot_count() >= node.boot_count();
+  }
   // The disk check. Returns whether the store `disk_id` is the one that `node` last started with,
   // and durably increments the boot count. `node` is null for a new node. A failed check keeps
   // failing until RecordStart, so a crash cannot hide it from the map service.

@@ -34,7 +34,7 @@ class NodeInstance {
                const StorageNodeOptions& options)
       : runtime_(runtime), server_options_(server_options), options_(options) {}
 
-  Task<Status> Run() {
+  Task<Status> Run(bool is_index_rebuild) {
     CO_RETURN_IF_ERROR(co_await disk_identity_.Load(server_options_.name));
     CO_RETURN_IF_ERROR(co_await store_.Open());
     // Committed ranges are readable from here on, even while the map service is unavailable.
@@ -42,13 +42,13 @@ class NodeInstance {
     backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
-    CO_RETURN_IF_ERROR(co_await JoinCluster());
+    CO_RETURN_IF_ERROR(co_await JoinCluster(is_index_rebuild));
     group_tracker_.Start();
     co_return co_await RunBackgroundTasks();
   }
 
  private:
-  Task<Status> JoinCluster() {
+  Task<Status> JoinCluster(bool is_index_rebuild) {
     co_await follower_.WaitForEpoch(Epoch{1});
     if (follower_.epoch() < disk_identity_.epoch()) {
       LOG(kError, "the map service is at epoch={}, behind this node's epoch={}; waiting for it",
@@ -60,10 +60,11 @@ class NodeInstance {
         std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
-    CO_ASSIGN_OR_RETURN(
-        const bool is_disk_intact,
-        co_await disk_identity_.CheckDisk(store_.disk_id(),
-                                          follower_.map().FindNodeByName(server_options_.name)));
+    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
+    const bool is_reindexed = is_index_rebuild && !store_.may_have_lost_records() &&
+                              node != nullptr && disk_identity_.IsCurrent(*node);
+    CO_ASSIGN_OR_RETURN(const bool is_disk_intact,
+                        co_await disk_identity_.CheckDisk(store_.disk_id(), node));
     if (!is_disk_intact) {
       runtime_.ReachTracePoint("storage.disk_check_failed");
       LOG(kWarning, "{} is empty, outdated or damaged; its groups are copied from other nodes",
@@ -71,7 +72,8 @@ class NodeInstance {
     }
     Result<Registration> registration;
     do {
-      registration = co_await map_client_.StartStorageNode(BuildStartRequest(is_disk_intact));
+      registration =
+          co_await map_client_.StartStorageNode(BuildStartRequest(is_disk_intact, is_reindexed));
     } while (!registration && IsTransientError(registration.error().code));
     CO_RETURN_IF_ERROR(registration);
     runtime_.ReachTracePoint("storage.start_committed");
@@ -83,7 +85,7 @@ class NodeInstance {
     co_return {};
   }
 
-  pb::StartStorageNodeRequest BuildStartRequest(bool is_disk_intact) const {
+  pb::StartStorageNodeRequest BuildStartRequest(bool is_disk_intact, bool is_reindexed) const {
     pb::StartStorageNodeRequest request;
     request.set_name(server_options_.name);
     request.set_address(server_options_.address);
@@ -93,6 +95,7 @@ class NodeInstance {
     request.set_disk_id(store_.disk_id());
     request.set_boot_count(disk_identity_.boot_count());
     request.set_is_disk_intact(is_disk_intact);
+    request.set_is_reindexed(is_reindexed);
     request.set_persisted_epoch(ToInteger(disk_identity_.epoch()));
     return request;
   }
@@ -206,7 +209,7 @@ Task<Status> StorageNode::Run() {
   }
   // A rebuild fails the disk check, so a transient read error in the index must not cause one.
   for (int attempt_count = 0; attempt_count < kMaxIndexAttemptCount; ++attempt_count) {
-    const Status status = co_await RunInstanceWhenDiskHasSpace();
+    const Status status = co_await RunInstanceWhenDiskHasSpace(/*is_index_rebuild=*/false);
     if (!HasErrorCode(status, ErrorCode::kCorrupt)) co_return status;
     LOG(kError, "cannot read the index: {}", status.error().message);
     const Status device = co_await CheckDeviceIsReadable(runtime_, server_options_.data_directory);
@@ -215,21 +218,21 @@ Task<Status> StorageNode::Run() {
   LOG(kError, "rebuilding the index from the containers");
   CO_RETURN_IF_ERROR(
       co_await LocalStore::RemoveIndex(runtime_.disk(), server_options_.data_directory));
-  co_return co_await RunInstanceWhenDiskHasSpace();
+  co_return co_await RunInstanceWhenDiskHasSpace(/*is_index_rebuild=*/true);
 }
 
-Task<Status> StorageNode::RunInstanceWhenDiskHasSpace() {
+Task<Status> StorageNode::RunInstanceWhenDiskHasSpace(bool is_index_rebuild) {
   for (Backoff backoff(runtime_, 1s, 10s);; co_await backoff.Wait()) {
-    const Status status = co_await RunInstance();
+    const Status status = co_await RunInstance(is_index_rebuild);
     if (!HasErrorCode(status, ErrorCode::kNoSpace)) co_return status;
     LOG(kError, "waiting for free space on the disk of data_directory={}: {}",
         server_options_.data_directory, status.error().message);
   }
 }
 
-Task<Status> StorageNode::RunInstance() {
+Task<Status> StorageNode::RunInstance(bool is_index_rebuild) {
   NodeInstance instance(runtime_, server_options_, options_);
-  co_return co_await instance.Run();
+  co_return co_await instance.Run(is_index_rebuild);
 }
 
 }  // namespace epochfs

@@ -35,8 +35,8 @@ class StorageNode {
 
  private:
   // A start writes the index and the identity, so it is repeated while the disk is full.
-  Task<Status> RunInstanceWhenDiskHasSpace();
-  Task<Status> RunInstance();
+  Task<Status> RunInstanceWhenDiskHasSpace(bool is_index_rebuild);
+  Task<Status> RunInstance(bool is_index_rebuild);
 
   Runtime& runtime_;
   ServerOptions server_options_;

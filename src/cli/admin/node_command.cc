@@ -1,4 +1,4 @@
-// `epochfs node add`, `drain`, `remove` and `lost`
+// `epochfs node add`, `drain`, `remove`, `lost` and `accept-loss`
 #include "cli/admin/admin_connection.h"
 #include "cli/commands.h"
 
@@ -77,6 +77,11 @@ void AddNodeCommand(Command root) {
                                 "groups recover without it",
                                 "epochfs node lost storage-2"),
                 Request::DECLARE_LOST, "lost");
+  SetNodeAction(node.AddCommand("accept-loss",
+                                "Recover a node's groups in which every disk failed the check, "
+                                "from the records that their members still have",
+                                "epochfs node accept-loss storage-2"),
+                Request::ACCEPT_LOSS, "recovering its groups");
 }
 
 }  // namespace epochfs

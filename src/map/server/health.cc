@@ -132,12 +132,16 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
   size_t degraded_count = 0;
   size_t unavailable_count = 0;
   absl::btree_set<std::string> awaited_names;
+  absl::btree_set<std::string> damaged_names;  // One member of each unrecoverable group.
   map.ForEachGroup([&](const ReplicaGroup& group) {
     const size_t replica_count = map.CountAvailableReplicas(group);
     if (replica_count == kReplicaCount) return;
     ++(replica_count == 0 ? unavailable_count : degraded_count);
-    for (const NodeId node_id : group.node_ids) {
+    bool needs_acceptance = !map.IsGroupRecoverable(group);
+    for (const NodeId node_id :
+         absl::btree_set<NodeId>(group.node_ids.begin(), group.node_ids.end())) {
       const pb::NodeInfo& node = *map.FindNode(node_id);
+      if (node.is_up() && std::exchange(needs_acceptance, false)) damaged_names.insert(node.name());
       if (replica_count == 0 && !node.is_up() && !node.is_lost()) awaited_names.insert(node.name());
     }
   });
@@ -148,7 +152,15 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
         "wait with `epochfs status --wait`: repair is automatic while three failure domains have "
         "space");
   }
-  if (unavailable_count > 0) {
+  if (awaited_names.empty() && !damaged_names.empty()) {
+    problems.AddError(
+        pb::HealthProblem::GROUPS_UNAVAILABLE,
+        fmt::format("{} replica groups have no trusted member, and their disks failed the check",
+                    unavailable_count),
+        fmt::format("check that the nodes have their latest data directories; then `epochfs node "
+                    "accept-loss {}`, and `epochfs fsck`",
+                    fmt::join(damaged_names, "`, `epochfs node accept-loss ")));
+  } else if (unavailable_count > 0) {
     problems.AddError(
         pb::HealthProblem::GROUPS_UNAVAILABLE,
         fmt::format("{} replica groups have no trusted member that is up", unavailable_count),

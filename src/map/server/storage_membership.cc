@@ -15,17 +15,26 @@ void RemoveFormerMember(MapEditor& editor, NodeId node_id) {
   });
 }
 
-void RevokeTrust(MapEditor& editor, NodeId node_id, bool is_disk_intact) {
+// `disk_state` is the state that the disk check gives to a trusted member.
+void RevokeTrust(MapEditor& editor, NodeId node_id, MemberState disk_state) {
   editor.map().ForEachGroup([&](ReplicaGroup group) {
     const std::optional<size_t> index = group.FindMemberIndex(node_id);
     if (!index) return;
-    MemberState& state = group.member_states[*index];
-    state = is_disk_intact && state != MemberState::kIncomplete ? MemberState::kRestarted
-                                                                : MemberState::kIncomplete;
+    if (group.HasIntactMember(node_id) || disk_state == MemberState::kIncomplete) {
+      group.member_states[*index] = disk_state;
+    }
     group.version = editor.next_epoch();
     editor.PutGroup(group);
   });
-  if (!is_disk_intact) RemoveFormerMember(editor, node_id);
+  if (disk_state != MemberState::kRestarted) RemoveFormerMember(editor, node_id);
+}
+
+// The node may have checked its disk against an outdated map.
+MemberState GetDiskState(const pb::StartStorageNodeRequest& request, const pb::NodeInfo& node) {
+  if (request.boot_count() < node.boot_count()) return MemberState::kIncomplete;
+  if (request.is_reindexed()) return MemberState::kReindexed;
+  const bool is_intact = request.is_disk_intact() && request.disk_id() == node.disk_id();
+  return is_intact ? MemberState::kRestarted : MemberState::kIncomplete;
 }
 
 Status DrainNode(MapEditor& editor, const pb::NodeInfo& node) {
@@ -64,6 +73,25 @@ Status DeclareNodeLost(MapEditor& editor, const pb::NodeInfo& node) {
   return {};
 }
 
+// Declares that the members of the node's unrecoverable groups hold everything that is left. Each
+// then copies from all the others before it is trusted.
+Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
+  if (!node.is_up()) return MakeError(ErrorCode::kBusy, "{} is down; start it first", node.name());
+  size_t group_count = 0;
+  editor.map().ForEachGroup([&](ReplicaGroup group) {
+    if (!group.HasMember(NodeId{node.node_id()}) || editor.map().IsGroupRecoverable(group)) return;
+    group.member_states.fill(MemberState::kRestarted);
+    group.version = editor.next_epoch();
+    editor.PutGroup(group);
+    ++group_count;
+  });
+  if (group_count == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "every replica group of {} can recover without a loss", node.name());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeRequest& request,
@@ -76,9 +104,7 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
   pb::NodeInfo& node = existing != nullptr ? editor.EditNode(NodeId{existing->node_id()})
                                            : editor.AddNode(request.name());
   const NodeId node_id{node.node_id()};
-  // The node may have checked its disk against an outdated map.
-  const bool is_disk_intact = request.is_disk_intact() && request.disk_id() == node.disk_id() &&
-                              request.boot_count() >= node.boot_count();
+  const MemberState disk_state = GetDiskState(request, node);
   editor.Blocklist(InstanceId{node.instance_id()});
   node.set_address(request.address());
   node.set_failure_domain(request.failure_domain().empty() ? request.name()
@@ -90,7 +116,7 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
   node.set_disk_id(request.disk_id());
   node.set_boot_count(request.boot_count());
   SetNodeUp(editor, node_id, true);
-  if (existing != nullptr) RevokeTrust(editor, node_id, is_disk_intact);
+  if (existing != nullptr) RevokeTrust(editor, node_id, disk_state);
   return node_id;
 }
 
@@ -132,6 +158,8 @@ Status ChangeStorageNode(MapEditor& editor, NodeId node_id, pb::ChangeNodeReques
       return RemoveNode(editor, node);
     case pb::ChangeNodeRequest::DECLARE_LOST:
       return DeclareNodeLost(editor, node);
+    case pb::ChangeNodeRequest::ACCEPT_LOSS:
+      return AcceptLoss(editor, node);
     default:
       return MakeError(ErrorCode::kInvalidArgument, "unknown action={}", static_cast<int>(action));
   }

@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kSegmentConcurrency = 256;
 
 bool IsRestartedMember(const ReplicaGroup& group, NodeId node_id) {
-  const std::optional<size_t> index = group.FindMemberIndex(node_id);
-  return index && group.member_states[*index] == MemberState::kRestarted;
+  return group.HasMemberInState(node_id, MemberState::kRestarted) ||
+         group.HasMemberInState(node_id, MemberState::kReindexed);
 }
 
 // The copy of a whole group may be of any size. It must leave the space that checkpoints and the
@@ -27,7 +27,7 @@ pb::SpaceClass ChooseSpaceClass(const ReplicaGroup& group, NodeId node_id) {
 }
 
 // A restarted member lacks little, and a group with one trusted member is at risk.
-bool CanCopySlowly(const ReplicaGroup& group, NodeId node_id) {
+bool ShouldThrottleCopy(const ReplicaGroup& group, NodeId node_id) {
   const auto is_trusted = [&](NodeId member_id) { return group.HasTrustedMember(member_id); };
   return GetPool(group.group_id) == PoolId::kData && !IsRestartedMember(group, node_id) &&
          std::ranges::count_if(group.node_ids, is_trusted) == kReplicaCount - 1;
@@ -39,17 +39,15 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
                                                  const ReplicaGroup& group, NodeId node_id) {
   std::vector<NodeId> trusted_ids;
   std::vector<NodeId> other_ids;
-  bool has_intact_disk = false;
   for (const NodeId member_id : group.node_ids) {
     const pb::NodeInfo& node = *map.FindNode(member_id);
     if (node.is_lost()) continue;
-    has_intact_disk |= group.HasIntactMember(member_id);
     if (member_id == node_id) continue;
     other_ids.push_back(member_id);
     if (node.is_up() && group.HasTrustedMember(member_id)) trusted_ids.push_back(member_id);
   }
   if (!trusted_ids.empty()) return std::vector{trusted_ids[runtime.GetRandom(trusted_ids.size())]};
-  if (has_intact_disk) return other_ids;
+  if (map.IsGroupRecoverable(group)) return other_ids;
   return MakeError(ErrorCode::kUnavailable, "no member of group_id={} has passed the disk check",
                    group.group_id);
 }
@@ -98,7 +96,7 @@ Task<Status> GroupCatchUp::CopySegments(const ReplicaGroup& group, NodeId source
   const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
   co_return co_await ForEachConcurrently(
       segments, kSegmentConcurrency, [&](const SegmentSummary& segment) -> Task<Status> {
-        if (CanCopySlowly(group, node_epoch_.node_id()))
+        if (ShouldThrottleCopy(group, node_epoch_.node_id()))
           co_await throttle_.WaitForBudget(segment.length);
         Status status = co_await copier_.CopySegment(group, segment, source, space_class);
         const bool has_single_copy = HasErrorCode(status, ErrorCode::kNotFound);

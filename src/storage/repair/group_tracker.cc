@@ -41,6 +41,12 @@ void GroupTracker::FillReport(pb::StorageReport& report) const {
   }
 }
 
+bool GroupTracker::IsReplicaComplete(GroupId group_id) const {
+  const auto entry = groups_.find(group_id);
+  return node_epoch_.IsTrustedMember(group_id) &&
+         (entry == groups_.end() || !entry->second.comparison.may_lack_acknowledged_records);
+}
+
 void GroupTracker::RequestComparison(GroupId group_id) {
   const auto entry = groups_.find(group_id);
   if (entry == groups_.end() || entry->second.action != Action::kCompare) return;

@@ -28,6 +28,9 @@ class GroupTracker {
   void Start();
   // Adds caught_up_groups, empty_groups and incomplete_group_count.
   void FillReport(pb::StorageReport& report) const;
+  // Returns whether the node may testify that a record is absent: the map trusts it in the group,
+  // and no comparison has shown that to be wrong.
+  bool IsReplicaComplete(GroupId group_id) const;
   // Call it when a peer expects a record that the node lacks. Affects only a trusted member.
   void RequestComparison(GroupId group_id);
 

@@ -37,11 +37,16 @@ Task<Status> MemberComparer::CompareWithMembers(GroupId group_id, GroupState& st
   const Semaphore::Permit permit = co_await permits_.Acquire();
   const ReplicaGroup group = *node_epoch_.map().FindGroup(group_id);
   Status status;
+  bool is_caught_up = false;
   for (const NodeId source : group.node_ids) {
     if (source == node_epoch_.node_id()) continue;
-    if (Status compared = co_await CompareWithMember(group, source, state); !compared)
+    if (Status compared = co_await CompareWithMember(group, source, state)) {
+      is_caught_up |= group.HasTrustedMember(source);
+    } else {
       status = std::move(compared);
+    }
   }
+  if (is_caught_up || status) state.may_lack_acknowledged_records = false;
   co_return status;
 }
 
@@ -58,6 +63,7 @@ Task<Status> MemberComparer::CompareWithMember(const ReplicaGroup& group, NodeId
     LOG(kInfo, "copying {} segments of group_id={} that are longer on node_id={}", segments.size(),
         group.group_id, source);
     runtime_.ReachTracePoint("storage.missing_records_found");
+    state.may_lack_acknowledged_records = true;
     if (!std::exchange(state.is_incomplete, true)) heartbeats_.ScheduleHeartbeat();
     CO_RETURN_IF_ERROR(co_await catch_up_.CopySegments(group, source, segments, corruption));
   } while (difference.next_segment_id != SegmentId{});

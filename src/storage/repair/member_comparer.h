@@ -15,6 +15,8 @@ class MemberComparer {
   // The state of one group's comparisons. It outlives a change of the group's version.
   struct GroupState {
     bool is_incomplete = false;  // From finding a missing record until a comparison succeeds.
+    // From finding a missing record until the node holds all records of another trusted member.
+    bool may_lack_acknowledged_records = false;
     bool is_requested = false;
     Condition requested;
   };

@@ -86,7 +86,7 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   const SegmentKey key = ToSegmentKey(request);
   CO_RETURN_IF_ERROR(CheckReadAccess(context.role, GetPool(key.group_id)));
   // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.
-  const bool is_trusted = node_epoch_.IsTrustedMember(key.group_id);
+  const bool is_trusted = group_tracker_.IsReplicaComplete(key.group_id);
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   const Semaphore::Permit permit = co_await read_buffer_.Acquire(request.length());
   Result<BytesList> payload =
@@ -190,7 +190,7 @@ Task<Status> StorageService::WaitForAdoption(Epoch epoch) {
 }
 
 Status StorageService::CheckTrust(GroupId group_id) const {
-  if (node_epoch_.IsTrustedMember(group_id)) return {};
+  if (group_tracker_.IsReplicaComplete(group_id)) return {};
   return MakeError(ErrorCode::kUntrusted, "node_id={} is not a trusted member of group_id={}",
                    node_epoch_.node_id(), group_id);
 }

@@ -77,15 +77,15 @@ Task<Status> LocalStore::Recover() {
   CO_ASSIGN_OR_RETURN(const ReplayResult replay, co_await ReplayLogs(containers_, index_));
   if (replay.has_torn_commit) runtime_.ReachTracePoint("storage.torn_commit_dropped");
   const size_t unreadable_block_count = containers_.FinishRecovery();
-  const bool may_have_lost_records =
+  may_have_lost_records_ =
       damaged_file_count > 0 || unreadable_block_count > 0 || replay.may_have_lost_records;
-  if (may_have_lost_records) {
+  if (may_have_lost_records_) {
     runtime_.ReachTracePoint("storage.records_lost");
     damage_.RequestScrub();
   }
   // The checkpoint that discards the evidence of a loss also stores the new id. Without an index
   // the whole log was replayed, but nothing tells whether a container is missing too.
-  if (may_have_lost_records || disk_id() == 0)
+  if (may_have_lost_records_ || disk_id() == 0)
     index_.set_disk_id(1 + runtime_.GetRandom(UINT64_MAX));
   writer_.SetNextLsn(replay.last_lsn + 1);
   // The replayed containers leave the tail, so that a torn commit is never scanned again.

@@ -31,6 +31,8 @@ class LocalStore {
   Task<Status> Open();
   // A random number that Open replaces if the store is new or synced records may be missing.
   uint64_t disk_id() const { return index_.disk_id(); }
+  // Whether Open found damage. Without an index, it cannot detect a missing container.
+  bool may_have_lost_records() const { return may_have_lost_records_; }
   // Returns once a write has failed with anything but kNoSpace, or with kCorrupt once the index is
   // found damaged. The store then admits nothing.
   Task<Status> WaitForFailure();
@@ -90,6 +92,7 @@ class LocalStore {
   Runtime& runtime_;
   LocalStoreOptions options_;
   SpaceLimits limits_;
+  bool may_have_lost_records_ = false;
   bool is_full_ = false;
   bool is_namespace_full_ = false;
   uint64_t refused_bytes_ = 0;  // Of the largest file data record refused since is_full_ was set.

@@ -29,7 +29,8 @@ class LogReplay {
     // first write of a file's next use may have been torn and have left the old header.
     CO_RETURN_IF_ERROR(co_await ScanContainers(/*is_deletion_log=*/true));
     CO_RETURN_IF_ERROR(co_await ScanContainers(/*is_deletion_log=*/false));
-    FindMissingTailContainers();
+    // The releases before the lost checkpoint are no longer in the deletion log.
+    if (!IsRebuild()) FindMissingTailContainers();
     std::ranges::sort(entries_, {}, [](const ScannedEntry& entry) {
       return std::tuple(GetSegmentKey(entry), entry.fields.segment_offset, entry.fields.lsn);
     });
@@ -48,6 +49,8 @@ class LogReplay {
   }
 
  private:
+  bool IsRebuild() const { return index_.disk_id() == 0; }
+
   Task<Status> ScanContainers(bool is_deletion_log) {
     return ForEachConcurrently(
         containers_.containers(), kScanConcurrency,
@@ -75,8 +78,7 @@ class LogReplay {
     const ContainerHeader& newest = newest_headers_[ToInteger(container.header.log)];
     uint32_t expected_count = entries.empty() ? 0 : entries.back().fields.index + 1;
     // A rebuild also scans the containers that were the newest at earlier crashes.
-    const bool is_rebuild = index_.disk_id() == 0;
-    if (id == newest.id || id <= newest.last_abandoned_id || is_rebuild) {
+    if (id == newest.id || id <= newest.last_abandoned_id || IsRebuild()) {
       CO_ASSIGN_OR_RETURN(expected_count, co_await TruncateLastCommit(entries));
     } else if (entries.empty() || entries.back().fields.type != EntryType::kSeal) {
       ++expected_count;

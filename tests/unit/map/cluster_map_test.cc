@@ -94,7 +94,7 @@ TEST_F(ClusterMapTest, MalformedDeltaChangesNothing) {
       [](auto& delta) { delta.set_epoch(0); },
       [](auto& delta) { delta.mutable_groups()->set_node_ids(0, 99); },
       [](auto& delta) { delta.mutable_groups()->add_node_ids(1); },
-      [](auto& delta) { delta.mutable_groups()->set_member_states(0, 3); },
+      [](auto& delta) { delta.mutable_groups()->set_member_states(0, 4); },
       [](auto& delta) { delta.add_pools()->set_pool_id(3); },
       [](auto& delta) { delta.add_shards()->set_shard_id(kMaxShardCount); },
       [](auto& delta) { delta.add_blocklisted_ranges(4); }};

@@ -27,6 +27,13 @@ class RepairTest : public GroupTestFixture {
     EXPECT_GT(GetProcess(node_id).disk().CorruptPattern(pattern), 0U);
   }
 
+  void CrashAndCorruptIndex(NodeId node_id) {
+    GetProcess(node_id).Crash();
+    SimulatedDisk& disk = GetProcess(node_id).disk();
+    for (const std::string& path : disk.ListFiles("/data/index"))
+      disk.FindFile(path)->CorruptByte(0);
+  }
+
   // Starts a metadata server that references only grant_'s segment.
   void StartAuthority() {
     simulator().AddProcess("metadata").Start([this](Runtime& runtime) -> Task<> {
@@ -232,6 +239,8 @@ TEST_F(RepairTest, StatusWarnsFromAFailedReadUntilTheReplicaIsComplete) {
     EXPECT_ERROR(co_await ReadAndCompare(node_a_, grant_, kLength), ErrorCode::kNotFound);
     co_await Sleep(100ms);
     EXPECT_TRUE(co_await HasHealthProblem(pb::HealthProblem::GROUPS_DEGRADED));
+    EXPECT_ERROR(co_await FenceSegment(node_a_, grant_), ErrorCode::kUntrusted);
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, grant_, kLength), ErrorCode::kUntrusted);
     GetProcess(node_a_).disk().SetLatency(SimulatedDisk::kDefaultLatency);
     co_await Sleep(5s);
     EXPECT_FALSE(co_await HasHealthProblem(pb::HealthProblem::GROUPS_DEGRADED));
@@ -342,14 +351,61 @@ TEST_F(RepairTest, CatchUpCopiesALargeGroupOnePageAtATime) {
 TEST_F(RepairTest, DamagedIndexIsRebuiltWithoutOtherNodes) {
   simulator().Run([&]() -> Task<> {
     co_await Sleep(1min);
-    for (const NodeId node_id : group_.node_ids) GetProcess(node_id).Crash();
-    SimulatedDisk& disk = GetProcess(node_a_).disk();
-    for (const std::string& path : disk.ListFiles("/data/index"))
-      disk.FindFile(path)->CorruptByte(0);
+    for (const NodeId node_id : {node_b_, node_c_}) GetProcess(node_id).Crash();
+    CrashAndCorruptIndex(node_a_);
     co_await RestartNode(node_a_);
     EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kLength));
   });
   EXPECT_EQ(simulator().GetTracePointCount("storage.disk_check_failed"), 1U);
+}
+
+TEST_F(RepairTest, ShortReplicaAnswersRecoveryAgainWhileTheThirdMemberIsDown) {
+  simulator().Run([&]() -> Task<> {
+    co_await MakeTrustedReplicaIncomplete();
+    GetProcess(node_c_).Crash();
+    EXPECT_ERROR(co_await ReadAndCompare(node_a_, grant_, kLength), ErrorCode::kNotFound);
+    co_await Sleep(15s);
+    EXPECT_EQ(co_await FenceSegment(node_a_, grant_), kLength);
+  });
+}
+
+TEST_F(RepairTest, GroupRecoversAfterEveryMemberRebuiltItsIndex) {
+  simulator().Run([&]() -> Task<> {
+    co_await Sleep(1min);
+    for (const NodeId node_id : group_.node_ids) CrashAndCorruptIndex(node_id);
+    for (const NodeId node_id : group_.node_ids) co_await RestartNode(node_id);
+    CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
+    EXPECT_EQ(co_await FenceSegment(node_a_, grant_), kLength);
+  });
+  EXPECT_EQ(simulator().GetTracePointCount("storage.disk_check_failed"), 3U);
+}
+
+TEST_F(RepairTest, GroupWithOnlyOneReindexedMemberWaitsForTheOperator) {
+  simulator().Run([&]() -> Task<> {
+    co_await Sleep(1min);
+    for (const NodeId node_id : group_.node_ids) CrashAndCorruptIndex(node_id);
+    co_await RestartWithEmptyDisk(node_a_);
+    co_await RestartWithEmptyDisk(node_b_);
+    co_await RestartNode(node_c_);
+    co_await Sleep(20s);
+    EXPECT_ERROR(co_await FenceSegment(node_c_, grant_), ErrorCode::kUntrusted);
+    EXPECT_OK(co_await ReadAndCompare(node_c_, grant_, kLength));
+    const auto status = (co_await cluster().client().Call(kGetClusterStatus, {})).value();
+    EXPECT_TRUE(std::ranges::any_of(status.problems(), [](const pb::HealthProblem& problem) {
+      return problem.resolution().contains("`epochfs node accept-loss storage-");
+    }));
+
+    co_await ChangeNode(node_a_, pb::ChangeNodeRequest::ACCEPT_LOSS);
+    CO_ASSERT_TRUE(co_await cluster().WaitUntilHealthy());
+    for (const NodeId node_id : group_.node_ids) {
+      EXPECT_EQ(co_await FenceSegment(node_id, grant_), kLength);
+    }
+    pb::ChangeNodeRequest request;
+    request.set_name(map().FindNode(node_a_)->name());
+    request.set_action(pb::ChangeNodeRequest::ACCEPT_LOSS);
+    EXPECT_ERROR(co_await cluster().client().Call(kChangeNode, request),
+                 ErrorCode::kInvalidArgument);
+  });
 }
 
 TEST_F(RepairTest, SegmentThatALateAppendRestoredIsCollectedOnceItsAuthorityAnswers) {

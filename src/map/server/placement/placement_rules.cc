@@ -54,7 +54,7 @@ void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId n
   // No segment is registered while a group has a former member, so that member's copy is complete.
   const bool is_former_member = group.former_node_ids[index] == node_id;
   if (is_former_member) group.former_node_ids[index] = NodeId{};
-  if (group.member_states[index] != MemberState::kIncomplete &&
+  if (group.HasIntactMember(group.node_ids[index]) &&
       !editor.map().FindNode(group.node_ids[index])->is_lost()) {
     group.former_node_ids[index] = group.node_ids[index];
   }
