@@ -1,11 +1,17 @@
 #include "storage/log/write_scheduler.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace epochfs {
 namespace {
 
 constexpr size_t kMinChunkSize = 192 * kKiB;  // A chunk is usually one write page.
 constexpr Duration kContentionDuration = 20ms;
 constexpr Duration kMaxSequentialGap = 5ms;
+// A chunk's transfer must outweigh a spinning disk's seeks. See journal/spinning-disks.md.
+constexpr Duration kLatencyPerChunkByte = 4ns;
+constexpr Duration kLatencyWindow = 10s;
 
 }  // namespace
 
@@ -20,7 +26,7 @@ Task<Status> WriteScheduler::WriteUrgently(DiskFile& file, uint64_t offset, Byte
   // Bulk writers cause an occasional journal commit themselves, which is no contention.
   const bool is_contention =
       log == LogKind::kData || runtime_.GetTime() < last_urgent_write_time_ + kMaxSequentialGap;
-  const Status status = co_await file.WriteAndSync(offset, std::move(data));
+  const Status status = co_await WriteAndMeasure(file, offset, std::move(data));
   last_urgent_write_time_ = runtime_.GetTime();
   if (is_contention) contention_end_time_ = last_urgent_write_time_ + kContentionDuration;
   co_return status;
@@ -29,17 +35,37 @@ Task<Status> WriteScheduler::WriteUrgently(DiskFile& file, uint64_t offset, Byte
 // A small commit's sync waits for all earlier writes to the disk. So while there are such commits,
 // a large write keeps only one chunk in flight. See journal/storage-tail-latency.md.
 Task<Status> WriteScheduler::WriteInChunks(DiskFile& file, uint64_t offset, BytesList data) {
+  const uint64_t end_offset = offset + GetTotalSize(data);
   for (auto next = data.begin(); next != data.end();) {
-    const bool is_contended = runtime_.GetTime() < contention_end_time_;
+    const uint64_t chunk_size = GetChunkSize();
     BytesList chunk;
     const uint64_t chunk_offset = offset;
-    while (next != data.end() && (!is_contended || offset - chunk_offset < kMinChunkSize)) {
+    // A short remainder is not worth a sync of its own.
+    while (next != data.end() &&
+           (offset - chunk_offset < chunk_size || end_offset - offset < chunk_size / 2)) {
       offset += chunk.emplace_back(std::move(*next++)).size();
     }
     if (next != data.end()) runtime_.ReachTracePoint("storage.write_split");
-    CO_RETURN_IF_ERROR(co_await file.WriteAndSync(chunk_offset, std::move(chunk)));
+    CO_RETURN_IF_ERROR(co_await WriteAndMeasure(file, chunk_offset, std::move(chunk)));
   }
   co_return {};
+}
+
+Task<Status> WriteScheduler::WriteAndMeasure(DiskFile& file, uint64_t offset, BytesList data) {
+  const TimePoint start_time = runtime_.GetTime();
+  CO_RETURN_IF_ERROR(co_await file.WriteAndSync(offset, std::move(data)));
+  if (start_time >= latency_window_end_time_) {
+    latency_window_end_time_ = start_time + kLatencyWindow;
+    previous_min_latency_ = std::exchange(min_latency_, Duration::max());
+  }
+  min_latency_ = std::min(min_latency_, runtime_.GetTime() - start_time);
+  co_return {};
+}
+
+uint64_t WriteScheduler::GetChunkSize() const {
+  if (runtime_.GetTime() >= contention_end_time_) return UINT64_MAX;
+  return std::max<uint64_t>(kMinChunkSize,
+                            std::min(min_latency_, previous_min_latency_) / kLatencyPerChunkByte);
 }
 
 }  // namespace epochfs

@@ -17,10 +17,17 @@ class WriteScheduler {
  private:
   Task<Status> WriteUrgently(DiskFile& file, uint64_t offset, BytesList data, LogKind log);
   Task<Status> WriteInChunks(DiskFile& file, uint64_t offset, BytesList data);
+  Task<Status> WriteAndMeasure(DiskFile& file, uint64_t offset, BytesList data);
+  // Returns the size to which a large write is split now.
+  uint64_t GetChunkSize() const;
 
   Runtime& runtime_;
   TimePoint last_urgent_write_time_ = TimePoint::min();
   TimePoint contention_end_time_ = TimePoint::min();  // Until then, large writes are split.
+  // The shortest write of the current and of the previous window: the disk's cost without a queue.
+  Duration min_latency_ = Duration::max();
+  Duration previous_min_latency_ = Duration::max();
+  TimePoint latency_window_end_time_ = TimePoint::min();
 };
 
 }  // namespace epochfs

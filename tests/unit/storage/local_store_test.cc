@@ -172,6 +172,16 @@ TEST_F(LocalStoreTest, SplitsBulkWritesOnlyBesideSmallCommits) {
   RunInStore([&]() -> Task<> { EXPECT_OK(co_await ReadAndCompare(1, 0, 2 * kMiB)); });
 }
 
+TEST_F(LocalStoreTest, DoesNotSplitBulkWritesOnASpinningDisk) {
+  disk().SetLatency({8ms, 10ms});
+  RunInStore([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(1, 0, kMiB, pb::SPACE_CLASS_FILE_DATA, LogKind::kBulkData));
+    CO_ASSERT_OK(co_await Append(2, 0, 100));
+    CO_ASSERT_OK(co_await Append(1, kMiB, kMiB, pb::SPACE_CLASS_FILE_DATA, LogKind::kBulkData));
+  });
+  EXPECT_EQ(simulator().GetTracePointCount("storage.write_split"), 0U);
+}
+
 TEST_F(LocalStoreTest, ReturnsTheSpaceOfOldGarbage) {
   RunInStore([&]() -> Task<> {
     for (uint64_t number = 1; number <= 500; ++number)
