@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "runtime/key_value_store.h"
 #include "storage/segment_key.h"
 
 namespace epochfs {
@@ -13,6 +14,7 @@ namespace epochfs {
 enum class RowKind : char {
   kCheckpoint = 'a',
   kContainerUsage = 'c',
+  kContainerFile = 'f',
   kGroupUsage = 'g',
   kSegment = 's',
 };
@@ -29,6 +31,18 @@ Result<Row> ParseRow(const std::string& value) {
   if (row.ParseFromString(value)) return row;
   return MakeError(ErrorCode::kCorrupt, "malformed {} of {} bytes", row.GetTypeName(),
                    value.size());
+}
+
+template <typename Row>
+Task<Result<std::vector<Row>>> ReadRows(KeyValueStore& store, RowKind kind) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<KeyValue> pairs,
+      co_await store.Scan(EncodeRowKey(kind, 0), EncodeRowKey(kind, UINT64_MAX), SIZE_MAX));
+  std::vector<Row> rows;
+  for (const KeyValue& pair : pairs) {
+    CO_ASSIGN_OR_RETURN(rows.emplace_back(), ParseRow<Row>(pair.value));
+  }
+  co_return rows;
 }
 
 }  // namespace epochfs

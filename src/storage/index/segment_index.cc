@@ -98,7 +98,7 @@ Task<Status> SegmentIndex::LoadCheckpoint() {
   for (const uint64_t id : row.max_segment_ids()) {
     max_stored_ids_[GetAuthority(SegmentId{id})] = SegmentId{id};
   }
-  co_return {};
+  co_return co_await catalog_.Load(*store_, row.has_valid_catalog());
 }
 
 Task<Result<SegmentPtr>> SegmentIndex::Load(SegmentKey key) {
@@ -245,6 +245,8 @@ Task<Status> SegmentIndex::WriteUpdates(const LogTail& tail) {
   row.set_lsn(tail.checkpoint_lsn);
   for (const ContainerId id : tail.older_container_ids) row.add_tail_container_ids(ToInteger(id));
   for (const auto& [authority, id] : max_stored_ids_) row.add_max_segment_ids(ToInteger(id));
+  row.set_has_valid_catalog(true);
+  catalog_.TakeUpdates(updates_);
   stored_usage_.TakeUpdates(updates_);
   std::vector<KeyUpdate> batch = updates_;
   batch.push_back({EncodeRowKey(RowKind::kCheckpoint, 0), row.SerializeAsString()});

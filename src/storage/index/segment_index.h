@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/index/usage_table.h"
+#include "storage/index/container_catalog.h"
 #include "storage/log/container_log.h"
 
 namespace epochfs {
@@ -118,6 +118,7 @@ class SegmentIndex {
   // Stored with each checkpoint; 0 in a new index.
   uint64_t disk_id() const { return disk_id_; }
   void set_disk_id(uint64_t disk_id) { disk_id_ = disk_id; }
+  ContainerCatalog& catalog() { return catalog_; }
   const UsageTable& usage() const { return usage_; }
   // The memory of the dirty segments, which a checkpoint can free.
   uint64_t dirty_bytes() const { return dirty_bytes_; }
@@ -136,6 +137,7 @@ class SegmentIndex {
   uint64_t dirty_bytes_ = 0;
   UsageTable usage_;
   StoredUsageTable stored_usage_;
+  ContainerCatalog catalog_;
   // No segment of an authority above this id has a row, which spares new segments the lookup.
   absl::btree_map<ShardId, SegmentId> max_stored_ids_;
   LogTail tail_;

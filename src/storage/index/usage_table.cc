@@ -17,18 +17,6 @@ uint64_t MixBits(uint64_t value) {
   return value ^ (value >> 31);
 }
 
-template <typename Row>
-Task<Result<std::vector<Row>>> ReadRows(KeyValueStore& store, RowKind kind) {
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<KeyValue> pairs,
-      co_await store.Scan(EncodeRowKey(kind, 0), EncodeRowKey(kind, UINT64_MAX), SIZE_MAX));
-  std::vector<Row> rows;
-  for (const KeyValue& pair : pairs) {
-    CO_ASSIGN_OR_RETURN(rows.emplace_back(), ParseRow<Row>(pair.value));
-  }
-  co_return rows;
-}
-
 }  // namespace
 
 void UsageTable::CountRecord(const SegmentKey& key, const RecordLocation& record, int64_t sign) {

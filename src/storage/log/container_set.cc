@@ -19,7 +19,9 @@ constexpr uint64_t kMaxExcessDivisor = 32;
 
 }  // namespace
 
-Task<Result<size_t>> ContainerSet::Load() {
+Task<Result<size_t>> ContainerSet::Load(CatalogedFiles catalog) {
+  // A row outlives its file until the next checkpoint, so no new file may get its number.
+  if (!catalog.empty()) next_file_number_ = catalog.rbegin()->first + 1;
   CO_RETURN_IF_ERROR(co_await runtime_.disk().CreateDirectories(options_.directory));
   CO_ASSIGN_OR_RETURN(const auto names, co_await runtime_.disk().ListDirectory(options_.directory));
   size_t damaged_count = 0;
@@ -28,6 +30,12 @@ Task<Result<size_t>> ContainerSet::Load() {
         uint64_t file_number = 0;
         if (!absl::SimpleAtoi(name, &file_number)) co_return {};
         next_file_number_ = std::max(next_file_number_, file_number + 1);
+        if (const auto file = catalog.find(file_number);
+            file != catalog.end() && !containers_.contains(file->second.header.id)) {
+          AddSealedContainer(file->second.header, file_number, file->second.size);
+          MarkCataloged(file->second.header.id);
+          co_return {};
+        }
         CO_ASSIGN_OR_RETURN(const bool is_intact, co_await LoadFile(file_number));
         if (!is_intact) ++damaged_count;
         co_return {};
@@ -44,20 +52,26 @@ Task<Result<bool>> ContainerSet::LoadFile(uint64_t file_number) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/false));
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->GetSize());
   CO_ASSIGN_OR_RETURN(const Bytes block, co_await ReadFile(file_number, 0, kDiskBlockSize));
+  runtime_.ReachTracePoint("storage.container_header_read");
   const std::optional<ContainerHeader> header = DecodeContainerHeader(block.view());
   if (!header || containers_.contains(header->id)) {
     AddFreeFile(file_number, size, size, /*is_recyclable=*/false);
     // A crash before a new file's first sync leaves zeros.
     co_return block.view().find_first_not_of('\0') >= kContainerHeaderSize;
   }
-  Container& container = containers_[header->id];
-  container = {.header = *header,
+  AddSealedContainer(*header, file_number, size);
+  co_return true;
+}
+
+void ContainerSet::AddSealedContainer(const ContainerHeader& header, uint64_t file_number,
+                                      uint64_t size) {
+  Container& container = containers_[header.id];
+  container = {.header = header,
                .file_number = file_number,
                .allocated_size = size,
                .is_sealed = true,
                .last_write_time = runtime_.GetTime()};
   Extend(container, size);
-  co_return true;
 }
 
 Container& ContainerSet::Create(const ContainerHeader& header, bool should_recycle) {
@@ -123,7 +137,8 @@ void ContainerSet::Release(ContainerId id) {
   const Container container = containers_.extract(id).mapped();
   occupied_bytes_ -= container.size;
   AddFreeFile(container.file_number, container.size, container.allocated_size,
-              container.size <= container_size() + (container_size() / kMaxExcessDivisor));
+              !container.is_cataloged &&
+                  container.size <= container_size() + (container_size() / kMaxExcessDivisor));
 }
 
 void ContainerSet::AddFreeFile(uint64_t file_number, uint64_t size, uint64_t allocated_size,

@@ -25,11 +25,18 @@ struct Container {
   uint64_t allocated_size = 0;  // Writes beyond it extend the file.
   uint64_t unsynced_bytes = 0;  // Queued or being written.
   Lsn last_lsn = 0;
-  bool is_sealed = false;  // It takes no more entries.
+  bool is_sealed = false;     // It takes no more entries.
+  bool is_cataloged = false;  // See ContainerCatalog.
   TimePoint last_write_time;
 
   bool is_complete() const { return is_sealed && unsynced_bytes == 0; }
 };
+
+struct CatalogedFile {
+  ContainerHeader header;
+  uint64_t size = 0;
+};
+using CatalogedFiles = std::map<uint64_t, CatalogedFile>;  // By file number.
 
 struct ContainerSetOptions {
   std::string directory;
@@ -52,11 +59,11 @@ class ContainerSet {
       : runtime_(runtime), options_(std::move(options)) {}
 
   // Adds a sealed container for each existing file. Returns the number of files whose header is
-  // damaged; those become free files.
+  // damaged; those become free files. Does not read the files in `catalog`.
   //
   // Until FinishRecovery, a block with a persistent read error reads as zeros, like other damage.
   // More than a few such blocks indicate a failed device, and fail the read with kIo.
-  Task<Result<size_t>> Load();
+  Task<Result<size_t>> Load(CatalogedFiles catalog);
   // Returns the number of unreadable blocks, each of which may have held synced entries.
   size_t FinishRecovery();
 
@@ -68,9 +75,11 @@ class ContainerSet {
   void PrepareFreeFile(uint64_t size);
   // Accounts for entries that are queued up to `end_offset`.
   void Extend(Container& container, uint64_t end_offset);
+  // Keeps the container's file from being recycled.
+  void MarkCataloged(ContainerId id) { containers_.at(id).is_cataloged = true; }
   // Frees a complete container's file.
   void Release(ContainerId id);
-  // Removes the free files that were released before `time`, or that are too large to recycle.
+  // Removes the free files that were released before `time`, or that must not be recycled.
   Task<Status> RemoveUnusedFiles(TimePoint time);
 
   // `offset` and the buffer sizes are multiples of kDiskBlockSize. Fails with kNoSpace
@@ -99,6 +108,7 @@ class ContainerSet {
   };
 
   Task<Result<bool>> LoadFile(uint64_t file_number);
+  void AddSealedContainer(const ContainerHeader& header, uint64_t file_number, uint64_t size);
   Task<Result<Bytes>> ReadFile(uint64_t file_number, uint64_t offset, size_t length);
   Task<Result<Bytes>> ReadBlockOrZeros(DiskFile& file, uint64_t file_number, uint64_t offset);
   Task<> RunFilePreparation(uint64_t size);

@@ -29,6 +29,7 @@ Task<Status> IndexCheckpointer::WriteCheckpoint(Lsn lsn) {
       tail.older_container_ids.push_back(id);
     }
   }
+  index_.catalog().UpdateRows(containers_, index_.usage());
   CO_RETURN_IF_ERROR(co_await index_.WriteCheckpoint(std::move(tail)));
   runtime_.ReachTracePoint("storage.index_checkpointed");
   co_return {};

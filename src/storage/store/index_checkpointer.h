@@ -9,7 +9,7 @@ namespace epochfs {
 // store, and a restart replays at most two intervals.
 class IndexCheckpointer {
  public:
-  IndexCheckpointer(Runtime& runtime, const ContainerSet& containers, SegmentIndex& index,
+  IndexCheckpointer(Runtime& runtime, ContainerSet& containers, SegmentIndex& index,
                     const SegmentWriter& writer, uint64_t memory_budget_bytes)
       : runtime_(runtime),
         containers_(containers),
@@ -31,7 +31,7 @@ class IndexCheckpointer {
   Task<Status> WriteCheckpoint(Lsn lsn);
 
   Runtime& runtime_;
-  const ContainerSet& containers_;
+  ContainerSet& containers_;
   SegmentIndex& index_;
   const SegmentWriter& writer_;
   uint64_t memory_budget_bytes_;

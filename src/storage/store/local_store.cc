@@ -73,7 +73,8 @@ Task<Status> LocalStore::Recover() {
   CO_RETURN_IF_ERROR(co_await index_.Open(
       runtime_.disk(), GetIndexDirectory(options_.directory),
       {.memory_budget_bytes = options_.memory_budget_bytes / kKeyValueStoreDivisor}));
-  CO_ASSIGN_OR_RETURN(const size_t damaged_file_count, co_await containers_.Load());
+  CO_ASSIGN_OR_RETURN(const size_t damaged_file_count,
+                      co_await containers_.Load(index_.catalog().TakeLoadedFiles()));
   CO_ASSIGN_OR_RETURN(const ReplayResult replay, co_await ReplayLogs(containers_, index_));
   if (replay.has_torn_commit) runtime_.ReachTracePoint("storage.torn_commit_dropped");
   const size_t unreadable_block_count = containers_.FinishRecovery();

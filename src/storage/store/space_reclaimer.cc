@@ -6,6 +6,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kReleaseInterval = 100ms;
+// A pass visits every container, so a large node makes fewer.
+constexpr Duration kReleaseIntervalPerContainer = 30us;
 // Deletions that release no container share one sync in this time.
 constexpr Duration kDeletionFlushInterval = 2s;
 constexpr Duration kIdleInterval = 5s;
@@ -22,7 +24,8 @@ Task<Status> SpaceReclaimer::RunReleaseOnce() {
   if (!writer_.has_unlogged_deletions()) {
     co_await runtime_.WaitUntil(store_changed_, runtime_.GetTime() + kIdleInterval);
   }
-  co_await runtime_.Sleep(kReleaseInterval);
+  co_await runtime_.Sleep(std::max(
+      kReleaseInterval, std::ssize(containers_.containers()) * kReleaseIntervalPerContainer));
   const Status status = co_await ReleaseDeadContainers();
   CO_RETURN_IF_ERROR(
       co_await containers_.RemoveUnusedFiles(runtime_.GetTime() - kFreeFileLifetime));

@@ -1,0 +1,87 @@
+#include "storage/index/container_catalog.h"
+
+#include "proto/storage_disk.pb.h"
+#include "storage/index/index_keys.h"
+#include "unit/storage/store_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kCatalogedCount = 10;
+constexpr uint64_t kContainerCount = ContainerCatalog::kUncatalogedCount + kCatalogedCount;
+constexpr size_t kRecordSize = 20'000;
+
+// Each start opens a new container, so segment N is the only content of file N - 1.
+class ContainerCatalogTest : public testing::Test, public StoreFixture {
+ protected:
+  ContainerCatalogTest() {
+    for (uint64_t number = 1; number <= kContainerCount; ++number) {
+      RunInStore([&]() -> Task<> { EXPECT_OK(co_await Append(number, 0, kRecordSize)); });
+      Reopen();
+    }
+  }
+
+  uint64_t ReopenAndCountHeaderReads() {
+    const uint64_t initial_count = simulator().GetTracePointCount("storage.container_header_read");
+    Reopen();
+    return simulator().GetTracePointCount("storage.container_header_read") - initial_count;
+  }
+
+  void ExpectSegments(uint64_t first_number, uint64_t last_number) {
+    RunInStore([&]() -> Task<> {
+      for (uint64_t number = first_number; number <= last_number; ++number) {
+        EXPECT_OK(co_await ReadAndCompare(number, 0, kRecordSize));
+      }
+    });
+  }
+};
+
+TEST_F(ContainerCatalogTest, StartReadsOnlyTheNewestHeaders) {
+  EXPECT_EQ(ReopenAndCountHeaderReads(), ContainerCatalog::kUncatalogedCount);
+  EXPECT_FALSE(store().may_have_lost_records());
+  ExpectSegments(1, kContainerCount);
+}
+
+TEST_F(ContainerCatalogTest, StaleRowDoesNotHideANewContainer) {
+  RunInStore([&]() -> Task<> {
+    co_await Delete(1);
+    co_await process().Sleep(1s);
+    EXPECT_OK(co_await Append(kContainerCount + 1, 0, kRecordSize));
+  });
+  process().CutPower();
+  Reopen();
+  EXPECT_FALSE(store().may_have_lost_records());
+  ExpectSegments(2, kContainerCount + 1);
+}
+
+TEST_F(ContainerCatalogTest, MissingFileOfARowIsALoss) {
+  process().Crash();
+  SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();
+  snapshot.erase(disk().ListFiles(kContainerDirectory).front());
+  disk().RestoreSnapshot(snapshot);
+  Reopen();
+  EXPECT_TRUE(store().may_have_lost_records());
+}
+
+TEST_F(ContainerCatalogTest, IgnoresTheRowsAfterACheckpointOfAnEarlierRelease) {
+  process().Crash();
+  bool is_written = false;
+  process().Start([&](Runtime& runtime) -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const auto index,
+                            co_await runtime.disk().OpenKeyValueStore("/data/index", {}));
+    const std::string key = EncodeRowKey(RowKind::kCheckpoint, 0);
+    CO_ASSERT_OK_AND_ASSIGN(const auto value, co_await index->Get(key));
+    CO_ASSERT_OK_AND_ASSIGN(auto row, ParseRow<pb::IndexCheckpoint>(value.value_or("")));
+    row.clear_has_valid_catalog();
+    CO_ASSERT_OK(co_await index->Write(std::vector(1, KeyUpdate{key, row.SerializeAsString()})));
+    CO_ASSERT_OK(co_await index->Flush());
+    is_written = true;
+  });
+  simulator().Run(
+      [&]() -> Task<> { EXPECT_TRUE(co_await simulator().WaitUntil([&] { return is_written; })); });
+  EXPECT_EQ(ReopenAndCountHeaderReads(), kContainerCount);
+  EXPECT_EQ(ReopenAndCountHeaderReads(), ContainerCatalog::kUncatalogedCount);
+}
+
+}  // namespace
+}  // namespace epochfs
