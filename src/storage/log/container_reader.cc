@@ -1,5 +1,7 @@
 #include "storage/log/container_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/metrics.h"
 #include "runtime/for_each.h"
 
@@ -48,7 +50,10 @@ Task<Result<std::vector<Bytes>>> ContainerReader::ReadRanges(std::span<const Con
   }
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       requests, kReadConcurrency, [&](const DiskRequest& request) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const Bytes data, co_await ReadFromDisk(request.range, cache_policy));
+        CO_ASSIGN_OR_RETURN(const Bytes data,
+                            co_await (cache_policy == CachePolicy::kUseCache
+                                          ? ReadThroughCache(request.range)
+                                          : ReadFromDisk(request.range, cache_policy)));
         for (const size_t index : request.range_indexes) {
           results[index] =
               data.Slice(ranges[index].offset - request.range.offset, ranges[index].length);
@@ -68,6 +73,18 @@ void ContainerReader::EvictContainer(ContainerId container_id) {
 
 std::optional<Bytes> ContainerReader::FindCached(const ContainerRange& range) {
   return write_cache_.Find(range).or_else([&] { return read_cache_.Find(range); });
+}
+
+Task<Result<Bytes>> ContainerReader::ReadThroughCache(ContainerRange range) {
+  const std::pair position(range.container_id, range.offset);
+  while (pending_reads_.contains(position)) {
+    const std::shared_ptr<Event> finished = pending_reads_[position];
+    co_await finished->Wait();
+  }
+  if (std::optional<Bytes> cached = read_cache_.Find(range)) co_return *std::move(cached);
+  pending_reads_[position] = std::make_shared<Event>();
+  const absl::Cleanup finish_read = [&] { pending_reads_.extract(position).mapped()->Set(); };
+  co_return co_await ReadFromDisk(range, CachePolicy::kUseCache);
 }
 
 Task<Result<Bytes>> ContainerReader::ReadFromDisk(ContainerRange range, CachePolicy cache_policy) {

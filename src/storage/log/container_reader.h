@@ -27,11 +27,15 @@ class ContainerReader {
 
  private:
   std::optional<Bytes> FindCached(const ContainerRange& range);
+  // Concurrent reads of a range, such as a request and its retry, share one disk request.
+  Task<Result<Bytes>> ReadThroughCache(ContainerRange range);
   Task<Result<Bytes>> ReadFromDisk(ContainerRange range, CachePolicy cache_policy);
 
   ContainerSet& containers_;
   RangeCache& write_cache_;
   RangeCache read_cache_;
+  // The disk requests in flight that will fill read_cache_, by container and offset.
+  std::map<std::pair<ContainerId, uint32_t>, std::shared_ptr<Event>> pending_reads_;
 };
 
 }  // namespace epochfs

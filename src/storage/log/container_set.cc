@@ -199,6 +199,7 @@ Task<Result<Bytes>> ContainerSet::ReadBlocks(ContainerRange range) {
   if (container == containers_.end()) {
     co_return MakeError(ErrorCode::kCorrupt, "container_id={} has no file", range.container_id);
   }
+  runtime_.ReachTracePoint("storage.blocks_read");
   const uint64_t offset = RoundDownToBlock(range.offset);
   co_return co_await ReadFile(container->second.file_number, offset,
                               RoundUpToBlock(range.end_offset()) - offset);

@@ -88,6 +88,7 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.
   const bool is_trusted = group_tracker_.IsReplicaComplete(key.group_id);
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  store_.defragmenter().ScheduleCheck(*segment);
   const Semaphore::Permit permit = co_await read_buffer_.Acquire(request.length());
   Result<BytesList> payload =
       co_await store_.reader().ReadPayload(*segment, request.segment_offset(), request.length());

@@ -34,6 +34,13 @@ Task<Status> ContainerCompactor::RelocateRecords(ContainerHeader container,
   ContainerScanner scanner(containers_, container);
   std::vector<LiveRecord> batch;
   uint64_t batch_size = 0;
+  const auto relocate_batch = [&]() -> Task<Status> {
+    batch_size = 0;
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await RelocateBatch(std::exchange(batch, {}),
+                                                                    CachePolicy::kBypassCache));
+    damaged_bytes += size;
+    co_return {};
+  };
   while (index_.usage().GetLiveBytes(container.id) > 0) {
     CO_ASSIGN_OR_RETURN(const std::optional<ScannedEntry> entry, co_await scanner.ReadNextEntry());
     if (!entry) break;
@@ -44,20 +51,20 @@ Task<Status> ContainerCompactor::RelocateRecords(ContainerHeader container,
     batch_size += record.location.entry_size();
     batch.push_back(std::move(record));
     if (batch_size >= std::min(kBatchSize, index_.usage().GetLiveBytes(container.id))) {
-      CO_RETURN_IF_ERROR(co_await RelocateBatch(std::exchange(batch, {}), damaged_bytes));
-      batch_size = 0;
+      CO_RETURN_IF_ERROR(co_await relocate_batch());
     }
   }
-  co_return co_await RelocateBatch(std::move(batch), damaged_bytes);
+  co_return co_await relocate_batch();
 }
 
-Task<Status> ContainerCompactor::RelocateBatch(std::vector<LiveRecord> records,
-                                               uint64_t& damaged_bytes) {
+Task<Result<uint64_t>> ContainerCompactor::RelocateBatch(std::vector<LiveRecord> records,
+                                                         CachePolicy cache_policy) {
   std::vector<ContainerRange> ranges;
   ranges.reserve(records.size());
   for (const LiveRecord& record : records) ranges.push_back(record.location.GetEntryRange());
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> entries,
-                      co_await reader_.ReadRanges(ranges, CachePolicy::kBypassCache));
+                      co_await reader_.ReadRanges(ranges, cache_policy));
+  uint64_t damaged_bytes = 0;
   CommitPtr commit;
   for (size_t index = 0; index < records.size(); ++index) {
     if (!records[index].IsCurrent()) continue;
@@ -70,7 +77,8 @@ Task<Status> ContainerCompactor::RelocateBatch(std::vector<LiveRecord> records,
       damaged_bytes += location.entry_size();
     }
   }
-  co_return co_await WaitForCommit(commit);
+  CO_RETURN_IF_ERROR(co_await WaitForCommit(commit));
+  co_return damaged_bytes;
 }
 
 }  // namespace epochfs

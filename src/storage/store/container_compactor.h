@@ -11,15 +11,6 @@ namespace epochfs {
 // Copies the live records of a container to the background log, a bounded batch at a time.
 class ContainerCompactor {
  public:
-  ContainerCompactor(ContainerSet& containers, ContainerReader& reader, SegmentIndex& index,
-                     SegmentWriter& writer, DamageReports& damage)
-      : containers_(containers), reader_(reader), index_(index), writer_(writer), damage_(damage) {}
-
-  // `container` is complete. Damaged records stay in it, and are reported. If one has no readable
-  // header, only a scrub can find its segment: one is requested, unless `is_retry`.
-  Task<> Compact(ContainerHeader container, bool is_retry);
-
- private:
   struct LiveRecord {
     SegmentPtr segment;
     RecordLocation location;
@@ -27,9 +18,20 @@ class ContainerCompactor {
     bool IsCurrent() const;
   };
 
-  // Each adds the size of the records that it reports as damaged to `damaged_bytes`.
+  ContainerCompactor(ContainerSet& containers, ContainerReader& reader, SegmentIndex& index,
+                     SegmentWriter& writer, DamageReports& damage)
+      : containers_(containers), reader_(reader), index_(index), writer_(writer), damage_(damage) {}
+
+  // `container` is complete. Damaged records stay in it, and are reported. If one has no readable
+  // header, only a scrub can find its segment: one is requested, unless `is_retry`.
+  Task<> Compact(ContainerHeader container, bool is_retry);
+  // Copies those of `records` that are still current, in their order. Returns the size of the
+  // records that it reports as damaged instead.
+  Task<Result<uint64_t>> RelocateBatch(std::vector<LiveRecord> records, CachePolicy cache_policy);
+
+ private:
+  // Adds the size of the records that it reports as damaged to `damaged_bytes`.
   Task<Status> RelocateRecords(ContainerHeader container, uint64_t& damaged_bytes);
-  Task<Status> RelocateBatch(std::vector<LiveRecord> records, uint64_t& damaged_bytes);
 
   ContainerSet& containers_;
   ContainerReader& reader_;

@@ -45,7 +45,7 @@ LocalStore::LocalStore(Runtime& runtime, LocalStoreOptions options)
       checkpointer_(runtime, containers_, index_, writer_,
                     options_.memory_budget_bytes / kIndexDivisor),
       reclaimer_(runtime, limits_, containers_, container_reader_, index_, writer_, checkpointer_,
-                 {containers_, container_reader_, index_, writer_, damage_}) {}
+                 compactor_) {}
 
 Task<Status> LocalStore::RemoveIndex(Disk& disk, const std::string& directory) {
   return disk.RemoveAll(GetIndexDirectory(directory));
@@ -63,6 +63,7 @@ Task<Status> LocalStore::Open() {
   tasks_.Spawn(RunBackgroundLoop([this] { return checkpointer_.RunOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunReleaseOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunCompactionOnce(); }));
+  tasks_.Spawn(RunBackgroundLoop([this] { return defragmenter_.RunOnce(); }));
   tasks_.Spawn(ReportSegmentsOfMissingContainers());
   co_return {};
 }
@@ -146,6 +147,7 @@ Result<CommitPtr> LocalStore::Append(Segment& segment, const Record& record,
                      segment.key().segment_id, kMaxSegmentRecordCount);
   }
   RETURN_IF_ERROR(CheckSpace(record, space_class));
+  defragmenter_.ScheduleCheck(segment);
   return writer_.AppendRecord(segment, record, log);
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "storage/store/segment_defragmenter.h"
 #include "storage/store/segment_reader.h"
 #include "storage/store/space_reclaimer.h"
 
@@ -42,6 +43,7 @@ class LocalStore {
   Task<Result<SegmentPage>> ListSegments(GroupId group_id, SegmentId start_id,
                                          const BucketDigests& skipped_digests = {});
   SegmentReader& reader() { return segment_reader_; }
+  SegmentDefragmenter& defragmenter() { return defragmenter_; }
 
   // Admits `record` and returns the commit to wait for, which for a duplicate may be null. Fails
   // with kOffsetMismatch, kNoSpace, kInvalidArgument, kUnavailable, or kWouldBlock if the caller
@@ -110,7 +112,9 @@ class LocalStore {
   SegmentReader segment_reader_;
   SegmentWriter writer_;
   IndexCheckpointer checkpointer_;
+  ContainerCompactor compactor_{containers_, container_reader_, index_, writer_, damage_};
   SpaceReclaimer reclaimer_;
+  SegmentDefragmenter defragmenter_{runtime_, limits_, containers_, index_, compactor_};
   TaskScope tasks_;
 };
 
