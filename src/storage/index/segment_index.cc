@@ -104,7 +104,9 @@ Task<Status> SegmentIndex::LoadCheckpoint() {
 Task<Result<SegmentPtr>> SegmentIndex::Load(SegmentKey key) {
   // The reference comes first. Otherwise another task could load, change, write and evict the
   // segment while this one reads the old row.
-  SegmentPtr segment(&segments_.try_emplace(key, *this, key).first->second);
+  std::unique_ptr<Segment>& slot = segments_[key];
+  if (!slot) slot = std::make_unique<Segment>(*this, key);
+  SegmentPtr segment(slot.get());
   if (segment->is_loaded_) co_return segment;
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> value, co_await ReadRow(key));
   if (value && !segment->is_loaded_) {
@@ -182,8 +184,8 @@ Task<Result<SegmentPage>> SegmentIndex::ListBucket(SegmentKey start_key) {
        entry != segments_.end() && merged.size() <= kListScanCount; ++entry) {
     const auto& [key, segment] = *entry;
     if (key.group_id != group_id || GetBucket(key.segment_id) != bucket) break;
-    if (!segment.is_loaded_) continue;
-    merged[key.segment_id] = {key.segment_id, segment.length(), segment.group_version_};
+    if (!segment->is_loaded_) continue;
+    merged[key.segment_id] = {key.segment_id, segment->length(), segment->group_version_};
   }
   if (stored_usage_.table().GetGroupUsage(group_id).bucket_digests[bucket] != 0) {
     CO_ASSIGN_OR_RETURN(
@@ -216,7 +218,7 @@ Task<Status> SegmentIndex::WriteCheckpoint(LogTail tail) {
       entry = segments_.lower_bound(next_key);
       continue;
     }
-    if (entry->second.first_dirty_lsn_ <= tail.checkpoint_lsn) AddSegmentUpdate(entry->second);
+    if (entry->second->first_dirty_lsn_ <= tail.checkpoint_lsn) AddSegmentUpdate(*entry->second);
     ++entry;
   }
   CO_RETURN_IF_ERROR(co_await WriteUpdates(tail));

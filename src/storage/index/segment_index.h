@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -133,7 +132,7 @@ class SegmentIndex {
   Task<Status> WriteUpdates(const LogTail& tail);
 
   std::unique_ptr<KeyValueStore> store_;
-  std::map<SegmentKey, Segment> segments_;
+  absl::btree_map<SegmentKey, std::unique_ptr<Segment>> segments_;
   uint64_t dirty_bytes_ = 0;
   UsageTable usage_;
   StoredUsageTable stored_usage_;
