@@ -11,7 +11,8 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxOpenFileCount = 512;
-constexpr size_t kZeroWriteSize = 256 * kKiB;
+constexpr size_t kZeroBufferSize = 256 * kKiB;
+constexpr size_t kZeroBuffersPerWrite = 8;
 constexpr size_t kLoadConcurrency = 8;
 constexpr size_t kMaxUnreadableBlockCount = 16;
 // A file that exceeds container_size by more than this fraction would waste the excess.
@@ -119,11 +120,16 @@ Task<> ContainerSet::RunFilePreparation(uint64_t size) {
 Task<Status> ContainerSet::FillWithZeros(uint64_t file_number, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(file_number, /*should_create=*/true));
   CO_RETURN_IF_ERROR(CheckDiskReserve(*file, size, LogKind::kData));
-  const MutableBytes zeros(kZeroWriteSize, kDiskBlockSize);
+  const MutableBytes zeros(kZeroBufferSize, kDiskBlockSize);
   std::fill_n(zeros.data(), zeros.size(), 0);
-  for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
-    CO_RETURN_IF_ERROR(
-        co_await file->WriteAndSync(offset, {zeros.Share().Slice(0, size - offset)}));
+  for (uint64_t offset = 0; offset < size;) {
+    const uint64_t write_offset = offset;
+    BytesList data;
+    while (offset < size && data.size() < kZeroBuffersPerWrite) {
+      offset += data.emplace_back(zeros.Share().Slice(0, size - offset)).size();
+    }
+    CO_RETURN_IF_ERROR(co_await scheduler_.WriteAndSync(*file, write_offset, std::move(data),
+                                                        LogKind::kBackground));
   }
   co_return {};
 }

@@ -9,9 +9,10 @@ namespace {
 constexpr size_t kMinChunkSize = 192 * kKiB;  // A chunk is usually one write page.
 constexpr Duration kContentionDuration = 20ms;
 constexpr Duration kMaxSequentialGap = 5ms;
-// A chunk's transfer must outweigh a spinning disk's seeks. See journal/spinning-disks.md.
-constexpr Duration kLatencyPerChunkByte = 4ns;
-constexpr Duration kLatencyWindow = 10s;
+// A disk that makes no faster write seeks, and would spend most of a chunk's time on that. See
+// journal/spinning-disks.md.
+constexpr Duration kMinSeekLatency = 3ms;
+constexpr Duration kLatencyWindow = 1s;
 
 }  // namespace
 
@@ -35,14 +36,11 @@ Task<Status> WriteScheduler::WriteUrgently(DiskFile& file, uint64_t offset, Byte
 // A small commit's sync waits for all earlier writes to the disk. So while there are such commits,
 // a large write keeps only one chunk in flight. See journal/storage-tail-latency.md.
 Task<Status> WriteScheduler::WriteInChunks(DiskFile& file, uint64_t offset, BytesList data) {
-  const uint64_t end_offset = offset + GetTotalSize(data);
   for (auto next = data.begin(); next != data.end();) {
-    const uint64_t chunk_size = GetChunkSize();
+    const bool should_split = ShouldSplitWrites();
     BytesList chunk;
     const uint64_t chunk_offset = offset;
-    // A short remainder is not worth a sync of its own.
-    while (next != data.end() &&
-           (offset - chunk_offset < chunk_size || end_offset - offset < chunk_size / 2)) {
+    while (next != data.end() && (!should_split || offset - chunk_offset < kMinChunkSize)) {
       offset += chunk.emplace_back(std::move(*next++)).size();
     }
     if (next != data.end()) runtime_.ReachTracePoint("storage.write_split");
@@ -62,10 +60,9 @@ Task<Status> WriteScheduler::WriteAndMeasure(DiskFile& file, uint64_t offset, By
   co_return {};
 }
 
-uint64_t WriteScheduler::GetChunkSize() const {
-  if (runtime_.GetTime() >= contention_end_time_) return UINT64_MAX;
-  return std::max<uint64_t>(kMinChunkSize,
-                            std::min(min_latency_, previous_min_latency_) / kLatencyPerChunkByte);
+bool WriteScheduler::ShouldSplitWrites() const {
+  return runtime_.GetTime() < contention_end_time_ &&
+         std::min(min_latency_, previous_min_latency_) < kMinSeekLatency;
 }
 
 }  // namespace epochfs

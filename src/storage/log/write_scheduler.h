@@ -18,8 +18,7 @@ class WriteScheduler {
   Task<Status> WriteUrgently(DiskFile& file, uint64_t offset, BytesList data, LogKind log);
   Task<Status> WriteInChunks(DiskFile& file, uint64_t offset, BytesList data);
   Task<Status> WriteAndMeasure(DiskFile& file, uint64_t offset, BytesList data);
-  // Returns the size to which a large write is split now.
-  uint64_t GetChunkSize() const;
+  bool ShouldSplitWrites() const;
 
   Runtime& runtime_;
   TimePoint last_urgent_write_time_ = TimePoint::min();
