@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/paths.h"
+#include "map/map_methods.h"
 #include "protocol/directory_partition.h"
 #include "support/namespace_fixture.h"
 
@@ -27,10 +28,12 @@ Task<Result<std::vector<std::string>>> ListNames(Client& client, InodeId directo
 // Has kEntryCount entries in /a, which splits at the end of the current load window.
 class SplitFixture : public NamespaceFixture {
  public:
-  explicit SplitFixture(uint64_t seed = 1)
+  explicit SplitFixture(uint64_t seed = 1,
+                        const DirectorySplitOptions& split = {.max_entry_count = 40,
+                                                              .batch_entry_count = 16})
       : NamespaceFixture({.shard_count = kShardCount,
                           .metadata_server_count = kShardCount + 2,
-                          .metadata = {.split = {.max_entry_count = 40, .batch_entry_count = 16}}},
+                          .metadata = {.split = split}},
                          {}, seed, /*client_count=*/3),
         directory_(GetInodeId("/a")) {
     std::vector<Task<Status>> creations;
@@ -177,16 +180,18 @@ TEST(DirectorySplitTest, DirectoryIsRemovedOnlyOnceEveryPartitionIsEmpty) {
   }
 }
 
-// The giving partition is empty, and so is the receiving one, whose shard is paused.
+// Both partitions are empty while the only entry is in a batch that the receiver does not have.
 TEST(DirectorySplitTest, EntriesInTransitKeepTheDirectoryFromBeingRemoved) {
+  bool was_batch_in_transit = false;
   for (const uint64_t seed : GetTestSeeds(5)) {
     NamespaceFixture fixture({.metadata = {.split = {.max_entry_count = 2}}}, {}, seed, 2);
     Simulator& simulator = fixture.simulator();
-    simulator.RunFor(kSplitDuration);
     std::array<std::string, 2> names = {"x", "y"};
     std::ranges::sort(names, {}, ComputeRoutingKey);
-    const InodeId directory = fixture.GetInodeId("/a");
-    simulator.RunFor(kSplitDuration);  // The root has finished its splits.
+    fixture.ExpectSuccess({MakeDirectory("/a/top"), MakeDirectory("/a/top/split")});
+    const InodeId parent = fixture.GetInodeId("/a/top");
+    const InodeId directory = fixture.GetInodeId("/a/top/split");
+    simulator.RunFor(kSplitDuration);  // The root finishes its splits.
     Client& client = fixture.DrawClient();
     const Credentials root;
     for (const std::string& name : names)
@@ -194,19 +199,44 @@ TEST(DirectorySplitTest, EntriesInTransitKeepTheDirectoryFromBeingRemoved) {
     const uint64_t move_count = simulator.GetTracePointCount("split.moving");
     simulator.Run([&]() -> Task<> {
       while (simulator.GetTracePointCount("split.moving") == move_count)
-        co_await simulator.driver().Sleep(50us);
-      TaskScope removal;
-      removal.Spawn(
-          [&]() -> Task<> { EXPECT_OK(co_await client.Unlink(root, directory, names[0])); });
-      for (int count = 0; count < 10; ++count) {
-        EXPECT_TRUE(HasErrorCode(co_await client.RemoveDirectory(root, kRootInodeId, "a"),
-                                 ErrorCode::kNotEmpty));
-      }
-      co_await removal.Join();
+        co_await simulator.driver().Sleep(10us);
+      std::vector<Task<Status>> calls;
+      calls.push_back(client.Unlink(root, directory, names[0]));
+      calls.push_back(client.RemoveDirectory(root, parent, "split"));
+      const std::vector<Status> results = co_await WaitForAll(std::move(calls));
+      EXPECT_OK(results[0]);
+      CO_ASSERT_TRUE(HasErrorCode(results[1], ErrorCode::kNotEmpty));
+      was_batch_in_transit |= results[1].error().message.contains("moving");
     });
-    fixture.ExpectSuccess({UnlinkPath("/a/" + names[1]), RemoveDirectory("/a")});
+    fixture.ExpectSuccess(
+        {UnlinkPath("/a/top/split/" + names[1]), RemoveDirectory("/a/top/split")});
     fixture.ExpectConsistency();
   }
+  EXPECT_TRUE(was_batch_in_transit);
+}
+
+TEST(DirectorySplitTest, FullPoolPausesASplitWithoutBlockingRemovals) {
+  SplitFixture fixture(/*seed=*/1, {.max_entry_count = 40, .batch_entry_count = 1, .window = 10s});
+  Simulator& simulator = fixture.simulator();
+  const auto set_quota = [&](uint64_t quota_bytes) {
+    pb::SetPoolQuotaRequest request;
+    request.set_pool_id(ToInteger(PoolId::kFeed));
+    request.set_quota_bytes(quota_bytes);
+    EXPECT_OK(simulator.Run(fixture.cluster().client().Call(kSetPoolQuota, request)));
+  };
+  // The fixture's consumer lags, so these records go to the feed pool.
+  for (int count = 0; count < 200; ++count)
+    fixture.ExpectSuccess({SetXattr("/b", "user.x", std::string(64 * kKiB, 'x'))});
+  while (simulator.GetTracePointCount("split.delivered") < 10) simulator.RunFor(1ms);
+  set_quota(1);
+  ASSERT_TRUE(simulator.RunUntil([&] { return simulator.GetTracePointCount("split.paused") > 0; }));
+  for (int index = 1; index < kEntryCount; index += 2)
+    fixture.ExpectSuccess({UnlinkPath(GetPath(index))});
+  fixture.ExpectConsistency();
+  ASSERT_EQ(fixture.GetSplitCount(), 0);
+  set_quota(0);
+  ASSERT_TRUE(simulator.RunUntil([&] { return fixture.GetSplitCount() > 0; }));
+  fixture.ExpectConsistency();
 }
 
 TEST(DirectorySplitTest, ClientsSeeNoDifferenceDespiteACrashAtEachStep) {

@@ -186,5 +186,37 @@ TEST_F(InspectionTest, FsckCountsAReplicaThatIsStillBeingCopiedAsPending) {
   EXPECT_EQ(report.verified_replica_bytes, 2 * kContent.size());
 }
 
+TEST(PartitionInspectionTest, FsckDetectsDamagedPartitions) {
+  constexpr int kEntryCount = 20;
+  NamespaceFixture fixture({.metadata = {.split = {.max_entry_count = kEntryCount}}}, {},
+                           /*seed=*/1, /*client_count=*/1);
+  for (int index = 0; index < kEntryCount; ++index)
+    fixture.ExpectSuccess({MakeFile(fmt::format("/a/{}", index))});
+  fixture.simulator().RunFor(3s);
+  const InodeId directory = fixture.GetInodeId("/a");
+  const auto stored = fixture.simulator().Run(fixture.inode_source().DumpInode(directory, 0));
+  ASSERT_EQ(stored.value().splits_size(), 1);
+  const InodeId partition{stored->splits(0).partition()};
+  const auto expect_detection = [&](InodeId inode_id, const std::string& expected_problem,
+                                    const std::function<void(pb::InodeDump&)>& damage) {
+    DamagedInodeSource source(fixture.inode_source(), {{inode_id, damage}});
+    EXPECT_THAT(fixture.RunFsck(&source).problems, Contains(HasSubstr(expected_problem)));
+  };
+  expect_detection(directory, "is unreachable", [](auto& dump) { dump.clear_splits(); });
+  expect_detection(directory, "is missing", [&](auto& dump) {
+    dump.mutable_splits(0)->set_partition(ToInteger(partition) + 1000);
+  });
+  expect_detection(directory, "does not belong",
+                   [](auto& dump) { dump.mutable_splits(0)->set_min_key(0); });
+  expect_detection(partition, "does not belong",
+                   [](auto& dump) { dump.mutable_partition()->set_max_key(0); });
+  expect_detection(partition, "differs", [](auto& dump) { dump.mutable_attributes()->set_uid(7); });
+  expect_detection(partition, "entry_count=20; expected 19", [](auto& dump) {
+    if (!dump.entries().empty()) dump.mutable_entries()->RemoveLast();
+  });
+  expect_detection(partition, "link_count=3; expected 2",
+                   [](auto& dump) { dump.mutable_attributes()->set_subdirectory_delta(1); });
+}
+
 }  // namespace
 }  // namespace epochfs
