@@ -25,9 +25,10 @@ uint64_t ComputeRoutingKey(std::string_view name) {
   const std::string_view normalized = NormalizeName(name);
   const size_t first_dot = std::min(normalized.find('.'), normalized.size());
   uint64_t key = 0;
+  // The seed is never 0, the cookie's, so the first entries of a listing are a fair sample of keys.
   const auto append_hash = [&](std::string_view text, int bit_count) {
-    key =
-        key << bit_count | XXH3_64bits_withSeed(text.data(), text.size(), key) >> (64 - bit_count);
+    key = key << bit_count |
+          XXH3_64bits_withSeed(text.data(), text.size(), key + 1) >> (64 - bit_count);
   };
   // Each field divides the names that agree in all earlier ones.
   append_hash(normalized.substr(0, first_dot), 20);

@@ -5,7 +5,7 @@
 namespace epochfs {
 
 struct DirectorySplitOptions {
-  double min_requests_per_second = 4000;  // Of a partition that is split because of its load.
+  double min_requests_per_second = 2000;  // Of a partition that is split because of its load.
   uint64_t max_entry_count = 524288;      // A partition of this size is split at any load.
   uint64_t batch_entry_count = 8192;      // Read per batch, of which about half are moved.
   Duration window = 500ms;                // Over which the load is measured.

@@ -3,6 +3,7 @@
 
 #include "client/paths.h"
 #include "map/map_methods.h"
+#include "protocol/directory_cookie.h"
 #include "protocol/directory_partition.h"
 #include "support/namespace_fixture.h"
 
@@ -110,6 +111,15 @@ TEST(RoutingKeyTest, TemporaryNamesStayNextToTheirFinalNames) {
       EXPECT_LE(separated.size(), 2) << temporary_format;
     }
   }
+}
+
+TEST(RoutingKeyTest, IsIndependentOfTheCookie) {
+  std::set<uint64_t> top_bits;
+  for (int index = 0; index < 10'000; ++index) {
+    const std::string name = std::to_string(index);
+    if (ComputeCookie(name) < kMaxCookie / 16) top_bits.insert(ComputeRoutingKey(name) >> 60);
+  }
+  EXPECT_EQ(top_bits.size(), 16);
 }
 
 TEST(DirectorySplitTest, SplitChangesNoAttributeAndReportsNoFalseChange) {
