@@ -181,6 +181,9 @@ typedef struct epochfs_feed_reader_options {
   // another worker's shard waits until that worker has acknowledged the dependency.
   uint32_t worker_index;
   uint32_t worker_count;
+  uint32_t should_add_paths;  // Adds `path` and `new_path`, as of each change.
+  const char* under;          // Selects the records of this subtree, and adds their paths.
+  const char* types;          // Selects these record types, comma-separated.
 } epochfs_feed_reader_options;
 int epochfs_feed_open_reader_with_options(epochfs_feed* feed, const char* consumer,
                                           const epochfs_feed_reader_options* options,
@@ -190,6 +193,9 @@ void epochfs_feed_close_reader(epochfs_feed_reader* reader);
 // read`. Returns their count: 0 if none arrives within `timeout_ms`. A failure consumes nothing.
 int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
                             epochfs_bytes_visitor visit_records, void* context);
+// Returns the last record that the latest epochfs_feed_read_batch consumed, or 0 if there is none,
+// and stores its shard. With `under` or `types`, acknowledge it even if no record was visited.
+uint64_t epochfs_feed_get_batch_cursor(const epochfs_feed_reader* reader, uint32_t* shard);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

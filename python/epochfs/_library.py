@@ -44,6 +44,8 @@ class FeedReaderOptions(ctypes.Structure):
     _fields_ = [
         ("cursors", ctypes.POINTER(c_uint64)),
         *((name, c_uint32) for name in ("cursor_count", "worker_index", "worker_count")),
+        ("should_add_paths", c_uint32),
+        *((name, c_char_p) for name in ("under", "types")),
     ]
 
 
@@ -94,6 +96,7 @@ _SIGNATURES: dict[str, list[object]] = {
     "feed_open_reader_with_options": [c_int, c_char_p, c_void_p, c_void_p],
     "feed_close_reader": [None],
     "feed_read_batch": [c_int, c_uint32, _Visitor, c_void_p],
+    "feed_get_batch_cursor": [c_uint64, c_void_p],
 }
 
 

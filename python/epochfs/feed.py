@@ -2,7 +2,7 @@
 
 import ctypes
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -22,13 +22,16 @@ _MAX_SHARD_COUNT = 1024
 
 
 class FeedBatch:
-    """Consecutive records of one shard, with the fields that `epochfs feed read` prints."""
+    """The selected records of `shard` through `last_record`, as `epochfs feed read` prints them."""
 
-    def __init__(self, json_lines: bytes) -> None:
+    def __init__(self, json_lines: bytes, shard: int, last_record: int) -> None:
         self._text = json_lines
-        record = json.loads(json_lines[json_lines.rfind(b"\n", 0, -1) + 1:])
-        self.shard: int = record["shard"]
-        self.last_record: int = record["record"]
+        self.shard = shard
+        self.last_record = last_record
+
+    def __bool__(self) -> bool:
+        """A batch without selected records must still be acknowledged."""
+        return True
 
     def __len__(self) -> int:
         return self._text.count(b"\n")
@@ -89,11 +92,15 @@ class Feed(HandleOwner):
         consumer: str,
         cursors: Sequence[int] | None = None,
         *,
+        paths: bool = False,
+        under: PathArgument | None = None,
+        types: str | Iterable[str] | None = None,
         worker_index: int = 0,
         worker_count: int = 1,
     ) -> "FeedReader":
         """Read after saved `FeedReader.cursors`, or else from the first unacknowledged records.
 
+        `paths`, `under` and `types` are like the options of `epochfs feed read`.
         The reader has the shards whose number modulo `worker_count` is `worker_index`.
         """
         cursors = [check_range("cursor", cursor) for cursor in cursors or ()]
@@ -102,7 +109,12 @@ class Feed(HandleOwner):
         options = FeedReaderOptions(
             worker_index=check_range("worker_index", worker_index, worker_count),
             worker_count=check_range("worker_count", worker_count, 2**32),
+            should_add_paths=bool(paths),
         )
+        if under is not None:
+            options.under = encode_string(under)
+        if types is not None:
+            options.types = encode_string(types if isinstance(types, str) else ",".join(types))
         return FeedReader(self, consumer, cursors, options)
 
     def close(self) -> None:
@@ -150,9 +162,11 @@ class FeedReader(HandleOwner):
         timeout_ms = check_range("timeout in milliseconds", round(timeout * 1000), 2**32)
         try:
             texts = self._handle.collect_values("feed_read_batch", timeout_ms)
-            if not texts:
+            shard = ctypes.c_uint32()
+            last_record = self._handle.call_function("feed_get_batch_cursor", ctypes.byref(shard))
+            if not last_record:
                 return None
-            batch = FeedBatch(texts[0])
+            batch = FeedBatch(b"".join(texts), shard.value, last_record)
         except BaseException:
             # A signal handler's exception can discard a batch that the library has consumed.
             if self._handle in self._feed._reader_handles:

@@ -15,6 +15,8 @@ struct epochfs_feed {
 struct epochfs_feed_reader {
   epochfs::c_api::CallExecutor& executor;
   epochfs::FeedReader core;
+  epochfs::ShardId batch_shard_id{};
+  uint64_t batch_cursor = 0;
 };
 
 namespace epochfs::c_api {
@@ -89,12 +91,16 @@ int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uin
 int epochfs_feed_open_reader_with_options(epochfs_feed* feed, const char* consumer,
                                           const epochfs_feed_reader_options* options,
                                           epochfs_feed_reader** reader) {
-  const FeedReaderOptions reader_options{
+  FeedReaderOptions reader_options{
       .start_records = MakeStartRecords(
           {options->cursors, options->cursors == nullptr ? 0 : options->cursor_count}),
       .worker_index = options->worker_index,
-      .worker_count = std::max(options->worker_count, 1U)};
+      .worker_count = std::max(options->worker_count, 1U),
+      .should_add_paths = options->should_add_paths != 0};
   return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
+    RecordFilter& filter = reader_options.filter;
+    if (options->under != nullptr) CO_RETURN_IF_ERROR(filter.SetSubtree(options->under));
+    if (options->types != nullptr) CO_RETURN_IF_ERROR(filter.SetTypes(options->types));
     CO_RETURN_IF_ERROR(ValidateReaderOptions(reader_options, *feed->core));
     *reader = new epochfs_feed_reader{.executor = feed->executor,
                                       .core = FeedReader(*feed->core, consumer, reader_options)};
@@ -113,7 +119,9 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
                             epochfs_bytes_visitor visit_records, void* context) {
   const auto batch = reader->executor.RunForValue<ShardBatch>(
       [&] { return reader->core.ReadBatch(std::chrono::milliseconds(timeout_ms)); });
+  reader->batch_cursor = batch ? batch->cursor : 0;
   if (!batch) return ReportError(batch.error());
+  reader->batch_shard_id = batch->shard_id;
   std::string lines;
   lines.reserve(batch->records.size() * kTypicalLineSize);
   for (const pb::FeedRecord* record : batch->records)
@@ -121,6 +129,11 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
   if (!lines.empty())
     visit_records({.data = lines.data(), .length = lines.size(), .context = context});
   return static_cast<int>(batch->records.size());
+}
+
+uint64_t epochfs_feed_get_batch_cursor(const epochfs_feed_reader* reader, uint32_t* shard) {
+  *shard = ToInteger(reader->batch_shard_id);
+  return reader->batch_cursor;
 }
 
 }  // extern "C"

@@ -23,6 +23,10 @@ struct FeedArguments {
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
   std::string database_path;
+  std::string subtree;
+  std::vector<std::string> type_names;
+  bool should_add_paths = false;
+  bool should_print_cursors = false;
   bool should_follow = false;
   bool should_exit_when_current = false;
   bool is_json = false;
@@ -82,10 +86,15 @@ Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,
   co_return Status{};
 }
 
-Status PrintBatch(const ShardBatch& batch) {
+Status PrintBatch(const ShardBatch& batch, bool should_print_cursor) {
   std::string lines;
   for (const pb::FeedRecord* record : batch.records)
     AppendRecordJson(batch.shard_id, *record, lines);
+  if (should_print_cursor && batch.cursor != 0) {
+    lines +=
+        fmt::format(R"({{"shard":{},"record":{},"type":"cursor"}})", batch.shard_id, batch.cursor) +
+        "\n";
+  }
   if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size() ||
       std::fflush(stdout) != 0) {
     return MakeSystemError(errno, "cannot write to standard output");
@@ -99,7 +108,11 @@ Result<FeedReaderOptions> MakeReaderOptions(FeedClient& client, const FeedArgume
   }
   FeedReaderOptions options{.worker_index = arguments.worker_index,
                             .worker_count = arguments.worker_count,
-                            .should_stop_at_end = !arguments.should_follow};
+                            .should_stop_at_end = !arguments.should_follow,
+                            .should_add_paths = arguments.should_add_paths};
+  for (const std::string& name : arguments.type_names)
+    RETURN_IF_ERROR(options.filter.SetTypes(name));
+  if (!arguments.subtree.empty()) RETURN_IF_ERROR(options.filter.SetSubtree(arguments.subtree));
   if (arguments.shard_id) {
     options.shard_id = ShardId{*arguments.shard_id};
     options.start_records.assign(client.shard_count(), arguments.record.value_or(0));
@@ -118,7 +131,7 @@ Task<Status> PrintRecords(FeedClient& client, const FeedArguments& arguments) {
       continue;
     }
     if (!batch) co_return std::unexpected(batch.error());
-    CO_RETURN_IF_ERROR(PrintBatch(*batch));
+    CO_RETURN_IF_ERROR(PrintBatch(*batch, arguments.should_print_cursors));
   }
   co_return Status{};
 }
@@ -152,6 +165,12 @@ void AddReadCommand(Command feed) {
   FeedArguments& arguments = SetConsumerHandler<RunRead>(read);
   const Option shard = read.AddOption("--shard", &arguments.shard_id, "Read only this shard");
   read.AddOption("--from", &arguments.record, "The first record to print").SetDependentOn(shard);
+  read.AddFlag("--paths", &arguments.should_add_paths, "Add path and new_path, as of each change");
+  read.AddOption("--under", &arguments.subtree, "Print only this subtree's records, with paths");
+  read.AddOption("--type", &arguments.type_names, "Print only these types, comma-separated")
+      .SetOneArgumentPerUse();
+  read.AddFlag("--cursors", &arguments.should_print_cursors,
+               "Also print lines of the type cursor, to acknowledge omitted records");
   Option workers = read.AddOption("--workers", &arguments.worker_count,
                                   "Divide the shards among this many processes");
   workers.SetExclusiveWith(shard);

@@ -99,6 +99,11 @@ Task<Result<pb::FeedStatus>> FeedClient::GetShardStatus(ShardId shard_id) {
   return Call(kGetFeedStatus, std::move(request));
 }
 
+Task<Result<pb::GetDirectoryLinksResponse>> FeedClient::GetDirectoryLinks(
+    pb::GetDirectoryLinksRequest request) {
+  return Call(kGetDirectoryLinks, std::move(request));
+}
+
 Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,
                                                         Bytes* payload) {
   const Duration max_wait = request.max_wait_ms() * 1ms;

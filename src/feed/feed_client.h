@@ -52,6 +52,8 @@ class FeedClient {
   // Returns each shard's last record and cursors, indexed by shard.
   Task<Result<std::vector<pb::FeedStatus>>> GetStatus();
   Task<Result<pb::FeedStatus>> GetShardStatus(ShardId shard_id);
+  Task<Result<pb::GetDirectoryLinksResponse>> GetDirectoryLinks(
+      pb::GetDirectoryLinksRequest request);
 
  private:
   friend class FeedConsumer;

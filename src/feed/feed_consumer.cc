@@ -43,6 +43,7 @@ Task<Result<Bytes>> FeedConsumer::FetchRecords(Duration max_wait) {
   Bytes payload;
   const TimePoint request_time = runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const auto response, co_await client_.ReadFeed(request, &payload));
+  reply_time_ = runtime.GetTime();
   next_poll_time_ = request_time + kMinPollInterval;
   shard_clock_origin_ = request_time - Duration(response.arrival_time_ns());
   next_record_ = response.start_record();
@@ -81,6 +82,7 @@ Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
 Result<FeedBatch> FeedConsumer::ParseBatch(const Bytes& serialized_batch) {
   FeedBatch batch{.last_record = last_record_,
                   .shard_clock_origin = shard_clock_origin_,
+                  .reply_time = reply_time_,
                   .arena = std::make_shared<google::protobuf::Arena>()};
   auto& parsed = *google::protobuf::Arena::CreateMessage<pb::FeedRecordBatch>(batch.arena.get());
   if (!parsed.ParseFromArray(serialized_batch.data(), static_cast<int>(serialized_batch.size()))) {
@@ -88,7 +90,7 @@ Result<FeedBatch> FeedConsumer::ParseBatch(const Bytes& serialized_batch) {
                      shard_id_);
   }
   batch.records.reserve(parsed.records_size());
-  for (const pb::FeedRecord& record : parsed.records()) {
+  for (pb::FeedRecord& record : *parsed.mutable_records()) {
     if (batch.records.empty() && record.record() < next_record_) continue;
     const uint64_t expected_record = next_record_ + batch.records.size();
     if (record.record() != expected_record) {

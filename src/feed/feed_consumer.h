@@ -21,9 +21,10 @@ struct FeedBatch {
     return now - shard_clock_origin - Duration(record.time_ns());
   }
 
-  std::vector<const pb::FeedRecord*> records;  // Owned by `arena`.
-  uint64_t last_record = 0;                    // The end of the shard's feed at the latest request.
-  TimePoint shard_clock_origin;                // The local time at which the shard's clock was 0.
+  std::vector<pb::FeedRecord*> records;  // Owned by `arena`.
+  uint64_t last_record = 0;              // The end of the shard's feed at the latest request.
+  TimePoint shard_clock_origin;          // The local time at which the shard's clock was 0.
+  TimePoint reply_time;                  // A local time by which the records were committed.
   std::shared_ptr<google::protobuf::Arena> arena;
 };
 
@@ -65,6 +66,7 @@ class FeedConsumer {
   uint64_t last_record_ = 0;
   TimePoint next_poll_time_;
   TimePoint shard_clock_origin_;
+  TimePoint reply_time_;
   // The archive blocks from next_record_ on, with their compressed bytes.
   std::deque<std::pair<pb::FeedBlock, Bytes>> fetched_blocks_;
 };

@@ -101,6 +101,16 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
     object.AddText("new_name", record.new_name());
     object.AddInteger("new_entry_shard", ToInteger(GetNewEntryShard(record)));
   }
+  if (!record.path().empty()) object.AddText("path", record.path());
+  if (!record.new_path().empty()) object.AddText("new_path", record.new_path());
+  if (record.close_reason() != pb::FeedRecord::NOT_CLOSED) {
+    object.AddText("close_reason",
+                   absl::AsciiStrToLower(pb::FeedRecord::CloseReason_Name(record.close_reason())));
+  }
+  if (record.has_caller()) {
+    object.AddInteger("uid", record.caller().uid());
+    object.AddInteger("client", record.caller().instance_id());
+  }
   if (record.transaction() != 0) object.AddInteger("transaction", record.transaction());
   object.AddArray("dependencies", record.dependencies(), AppendDependency);
   if (!record.symlink_target().empty()) object.AddText("symlink_target", record.symlink_target());

@@ -42,4 +42,10 @@ inline constexpr Method<pb::GetFeedStatusRequest, pb::FeedStatus> kGetFeedStatus
 inline constexpr Method<pb::ReadFeedRequest, pb::ReadFeedResponse> kReadFeed{
     {504, "ReadFeed", kFeedRoles}};
 
+inline constexpr size_t kMaxLinkQueryCount = 256;
+
+// Returns the names that the shard's directories had at the times of retained records.
+inline constexpr Method<pb::GetDirectoryLinksRequest, pb::GetDirectoryLinksResponse>
+    kGetDirectoryLinks{{505, "GetDirectoryLinks", kFeedRoles}};
+
 }  // namespace epochfs

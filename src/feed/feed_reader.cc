@@ -132,13 +132,19 @@ Task<> FeedReader::RunFetch(Shard& shard, Task<Result<FeedBatch>> fetch) {
 Task<Result<FeedBatch>> FeedReader::FetchBatch(Shard& shard) {
   // The first reply has the cursor, which a record of another shard may be waiting for.
   const bool should_wait = shard.end_record && !options_.should_stop_at_end;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(FeedBatch batch,
-                        co_await shard.consumer.ReadBatch(should_wait ? kMaxFeedWait : 0s));
+  FeedBatch& batch = shard.unresolved;
+  while (batch.records.empty()) {
+    CO_ASSIGN_OR_RETURN(batch, co_await shard.consumer.ReadBatch(should_wait ? kMaxFeedWait : 0s));
     if (!shard.end_record) shard.end_record = batch.last_record;
     shard.cursor = shard.consumer.cursor() - batch.records.size();
-    if (!should_wait || !batch.records.empty()) co_return batch;
+    if (!should_wait) break;
   }
+  if (options_.should_add_paths || options_.filter.has_subtree()) {
+    std::vector<pb::FeedRecord*> records = batch.records;
+    std::erase_if(records, [&](auto* record) { return !options_.filter.MatchesType(*record); });
+    CO_RETURN_IF_ERROR(co_await paths_.AddPaths(std::move(records), batch.reply_time));
+  }
+  co_return std::exchange(batch, {});
 }
 
 // Updates the cursor of another worker's shard, and returns no records.
@@ -176,6 +182,9 @@ Result<ShardBatch> FeedReader::TakeBatch(ShardId shard_id) {
     batch.records.erase(end, batch.records.end());
   }
   shard.cursor = batch.records.back()->record();
+  std::erase_if(batch.records, [&](const pb::FeedRecord* record) {
+    return !options_.filter.MatchesType(*record) || !options_.filter.MatchesSubtree(*record);
+  });
   return ShardBatch{std::move(batch), shard_id, shard.cursor};
 }
 

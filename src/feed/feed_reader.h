@@ -5,6 +5,8 @@
 #include <string>
 
 #include "feed/feed_consumer.h"
+#include "feed/path_resolver.h"
+#include "feed/record_filter.h"
 #include "runtime/task_scope.h"
 
 namespace epochfs {
@@ -25,6 +27,8 @@ struct FeedReaderOptions {
   uint32_t worker_count = 1;
   // Reads the records that exist at the start and those that they depend on, lowest shard first.
   bool should_stop_at_end = false;
+  bool should_add_paths = false;  // A filter with a subtree implies it.
+  RecordFilter filter;            // A batch omits the other records, but its cursor covers them.
 };
 
 // Fails with kInvalidArgument for a shard or a worker that does not exist.
@@ -55,6 +59,7 @@ class FeedReader {
     uint64_t required_record = 0;        // The highest dependency on this shard so far.
     std::optional<uint64_t> end_record;  // The end of the feed in the first reply.
     Result<FeedBatch> fetched;           // The records after `cursor`, or an undelivered error.
+    FeedBatch unresolved;                // Read, but still without paths.
     bool is_fetching = false;
   };
 
@@ -73,6 +78,7 @@ class FeedReader {
   FeedClient& client_;
   std::string name_;
   FeedReaderOptions options_;
+  PathResolver paths_{client_};
   std::deque<Shard> shards_;  // Indexed by shard, selected or not.
   size_t next_shard_index_ = 0;
   bool has_unexamined_reply_ = false;  // A fetch has ended since StartFetches.

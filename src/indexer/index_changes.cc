@@ -15,9 +15,9 @@ void IndexChanges::AddRecord(ShardId shard_id, const pb::FeedRecord& record) {
   std::ranges::for_each(record.other_inodes(), set_attributes);
   std::ranges::for_each(record.partitions(), set_attributes);
 
-  const bool is_removal =
-      record.type() == pb::FeedRecord::UNLINK || record.type() == pb::FeedRecord::RMDIR ||
-      record.type() == pb::FeedRecord::RENAME || record.type() == pb::FeedRecord::ENTRY_REMOVE;
+  const bool is_removal = record.type() == pb::FeedRecord::UNLINK ||
+                          record.type() == pb::FeedRecord::RMDIR ||
+                          record.type() == pb::FeedRecord::RENAME;
   if (record.parent() != 0)
     entries[{record.parent(), record.name()}] = is_removal ? 0 : record.inode();
   // An entry on another shard is changed by that shard's own record, in that shard's order.

@@ -5,6 +5,7 @@ namespace epochfs {
 void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   SessionService::RegisterMethods(routes.Select(&ActiveShard::session_service_));
   FileService::RegisterMethods(routes.Select(&ActiveShard::file_service_));
+  UnclosedFiles::RegisterMethods(routes.Select(&ActiveShard::unclosed_files_));
   LockService::RegisterMethods(routes.Select(&ActiveShard::lock_service_));
   SegmentReferenceService::RegisterMethods(routes.Select(&ActiveShard::segment_reference_service_));
   SpaceUsageService::RegisterMethods(routes.Select(&ActiveShard::space_usage_service_));
@@ -21,6 +22,7 @@ Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await namespace_service_.Start());
   evictor_.Start();
   background_tasks_.Spawn(monitor_.Run());
+  background_tasks_.Spawn(unclosed_files_.Run());
   background_tasks_.Spawn(orphans_.Run());
   background_tasks_.Spawn(deletions_.Run());
   background_tasks_.Spawn(compactor_.Run());

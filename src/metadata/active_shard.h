@@ -36,7 +36,8 @@ class ActiveShard : public ShardServices {
   LockTable locks_{shard_};
   FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_, deletions_};
   FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
-  StreamReclaimer reclaimer_{shard_, inodes_, streams_};
+  UnclosedFiles unclosed_files_{shard_, inodes_, capabilities_, executor_};
+  StreamReclaimer reclaimer_{shard_, inodes_, streams_, unclosed_files_};
   SessionMonitor monitor_{shard_, sessions_, capabilities_};
   Evictor evictor_{shard_, sessions_, reclaimer_, locks_};
 

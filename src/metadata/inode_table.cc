@@ -103,12 +103,14 @@ Status InodeTable::Delete(Transaction& transaction, const pb::StoredInode& inode
   return {};
 }
 
-pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::Attributes& attributes) {
+pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::StoredInode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
   pb::FeedRecord record;
   record.set_type(type);
   record.set_time_ns(attributes.ctime_ns());
   record.set_inode(attributes.inode());
   *record.mutable_attributes() = attributes;
+  *record.mutable_link() = inode.link();
   return record;
 }
 

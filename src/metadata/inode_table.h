@@ -46,16 +46,24 @@ class InodeTable {
 
   PreparedLocks& locks() { return locks_; }
 
+  // See metadata/paths/.
+  struct LinkState {
+    uint64_t directory_rename_count = 0;  // Also counts attempts.
+    bool is_backfilled = false;
+  };
+  LinkState& link_state() { return link_state_; }
+
  private:
   Task<> WaitForBatch(uint64_t batch_count);
 
   PreparedLocks locks_;
+  LinkState link_state_;
   uint64_t received_batch_count_ = 0;
   Condition entries_received_;
 };
 
 // Returns the record of a change of one inode, at its ctime. Call it after InodeTable::Store.
-pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::Attributes& attributes);
+pb::FeedRecord MakeFeedRecord(pb::FeedRecord::Type type, const pb::StoredInode& inode);
 
 // Adds a changed inode to `record`. For a partition, it also makes `record` name the directory.
 void AddChangedInode(const pb::Attributes& attributes, pb::FeedRecord& record);

@@ -53,5 +53,7 @@ inline constexpr Method<pb::AddSegmentsRequest, pb::AddSegmentsResponse> kAddSeg
 inline constexpr Method<pb::CommitStreamRequest, pb::CommitStreamResponse> kCommitStream{
     {338, "CommitStream", kCallers}};
 inline constexpr Method<pb::LockRequest, pb::EmptyResponse> kSetLock{{339, "SetLock", kCallers}};
+inline constexpr Method<pb::CloseFileRequest, pb::EmptyResponse> kCloseFile{
+    {345, "CloseFile", kCallers}};
 
 }  // namespace epochfs::metadata_methods

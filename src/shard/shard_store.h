@@ -43,6 +43,10 @@ enum class Table : uint8_t {
   kFeedState,
   kFeedChunk,  // Private to the store.
   kEntryBatch,
+  kExtraLink,
+  kFormerLink,
+  kLinkState,
+  kUnclosedFile,
 };
 
 // The keys of one table that share an owner, such as a directory's entries. It is the unit of
@@ -80,6 +84,10 @@ class Transaction {
   // Reserves space for the transaction and assigns the record number. Fails with kNoSpace or
   // kRetry as shard/store/admission_rules.h decides.
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
+  // The same admission for a body that stores more but has no feed record.
+  virtual Status ReserveSpace() = 0;
+  // The default for the caller of this run's feed records.
+  pb::Caller& caller() { return caller_; }
   // States, before AddFeedRecord, that the body deletes file data although its record is no UNLINK.
   virtual void DeclareDataRemoval() = 0;
   // Journals that the feed no longer needs the journal for the records through `last_record`.
@@ -99,6 +107,9 @@ class Transaction {
 
  protected:
   ~Transaction() = default;
+
+ private:
+  pb::Caller caller_;
 };
 
 // Exists while this process is active for the shard. When that ends, the tasks that use it are

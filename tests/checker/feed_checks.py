@@ -143,7 +143,7 @@ def replay_entries(
         local_parents |= {partition["directory"] for partition in record.get("partitions", ())}
         if record.get("parent") in local_parents:
             key = record["parent"], record["name"]
-            if record["type"] in ("unlink", "rmdir", "rename", "entry_remove"):
+            if record["type"] in ("unlink", "rmdir", "rename"):
                 if entries.pop(key, None) != record["inode"]:
                     yield f"the record removes an entry that the feed has not added: {record}"
             else:

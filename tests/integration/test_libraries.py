@@ -30,7 +30,7 @@ def client(shared_cluster: Cluster) -> Iterator[Client]:
         yield client
 
 
-def run_c_program(source_path: str, cluster: Cluster, output_directory: Path) -> str:
+def build_c_program(source_path: str, output_directory: Path) -> Path:
     program = output_directory / "program"
     library_directory = BUILD_DIRECTORY / "lib"
     cache = (BUILD_DIRECTORY / "CMakeCache.txt").read_text()
@@ -44,6 +44,11 @@ def run_c_program(source_path: str, cluster: Cluster, output_directory: Path) ->
         cwd=REPOSITORY_DIRECTORY,
         check=True,
     )
+    return program
+
+
+def run_c_program(source_path: str, cluster: Cluster, output_directory: Path) -> str:
+    program = build_c_program(source_path, output_directory)
     return subprocess.check_output([program, cluster.config_path], text=True)
 
 

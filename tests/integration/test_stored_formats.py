@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import re
 import shutil
 import socket
@@ -100,6 +101,26 @@ def wait_for_log_message(cluster: Cluster, log_pattern: str, message: str) -> No
         lambda: any(message in log.read_text() for log in cluster.log_directory.glob(log_pattern)),
         f"{log_pattern} has {message!r}",
     )
+
+
+def test_stored_inodes_get_paths(cluster: Cluster, content_directory: Path) -> None:
+    cluster.start_all()
+    for shard in range(2):
+        wait_for_log_message(cluster, "metadata-*", f"shard={shard} has recorded the name of every")
+    check_content(cluster, content_directory)
+    cluster.run("feed", "register", "paths")
+    with Client(cluster.config_path) as client:
+        for index in range(6):  # Each file keeps one of its two names.
+            client.unlink(f"/journaled/0/renamed-{index}")
+            client.unlink(b"/checkpointed/%d/link-\xff" % index)
+        expected_paths = [path for path, row in describe_tree(client).items() if "xattrs" in row]
+        for path in expected_paths:
+            client.chmod(path, 0o700)
+    paths = [
+        record.get("path") or os.fsdecode(base64.b64decode(record["path_base64"]))
+        for record in cluster.read_feed("paths", "--paths", "--type", "setattr")
+    ]
+    assert sorted(paths) == sorted(expected_paths)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 #include "simulation/feed_verifier.h"
 
 #include "feed/feed_consumer.h"
+#include "feed/path_resolver.h"
 
 namespace epochfs {
 namespace {
@@ -11,6 +12,21 @@ std::string GetSubject(const pb::FeedRecord& record) {
   if (record.type() == pb::FeedRecord::XATTR) return record.xattr_value();
   if (record.type() != pb::FeedRecord::SETATTR) return record.name();
   return fmt::format("{}:{}", record.inode(), record.attributes().size());
+}
+
+// Expects that each name change has a path, also while other shards' records are acknowledged.
+Task<> ExpectPaths(PathResolver& resolver, const FeedBatch& batch) {
+  Status status;
+  do {
+    status = co_await resolver.AddPaths(batch.records, batch.reply_time);
+  } while (!status && IsTransientError(status.error().code));
+  CO_ASSERT_OK(status);
+  for (pb::FeedRecord* record : batch.records) {
+    EXPECT_TRUE(record->path().ends_with(record->name())) << record->ShortDebugString();
+    EXPECT_TRUE(record->new_path().ends_with(record->new_name())) << record->ShortDebugString();
+    record->clear_path();
+    record->clear_new_path();
+  }
 }
 
 }  // namespace
@@ -76,12 +92,14 @@ Task<> FeedVerifier::RunConsumers(Runtime& runtime) {
 
 Task<> FeedVerifier::FollowShard(FeedClient& client, Cursor& cursor) {
   FeedConsumer consumer(client, cursor.consumer_name, cursor.shard_id, cursor.next_record);
+  PathResolver resolver(client);
   RandomSource& random = fixture_.simulator().random();
   while (true) {
     co_await process_.Sleep(random.DrawDuration({0s, cursor.max_delay}));
     const Result<FeedBatch> batch = co_await consumer.ReadBatch();
     if (!batch && IsTransientError(batch.error().code)) continue;
     CO_ASSERT_OK(batch);
+    co_await ExpectPaths(resolver, *batch);
     for (const pb::FeedRecord* record : batch->records) ApplyRecord(cursor, *record);
     if (batch->records.empty() || random.DrawInteger(2) == 0) continue;
     const Status status = co_await consumer.AcknowledgeDelivered();

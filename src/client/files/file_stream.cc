@@ -147,6 +147,9 @@ Task<> FileStream::CommitAcknowledgedWrites(bool should_close) {
   request.mutable_header()->add_exempt_inodes(ToInteger(inode_->id));
   if (should_close) {
     request.set_should_close(true);
+    // A shared stream's release must not wait for the revocation of the file's readers.
+    has_reported_file_close_ = is_file_closed_ && !is_shared_;
+    request.set_is_last_close(has_reported_file_close_);
     for (const SegmentId segment_id : writer_.GetUnusedSegments())
       request.add_unused_segments(ToInteger(segment_id));
   }

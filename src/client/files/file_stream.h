@@ -47,6 +47,10 @@ class FileStream final : private SegmentAllocator {
   Task<> CommitWrites();
   // The same, and releases the grant. Call it once.
   Task<> Close();
+  // Call it at the file's last close. The closing commit reports that, unless it is already sent.
+  void MarkFileClosed() { is_file_closed_ = true; }
+  bool is_file_closed() const { return is_file_closed_; }
+  bool has_reported_file_close() const { return has_reported_file_close_; }
   Task<> WaitUntilClosed() { return closed_.Wait(); }
 
  private:
@@ -75,6 +79,8 @@ class FileStream final : private SegmentAllocator {
   bool accepts_pages_ = is_page_stream();
   bool is_close_requested_ = false;
   bool is_closing_ = false;
+  bool is_file_closed_ = false;
+  bool has_reported_file_close_ = false;
   Condition became_unused_;
   Event failed_;  // writer_ accepts no more writes.
   Event closed_;

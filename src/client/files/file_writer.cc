@@ -137,6 +137,7 @@ FileWriter::UsedStream FileWriter::AddStream(InodeReference inode, const pb::Str
   const auto stream = std::make_shared<FileStream>(context_, session, cache_, std::move(inode),
                                                    grant, release_pages);
   streams_[inode_id] = stream;
+  unclosed_files_.erase(inode_id);
   UsedStream used{.stream = stream, .use = stream->AcquireUse()};
   if (!session.calls().IsCurrent(MakeStreamKey(inode_id), grant.stream_id(), stamp.call_number))
     CloseStream(inode_id);
@@ -162,8 +163,12 @@ void FileWriter::CloseStream(InodeId inode_id) {
 
 void FileWriter::CloseStreamLater(InodeId inode_id) {
   if (context_.evicted.is_set()) return;
-  if (const std::shared_ptr<FileStream> stream = FindStream(inode_id))
+  if (const std::shared_ptr<FileStream> stream = FindStream(inode_id)) {
+    stream->MarkFileClosed();
     closing_streams_.Spawn(CloseAfterDeferral(inode_id, stream->id()));
+  } else if (unclosed_files_.erase(inode_id) > 0) {
+    closing_streams_.Spawn(ReportFileClose(inode_id));
+  }
 }
 
 Task<> FileWriter::CloseAfterDeferral(InodeId inode_id, StreamId stream_id) {
@@ -175,10 +180,29 @@ Task<> FileWriter::CloseAfterDeferral(InodeId inode_id, StreamId stream_id) {
 Task<> FileWriter::CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream) {
   co_await stream->Close();
   streams_.erase(inode_id);
+  if (!stream->is_file_closed()) {
+    unclosed_files_.insert(inode_id);
+  } else if (!stream->has_reported_file_close()) {
+    co_await ReportFileClose(inode_id);
+  }
+}
+
+Task<> FileWriter::ReportFileClose(InodeId inode_id) {
+  pb::CloseFileRequest request;
+  request.set_inode(ToInteger(inode_id));
+  // After a failure, the shard reports the file when this instance ends.
+  std::ignore =
+      co_await sessions_.GetSession(inode_id).Mutate(metadata_methods::kCloseFile, request);
 }
 
 Task<> FileWriter::CloseAllStreams() {
-  for (const auto& [inode_id, stream] : streams_) CloseStream(inode_id);
+  for (const InodeId inode_id : std::exchange(unclosed_files_, {})) {
+    closing_streams_.Spawn(ReportFileClose(inode_id));
+  }
+  for (const auto& [inode_id, stream] : streams_) {
+    stream->MarkFileClosed();
+    CloseStream(inode_id);
+  }
   co_await closing_streams_.Join();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 
@@ -40,7 +41,8 @@ class FileWriter {
 
   // Starts to close the file's stream, if it has one.
   void CloseStream(InodeId inode_id);
-  // The same, but together with the next mutation, which is usually a rename or a create.
+  // The same at the file's last close, which it reports for the feed. The stream closes together
+  // with the next mutation, which is usually a rename or a create.
   void CloseStreamLater(InodeId inode_id);
   Task<> CloseAllStreams();
   void HandleRevocation(const pb::Revocation& revocation);
@@ -56,12 +58,14 @@ class FileWriter {
                                        bool is_end_required, Semaphore::Permit write_permit);
   bool IsPoolFull() const;
   Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);
+  Task<> ReportFileClose(InodeId inode_id);
   Task<> CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream);
 
   InstanceContext& context_;
   ShardSessions& sessions_;
   InodeCache& cache_;
   absl::btree_map<InodeId, std::shared_ptr<FileStream>> streams_;
+  absl::btree_set<InodeId> unclosed_files_;  // Open for writing, and their stream is closed.
   TaskScope closing_streams_;
 };
 

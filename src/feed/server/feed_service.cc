@@ -141,6 +141,13 @@ Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/
   CO_RETURN_IF_ERROR(
       co_await shard_.map_follower.WaitForEpoch(Epoch{request.min_epoch()}, kMaxFeedWait));
   pb::FeedStatus status;
+  if (request.should_journal_clock()) {
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      status.set_clock_ns(shard_.clock.GenerateTimestamp());
+      transaction.AllocateId();  // Every journal batch has the clock.
+      return {};
+    }));
+  }
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const auto cursors, FeedCursorTable(transaction).ListCursors());
     ASSIGN_OR_RETURN(const uint64_t archive_bytes, FeedArchiveIndex(transaction).GetArchiveBytes());

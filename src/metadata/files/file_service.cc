@@ -77,11 +77,12 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
         AcquireWriteCapability(transaction, context, inode_id, request.is_page_stream()));
     streams_.OpenStream(transaction, context.session.grants, capability,
                         context.header.affinity_seed(), inode, *response.mutable_stream());
+    RETURN_IF_ERROR(StreamTable::InheritWrites(transaction, context.instance_id(), inode_id,
+                                               StreamId{response.stream().stream_id()}));
     if (ClearPrivilegeBits(context.credentials(), attributes)) {
       attributes.set_ctime_ns(shard_.clock.GenerateTimestamp());
       InodeTable::Store(transaction, inode);
-      RETURN_IF_ERROR(
-          transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, attributes)));
+      RETURN_IF_ERROR(transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, inode)));
     } else {
       InodeTable::StoreSameVersion(transaction, inode);
     }
@@ -183,7 +184,8 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
     ASSIGN_OR_RETURN(pb::StoredStream stream, StreamTable::LoadStream(transaction, stream_id));
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id, LockMode::kNone));
     if (request.is_append()) response.set_append_offset(inode.attributes().size());
-    RETURN_IF_ERROR(streams_.CommitStream(transaction, request, stream, inode));
+    RETURN_IF_ERROR(
+        streams_.CommitStream(transaction, request, pb::FeedRecord::CLOSED, stream, inode));
     if (request.should_close()) {
       compactor_.ScheduleIfFragmented(inode);
       transaction.OnCommit([this, &context, &request] {

@@ -19,6 +19,7 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
   commit.set_should_close(true);
   // A write of a shared stream is acknowledged only by its commit.
   if (stream.capability() == pb::CAPABILITY_EXCLUSIVE_WRITE) {
+    commit.set_is_last_close(true);  // UnclosedFiles reports a file that may have readers.
     CO_RETURN_IF_ERROR(co_await RecoverWrites(stream, blocklist_epoch, commit));
   }
   shard_.runtime.ReachTracePoint("eviction.stream_recovered");
@@ -28,7 +29,8 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
     ASSIGN_OR_RETURN(stream, StreamTable::LoadStream(transaction, stream_id));
     ASSIGN_OR_RETURN(pb::StoredInode inode,
                      inodes_.Load(transaction, InodeId{stream.inode()}, LockMode::kNone));
-    return streams_.CommitStream(transaction, commit, stream, inode);
+    transaction.OnCommit([this] { unclosed_files_.RequestScan(); });
+    return streams_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode);
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/files/stream_table.h"
+#include "metadata/files/unclosed_files.h"
 #include "metadata/inode_table.h"
 
 namespace epochfs {
@@ -8,8 +9,9 @@ namespace epochfs {
 // Closes the streams of blocklisted clients.
 class StreamReclaimer {
  public:
-  StreamReclaimer(const ShardContext& shard, InodeTable& inodes, StreamTable& streams)
-      : shard_(shard), inodes_(inodes), streams_(streams) {}
+  StreamReclaimer(const ShardContext& shard, InodeTable& inodes, StreamTable& streams,
+                  UnclosedFiles& unclosed_files)
+      : shard_(shard), inodes_(inodes), streams_(streams), unclosed_files_(unclosed_files) {}
 
   // Commits every acknowledged write of the stream, raises the file's barrier to `blocklist_epoch`
   // and ends the write grant. Requires that the shard rejects the writer's requests, and that the
@@ -26,6 +28,7 @@ class StreamReclaimer {
   const ShardContext& shard_;
   InodeTable& inodes_;
   StreamTable& streams_;
+  UnclosedFiles& unclosed_files_;
   Semaphore recovery_permits_{kMaxRecoveryCount};
 };
 

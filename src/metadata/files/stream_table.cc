@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "map/segment_grant.h"
+#include "metadata/files/unclosed_files.h"
 #include "metadata/inode_table.h"
 #include "metadata/sessions/session_table.h"
 #include "protocol/limits.h"
@@ -151,6 +152,7 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
   stream.set_inode(ToInteger(inode_id));
   stream.set_instance_id(ToInteger(holder.instance_id));
   stream.set_capability(capability);
+  stream.set_uid(transaction.caller().uid());
 
   // Without a writable group the stream starts empty, and its writer asks for segments.
   ContentEditor editor(transaction, deletions_, inode);
@@ -175,6 +177,16 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
     capabilities_.ReportGrant(holder, inode_id, barrier_epoch);
     capabilities_.AddGrant(holder, MakeStreamKey(inode_id), capability, stream_id);
   });
+}
+
+Status StreamTable::InheritWrites(Transaction& transaction, InstanceId instance_id,
+                                  InodeId inode_id, StreamId stream_id) {
+  ASSIGN_OR_RETURN(const auto writer, UnclosedFiles::TakeFile(transaction, instance_id, inode_id));
+  if (!writer) return {};
+  ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, stream_id));
+  stream.set_has_writes(true);
+  StoreStream(transaction, stream);
+  return {};
 }
 
 void StreamTable::OpenShardStream(Transaction& transaction, StreamId stream_id) {
@@ -220,11 +232,15 @@ pb::SegmentGrant StreamTable::RegisterSegment(pb::StoredStream& stream, SegmentL
 }
 
 Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
-                                 pb::StoredStream& stream, pb::StoredInode& inode) {
+                                 pb::FeedRecord::CloseReason close_reason, pb::StoredStream& stream,
+                                 pb::StoredInode& inode) {
   const bool has_writes = !commit.extents().empty();
+  if (has_writes) stream.set_has_writes(true);
+  const bool is_file_closed = stream.has_writes() && commit.is_last_close();
   ContentEditor editor(transaction, deletions_, inode);
   if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_.clock, inode, editor));
   if (commit.should_close()) {
+    if (stream.has_writes() && !is_file_closed) UnclosedFiles::AddFile(transaction, stream);
     RaiseBarrier(inode, commit.header().epoch());
     const auto& unused_ids = commit.unused_segments();
     RETURN_IF_ERROR(CloseStream(transaction, stream, editor.segments(),
@@ -235,12 +251,15 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
     StoreStream(transaction, stream);
   }
   editor.FlushChanges();
-  if (!has_writes) {
+  if (!has_writes && !is_file_closed) {
     InodeTable::StoreSameVersion(transaction, inode);
     return {};
   }
   InodeTable::Store(transaction, inode);
-  pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::WRITE, inode.attributes());
+  pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::WRITE, inode);
+  if (is_file_closed) record.set_close_reason(close_reason);
+  record.mutable_caller()->set_uid(stream.uid());
+  record.mutable_caller()->set_instance_id(stream.instance_id());
   record.set_time_ns(shard_.clock.GenerateTimestamp());  // The ctime is from the write call.
   return transaction.AddFeedRecord(std::move(record));
 }

@@ -32,15 +32,20 @@ class StreamTable {
   // version is 0.
   void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
                   uint64_t affinity_seed, pb::StoredInode& inode, pb::StreamGrant& grant);
+  // Makes a new stream report the close of its file, if UnclosedFiles has that.
+  static Status InheritWrites(Transaction& transaction, InstanceId instance_id, InodeId inode_id,
+                              StreamId stream_id);
   // Opens a stream without a file or a write grant, for segments that the shard itself writes.
   static void OpenShardStream(Transaction& transaction, StreamId stream_id);
   // Registers a segment in each of `groups`, and adds its grant for `writer_id` to `grants`.
   Status AddSegments(Transaction& transaction, pb::StoredStream& stream,
                      std::span<const ReplicaGroup* const> groups, InstanceId writer_id,
                      SegmentGrants& grants);
-  // Validates and applies `commit`, stores `inode`, and adds a feed record if it has extents.
+  // Validates and applies `commit`, and stores `inode`. Adds a feed record if it has extents, or if
+  // it is the last close after a write, which `close_reason` then describes.
   Status CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
-                      pb::StoredStream& stream, pb::StoredInode& inode);
+                      pb::FeedRecord::CloseReason close_reason, pb::StoredStream& stream,
+                      pb::StoredInode& inode);
   // Deregisters the stream's segments, and deletes its row and its write grant.
   Status CloseStream(Transaction& transaction, const pb::StoredStream& stream,
                      SegmentLedger& ledger, std::span<const uint64_t> unused_segment_ids = {});

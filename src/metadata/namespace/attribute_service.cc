@@ -84,6 +84,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     InodeTable::Store(transaction, inode);
     AddChangedInode(attributes, record);
+    *record.mutable_link() = inode.link();
     RETURN_IF_ERROR(transaction.AddFeedRecord(std::move(record)));
     return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
   };
@@ -115,7 +116,7 @@ Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(CallContext& call,
     attributes.set_ctime_ns(clock_.GenerateTimestamp());
     InodeTable::Store(transaction, inode);
     *response.mutable_header()->add_changed_inodes() = attributes;
-    pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::XATTR, attributes);
+    pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::XATTR, inode);
     record.set_xattr_name(request.name());
     if (request.has_value()) record.set_xattr_value(request.value());
     return transaction.AddFeedRecord(std::move(record));

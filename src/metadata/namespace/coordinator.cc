@@ -117,6 +117,7 @@ void Coordinator::DecideCommit(Transaction& transaction, pb::FeedRecord& record)
   record.set_transaction(ToInteger(MakeInodeId(context_.shard_id, transaction.AllocateId())));
   attempt_->decision.set_feed_transaction(record.transaction());
   attempt_->decision.set_time_ns(record.time_ns());
+  *attempt_->decision.mutable_caller() = transaction.caller();
   DecisionLog::WriteDecision(transaction, attempt_->decision);
   transaction.OnCommit([this] {
     context_.runtime.ReachTracePoint("transaction.deciding");

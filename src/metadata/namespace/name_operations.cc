@@ -25,6 +25,11 @@ struct ResolvedName {
   bool is_directory() const { return S_ISDIR(target.file_type()); }
 };
 
+void FillLink(const ResolvedName& entry, pb::Link& link) {
+  link.set_parent(ToInteger(entry.parent()));
+  link.set_name(entry.name.data(), entry.name.size());
+}
+
 std::unexpected<Error> MakeNameError(ErrorCode code, const ResolvedName& entry,
                                      std::string_view reason) {
   return MakeError(code, "name={:?} in parent={} {}", entry.name, entry.parent(), reason);
@@ -93,9 +98,11 @@ Status CheckNotAncestor(OperationPlan& plan, const ResolvedName& entry, InodeId 
   return {};
 }
 
-Status PlanLinkDelta(OperationPlan& plan, const pb::StoredInode& inode, int32_t link_delta) {
+Status PlanLinkDelta(OperationPlan& plan, const ResolvedName& entry, const pb::StoredInode& inode,
+                     int32_t link_delta) {
   RETURN_IF_ERROR(CheckLinkDelta(inode, link_delta));
-  plan.ChangeInode(InodeId{inode.attributes().inode()}, link_delta);
+  pb::InodeStep& step = plan.ChangeInode(InodeId{inode.attributes().inode()}, link_delta);
+  FillLink(entry, *(link_delta > 0 ? step.mutable_added_link() : step.mutable_removed_link()));
   const auto remove_partition = [&](const pb::DirectorySplit& split,
                                     const pb::StoredInode& partition) -> Status {
     if (split.moved_entry_count() != partition.partition().received_entry_count()) {
@@ -160,6 +167,7 @@ Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request,
   DescribeOperation(plan, GetCreationType(request.mode()), entry);
   const ShardId shard_id =
       S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.partition());
+  FillLink(entry, *inode.mutable_link());
   plan.CreateInode(shard_id, std::move(inode));
   return {};
 }
@@ -169,7 +177,7 @@ Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request) {
   ASSIGN_OR_RETURN(auto entry, ResolveName(plan, caller, request.parent(), request.name()));
   RETURN_IF_ERROR(CheckMayAdd(caller, entry));
   ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(InodeId{request.inode()}));
-  RETURN_IF_ERROR(PlanLinkDelta(plan, inode, 1));
+  RETURN_IF_ERROR(PlanLinkDelta(plan, entry, inode, 1));
   entry.target.set_inode(request.inode());
   entry.target.set_file_type(inode.attributes().mode() & S_IFMT);
   plan.ChangeEntry(entry.partition(), entry.name, entry.target);
@@ -182,7 +190,7 @@ Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
   ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
   ASSIGN_OR_RETURN(const auto inode, ReadForRemoval(plan, caller, entry, request.is_directory()));
   RETURN_IF_ERROR(CheckExpectedInode(entry, request.expected_inode()));
-  RETURN_IF_ERROR(PlanLinkDelta(plan, inode, -1));
+  RETURN_IF_ERROR(PlanLinkDelta(plan, entry, inode, -1));
   plan.ChangeEntry(entry.partition(), entry.name, {});
   DescribeOperation(plan, entry.is_directory() ? pb::FeedRecord::RMDIR : pb::FeedRecord::UNLINK,
                     entry);
@@ -212,9 +220,12 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
   }
   const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
   if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved.attributes(), W_OK));
-  if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, *replaced, -1));
+  if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, destination, *replaced, -1));
 
-  plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
+  pb::InodeStep& step =
+      plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
+  FillLink(source, *step.mutable_removed_link());
+  FillLink(destination, *step.mutable_added_link());
   plan.ChangeEntry(source.partition(), source.name, {});
   plan.ChangeEntry(destination.partition(), destination.name, source.target);
   DescribeOperation(plan, pb::FeedRecord::RENAME, source);

@@ -39,6 +39,8 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   inspection.Add(kListInodes, &InspectionService::ListInodes);
   inspection.Add(kDumpInode, &InspectionService::DumpInode);
 
+  LinkService::RegisterMethods(routes.Select(&NamespaceService::links_));
+
   const auto participant = routes.Select(&NamespaceService::participant_);
   participant.Add(kFetchState, &Participant::FetchState);
   participant.Add(kPrepare, &Participant::Prepare);
@@ -57,6 +59,7 @@ Task<Status> NamespaceService::Start() {
   }
   CO_RETURN_IF_ERROR(co_await decisions_.Start());
   CO_RETURN_IF_ERROR(co_await participant_.Start());
+  link_backfill_.Start();
   co_return co_await splitter_.Start();
 }
 

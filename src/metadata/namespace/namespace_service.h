@@ -7,6 +7,8 @@
 #include "metadata/namespace/inspection_service.h"
 #include "metadata/namespace/participant.h"
 #include "metadata/namespace/split_policy.h"
+#include "metadata/paths/link_backfill.h"
+#include "metadata/paths/link_service.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
@@ -50,6 +52,8 @@ class NamespaceService {
   Participant participant_{context_, inodes_, capabilities_, steps_};
   DirectorySplitter splitter_{context_, inodes_, capabilities_, listings_, steps_, decisions_};
   SplitPolicy split_policy_{context_, inodes_, placement_, splitter_};
+  LinkService links_{context_, inodes_};
+  LinkBackfill link_backfill_{context_, inodes_, capabilities_, steps_, decisions_};
 };
 
 }  // namespace epochfs

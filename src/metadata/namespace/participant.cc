@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "metadata/namespace/cross_shard_methods.h"
 #include "metadata/namespace/remote_state.h"
+#include "metadata/paths/link_table.h"
 
 namespace epochfs {
 namespace {
@@ -28,8 +29,10 @@ std::optional<pb::FeedRecord> DescribeSteps(const pb::ShardSteps& steps) {
     record.set_name(entry->name());
   } else if (inode != steps.inodes().end()) {
     record.set_inode(inode->inode());
+    *record.mutable_link() = inode->has_added_link() ? inode->added_link() : inode->removed_link();
   } else if (steps.has_new_inode()) {
     record.set_inode(steps.new_inode().attributes().inode());
+    *record.mutable_link() = steps.new_inode().link();
   } else {
     return std::nullopt;
   }
@@ -133,8 +136,10 @@ Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
 Status Participant::CommitSteps(Transaction& transaction, pb::ShardSteps steps,
                                 const pb::CommitDecision& decision) {
   std::optional<pb::FeedRecord> record = DescribeSteps(steps);
-  if (!record) return {};
   context_.clock.ObserveTimestamp(decision.time_ns());
+  if (!record) return RestoreLinks(transaction, inodes_, steps);
+  for (pb::InodeStep& step : *steps.mutable_inodes()) step.set_decision_time_ns(decision.time_ns());
+  *record->mutable_caller() = decision.caller();
   record->set_time_ns(context_.clock.GenerateTimestamp());
   record->set_transaction(decision.feed_transaction());
   RETURN_IF_ERROR(steps_.Apply(transaction, steps, *record));

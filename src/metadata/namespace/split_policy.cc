@@ -71,7 +71,7 @@ Task<> SplitPolicy::EvaluateWindows() {
       const std::span samples(groups[partition]);
       if (co_await IsOverloading(samples, rate_per_sample * static_cast<double>(sample_count)))
         overloading.insert(partition);
-      if (splitter_.is_busy()) continue;
+      if (splitter_.is_busy() || !inodes_.link_state().is_backfilled) continue;
       const Status status = co_await SplitIfNeeded(
           partition, samples,
           overloading.contains(partition) && previously_overloading.contains(partition));

@@ -6,6 +6,7 @@
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/directory_table.h"
 #include "metadata/namespace/name_operations.h"
+#include "metadata/paths/link_table.h"
 #include "protocol/directory_partition.h"
 
 namespace epochfs {
@@ -70,6 +71,7 @@ Status StepExecutor::ResolveConflicts(Transaction& transaction, const pb::ShardS
       revocations.RevokeDirectoryAttributes(inode_id);
     }
   }
+  CountDirectoryRenames(steps, inodes_);
   return revocations.CheckReleased(transaction);
 }
 
@@ -125,6 +127,7 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
     CopyReplicatedAttributes(step.replicated_attributes(), attributes);
   attributes.set_link_count(attributes.link_count() + step.link_delta());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
+  RETURN_IF_ERROR(ChangeLinks(transaction, step, record.time_ns(), inode));
   if (S_ISDIR(attributes.mode()) && step.link_delta() < 0) {
     attributes.set_link_count(0);
     attributes.set_version(attributes.version() + 1);

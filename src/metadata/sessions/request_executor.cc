@@ -79,6 +79,8 @@ Task<Status> RequestExecutor::RunMutation(RequestContext& request, Operation ope
       operation.prepare_replay(transaction, request);
       return {};
     }
+    transaction.caller().set_uid(request.credentials().uid());
+    transaction.caller().set_instance_id(ToInteger(request.instance_id()));
     RETURN_IF_ERROR(operation.run_body(transaction, request));
     results.StoreResponse(transaction, request_id, operation.response);
     return {};

@@ -6,7 +6,6 @@ ChangeKind ClassifyChange(const pb::FeedRecord& record) {
   switch (record.type()) {
     case pb::FeedRecord::WRITE:
     case pb::FeedRecord::ENTRY_ADD:
-    case pb::FeedRecord::ENTRY_REMOVE:
     case pb::FeedRecord::INODE_UPDATE:
     case pb::FeedRecord::SPLIT_TARGET:
       return ChangeKind::kCompletion;

@@ -116,6 +116,7 @@ Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
   }
   RETURN_IF_ERROR(
       ReserveSpace(is_data_removal_ ? ChangeKind::kDataRemoval : ClassifyChange(record)));
+  if (!record.has_caller()) *record.mutable_caller() = caller();
   state_.feed.AddRecord(record);
   has_writes_ = true;
   return {};

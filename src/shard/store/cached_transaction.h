@@ -55,6 +55,7 @@ class CachedTransaction final : private Transaction {
   void DeclareNew(Partition partition) override;
   uint64_t AllocateId() override;
   Status AddFeedRecord(pb::FeedRecord record) override;
+  Status ReserveSpace() override { return ReserveSpace(ChangeKind::kRepeatable); }
   void DeclareDataRemoval() override { is_data_removal_ = true; }
   void ReleaseFeedRecords(uint64_t last_record) override;
   Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;

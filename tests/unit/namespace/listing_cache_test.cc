@@ -78,6 +78,7 @@ class MapTransaction final : public Transaction {
   void DeclareNew(Partition) override { abort(); }
   uint64_t AllocateId() override { abort(); }
   Status AddFeedRecord(pb::FeedRecord) override { abort(); }
+  Status ReserveSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }
   void DependOnEarlierWrites() override { abort(); }

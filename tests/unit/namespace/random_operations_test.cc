@@ -1,4 +1,5 @@
 // Random operations: sequential against a model, and concurrent with failovers.
+#include "feed/feed_reader.h"
 #include "support/namespace_fixture.h"
 
 namespace epochfs {
@@ -148,6 +149,66 @@ TEST_P(RandomOperationsTest, SequentialOperationsMatchTheModel) {
     fixture.ExpectConsistency();
   }
   EXPECT_EQ(errnos, (std::set{0, EPERM, ENOENT, EEXIST, ENOTDIR, EISDIR, EINVAL, ENOTEMPTY}));
+}
+
+// Adds the records of `reader` to `records`, by time, until it is idle.
+Task<> CollectRecords(FeedReader& reader, Duration max_wait,
+                      std::map<int64_t, pb::FeedRecord>& records) {
+  while (true) {
+    CO_ASSERT_OK_AND_ASSIGN(const ShardBatch batch, co_await reader.ReadBatch(max_wait));
+    if (batch.cursor == 0) co_return;
+    for (const pb::FeedRecord* record : batch.records) records[record->time_ns()] = *record;
+  }
+}
+
+TEST_P(RandomOperationsTest, LiveAndLaggingConsumersGetThePathOfEachOperation) {
+  for (const uint64_t seed : GetTestSeeds(5)) {
+    NamespaceFixture fixture(MakeOptions(/*shard_count=*/4), {}, seed, /*client_count=*/1);
+    Simulator& simulator = fixture.simulator();
+    for (SimulatedProcess* server : fixture.cluster().metadata_servers()) {
+      server->SetWallClockSkew(simulator.random().DrawDuration({-60s, 60s}));
+    }
+    FeedReaderOptions options{.should_add_paths = true};
+    ASSERT_OK(options.filter.SetTypes("create,mkdir,link,unlink,rmdir,rename,xattr"));
+    std::map<int64_t, pb::FeedRecord> live_records;
+    FeedReader live_reader(fixture.feed_client(), NamespaceFixture::kConsumerName, options);
+    TaskScope live_reads;
+    live_reads.Spawn(CollectRecords(live_reader, Duration::max(), live_records));
+
+    // For each record, the permitted values of its path followed by its new_path.
+    std::vector<std::set<std::string>> expected_paths = {{"/a"}, {"/b"}, {"/c"}, {"/d"}};
+    NamespaceSnapshot snapshot = fixture.TakeSnapshot();
+    for (int count = 1; count <= 400; ++count) {
+      if (count % 80 == 0) fixture.InjectRandomFault();
+      const PathOperation operation = DrawOperation(simulator.random(), snapshot);
+      if (fixture.Execute(operation) != 0) continue;
+      snapshot = fixture.TakeSnapshot();
+      if (operation.type == kRename && snapshot.contains(operation.path)) continue;
+      expected_paths.push_back(
+          {(operation.type == kLink ? "" : operation.path) + operation.argument});
+      const auto& [path, attributes] =
+          *std::next(snapshot.begin(), simulator.random().DrawInteger(snapshot.size()));
+      fixture.ExpectSuccess({SetXattr("/" + path, "user.name", "value")});
+      expected_paths.emplace_back();
+      for (const auto& [other_path, other] : snapshot) {
+        if (other.inode() != attributes.inode()) continue;
+        expected_paths.back().insert(other_path.empty() ? "/" : other_path);
+      }
+    }
+
+    simulator.RunFor(1min);
+    std::map<int64_t, pb::FeedRecord> backlog_records;
+    FeedReader backlog_reader(fixture.feed_client(), NamespaceFixture::kConsumerName, options);
+    simulator.Run(CollectRecords(backlog_reader, 5s, backlog_records));
+    for (const auto& records : {live_records, backlog_records}) {
+      ASSERT_EQ(records.size(), expected_paths.size());
+      for (auto expected = expected_paths.begin(); const auto& [time_ns, record] : records) {
+        ASSERT_TRUE(expected->contains(record.path() + record.new_path()))
+            << record.ShortDebugString() << "; expected " << *expected->begin();
+        ++expected;
+      }
+    }
+  }
 }
 
 std::optional<PathOperation::Type> GetOperationType(pb::FeedRecord::Type type) {

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "metadata/inode_table.h"
+#include "metadata/sessions/request_executor.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+// The files that a client has written and still has open, but whose stream a revocation has closed.
+// Each gets its feed record with a close_reason at the client's CloseFile or after
+// the client is blocklisted.
+class UnclosedFiles {
+ public:
+  UnclosedFiles(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
+                RequestExecutor& executor)
+      : shard_(shard), inodes_(inodes), capabilities_(capabilities), executor_(executor) {}
+
+  static void RegisterMethods(const ShardRoutes<UnclosedFiles>& routes);
+  static void AddFile(Transaction& transaction, const pb::StoredStream& stream);
+  // Removes the file, and returns its writer if it was present.
+  static Result<std::optional<pb::Caller>> TakeFile(Transaction& transaction,
+                                                    InstanceId instance_id, InodeId inode_id);
+  // Reports the files of blocklisted clients until it is cancelled.
+  Task<> Run();
+  // Call it after AddFile for a client that is already blocklisted.
+  void RequestScan() { is_scan_requested_ = true; }
+
+ private:
+  Task<Result<pb::EmptyResponse>> CloseFile(CallContext& call, const pb::CloseFileRequest& request);
+  Task<Status> ReportEvictedFiles();
+  Status AddCloseRecord(Transaction& transaction, RevocationSet& revocations,
+                        InstanceId instance_id, InodeId inode_id,
+                        pb::FeedRecord::CloseReason reason);
+
+  const ShardContext& shard_;
+  InodeTable& inodes_;
+  CapabilityTable& capabilities_;
+  RequestExecutor& executor_;
+  bool is_scan_requested_ = true;
+};
+
+}  // namespace epochfs
