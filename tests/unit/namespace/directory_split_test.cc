@@ -52,8 +52,10 @@ class SplitFixture : public NamespaceFixture {
 
   // Results in four partitions.
   void CompleteSplits() {
-    for (int round = 0; round < 2; ++round) {
-      TakeSnapshot();
+    for (int round = 0; round < 3; ++round) {
+      // Only a partition in use splits, and unlike a lookup, a creation is never cached.
+      for (int index = 0; index < kEntryCount; ++index)
+        ASSERT_EQ(Execute(MakeFile(GetPath(index))), EEXIST);
       simulator().RunFor(kSplitDuration);
     }
     ASSERT_EQ(GetSplitCount(), 3);
