@@ -37,7 +37,7 @@ class NodeDelaySamples {
 };
 
 // Pools the reports of a shard's clients. Evidence decays, so an avoided node is tried again after
-// about 10 s. A node with little evidence is assumed to be like its failure domain.
+// 10 to 30 s. A node with little evidence is assumed to be like its failure domain.
 class NodeDelayTable {
  public:
   // Ignores nodes that are not in `map`.

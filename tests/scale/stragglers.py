@@ -47,7 +47,9 @@ def measure_case(
         is_slow = case == "slow-disks" and index % SLOW_NODE_STRIDE == 0
         disk_faults.set_fault(node.name, SLOW_DISK if is_slow else NORMAL_DISK)
     mounts = [cluster.mount("--cache-size=128MiB") for _ in range(options.mount_count)]
-    pids = [node.pid for node in cluster.list_nodes()] + [mount.process.pid for mount in mounts]
+    lost_nodes = [nodes.pop() for _ in range(options.lost_node_count) if case in ("kill", "pause")]
+    pids = [node.pid for node in cluster.list_nodes() if node not in lost_nodes]
+    pids += [mount.process.pid for mount in mounts]
     main_job = cluster.spawn(
         "bench",
         "--json",
@@ -57,10 +59,10 @@ def measure_case(
     )
     if case == "stalls":
         stall_random_nodes(nodes, main_job)
-    elif case in ("kill", "pause"):
+    elif lost_nodes:
         time.sleep(options.warmup + options.seconds / 2)
         signal_nodes = cluster.kill_nodes if case == "kill" else cluster.pause_nodes
-        signal_nodes(*(nodes.pop().name for _ in range(options.lost_node_count)))
+        signal_nodes(*(node.name for node in lost_nodes))
     report = json.loads(main_job.communicate()[0])
     assert main_job.returncode == 0, f"the main job failed: {report}"
 

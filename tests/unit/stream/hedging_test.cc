@@ -17,6 +17,7 @@ class HedgingTest : public testing::Test, public StreamFixture {
 
   // The first segment acknowledges the write, and its copy in the spare reaches only one replica.
   Result<StreamWrite> WriteWithIncompleteHedge() {
+    writer_instance.SetAllocationError(ErrorCode::kUnavailable);  // Prevents a third copy.
     for (const size_t index : {1, 2}) {
       simulator.network().Block(writer_instance.process(), *GetReplicas(1)[index]);
     }

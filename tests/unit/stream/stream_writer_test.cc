@@ -103,6 +103,21 @@ TEST(StreamWriterFaultTest, TimeoutsDuplicateOnlyOneWindowOfALargeWrite) {
   EXPECT_EQ(stream.simulator.GetTracePointCount("stream.segment_abandoned"), 1U);
 }
 
+TEST(StreamWriterFaultTest, NodeDropsCancelledRecordsThatWaitForItsQueue) {
+  StreamFixture stream(/*seed=*/1, /*node_count=*/3);
+  for (SimulatedProcess* node : stream.cluster.nodes()) node->disk().SetLatency({40ms, 50ms});
+  const auto queued_write = stream.StartWrite(8 * kMiB);
+  stream.simulator.RunFor(20ms);
+  StorageTestInstance& instance = stream.reader_instance;
+  StreamWriter writer(instance.storage(), instance, kTestStreamId, instance.RegisterSegments(1));
+  instance.Start(
+      writer.Write(0, 0, Bytes::FromString(std::string(kMiB, 'x')), pb::SPACE_CLASS_FILE_DATA));
+  stream.simulator.RunFor(10ms);
+  writer.Abort({ErrorCode::kIo, "cancelled"});
+  ASSERT_OK(stream.FinishWrite(queued_write));
+  EXPECT_EQ(stream.simulator.GetTracePointCount("storage.cancelled_append_dropped"), kReplicaCount);
+}
+
 class SlowReplicaTest : public testing::Test, public StreamFixture {
  protected:
   explicit SlowReplicaTest(size_t node_count = 12)
