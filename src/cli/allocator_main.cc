@@ -2,8 +2,6 @@
 // process's CPU time (journal/server-speed.md). MIMALLOC_LARGE_OS_PAGES=0 turns huge pages off.
 #include <mimalloc.h>
 
-#include <array>
-#include <cstdlib>
 #include <cstring>
 #include <new>
 
@@ -18,27 +16,12 @@ void EnableHugePages(int /*argc*/, char** /*argv*/, char** /*environment*/) {
 }
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kHook = EnableHugePages;
 
-const bool kLifo = getenv("XLIFO") != nullptr;
-struct Stack {
-  void* top;
-  size_t count;
-};
-constinit thread_local std::array<Stack, 257> stacks{};
 }  // namespace
 
 // mimalloc reuses a block long after it has left the CPU's cache. A new block still starts with the
 // address of the next free one of its size, so that one can be fetched ahead of its allocation.
 // Prefetching any other value is harmless.
 void* operator new(size_t size) {
-  if (size <= 2048) {
-    Stack& s = stacks[(size + 7) / 8];
-    if (void* b = s.top) {
-      s.top = *static_cast<void**>(b);
-      --s.count;
-      __builtin_prefetch(s.top, 1);
-      return b;
-    }
-  }
   void* const block = mi_new(size);
   if (size > kMaxPrefetchSize) return block;
   const char* next_block = nullptr;
@@ -51,15 +34,4 @@ void* operator new(size_t size) {
 }
 
 void operator delete(void* block) noexcept { mi_free(block); }
-void operator delete(void* block, size_t size) noexcept {
-  if (kLifo && size <= 2048 && block) {
-    Stack& s = stacks[(size + 7) / 8];
-    if (s.count < 32) {
-      *static_cast<void**>(block) = s.top;
-      s.top = block;
-      ++s.count;
-      return;
-    }
-  }
-  mi_free(block);
-}
+void operator delete(void* block, size_t /*size*/) noexcept { mi_free(block); }

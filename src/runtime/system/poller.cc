@@ -12,7 +12,6 @@
 namespace epochfs {
 namespace {
 
-const bool kPw = getenv("XPW") != nullptr;
 constexpr size_t kMaxEventCount = 1024;
 
 }  // namespace
@@ -65,10 +64,7 @@ void Poller::AddWakeupSource(const FileDescriptor& descriptor) {
 bool Poller::Poll(TimePoint now, TimePoint deadline) {
   const bool should_block = deadline > now && PrepareToBlock(now, deadline);
   std::array<epoll_event, kMaxEventCount> events;  // NOLINT(*-pro-type-member-init)
-  const Duration t = should_block ? std::min<Duration>(deadline - now, 1h) : 0s;
-  const timespec ts{.tv_sec = t / 1s, .tv_nsec = (t % 1s).count()};
-  int count = kPw ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &ts, nullptr)
-                  : epoll_wait(epoll_.get(), events.data(), events.size(), should_block ? -1 : 0);
+  int count = epoll_wait(epoll_.get(), events.data(), events.size(), should_block ? -1 : 0);
   // A process that resumes after SIGSTOP must see its input before its timeouts expire.
   if (count < 0 && errno == EINTR)
     count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
@@ -82,7 +78,7 @@ bool Poller::Poll(TimePoint now, TimePoint deadline) {
 bool Poller::PrepareToBlock(TimePoint now, TimePoint deadline) {
   // A pending timer only ever moves to an earlier time: a cancelled timeout costs at most one early
   // wake-up, instead of a system call per request.
-  if (!kPw && (deadline < timer_deadline_ || timer_deadline_ <= now)) {
+  if (deadline < timer_deadline_ || timer_deadline_ <= now) {
     timer_deadline_ = deadline;
     const Duration time = deadline.time_since_epoch();
     const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
