@@ -8,12 +8,21 @@
 
 namespace epochfs {
 
-std::optional<ReclaimableBuffer> ReclaimableBuffer::Create() {
-  void* const address = mmap(nullptr, kCapacity, PROT_READ | PROT_WRITE,
+std::vector<ReclaimableBuffer> ReclaimableBuffer::CreateBuffers(size_t count) {
+  std::vector<ReclaimableBuffer> buffers;
+  void* const address = mmap(nullptr, count * kCapacity, PROT_READ | PROT_WRITE,
                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED) return std::nullopt;
-  madvise(address, kCapacity, MADV_HUGEPAGE);
-  return ReclaimableBuffer(static_cast<char*>(address));
+  if (address == MAP_FAILED) return buffers;
+  madvise(address, count * kCapacity, MADV_HUGEPAGE);
+  for (size_t index = 0; index < count; ++index)
+    buffers.push_back(ReclaimableBuffer(static_cast<char*>(address) + index * kCapacity));
+  return buffers;
+}
+
+// MADV_POPULATE_WRITE would hold the lock of the whole address space.
+void ReclaimableBuffer::PrefaultPages() {
+  for (size_t offset = 0; offset < kCapacity; offset += kMinPageSize) mapping_.get()[offset] = 0;
+  Seal();
 }
 
 void ReclaimableBuffer::Unmapper::operator()(char* address) const { munmap(address, kCapacity); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -16,9 +17,11 @@ class ReclaimableBuffer {
  public:
   static constexpr size_t kCapacity = 4 * kMiB;
 
-  // Returns nullopt if the kernel refuses the mapping.
-  static std::optional<ReclaimableBuffer> Create();
+  // Returns none if the kernel refuses the mapping.
+  static std::vector<ReclaimableBuffer> CreateBuffers(size_t count);
 
+  // Allocates the pages of an empty buffer. The kernel may take them until they are appended to.
+  void PrefaultPages();
   // Appends the prefix of `data` that fits, and returns its size. Requires an unsealed buffer.
   size_t Append(std::string_view data);
   void Seal();

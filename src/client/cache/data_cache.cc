@@ -45,7 +45,8 @@ DataCache::DataCache(StorageClient& storage, uint64_t capacity_bytes)
     : storage_(storage),
       read_capacity_bytes_(std::min(capacity_bytes / 2, kMaxReadCapacityBytes)),
       unread_capacity_bytes_(std::min(capacity_bytes / 2, kMaxUnreadCapacityBytes)),
-      reclaimable_cache_(capacity_bytes - read_capacity_bytes_ - unread_capacity_bytes_,
+      reclaimable_cache_(storage.runtime(),
+                         capacity_bytes - read_capacity_bytes_ - unread_capacity_bytes_,
                          /*large_file_size=*/read_capacity_bytes_) {}
 
 Task<Result<BytesList>> DataCache::Read(std::span<const pb::Extent> extents, uint64_t offset,

@@ -91,7 +91,7 @@ ReclaimableCache::Chunk* ReclaimableCache::AllocateChunk(const Queue& queue) {
     return chunk;
   }
   if (size_bytes() + kChunkSize > capacity_bytes_) return nullptr;
-  std::optional<ReclaimableBuffer> buffer = ReclaimableBuffer::Create();
+  std::optional<ReclaimableBuffer> buffer = prefaulter_.TakeBuffer();
   if (!buffer) return nullptr;
   const uint64_t chunk_id = ++last_chunk_id_;
   return &chunks_.try_emplace(chunk_id, chunk_id, *std::move(buffer)).first->second;

@@ -8,20 +8,20 @@
 
 #include "base/generational_map.h"
 #include "base/recency_list.h"
-#include "base/reclaimable_buffer.h"
+#include "client/cache/buffer_prefaulter.h"
 
 namespace epochfs {
 
 using SegmentPosition = std::pair<uint64_t, uint64_t>;  // Segment id and offset.
 
 // The second level of DataCache: copies of the blocks that leave the heap, in memory that the
-// kernel may reclaim. It admits only blocks that are likely to be read again, and a block that was
-// read once displaces at most a quarter of the capacity. See journal/data-cache.md.
+// kernel may reclaim. It admits only blocks that are likely to be read again, and blocks that were
+// read once displace at most a quarter of the capacity. See journal/data-cache.md.
 class ReclaimableCache {
  public:
   // A block that was read once is admitted if its file is larger than `large_file_size` and fits.
-  ReclaimableCache(uint64_t capacity_bytes, uint64_t large_file_size)
-      : capacity_bytes_(capacity_bytes), large_file_size_(large_file_size) {}
+  ReclaimableCache(Runtime& runtime, uint64_t capacity_bytes, uint64_t large_file_size)
+      : capacity_bytes_(capacity_bytes), large_file_size_(large_file_size), prefaulter_(runtime) {}
 
   // A block also counts as reread if it was recently offered before.
   void OfferBlock(SegmentPosition position, std::string_view data, uint64_t file_size,
@@ -66,6 +66,7 @@ class ReclaimableCache {
 
   const uint64_t capacity_bytes_;
   const uint64_t large_file_size_;
+  BufferPrefaulter prefaulter_;
   uint64_t max_admitted_file_size_ = 0;
   uint64_t last_chunk_id_ = 0;
   absl::node_hash_map<uint64_t, Chunk> chunks_;

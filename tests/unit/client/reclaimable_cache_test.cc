@@ -7,6 +7,8 @@
 #include <fstream>
 #include <random>
 
+#include "support/simulation/simulator.h"
+
 namespace epochfs {
 namespace {
 
@@ -48,6 +50,7 @@ class ReclaimableCacheTest : public testing::Test {
       cache_.OfferBlock({segment_id, offset}, GetContent(segment_id, offset),
                         block_count * kBlockSize, /*is_reread=*/false);
     }
+    simulator_.RunFor(1s);  // Lets the prefaulted buffers arrive.
     EXPECT_LE(cache_.size_bytes(), kCapacity);
   }
 
@@ -70,7 +73,8 @@ class ReclaimableCacheTest : public testing::Test {
 
   std::mt19937_64 generator_{1};
   std::string pattern_ = std::string(2 * kBlockSize, '\0');
-  ReclaimableCache cache_{kCapacity, /*large_file_size=*/kMiB};
+  Simulator simulator_;
+  ReclaimableCache cache_{simulator_.driver(), kCapacity, /*large_file_size=*/kMiB};
 };
 
 TEST_F(ReclaimableCacheTest, AdmitsASmallFileAtItsSecondRead) {
