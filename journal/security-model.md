@@ -34,5 +34,5 @@ client and the announcement of a member without data needed no other change.
 | 144,000 metadata requests with random boundary values | No crash |
 | 10 minutes of each fuzzer: 22.7 million inputs for frames, 23.3 for records, 6.2 for the journal | No finding |
 
-A key per feed consumer was not built. It would need a name in the handshake and a key issued at each
+A key per feed consumer was not built then ([it is now](keys-per-host.md)). It would need a name in the handshake and a key issued at each
 registration, to separate programs that one administrator runs.

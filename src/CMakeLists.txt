@@ -67,4 +67,4 @@ execute_process(COMMAND git rev-parse --short HEAD WORKING_DIRECTORY ${PROJECT_S
 if(commit)
   string(APPEND version "+g${commit}")
 endif()
-set_property(SOURCE cli/version.cc PROPERTY COMPILE_DEFINITIONS EPOCHFS_VERSION="${version}")
+set_property(SOURCE base/version.cc PROPERTY COMPILE_DEFINITIONS EPOCHFS_VERSION="${version}")

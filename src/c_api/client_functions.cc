@@ -1,24 +1,9 @@
 // The C API's functions on a client as a whole.
-#include <unistd.h>
-
 #include "c_api/client_handle.h"
 #include "client/process_options.h"
 #include "config/cluster_config.h"
 
 namespace epochfs::c_api {
-namespace {
-
-Credentials GetProcessCredentials() {
-  Credentials credentials;
-  credentials.set_uid(geteuid());
-  credentials.set_gid(getegid());
-  std::vector<gid_t> groups(NGROUPS_MAX);
-  groups.resize(getgroups(NGROUPS_MAX, groups.data()));
-  credentials.mutable_supplementary_gids()->Add(groups.begin(), groups.end());
-  return credentials;
-}
-
-}  // namespace
 
 extern "C" {
 

@@ -8,8 +8,8 @@
 #include <cstdio>
 
 #include "base/size.h"
+#include "base/version.h"
 #include "cli/output.h"
-#include "cli/version.h"
 #include "config/cluster_config.h"
 
 namespace epochfs {

@@ -13,6 +13,7 @@ bench::BenchOptions& AddBenchCommand(Command root);
 void AddClientCommand(Command root);
 void AddFsckCommand(Command root);
 void AddInfoCommand(Command root);
+void AddKeyCommand(Command root);
 void AddMapCommand(Command root);
 void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);

@@ -14,6 +14,7 @@ void AddCommands(Command root) {
   AddInfoCommand(root);
   AddFsckCommand(root);
   AddClientCommand(root);
+  AddKeyCommand(root);
   AddPoolCommand(root);
   AddNodeCommand(root);
   AddShardCommand(root);

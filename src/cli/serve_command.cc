@@ -2,11 +2,11 @@
 #include <sys/stat.h>
 
 #include "base/host_name.h"
+#include "base/version.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/cluster/node_resources.h"
 #include "cli/commands.h"
 #include "cli/termination.h"
-#include "cli/version.h"
 #include "config/cluster_layout.h"
 #include "config/key_files.h"
 #include "map/server/etcd_store.h"

@@ -5,6 +5,7 @@
 // Operations wait through failovers and partitions without a timeout. Each may be cancelled; a
 // cancelled mutation or write may still take effect, completely. After an eviction, operations in
 // progress and open files fail with kIo, and later operations use a new instance.
+// If the cluster refuses the key of that instance, they fail with kUnauthenticated.
 // Not thread-safe. Arguments passed by reference or view must outlive the task.
 #pragma once
 

@@ -14,7 +14,8 @@ ClientInstance::ClientInstance(RpcClient rpc, MapFollowerOptions map_options,
     : options_(options),
       context_(std::move(rpc), std::move(map_options)),
       cache_(context_.gate, sessions_, options),
-      file_reader_(context_.storage, namespace_reader_, options.data_cache_bytes) {}
+      file_reader_(context_.storage, namespace_reader_, context_.activity,
+                   options.data_cache_bytes) {}
 
 Task<Result<ClientInstance::OpenResult>> ClientInstance::Open(Credentials caller, InodeId inode_id,
                                                               int flags) {

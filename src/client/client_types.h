@@ -36,6 +36,7 @@ struct ClientOptions {
   std::vector<Address> map_addresses;
   std::string host_name;                   // Shown by `client list`.
   uint32_t process_id = 0;                 // Shown by `client list`.
+  std::string software_version;            // Shown by `client list`.
   std::string mount_point;                 // Shown by `client list`; empty for a library client.
   uint64_t data_cache_bytes = 512 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/activity_counters.h"
 #include "client/epoch_gate.h"
 #include "map/map_follower.h"
 #include "protocol/hybrid_clock.h"
@@ -13,10 +14,17 @@ struct InstanceContext {
   InstanceContext(RpcClient rpc_client, MapFollowerOptions map_options)
       : runtime(rpc_client.runtime()),
         rpc(std::move(rpc_client)),
-        map_follower(rpc, std::move(map_options)) {}
+        map_follower(rpc, AddCallbacks(std::move(map_options))) {}
+
+  MapFollowerOptions AddCallbacks(MapFollowerOptions options) {
+    options.get_activity = [this] { return activity.BuildReport(); };
+    options.on_key_revoked = [this] { evicted.Set(); };
+    return options;
+  }
 
   Runtime& runtime;
   RpcClient rpc;
+  ActivityCounters activity{runtime};
   MapFollower map_follower;
   EpochGate gate{map_follower, rpc.instance_id()};
   StorageClient storage{rpc, map_follower};

@@ -11,6 +11,7 @@ const Counter kEvictionCount("epochfs_client_evictions_total",
 
 constexpr Duration kFirstMapTimeout = 60s;
 constexpr Duration kRejoinDelay = 1s;
+constexpr Duration kRefusedKeyRejoinDelay = 30s;
 
 // Best effort: without it, the shard waits until the lease expires.
 Task<> SendConfirmation(RpcClient rpc, ShardId shard_id, Address address) {
@@ -75,6 +76,7 @@ std::unexpected<Error> InstanceSupervisor::MakeEvictionError() {
 Task<Status> InstanceSupervisor::WaitForInstance() {
   while (!IsInstanceUsable()) {
     if (!is_running_) co_return MakeError(ErrorCode::kIo, "the client is not running");
+    CO_RETURN_IF_ERROR(key_status_);
     co_await instance_changed_.Wait();
   }
   co_return {};
@@ -86,6 +88,7 @@ Task<Status> InstanceSupervisor::StartInstance() {
                                  .source_addresses = std::move(registration.relay_addresses)};
   map_options.description.set_host(options_.host_name);
   map_options.description.set_process_id(options_.process_id);
+  map_options.description.set_software_version(options_.software_version);
   map_options.description.set_mount_point(options_.mount_point);
   auto instance = std::make_unique<ClientInstance>(RpcClient(pool_, registration.identity),
                                                    std::move(map_options), options_);
@@ -108,7 +111,17 @@ Task<> InstanceSupervisor::ReplaceEvictedInstances() {
     ConfirmEviction();
     while (true) {
       const Status status = co_await StartInstance();
-      if (status) break;
+      if (HasErrorCode(status, ErrorCode::kUnauthenticated)) {
+        if (std::exchange(key_status_, status))
+          LOG(kError, "cannot rejoin: {}", status.error().message);
+        instance_changed_.NotifyAll();
+        co_await pool_.runtime().Sleep(kRefusedKeyRejoinDelay);
+        continue;
+      }
+      if (status) {
+        key_status_ = {};
+        break;
+      }
       LOG(kWarning, "cannot rejoin: {}", status.error().message);
       co_await pool_.runtime().Sleep(kRejoinDelay);
     }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/size.h"
+#include "base/version.h"
 #include "config/key_files.h"
 #include "config/toml_reader.h"
 
@@ -152,7 +153,8 @@ Result<ServerOptions> LoadServerOptions(const ClusterConfig& config, const NodeC
                        .data_directory = config.ResolvePath(node.data_directory),
                        .failure_domain = node.failure_domain,
                        .map_addresses = config.GetAddresses(NodeRole::kMap),
-                       .keyring = keyring};
+                       .keyring = keyring,
+                       .software_version = std::string(GetVersion())};
 }
 
 }  // namespace epochfs

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -14,15 +16,52 @@ std::string GetKeyPath(const std::string& directory, Role role) {
   return fmt::format("{}/{}.key", directory, GetRoleName(role));
 }
 
+// An error never quotes the key.
+Result<Keyring> ParseKeyFile(std::string_view content, Role role) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
+  std::string text(content);
+  absl::StripAsciiWhitespace(&text);
+  const std::vector<std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 4));
+  const std::string& digits = fields.back();
+  KeyLabel label{.role = role};
+  uint64_t creation_epoch = 0;
+  const bool is_named = fields.size() == 5 && FindRole(fields[0]) && CheckKeyName(fields[1]) &&
+                        absl::SimpleAtoi(fields[2], &creation_epoch) &&
+                        absl::SimpleAtoi(fields[3], &label.salt);
+  if ((!is_named && fields.size() != 1) || digits.size() != 2 * kKeySize ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "expected a key of {} hexadecimal digits or the line that `epochfs key "
+                     "create` printed, in UTF-8 and with no other text",
+                     2 * kKeySize);
+  }
+  if (is_named) {
+    if (FindRole(fields[0]) != role) {
+      return MakeError(ErrorCode::kInvalidArgument, "key={} has role={}; expected role={}",
+                       fields[1], fields[0], GetRoleName(role));
+    }
+    label.name = fields[1];
+    label.creation_epoch = Epoch{creation_epoch};
+  }
+  return Keyring(std::move(label), absl::HexStringToBytes(digits));
+}
+
 }  // namespace
+
+std::string FormatKeyFile(const Keyring& keyring) {
+  const KeyLabel& label = keyring.label();
+  const std::string digits = absl::BytesToHexString(keyring.key());
+  if (label.is_shared()) return digits + "\n";
+  return fmt::format("{}:{}:{}:{}:{}\n", GetRoleName(label.role), label.name,
+                     ToInteger(label.creation_epoch), label.salt, digits);
+}
 
 Status WriteKeyFiles(const std::string& directory, const Keyring& server_keyring) {
   RETURN_IF_ERROR(CreateDirectoryTree(directory));
-  for (const Role role : {Role::kServer, Role::kAdmin, Role::kClient, Role::kConsumer}) {
-    const Keyring keyring =
-        role == Role::kServer ? server_keyring : server_keyring.DeriveKeyring(role);
+  for (const Role role : kAllRoles) {
     RETURN_IF_ERROR(ReplaceTextFile(GetKeyPath(directory, role),
-                                    absl::BytesToHexString(keyring.key()) + "\n", 0600));
+                                    FormatKeyFile(server_keyring.DeriveKeyring(role)), 0600));
   }
   return {};
 }
@@ -34,12 +73,9 @@ Result<Keyring> LoadKeyring(const std::string& directory, Role role) {
     return MakeError(content.error().code, "this operation needs the cluster's {} key: {}",
                      GetRoleName(role), content.error().message);
   }
-  const std::string text(absl::StripAsciiWhitespace(*content));
-  if (text.size() != 2 * kKeySize || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}: expected a key of {} hexadecimal digits",
-                     path, 2 * kKeySize);
-  }
-  return Keyring(role, absl::HexStringToBytes(text));
+  Result<Keyring> keyring = ParseKeyFile(*content, role);
+  if (!keyring) return MakeError(keyring.error().code, "{}: {}", path, keyring.error().message);
+  return keyring;
 }
 
 TlsFiles GetEtcdTlsFiles(const std::string& directory) {

@@ -1,4 +1,6 @@
-// Key files: <role>.key holds one role's key in hexadecimal. A host needs only its role's file.
+// Key files. A host needs only its role's file, <role>.key, which has one line:
+//   HEX_KEY                                 the role's shared key
+//   ROLE:NAME:CREATION_EPOCH:SALT:HEX_KEY   a named key
 #pragma once
 
 #include <string>
@@ -9,7 +11,10 @@
 
 namespace epochfs {
 
-// Creates `directory` if needed and writes every role's key file, durably and with mode 0600.
+// Returns the content of the key file of `keyring`.
+std::string FormatKeyFile(const Keyring& keyring);
+
+// Creates `directory` if needed and writes every role's shared key, durably and with mode 0600.
 // `server_keyring` must have Role::kServer.
 Status WriteKeyFiles(const std::string& directory, const Keyring& server_keyring);
 

@@ -17,7 +17,11 @@ namespace epochfs {
 
 class Runtime;
 
-inline constexpr uint32_t kMapFormatVersion = 1;
+// Version 2 adds keys, whose revocations a reader of version 1 would ignore.
+inline constexpr uint32_t kMapFormatVersion = 2;
+constexpr bool IsKnownMapFormat(uint32_t version) {
+  return version >= 1 && version <= kMapFormatVersion;
+}
 
 // What differs between two maps: entries that were added, modified or removed. The maps may be any
 // number of epochs apart. The id lists are sorted and have no duplicates.
@@ -27,6 +31,7 @@ struct MapChange {
   std::vector<GroupId> group_ids;
   std::vector<PoolId> pool_ids;
   std::vector<ShardId> shard_ids;
+  bool has_key_changes = false;
 };
 
 // Which of the otherwise equal groups ChooseWritableGroups returns.
@@ -44,6 +49,7 @@ class ClusterMap {
  public:
   using Nodes = absl::btree_map<NodeId, pb::NodeInfo>;
   using MetadataServers = absl::btree_map<std::string, pb::MetadataServerInfo>;
+  using Keys = absl::btree_map<std::string, pb::KeyInfo>;
 
   ClusterMap();  // The empty map, at epoch 0.
   static Result<ClusterMap> ParseSnapshot(std::string_view snapshot);
@@ -114,6 +120,9 @@ class ClusterMap {
   const pb::ShardAssignment* FindShard(ShardId shard_id) const;
   Status CheckShardExists(ShardId shard_id) const;  // Fails with kInvalidArgument.
 
+  // The named keys and the revoked shared keys, by name. See map/key_policy.h.
+  const Keys& keys() const { return keys_; }
+
  private:
   friend class MapEditor;
 
@@ -135,6 +144,7 @@ class ClusterMap {
   MetadataServers metadata_servers_;
   std::vector<pb::ShardAssignment> shards_;
   InstanceSet blocklist_;
+  Keys keys_;
 };
 
 inline bool IsNodeWritable(const pb::NodeInfo& node, PoolId pool_id) {

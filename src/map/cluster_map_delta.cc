@@ -101,6 +101,14 @@ void AddGroupDifferences(const ClusterMap& base, const ClusterMap& map, pb::MapD
   });
 }
 
+void AddKeyDifferences(const ClusterMap& base, const ClusterMap& map, pb::MapDelta& delta) {
+  for (const auto& [name, key] : map.keys()) {
+    const auto base_key = base.keys().find(name);
+    if (IsModified(key, base_key == base.keys().end() ? nullptr : &base_key->second))
+      *delta.add_keys() = key;
+  }
+}
+
 }  // namespace
 
 void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta) {
@@ -130,6 +138,7 @@ void AccumulateChange(const pb::MapDelta& delta, MapChange& change) {
   for (const uint32_t id : delta.removed_group_ids()) change.group_ids.push_back(GroupId{id});
   for (const auto& pool : delta.pools()) change.pool_ids.push_back(kAllPools[pool.pool_id()]);
   for (const auto& shard : delta.shards()) change.shard_ids.push_back(ShardId{shard.shard_id()});
+  change.has_key_changes |= !delta.keys().empty();
   SortAndDeduplicate(change.node_ids);
   SortAndDeduplicate(change.group_ids);
   SortAndDeduplicate(change.pool_ids);
@@ -157,6 +166,7 @@ pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
   delta.set_epoch(ToInteger(epoch_));
   AddNodeDifferences(base, *this, delta);
   AddGroupDifferences(base, *this, delta);
+  AddKeyDifferences(base, *this, delta);
   for (const PoolId pool_id : kAllPools) {
     if (IsModified(pool(pool_id), &base.pool(pool_id))) *delta.add_pools() = pool(pool_id);
   }
@@ -172,10 +182,10 @@ pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
 }
 
 Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
-  if (delta.format_version() != kMapFormatVersion || Epoch{delta.epoch()} <= epoch_) {
+  if (!IsKnownMapFormat(delta.format_version()) || Epoch{delta.epoch()} <= epoch_) {
     return MakeError(
         ErrorCode::kCorrupt,
-        "map delta has format_version={} and epoch={}; expected {} and an epoch after {}",
+        "map delta has format_version={} and epoch={}; expected 1 to {} and an epoch after {}",
         delta.format_version(), delta.epoch(), kMapFormatVersion, epoch_);
   }
   RETURN_IF_ERROR(ValidateGroups(*this, delta));
@@ -208,6 +218,7 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
     if (shard.shard_id() >= shards_.size()) shards_.resize(shard.shard_id() + 1);
     shards_[shard.shard_id()] = shard;
   }
+  for (const pb::KeyInfo& key : delta.keys()) keys_[key.name()] = key;
   DecodeBlocklist(delta, blocklist_);
   return {};
 }

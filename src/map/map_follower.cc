@@ -52,7 +52,11 @@ Task<Status> MapFollower::WaitForEpoch(Epoch epoch, Duration timeout) {
 }
 
 Task<bool> MapFollower::WaitForChange(Duration timeout) {
-  co_return co_await runtime().WaitUntil(history_.epoch_advanced(), runtime().GetTime() + timeout);
+  const TimePoint deadline = runtime().GetTime() + timeout;
+  for (const Epoch known_epoch = epoch(); epoch() == known_epoch;) {
+    if (!co_await runtime().WaitUntil(history_.epoch_advanced(), deadline)) co_return false;
+  }
+  co_return true;
 }
 
 void MapFollower::Refresh() {
@@ -106,11 +110,16 @@ Address MapFollower::ChooseNextSource(const std::vector<Address>& sources) {
   return sources[next_source_index_++ % sources.size()];
 }
 
-Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration max_wait) {
+Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration max_wait,
+                                                       bool should_send_activity) {
   pb::WatchMapRequest request;
   request.set_known_epoch(ToInteger(epoch()));
   request.set_max_wait_ms(max_wait / 1ms);
   *request.mutable_description() = options_.description;
+  if (should_send_activity) {
+    *request.mutable_activity() =
+        options_.get_activity ? options_.get_activity() : pb::ClientActivity();
+  }
   const bool is_first_snapshot = epoch() == Epoch{} && options_.source == MapSource::kRelays;
   co_return co_await rpc_.Call(
       kWatchMap, source, request,
@@ -126,13 +135,25 @@ void MapFollower::StartLongPoll(Address source) {
 Task<> MapFollower::RunLongPoll() {
   const bool uses_relays = options_.source == MapSource::kRelays;
   Backoff backoff(runtime(), 2ms, kMaxRetryDelay);
+  bool is_activity_requested = false;
   while (true) {
     while (is_suspended_) co_await resumed_.Wait();
     const Epoch known_epoch = epoch();
     const Result<pb::MapUpdate> update = co_await RequestUpdate(
-        poll_source_, uses_relays ? kMaxWatchDuration : kMapServicePollDuration);
+        poll_source_, uses_relays ? kMaxWatchDuration : kMapServicePollDuration,
+        is_activity_requested);
+    if (HasErrorCode(update, ErrorCode::kBlocklisted)) {
+      if (options_.on_key_revoked) options_.on_key_revoked();
+      co_return;
+    }
+    if (HasErrorCode(update, ErrorCode::kUnauthenticated) &&
+        !std::exchange(has_logged_key_mismatch_, true)) {
+      LOG(kError, "{}", update.error().message);
+    }
+    if (update) has_logged_key_mismatch_ = false;
+    is_activity_requested = update && update->is_activity_requested();
     if (update) Apply(*update);
-    if (update && (epoch() > known_epoch || update->ByteSizeLong() == 0)) {
+    if (update && (epoch() > known_epoch || is_activity_requested || update->ByteSizeLong() == 0)) {
       backoff.Reset();
       continue;
     }

@@ -21,7 +21,10 @@ struct MapFollowerOptions {
   // The map servers, or Registration::relay_addresses (used until the map names the relays).
   // Without any, the map advances only through Apply.
   std::vector<Address> source_addresses;
-  pb::InstanceDescription description;  // Shown by `epochfs client list`.
+  pb::InstanceDescription description;               // Shown by `epochfs client list`.
+  std::function<pb::ClientActivity()> get_activity;  // The same. May be null.
+  // Runs if a source reports that the key is revoked, which ends the long poll. May be null.
+  std::function<void()> on_key_revoked;
 };
 
 // One instance's current cluster map, kept up to date by a long poll that starts at construction
@@ -68,7 +71,8 @@ class MapFollower {
   std::vector<Address> ListPollSources() const;
   std::vector<Address> ListAllSources() const;
   Address ChooseNextSource(const std::vector<Address>& sources);
-  Task<Result<pb::MapUpdate>> RequestUpdate(Address source, Duration max_wait);
+  Task<Result<pb::MapUpdate>> RequestUpdate(Address source, Duration max_wait,
+                                            bool should_send_activity = false);
   void StartLongPoll(Address source);
   Task<> RunLongPoll();
   Task<> RunFetches();
@@ -83,6 +87,7 @@ class MapFollower {
   size_t waiter_count_ = 0;
   bool is_refresh_requested_ = false;
   bool is_suspended_ = false;
+  bool has_logged_key_mismatch_ = false;
   Condition fetch_needed_;
   Condition resumed_;
   TaskScope long_poll_;

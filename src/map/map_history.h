@@ -14,7 +14,7 @@ class MapHistory {
  public:
   const ClusterMap& map() const { return map_; }
   Epoch epoch() const { return map_.epoch(); }
-  // Notified whenever epoch() increases.
+  // Notified whenever epoch() increases, and when a MapRelay ends its long polls early.
   Condition& epoch_advanced() { return epoch_advanced_; }
 
   // Keeps a bounded number of recent deltas from now on. Only relays need them.

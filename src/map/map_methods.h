@@ -31,6 +31,10 @@ inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBack
 inline constexpr Method<pb::ProbeServerRequest, pb::ProbeServerResponse> kProbeServer{
     {104, "ProbeServer", Role::kServer, Priority::kUrgent}};
 
+// Served by every map server. The map has the versions of the other servers.
+inline constexpr Method<pb::GetServerVersionRequest, pb::ServerVersion> kGetServerVersion{
+    {109, "GetServerVersion", Role::kServer | Role::kAdmin}};
+
 // The rest is served by the map leader. Call it through MapServiceClient. All are safe to retry.
 
 inline constexpr Method<pb::RegisterInstanceRequest, pb::RegisterInstanceResponse>
@@ -106,6 +110,21 @@ inline constexpr uint32_t kMaxShardsPerServer = 16;
 // only once every older one has applied the map that has it.
 inline constexpr Method<pb::AddShardsRequest, pb::AddShardsResponse> kAddShards{
     {134, "AddShards", Role::kServer | Role::kAdmin}};
+
+// Bounds the map, which every client holds. Revoked keys count until their names are used again.
+inline constexpr size_t kMaxKeyCount = 20'000;
+
+// Fails with kAlreadyExists if the name has an active key with another salt.
+inline constexpr Method<pb::CreateKeyRequest, pb::CreateKeyResponse> kCreateKey{
+    {140, "CreateKey", Role::kServer | Role::kAdmin}};
+
+// Revokes a key, and then blocklists the instances that the relays have seen with it.
+inline constexpr Method<pb::RevokeKeyRequest, pb::EpochResponse> kRevokeKey{
+    {141, "RevokeKey", Role::kServer | Role::kAdmin}};
+
+// Lists the shared and named keys that derive from the current server key.
+inline constexpr Method<pb::ListKeysRequest, pb::ListKeysResponse> kListKeys{
+    {142, "ListKeys", Role::kServer | Role::kAdmin}};
 
 // Replaces the state in etcd with the newest records among a backup and the storage nodes' mirrors,
 // and blocklists every instance. Fails with kBusy unless etcd is empty or has lost state.

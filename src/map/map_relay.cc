@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kWatcherLifetime = 2 * kMaxWatchDuration;
 constexpr size_t kMaxDescriptionSize = 8 * kKiB;
+constexpr size_t kMaxActivitySize = 128 * kKiB;
+constexpr Duration kActivityTimeout = 500ms;
+// An answer that misses the timeout serves the requests within this time.
+constexpr Duration kActivityLifetime = 5s;
 
 }  // namespace
 
@@ -18,8 +22,11 @@ void MapRelay::RegisterMethods(RpcServer& server) {
   });
   server.Register(
       kListWatchers,
-      [this](CallContext&, pb::ListWatchersRequest& request)
-          -> Task<Result<pb::ListWatchersResponse>> { co_return ListWatchers(request); });
+      [this](CallContext&,
+             pb::ListWatchersRequest& request) -> Task<Result<pb::ListWatchersResponse>> {
+        if (request.should_request_activity()) co_await CollectActivity();
+        co_return ListWatchers(request);
+      });
 }
 
 Task<Result<pb::MapUpdate>> MapRelay::WatchMap(const CallContext& context,
@@ -28,14 +35,21 @@ Task<Result<pb::MapUpdate>> MapRelay::WatchMap(const CallContext& context,
     co_return MakeError(ErrorCode::kInvalidArgument, "description of {} bytes exceeds {} bytes",
                         size, kMaxDescriptionSize);
   }
+  if (const size_t size = request.activity().ByteSizeLong(); size > kMaxActivitySize) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "activity of {} bytes exceeds {} bytes", size,
+                        kMaxActivitySize);
+  }
   if (context.instance_id != InstanceId{}) RecordWatcher(context, request);
   const Epoch known_epoch{request.known_epoch()};
   const TimePoint deadline =
       runtime_.GetTime() + std::min<Duration>(request.max_wait_ms() * 1ms, kMaxWatchDuration);
-  while (history_.epoch() <= known_epoch && runtime_.GetTime() < deadline) {
+  while (history_.epoch() <= known_epoch && runtime_.GetTime() < deadline &&
+         !IsActivityRequested(context.instance_id)) {
     co_await runtime_.WaitUntil(history_.epoch_advanced(), deadline);
   }
-  co_return history_.BuildUpdate(known_epoch);
+  pb::MapUpdate update = history_.BuildUpdate(known_epoch);
+  update.set_is_activity_requested(IsActivityRequested(context.instance_id));
+  co_return update;
 }
 
 pb::ListWatchersResponse MapRelay::ListWatchers(const pb::ListWatchersRequest& request) {
@@ -44,6 +58,7 @@ pb::ListWatchersResponse MapRelay::ListWatchers(const pb::ListWatchersRequest& r
   for (const auto& [instance_id, watcher] : watchers_) {
     pb::ListWatchersResponse::Watcher& entry = *response.add_watchers();
     if (request.should_describe()) entry = watcher.info;
+    if (watcher.activity_expiry_time < runtime_.GetTime()) entry.clear_activity();
     entry.set_instance_id(ToInteger(instance_id));
   }
   return response;
@@ -55,7 +70,36 @@ void MapRelay::RecordWatcher(const CallContext& context, const pb::WatchMapReque
   watcher.info.set_role(ToInteger(context.role));
   watcher.info.set_last_seen_epoch(request.known_epoch());
   *watcher.info.mutable_description() = request.description();
+  watcher.info.set_key_name(context.key->label.GetDisplayName());
+  watcher.info.set_key_fingerprint(context.key->fingerprint);
   watcher.expiry_time = runtime_.GetTime() + kWatcherLifetime;
+  if (!request.has_activity()) return;
+  *watcher.info.mutable_activity() = request.activity();
+  watcher.activity_expiry_time = runtime_.GetDeadline(kActivityLifetime);
+  watcher.activity_deadline.reset();
+  activity_received_.NotifyAll();
+}
+
+bool MapRelay::IsActivityRequested(InstanceId instance_id) const {
+  const auto entry = watchers_.find(instance_id);
+  return entry != watchers_.end() && entry->second.activity_deadline;
+}
+
+Task<> MapRelay::CollectActivity() {
+  RemoveEndedWatchers();
+  // A client that has missed an earlier deadline delays no further request.
+  std::vector<std::pair<InstanceId, TimePoint>> deadlines;
+  for (auto& [instance_id, watcher] : watchers_) {
+    if (watcher.info.role() != ToInteger(Role::kClient)) continue;
+    if (!watcher.activity_deadline)
+      watcher.activity_deadline = runtime_.GetDeadline(kActivityTimeout);
+    deadlines.emplace_back(instance_id, *watcher.activity_deadline);
+  }
+  history_.epoch_advanced().NotifyAll();
+  for (const auto& [instance_id, deadline] : deadlines) {
+    while (IsActivityRequested(instance_id) && runtime_.GetTime() < deadline)
+      co_await runtime_.WaitUntil(activity_received_, deadline);
+  }
 }
 
 void MapRelay::RemoveEndedWatchers() {
@@ -67,11 +111,12 @@ void MapRelay::RemoveEndedWatchers() {
 }
 
 Task<std::vector<Result<pb::ListWatchersResponse>>> ListWatchersOfRelays(
-    RpcClient rpc, std::vector<Address> addresses, pb::ListWatchersRequest request) {
+    RpcClient rpc, std::vector<Address> addresses, pb::ListWatchersRequest request,
+    Duration timeout) {
   std::vector<Task<Result<pb::ListWatchersResponse>>> calls;
   calls.reserve(addresses.size());
   for (const Address& address : addresses)
-    calls.push_back(rpc.Call(kListWatchers, address, request));
+    calls.push_back(rpc.Call(kListWatchers, address, request, {.timeout = timeout}));
   co_return co_await WaitForAll(std::move(calls));
 }
 

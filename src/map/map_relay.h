@@ -30,19 +30,27 @@ class MapRelay {
   struct Watcher {
     pb::ListWatchersResponse::Watcher info;
     TimePoint expiry_time;
+    TimePoint activity_expiry_time;
+    // Set while a request for the activity is unanswered.
+    std::optional<TimePoint> activity_deadline;
   };
 
   void RecordWatcher(const CallContext& context, const pb::WatchMapRequest& request);
   void RemoveEndedWatchers();
+  bool IsActivityRequested(InstanceId instance_id) const;
+  // Asks each client for its activity, and waits briefly for the answers.
+  Task<> CollectActivity();
 
   Runtime& runtime_;
   MapHistory& history_;
   absl::btree_map<InstanceId, Watcher> watchers_;
+  Condition activity_received_;
   TimePoint next_removal_time_ = TimePoint::min();
 };
 
 // Calls kListWatchers at each of `addresses`, concurrently.
 Task<std::vector<Result<pb::ListWatchersResponse>>> ListWatchersOfRelays(
-    RpcClient rpc, std::vector<Address> addresses, pb::ListWatchersRequest request);
+    RpcClient rpc, std::vector<Address> addresses, pb::ListWatchersRequest request,
+    Duration timeout = CallOptions().timeout);
 
 }  // namespace epochfs

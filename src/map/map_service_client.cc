@@ -21,7 +21,10 @@ MapServiceClient::MapServiceClient(ConnectionPool& pool, std::vector<Address> ma
 }
 
 Task<Result<Registration>> MapServiceClient::RegisterInstance(Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const auto response, co_await Call(kRegisterInstance, {}, timeout));
+  auto result = co_await Call(kRegisterInstance, {}, timeout);
+  if (HasErrorCode(result, ErrorCode::kBlocklisted))
+    result.error().code = ErrorCode::kUnauthenticated;
+  CO_ASSIGN_OR_RETURN(const auto response, std::move(result));
   identity_ = {.instance_id = InstanceId{response.instance_id()}, .ticket = response.ticket()};
   co_return Registration{
       .identity = identity_,

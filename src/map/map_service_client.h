@@ -43,7 +43,7 @@ class MapServiceClient {
     co_return response;
   }
 
-  // Each obtains a new instance id, which becomes identity().
+  // Each obtains a new instance id, which becomes identity(). A revoked key is kUnauthenticated.
   Task<Result<Registration>> RegisterInstance(Duration timeout = kDefaultTimeout);
   Task<Result<Registration>> StartStorageNode(pb::StartStorageNodeRequest request);
   Task<Result<Registration>> StartMetadataServer(pb::StartMetadataServerRequest request);

@@ -89,7 +89,8 @@ void Channel::AnnounceIdentity(const Identity& identity) {
 
 Task<> Channel::CloseOnError(Task<Status> task) {
   Error error = (co_await task).error();
-  if (error.code != ErrorCode::kConnectionRefused && error.code != ErrorCode::kUnauthenticated) {
+  if (error.code != ErrorCode::kConnectionRefused && error.code != ErrorCode::kUnauthenticated &&
+      error.code != ErrorCode::kBlocklisted) {
     error = {ErrorCode::kUnavailable,
              fmt::format("connection to {} failed: {}", address_, error.message)};
   }

@@ -1,6 +1,7 @@
 #include "rpc/handshake.h"
 
-#include <bit>
+#include <algorithm>
+#include <cstring>
 
 namespace epochfs {
 namespace {
@@ -34,50 +35,92 @@ Task<Result<std::string>> ReceiveMessage(Connection& connection, size_t message_
   co_return std::string(frame.message.view());
 }
 
-std::unexpected<Error> MakeKeyMismatchError(Role role, const Connection& connection) {
+// The wire format of KeyLabel.
+struct EncodedLabel {
+  uint64_t role = 0;
+  Epoch creation_epoch{};
+  uint64_t salt = 0;
+  std::array<char, kMaxKeyNameLength> name{};  // Padded with null bytes.
+};
+
+std::string EncodeLabel(const KeyLabel& label) {
+  EncodedLabel encoded{
+      .role = ToInteger(label.role), .creation_epoch = label.creation_epoch, .salt = label.salt};
+  label.name.copy(encoded.name.data(), encoded.name.size());
+  return {reinterpret_cast<const char*>(&encoded), sizeof(encoded)};
+}
+
+Result<KeyLabel> DecodeLabel(std::string_view hello) {
+  EncodedLabel encoded;
+  hello.copy(reinterpret_cast<char*>(&encoded), sizeof(encoded));
+  KeyLabel label{.role = static_cast<Role>(encoded.role),
+                 .name = {encoded.name.data(), strnlen(encoded.name.data(), encoded.name.size())},
+                 .creation_epoch = encoded.creation_epoch,
+                 .salt = encoded.salt};
+  if (std::ranges::count(kAllRoles, label.role) == 0)
+    return MakeError(ErrorCode::kUnauthenticated, "unknown role={}", encoded.role);
+  if (!label.is_shared()) RETURN_IF_ERROR(CheckKeyName(label.name));
+  return label;
+}
+
+std::unexpected<Error> MakeKeyMismatchError(const KeyLabel& label, const Connection& connection) {
   return MakeError(ErrorCode::kUnauthenticated,
-                   "authentication with {} failed: the keys for role={} differ",
-                   connection.GetPeerAddress(), GetRoleName(role));
+                   "authentication with {} failed: the keys for role={} differ; key={} is "
+                   "outdated, damaged or from another cluster",
+                   connection.GetPeerAddress(), GetRoleName(label.role), label.GetDisplayName());
+}
+
+Status CheckKeyState(const KeyLabel& label, KeyState state) {
+  if (state == KeyState::kAccepted) return {};
+  if (state == KeyState::kRevoked) {
+    return MakeError(ErrorCode::kBlocklisted,
+                     "key={} was revoked; replace {}.key with one from `epochfs key create`",
+                     label.GetDisplayName(), GetRoleName(label.role));
+  }
+  return MakeError(ErrorCode::kUnavailable, "the server needs a newer cluster map to check key={}",
+                   label.GetDisplayName());
 }
 
 }  // namespace
 
 Task<Status> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
                                   Connection& connection) {
-  const std::string hello =
-      static_cast<char>(keyring.role()) + runtime.GetSecureRandomBytes(kNonceSize);
+  constexpr size_t kChallengeSize = sizeof(KeyState) + kNonceSize;
+  const std::string hello = EncodeLabel(keyring.label()) + runtime.GetSecureRandomBytes(kNonceSize);
   CO_RETURN_IF_ERROR(co_await SendMessage(connection, hello));
-  CO_ASSIGN_OR_RETURN(const std::string challenge,
-                      co_await ReceiveMessage(connection, kNonceSize + kSignatureSize));
-  const std::string transcript = hello + challenge.substr(0, kNonceSize);
-  if (!AreSignaturesEqual(challenge.substr(kNonceSize),
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await ReceiveMessage(connection, kChallengeSize + kSignatureSize));
+  const std::string transcript = hello + reply.substr(0, kChallengeSize);
+  if (!AreSignaturesEqual(reply.substr(kChallengeSize),
                           keyring.SignMessage(kServerProofPurpose, transcript))) {
-    co_return MakeKeyMismatchError(keyring.role(), connection);
+    co_return MakeKeyMismatchError(keyring.label(), connection);
   }
+  CO_RETURN_IF_ERROR(CheckKeyState(keyring.label(), static_cast<KeyState>(reply.front())));
   co_return co_await SendMessage(connection, keyring.SignMessage(kClientProofPurpose, transcript));
 }
 
-Task<Result<Role>> AuthenticateClient(Runtime& runtime, const Keyring& server_keyring,
-                                      Connection& connection) {
-  const auto received = co_await ReceiveMessage(connection, sizeof(Role) + kNonceSize);
+Task<Result<KeyIdentity>> AuthenticateClient(
+    Runtime& runtime, const Keyring& server_keyring,
+    absl::FunctionRef<KeyState(const KeyIdentity&)> get_key_state, Connection& connection) {
+  const auto received = co_await ReceiveMessage(connection, sizeof(EncodedLabel) + kNonceSize);
   // The header of this reply tells a client of another protocol version why it is refused.
   if (HasErrorCode(received, ErrorCode::kCorrupt))
     std::ignore = co_await SendMessage(connection, "");
   CO_ASSIGN_OR_RETURN(const std::string hello, received);
-  const auto role = static_cast<Role>(hello.front());
-  if (!std::has_single_bit(ToInteger(role)) || !ContainsRole(kAnyRole, role)) {
-    co_return MakeError(ErrorCode::kUnauthenticated, "unknown role={}", role);
-  }
-  const Keyring keyring = server_keyring.DeriveKeyring(role);
-  const std::string nonce = runtime.GetSecureRandomBytes(kNonceSize);
-  const std::string transcript = hello + nonce;
+  CO_ASSIGN_OR_RETURN(const KeyLabel label, DecodeLabel(hello));
+  const Keyring keyring = server_keyring.DeriveKeyring(label);
+  KeyIdentity key{.label = keyring.label(), .fingerprint = keyring.ComputeFingerprint()};
+  const KeyState state = get_key_state(key);
+  const std::string challenge = static_cast<char>(state) + runtime.GetSecureRandomBytes(kNonceSize);
+  const std::string transcript = hello + challenge;
   CO_RETURN_IF_ERROR(co_await SendMessage(
-      connection, nonce + keyring.SignMessage(kServerProofPurpose, transcript)));
+      connection, challenge + keyring.SignMessage(kServerProofPurpose, transcript)));
+  CO_RETURN_IF_ERROR(CheckKeyState(label, state));
   CO_ASSIGN_OR_RETURN(const std::string proof, co_await ReceiveMessage(connection, kSignatureSize));
   if (!AreSignaturesEqual(proof, keyring.SignMessage(kClientProofPurpose, transcript))) {
-    co_return MakeKeyMismatchError(role, connection);
+    co_return MakeKeyMismatchError(label, connection);
   }
-  co_return role;
+  co_return key;
 }
 
 }  // namespace epochfs

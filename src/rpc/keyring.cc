@@ -1,6 +1,11 @@
 #include "rpc/keyring.h"
 
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/log.h"
 
@@ -20,8 +25,44 @@ std::string_view GetRoleName(Role role) {
   return "unknown";
 }
 
+std::optional<Role> FindRole(std::string_view name) {
+  const auto* role = std::ranges::find(kAllRoles, name, GetRoleName);
+  return role == kAllRoles.end() ? std::nullopt : std::optional(*role);
+}
+
+Status CheckKeyName(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
+  };
+  if (!name.empty() && name.size() <= kMaxKeyNameLength && std::ranges::all_of(name, is_allowed))
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "key name: expected 1 to {} letters, digits, '.', '_' or '-', got {:?}",
+                   kMaxKeyNameLength, name);
+}
+
+std::string KeyLabel::GetDisplayName() const {
+  return is_shared() ? fmt::format("shared-{}", GetRoleName(role)) : name;
+}
+
+uint64_t Keyring::ComputeFingerprint() const {
+  uint64_t fingerprint = 0;
+  std::memcpy(&fingerprint, SignMessage("fingerprint", {}).data(), sizeof(fingerprint));
+  return fingerprint;
+}
+
+Keyring Keyring::DeriveKeyring(const KeyLabel& label) const {
+  if (label.is_shared()) return DeriveKeyring(label.role);
+  CHECK(role() == Role::kServer, "role={} cannot derive keys", GetRoleName(role()));
+  const auto derive_half = [&](uint64_t index) {
+    return SignFields("named key " + label.name,
+                      {ToInteger(label.role), ToInteger(label.creation_epoch), label.salt, index});
+  };
+  return {label, derive_half(0) + derive_half(1)};
+}
+
 Keyring Keyring::DeriveKeyring(Role role) const {
-  CHECK(role_ == Role::kServer, "role={} cannot derive keys", GetRoleName(role_));
+  CHECK(label_.role == Role::kServer, "role={} cannot derive keys", GetRoleName(label_.role));
   if (role == Role::kServer) return *this;
   static_assert(kKeySize == 2 * kSignatureSize);
   return {role, SignFields("role key", {ToInteger(role), 0}) +

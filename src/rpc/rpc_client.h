@@ -72,7 +72,7 @@ class RpcClient {
 
   // Sends `request` once; never retries. `address` and `request` are not used after the first
   // suspension. Fails with the handler's error, kTimeout, kConnectionRefused, kUnavailable (the
-  // connection broke), kUnauthenticated or kNotPermitted.
+  // connection broke), kUnauthenticated, kBlocklisted (the key is revoked) or kNotPermitted.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(const Method<Request, Response>& method, const Address& address,
                               const Request& request, CallOptions options = {}) const {

@@ -60,12 +60,12 @@ struct Peer {
   }
   void Close() {
     is_closed = true;
-    writer = {};
     kDroppedRequestCount.Increment(std::exchange(queued_requests, {}).size());
     for (const auto& [call_id, context] : running_calls) context->is_cancelled = true;
   }
 
-  Role role{};
+  KeyIdentity key;
+  Event key_refused;
   absl::btree_map<uint64_t, Frame> queued_requests;  // By call id, which is the arrival order.
   absl::flat_hash_map<uint64_t, CallContext*> running_calls;
   bool is_scheduled = false;  // It is in the server's scheduled_peers_.
@@ -95,6 +95,18 @@ class RpcServer::Impl {
                            std::bind_front(&Impl::ServeConnection, this));
   }
 
+  void SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> policy) {
+    key_policy_ = std::move(policy);
+  }
+
+  void CloseRefusedConnections() {
+    for (const auto& [peer_number, peer] : authenticated_peers_) {
+      if (GetKeyState(peer->key) == KeyState::kAccepted) continue;
+      peer->Close();
+      peer->key_refused.Set();
+    }
+  }
+
  private:
   struct RegisteredMethod {
     MethodInfo info;
@@ -105,8 +117,9 @@ class RpcServer::Impl {
     kPeerCount.Add(1);
     const absl::Cleanup decrement_count = [] { kPeerCount.Add(-1); };
     const auto peer = std::make_shared<Peer>();
-    const Status status = co_await ReceiveRequests(*connection, peer);
+    const Status status = co_await ServePeer(*connection, peer);
     peer->Close();
+    peer->writer = {};
     if (!status && status.error().code != ErrorCode::kUnavailable) {
       kRejectedConnectionCount.Increment();
       LOG(kWarning, "closing the connection from {}: {}", connection->GetPeerAddress(),
@@ -114,11 +127,28 @@ class RpcServer::Impl {
     }
   }
 
+  KeyState GetKeyState(const KeyIdentity& key) const {
+    if (key_policy_ && key.label.role != Role::kServer) return key_policy_(key);
+    return key.label.is_shared() ? KeyState::kAccepted : KeyState::kUnknown;
+  }
+
+  Task<Status> ServePeer(Connection& connection, const std::shared_ptr<Peer>& peer) {
+    const auto get_key_state = std::bind_front(&Impl::GetKeyState, this);
+    std::optional<Result<KeyIdentity>> key = co_await runtime_.RunWithTimeout(
+        AuthenticateClient(runtime_, keyring_, get_key_state, connection), kHandshakeTimeout);
+    if (!key) co_return MakeError(ErrorCode::kTimeout, "the handshake timed out");
+    CO_ASSIGN_OR_RETURN(peer->key, *std::move(key));
+    // The key may have been revoked during the handshake.
+    if (GetKeyState(peer->key) != KeyState::kAccepted) co_return {};
+    const uint64_t peer_number = ++last_peer_number_;
+    authenticated_peers_[peer_number] = peer.get();
+    const absl::Cleanup remove_peer = [&] { authenticated_peers_.erase(peer_number); };
+    const auto status =
+        co_await RunUntil(ReceiveRequests(connection, peer), peer->key_refused.Wait());
+    co_return status.value_or(Status());
+  }
+
   Task<Status> ReceiveRequests(Connection& connection, const std::shared_ptr<Peer>& peer) {
-    const std::optional<Result<Role>> role = co_await runtime_.RunWithTimeout(
-        AuthenticateClient(runtime_, keyring_, connection), kHandshakeTimeout);
-    if (!role) co_return MakeError(ErrorCode::kTimeout, "the handshake timed out");
-    CO_ASSIGN_OR_RETURN(peer->role, *role);
     TaskScope scope;
     scope.Spawn(SendResponses(connection, *peer));
     FrameReader reader(connection);
@@ -128,6 +158,7 @@ class RpcServer::Impl {
         continue;
       }
       CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
+      if (peer->key_refused.is_set()) break;
       CO_RETURN_IF_ERROR(HandleFrame(peer, std::move(frame)));
     }
     co_return {};
@@ -203,7 +234,7 @@ class RpcServer::Impl {
 
   Status VerifyTicket(Peer& peer, InstanceId instance_id, std::string_view ticket) const {
     peer.has_valid_ticket[instance_id] =
-        AreSignaturesEqual(ticket, keyring_.IssueIdentity(peer.role, instance_id).ticket);
+        AreSignaturesEqual(ticket, keyring_.IssueIdentity(peer.key.label.role, instance_id).ticket);
     if (peer.has_valid_ticket.size() <= kMaxInstanceCountPerConnection) return {};
     return MakeError(ErrorCode::kTooLarge, "more than {} instances on one connection",
                      kMaxInstanceCountPerConnection);
@@ -216,15 +247,15 @@ class RpcServer::Impl {
       return MakeError(ErrorCode::kUnsupported, "unknown method id={}", header.method_id);
     }
     const RegisteredMethod& method = entry->second;
-    if (!ContainsRole(method.info.allowed_roles, peer.role)) {
-      return MakeError(ErrorCode::kNotPermitted, "role={} may not call {}", GetRoleName(peer.role),
-                       method.info.name);
+    if (!ContainsRole(method.info.allowed_roles, peer.key.label.role)) {
+      return MakeError(ErrorCode::kNotPermitted, "role={} may not call {}",
+                       GetRoleName(peer.key.label.role), method.info.name);
     }
     if (header.instance_id == InstanceId{}) return &method;
     const auto ticket = peer.has_valid_ticket.find(header.instance_id);
     if (ticket == peer.has_valid_ticket.end() || !ticket->second) {
       return MakeError(ErrorCode::kUnauthenticated, "invalid ticket for instance_id={} role={}",
-                       header.instance_id, GetRoleName(peer.role));
+                       header.instance_id, GetRoleName(peer.key.label.role));
     }
     return &method;
   }
@@ -242,10 +273,11 @@ class RpcServer::Impl {
   Task<> HandleRequest(std::shared_ptr<Peer> peer, Frame request) {
     const size_t size = GetChargedSize(request);
     FrameHeader header{.type = FrameType::kResponse, .call_id = request.header.call_id};
-    CallContext context{.role = peer->role,
+    CallContext context{.role = peer->key.label.role,
                         .instance_id = request.header.instance_id,
                         .payload = std::move(request.payload),
-                        .is_server_overloaded = is_overloaded_};
+                        .is_server_overloaded = is_overloaded_,
+                        .key = &peer->key};
     peer->running_calls[header.call_id] = &context;
     const absl::Cleanup end_call = [&] { peer->running_calls.erase(header.call_id); };
     const Result<std::string> response = co_await ExecuteRequest(*peer, request, context);
@@ -263,6 +295,9 @@ class RpcServer::Impl {
 
   Runtime& runtime_;
   Keyring keyring_;
+  std::function<KeyState(const KeyIdentity&)> key_policy_;
+  absl::btree_map<uint64_t, Peer*> authenticated_peers_;
+  uint64_t last_peer_number_ = 0;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
   std::deque<std::shared_ptr<Peer>> scheduled_peers_;  // Includes every peer with queued requests.
   Condition peer_scheduled_;
@@ -282,6 +317,12 @@ RpcServer::RpcServer(Runtime& runtime, Keyring keyring)
 }
 
 RpcServer::~RpcServer() = default;
+
+void RpcServer::SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key_state) {
+  impl_->SetKeyPolicy(std::move(get_key_state));
+}
+
+void RpcServer::CloseRefusedConnections() { impl_->CloseRefusedConnections(); }
 
 Result<Address> RpcServer::Listen(const Address& address) { return impl_->Listen(address); }
 

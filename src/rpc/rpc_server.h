@@ -26,6 +26,7 @@ struct CallContext {
   bool is_cancelled = false;
   // When the handler started, the last time slice had not emptied the request queue.
   bool is_server_overloaded = false;
+  const KeyIdentity* key = nullptr;  // RpcServer always sets it.
 };
 
 // Requests are read ahead of their execution and queued, unless their method is urgent. The queue
@@ -59,6 +60,13 @@ class RpcServer {
           co_return context.is_cancelled ? std::string() : response.SerializeAsString();
         });
   }
+
+  // `get_key_state` judges each connection's key, unless that is the server key. Without it, only
+  // shared keys are accepted.
+  void SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key_state);
+  // Closes the connections whose key the policy no longer accepts. None of their requests starts
+  // after this call.
+  void CloseRefusedConnections();
 
   // Starts accepting connections and returns the bound address.
   Result<Address> Listen(const Address& address);

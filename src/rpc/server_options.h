@@ -18,7 +18,8 @@ struct ServerOptions {
   std::string data_directory;
   std::string failure_domain;
   std::vector<Address> map_addresses;
-  Keyring keyring;  // Role::kServer.
+  Keyring keyring;               // Role::kServer.
+  std::string software_version;  // Shown by `epochfs status`.
 };
 
 }  // namespace epochfs

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "map/backup_mirror.h"
+#include "map/key_policy.h"
 #include "map/map_relay.h"
 #include "runtime/backoff.h"
 #include "storage/bad_sectors.h"
@@ -37,6 +38,7 @@ class NodeInstance {
   Task<Status> Run(bool is_index_rebuild) {
     CO_RETURN_IF_ERROR(co_await disk_identity_.Load(server_options_.name));
     CO_RETURN_IF_ERROR(co_await store_.Open());
+    co_await key_enforcer_.UseMarkerFile(server_options_.data_directory + "/has-keys");
     // Committed ranges are readable from here on, even while the map service is unavailable.
     relay_.RegisterMethods(server_);
     backup_mirror_.RegisterMethods(server_);
@@ -89,6 +91,7 @@ class NodeInstance {
     pb::StartStorageNodeRequest request;
     request.set_name(server_options_.name);
     request.set_address(server_options_.address);
+    request.set_software_version(server_options_.software_version);
     request.set_failure_domain(server_options_.failure_domain);
     request.set_device_class(options_.device_class);
     request.set_quota_bytes(options_.quota_bytes);
@@ -198,6 +201,7 @@ class NodeInstance {
   StorageService service_{runtime_,        node_epoch_,    store_,
                           append_handler_, group_tracker_, buffer_bytes_};
   RpcServer server_{runtime_, server_options_.keyring};
+  KeyEnforcer key_enforcer_{follower_, server_};
 };
 
 }  // namespace

@@ -36,6 +36,7 @@ from checker.time_checks import check_directory_times, check_times
 
 # From an evicted mount, and from one whose process was killed.
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
+REVOCATION_ERRORS = {"EIO", "EACCES"}
 REFUSAL_ERRORS = {"EINTR", "ESTALE"}
 
 
@@ -50,13 +51,18 @@ class Report:
 
 
 def check_completion(
-    operations: Iterable[Operation], evicted_clients: Collection[int]
+    operations: Iterable[Operation],
+    evicted_clients: Collection[int],
+    revoked_clients: Collection[int] = (),
 ) -> Iterator[str]:
     for operation in drop_refused_writes(operations):
         is_eviction_error = (
             operation.error in EVICTION_ERRORS and operation.client in evicted_clients
         )
-        if is_indeterminate(operation) and not is_eviction_error:
+        is_revocation_error = (
+            operation.error in REVOCATION_ERRORS and operation.client in revoked_clients
+        )
+        if is_indeterminate(operation) and not is_eviction_error and not is_revocation_error:
             yield f"unfinished call or unexpected error: {operation}"
 
 
@@ -124,6 +130,7 @@ def judge_history(
     audit_paths: Sequence[Path],
     evicted_clients: Collection[int] = (),
     may_fill_feed: bool = False,
+    revoked_clients: Collection[int] = (),
 ) -> Report:
     operations = read_operations(history_directory)
     entry_calls = [call for call in operations if call.object_type == "entry"]
@@ -131,7 +138,7 @@ def judge_history(
         call for call in operations if call.object_type != "entry" and call.kind != "lock"
     ]
     violations = [
-        *check_completion(operations, evicted_clients),
+        *check_completion(operations, evicted_clients, revoked_clients),
         *check_linearizability(file_calls, may_fill_feed),
         *check_times(drop_refused_writes(file_calls)),
         *check_listings(entry_calls),

@@ -48,13 +48,13 @@ class OperationLog:
             operation.error = errno.errorcode[EQUIVALENT_ERRORS.get(error.errno, error.errno)]
         operation.end_ns = time.monotonic_ns() + self._clock_offset_ns
         self._append_operation(operation)
-        if operation.error == "ENOTCONN":
+        if operation.error in ("ENOTCONN", "EACCES"):
             self.killed_clients.add(operation.client)
 
     def repeat_until_stopped(
         self, client: int, generator: random.Random, max_interval_s: float
     ) -> Iterator[int]:
-        """Count from 0, until `stop_event` is set or the mount of `client` is killed."""
+        """Count from 0, until `stop_event` is set or the mount of `client` is killed or revoked."""
         for count in itertools.count():
             delay_s = generator.uniform(0, max_interval_s)
             if self.stop_event.wait(delay_s) or client in self.killed_clients:

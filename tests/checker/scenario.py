@@ -28,6 +28,7 @@ class Scenario:
     recorder: Recorder
     mounts: list[Mount]
     evicted_clients: set[int] = field(default_factory=set)  # Indexes into `mounts`.
+    revoked_clients: set[int] = field(default_factory=set)
 
 
 def enable_audit_trace(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -52,9 +53,17 @@ def repeat_main_job(cluster: Cluster, stop_event: threading.Event) -> list[JsonO
 
 
 def assert_no_violation(
-    cluster: Cluster, history_directory: Path, evicted_clients: Collection[int]
+    cluster: Cluster,
+    history_directory: Path,
+    evicted_clients: Collection[int],
+    revoked_clients: Collection[int] = (),
 ) -> None:
-    report = judge_history(history_directory, list_audit_paths(cluster), evicted_clients)
+    report = judge_history(
+        history_directory,
+        list_audit_paths(cluster),
+        evicted_clients,
+        revoked_clients=revoked_clients,
+    )
     print(json.dumps(asdict(report)))
     assert report.violations == []
     assert "ENOSPC" not in report.error_counts
@@ -95,5 +104,7 @@ def check_promises(
         executor.shutdown(wait=False)  # Cluster.close kills a blocked main job.
 
     main_job.exception(DEFAULT_TIMEOUT_S)  # The audit trace is complete once the job has ended.
-    assert_no_violation(cluster, history_directory, scenario.evicted_clients)
+    assert_no_violation(
+        cluster, history_directory, scenario.evicted_clients, scenario.revoked_clients
+    )
     print(f"main_job_max_ms={max(run['max_ms'] for run in main_job.result())}")

@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -192,6 +193,25 @@ def test_running_client_evicted(cluster: Cluster) -> None:
         for index in range(20):
             cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[index % 2]))
             scenario.recorder.wait_for_progress()
+
+
+@pytest.mark.long_scenario
+@pytest.mark.parametrize("role", ["map", "metadata", "storage"])
+def test_key_revoked_during_failover(cluster: Cluster, role: str) -> None:
+    mounts = [cluster.mount("--config", cluster.create_key(name)) for name in ("revoked", "kept")]
+    with check_promises(cluster, mounts) as scenario:
+        scenario.revoked_clients.add(0)
+        descriptor = os.open(mounts[0] / "unclosed", os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"acknowledged")
+        with interrupt_nodes(cluster, "kill", [get_active_node(cluster, role)]):
+            cluster.run("key", "revoke", "revoked")
+            with open(mounts[1] / "unclosed", "ab") as successor:
+                successor.write(b" successor")
+        with pytest.raises(OSError):
+            os.write(descriptor, b" stale")
+        with suppress(OSError):
+            os.close(descriptor)
+        assert (mounts[1] / "unclosed").read_bytes() == b"acknowledged successor"
 
 
 @pytest.mark.long_scenario

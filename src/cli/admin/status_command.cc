@@ -17,6 +17,9 @@ using Json = nlohmann::ordered_json;
 
 // A larger cluster's healthy nodes appear only in the JSON output.
 constexpr size_t kMaxListedNodeCount = 24;
+constexpr Duration kVersionTimeout = 300ms;
+
+using Versions = std::vector<pb::ServerVersion>;
 
 struct StatusArguments {
   std::string config_path;
@@ -42,10 +45,39 @@ Json GetNameOrNull(const pb::ShardAssignment::Server& server) {
   return server.name().empty() ? Json() : Json(server.name());
 }
 
-Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map) {
+// Adds the versions of the map servers that answer.
+Task<> FetchMapServerVersions(AdminConnection& connection, Versions& versions) {
+  std::vector<Task<Result<pb::ServerVersion>>> calls;
+  const RpcClient rpc = connection.rpc();
+  const pb::GetServerVersionRequest request;
+  for (const Address& address : connection.map_service().addresses())
+    calls.push_back(rpc.Call(kGetServerVersion, address, request, {.timeout = kVersionTimeout}));
+  for (const auto& version : co_await WaitForAll(std::move(calls))) {
+    if (version) versions.push_back(*version);
+  }
+}
+
+// Returns the names of the running servers by software version.
+Json GroupServersByVersion(const ClusterMap& map, const Versions& map_servers) {
+  Json names = Json::object();
+  const auto add_server = [&](const auto& server) {
+    names[server.software_version()].push_back(server.name());
+  };
+  std::ranges::for_each(map_servers, add_server);
+  for (const auto& [name, server] : map.metadata_servers()) {
+    if (server.is_up()) add_server(server);
+  }
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (node.is_up()) add_server(node);
+  }
+  return names;
+}
+
+Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map, const Json& versions) {
   Json json = {{"health", GetHealth(status)},
                {"epoch", ToInteger(map.epoch())},
                {"map_leader", status.leader_name()},
+               {"versions", versions},
                {"blocklist_range_count", map.blocklist().ranges().size()}};
   for (const char* key : {"problems", "pools", "shards", "metadata_servers", "nodes"})
     json[key] = Json::array();
@@ -71,14 +103,17 @@ Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map) {
                               {"takeover_epoch", shard.takeover_epoch()}});
   }
   for (const auto& [name, server] : map.metadata_servers()) {
-    json["metadata_servers"].push_back(
-        {{"name", name}, {"address", server.address()}, {"up", server.is_up()}});
+    json["metadata_servers"].push_back({{"name", name},
+                                        {"address", server.address()},
+                                        {"up", server.is_up()},
+                                        {"version", server.software_version()}});
   }
   for (const auto& [node_id, node] : map.nodes()) {
     json["nodes"].push_back({{"name", node.name()},
                              {"address", node.address()},
                              {"failure_domain", node.failure_domain()},
                              {"up", node.is_up()},
+                             {"version", node.software_version()},
                              {"full", node.is_full()},
                              {"membership", GetMembership(map, node)},
                              {"used_bytes", GetUsedBytes(status, node_id)},
@@ -132,6 +167,17 @@ void PrintNodes(const pb::ClusterStatus& status, const ClusterMap& map) {
   PrintTable(table);
 }
 
+void PrintVersions(const Json& versions) {
+  for (const auto& [version, names] : versions.items()) {
+    if (versions.size() > 1 && names.size() <= kMaxListedNodeCount) {
+      fmt::print("Version: {} ({})\n", version,
+                 fmt::join(names.get<std::vector<std::string>>(), ", "));
+    } else {
+      fmt::print("Version: {} ({} servers)\n", version, names.size());
+    }
+  }
+}
+
 void PrintSummary(const pb::ClusterStatus& status, const ClusterMap& map) {
   fmt::print("Health: {}\n", GetHealth(status));
   for (const pb::HealthProblem& problem : status.problems()) {
@@ -151,13 +197,19 @@ Task<Status> RunStatus(AdminConnection& connection, const StatusArguments& argum
   if (arguments.should_wait) {
     CO_RETURN_IF_ERROR(co_await WaitUntilRedundant(connection, arguments.timeout_seconds));
   }
+  Versions map_servers;
+  TaskScope version_query;
+  version_query.Spawn(FetchMapServerVersions(connection, map_servers));
   CO_ASSIGN_OR_RETURN(const pb::ClusterStatus status, co_await connection.Call(kGetClusterStatus));
   CO_ASSIGN_OR_RETURN(const ClusterMap map, ClusterMap::ParseSnapshot(status.map_snapshot()));
+  co_await version_query.Join();
+  const Json versions = GroupServersByVersion(map, map_servers);
   if (arguments.is_json) {
-    PrintJson(BuildJson(status, map));
+    PrintJson(BuildJson(status, map, versions));
     co_return {};
   }
   PrintSummary(status, map);
+  PrintVersions(versions);
   fmt::print("\n");
   PrintPools(status, map);
   fmt::print("\n");

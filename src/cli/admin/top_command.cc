@@ -6,6 +6,7 @@
 
 #include "base/size.h"
 #include "cli/admin/admin_connection.h"
+#include "cli/admin/client_report.h"
 #include "cli/admin/cluster_health.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -113,6 +114,16 @@ class Sampler {
     co_return Json(rows);
   }
 
+  // Returns the "clients" and "users" of a report, busiest first.
+  Task<Json> SampleClients(const ClusterMap& map) {
+    Watchers watchers =
+        co_await ListWatchers(rpc_, map, /*should_request_activity=*/true, 2 * kMetricsTimeout);
+    Json report = BuildClientReport(watchers, watchers_);
+    SortByLoad(report["clients"]);
+    watchers_ = std::move(watchers);
+    co_return report;
+  }
+
  private:
   Task<Json> SampleServer(const Server& server, std::span<const Column> columns) {
     const auto metrics = co_await rpc_.Call(kGetMetrics, server.address, pb::GetMetricsRequest(),
@@ -130,6 +141,7 @@ class Sampler {
 
   RpcClient rpc_;
   std::map<std::string, Sample> samples_;
+  Watchers watchers_;
 };
 
 Task<Result<Json>> BuildReport(AdminConnection& connection, Sampler& sampler) {
@@ -149,6 +161,7 @@ Task<Result<Json>> BuildReport(AdminConnection& connection, Sampler& sampler) {
     servers.push_back({node.name(), node.address(), node.instance_id()});
   }
   report["nodes"] = co_await sampler.SampleServers(std::move(servers), kStorageColumns);
+  report.update(co_await sampler.SampleClients(map));
   co_return report;
 }
 
@@ -183,6 +196,12 @@ void PrintReport(const Json& report, size_t row_count) {
   if (!problems.empty()) fmt::print("  `epochfs status` lists all, with their resolutions\n");
   PrintServers("METADATA SERVER", report["metadata_servers"], kMetadataColumns, row_count);
   PrintServers("STORAGE NODE", report["nodes"], kStorageColumns, row_count);
+  for (Table table : {BuildClientTable(report["clients"], /*is_detailed=*/false),
+                      BuildUserTable(report["users"])}) {
+    table.resize(std::min(table.size(), 1 + row_count));
+    fmt::print("\n");
+    PrintTable(table);
+  }
 }
 
 Task<Status> RunTop(AdminConnection& connection, const TopArguments& arguments) {
@@ -192,8 +211,9 @@ Task<Status> RunTop(AdminConnection& connection, const TopArguments& arguments) 
     co_await connection.rpc().runtime().Sleep(
         std::chrono::duration_cast<Duration>(arguments.interval_seconds * 1s));
     CO_ASSIGN_OR_RETURN(const Json report, co_await BuildReport(connection, sampler));
-    arguments.is_json ? fmt::print("{}\n", report.dump())
-                      : PrintReport(report, arguments.row_count);
+    arguments.is_json
+        ? fmt::print("{}\n", report.dump(-1, ' ', false, Json::error_handler_t::replace))
+        : PrintReport(report, arguments.row_count);
     CO_RETURN_IF_ERROR(FlushStandardOutput());
   }
   co_return {};
@@ -202,14 +222,15 @@ Task<Status> RunTop(AdminConnection& connection, const TopArguments& arguments) 
 }  // namespace
 
 void AddTopCommand(Command root) {
-  Command top = root.AddCommand("top", "Show the live load of the busiest servers",
-                                "epochfs top --interval 1");
+  Command top =
+      root.AddCommand("top", "Show the live load of the busiest servers, clients and users",
+                      "epochfs top --interval 1");
   TopArguments& arguments = SetAdminHandler(top, RunTop);
   top.AddOption("--interval", &arguments.interval_seconds, "Seconds between reports")
       .SetRange(0.1, 3600);
   top.AddOption("--count", &arguments.report_count, "Reports to print (default: until Ctrl-C)");
-  top.AddOption("--rows", &arguments.row_count, "Servers to list in each table");
-  top.AddFlag("--json", &arguments.is_json, "Print one line of JSON per report, with all servers");
+  top.AddOption("--rows", &arguments.row_count, "Rows of each table");
+  top.AddFlag("--json", &arguments.is_json, "Print one line of JSON per report, with all rows");
 }
 
 }  // namespace epochfs

@@ -37,6 +37,7 @@ Task<Result<BytesList>> FileReader::Read(std::shared_ptr<OpenFile> file, uint64_
     ReadAhead(*file, offset, range);
     auto data = co_await data_cache_.Read(range.extents, offset, range.end_offset, range.file_size);
     if (data) {
+      activity_.GetTotals(file->opener().uid()).read_bytes += range.end_offset - offset;
       kReadBytes.Increment(static_cast<double>(range.end_offset - offset));
       co_return data;
     }

@@ -12,8 +12,11 @@ namespace epochfs {
 // The read path of one instance. Client has the contracts.
 class FileReader {
  public:
-  FileReader(StorageClient& storage, NamespaceReader& namespace_reader, uint64_t cache_bytes)
-      : namespace_reader_(namespace_reader), data_cache_(storage, cache_bytes) {}
+  FileReader(StorageClient& storage, NamespaceReader& namespace_reader, ActivityCounters& activity,
+             uint64_t cache_bytes)
+      : namespace_reader_(namespace_reader),
+        activity_(activity),
+        data_cache_(storage, cache_bytes) {}
 
   Task<Result<BytesList>> Read(std::shared_ptr<OpenFile> file, uint64_t offset, uint64_t length);
   Task<Result<uint64_t>> Seek(std::shared_ptr<OpenFile> file, uint64_t offset, int whence);
@@ -31,6 +34,7 @@ class FileReader {
   void ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& range);
 
   NamespaceReader& namespace_reader_;
+  ActivityCounters& activity_;
   DataCache data_cache_;
 };
 

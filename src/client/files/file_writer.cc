@@ -33,7 +33,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
     CloseStream(inode_id);
     co_return MakeError(ErrorCode::kNoSpace, "the data pool has no space for inode={}", inode_id);
   }
-  co_return co_await WriteToStream(inode_id, std::move(used), offset, std::move(data),
+  co_return co_await WriteToStream(*file, std::move(used), offset, std::move(data),
                                    should_check_at_shard, std::move(permit));
 }
 
@@ -74,7 +74,7 @@ Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t
   const uint64_t size = *stream->GetAppendOffset();
   if (offset >= size || data.empty()) co_return {};
   data = data.Slice(0, std::min<uint64_t>(data.size(), size - offset));
-  CO_RETURN_IF_ERROR(co_await WriteToStream(inode_id, std::move(used), offset, std::move(data),
+  CO_RETURN_IF_ERROR(co_await WriteToStream(*file, std::move(used), offset, std::move(data),
                                             /*is_end_required=*/false, std::move(permit)));
   co_return {};
 }
@@ -83,15 +83,17 @@ bool FileWriter::IsPoolFull() const {
   return context_.map_follower.map().pool(PoolId::kData).is_full();
 }
 
-Task<Result<uint64_t>> FileWriter::WriteToStream(InodeId inode_id, UsedStream used,
+Task<Result<uint64_t>> FileWriter::WriteToStream(const OpenFile& file, UsedStream used,
                                                  std::optional<uint64_t> offset, Bytes data,
                                                  bool is_end_required,
                                                  Semaphore::Permit write_permit) {
+  const InodeId inode_id = file.inode().id;
   const size_t length = data.size();
   const Result<uint64_t> result = co_await used.stream->Write(
       offset, std::move(data), is_end_required, std::move(write_permit));
   used.use.reset();
   if (result) {
+    context_.activity.GetTotals(file.opener().uid()).written_bytes += length;
     kWrittenBytes.Increment(static_cast<double>(length));
     co_return result;
   }

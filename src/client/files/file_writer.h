@@ -53,7 +53,7 @@ class FileWriter {
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
   Task<Result<UsedStream>> OpenStream(const OpenFile& file,
                                       const PageReleaseHandler* release_pages);
-  Task<Result<uint64_t>> WriteToStream(InodeId inode_id, UsedStream used,
+  Task<Result<uint64_t>> WriteToStream(const OpenFile& file, UsedStream used,
                                        std::optional<uint64_t> offset, Bytes data,
                                        bool is_end_required, Semaphore::Permit write_permit);
   bool IsPoolFull() const;

@@ -86,6 +86,8 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method
     unanswered_request_ids_.insert(unanswered_request_ids_.end(), last_request_id_);
   }
   last_use_time_ = context_.runtime.GetTime();
+  const uint32_t uid = header.has_credentials() ? header.credentials().uid() : kUnattributedUid;
+  ++context_.activity.GetTotals(uid).metadata_operation_count;
   const CallStamp stamp{.call_number = calls_.StartCall(), .start_time = last_use_time_};
   const absl::Cleanup finish_call = [this, stamp, request_id = header.request_id()] {
     calls_.FinishCall(stamp.call_number);

@@ -171,6 +171,7 @@ void Committer::PublishDelta(const pb::MapDelta& delta) {
   const Status status = history_.Apply(update, change);
   CHECK(status, "{}", status.error().message);
   kEpochCount.Increment();
+  if (change.has_key_changes) keys_changed_.NotifyAll();
   for (const auto& [first, last] : change.blocklisted.ranges()) {
     for (uint64_t id = ToInteger(first); id <= ToInteger(last); ++id) {
       runtime_.RecordAuditEvent({.type = AuditEventType::kBlocklisted,

@@ -25,6 +25,7 @@ class Committer {
   // The committed map.
   MapHistory& history() { return history_; }
   const ClusterMap& committed_map() const { return history_.map(); }
+  Condition& keys_changed() { return keys_changed_; }
   // The committed manifests, and the committed map as of its latest change of nodes or groups.
   const BackupRecordSet& backup() const { return mirror_writer_.records(); }
 
@@ -70,6 +71,7 @@ class Committer {
   bool has_term_ended_ = false;
   Condition commit_requested_;
   Condition batch_ended_;
+  Condition keys_changed_;
   MirrorWriter mirror_writer_;
 };
 

@@ -106,6 +106,19 @@ Task<Result<pb::MapUpdate>> InstanceRegistry::WatchMap(const CallContext& contex
   co_return co_await relay_.WatchMap(context, request);
 }
 
+Task<> InstanceRegistry::EvictInstancesOfKey(uint64_t key_fingerprint) {
+  pb::ListWatchersRequest request;
+  request.set_should_describe(true);
+  for (const auto& response : co_await ListWatchersOfRelays(
+           rpc_, committer_.committed_map().ListRelayAddresses(), request)) {
+    if (!response) continue;
+    for (const auto& watcher : response->watchers()) {
+      if (watcher.key_fingerprint() == key_fingerprint)
+        EvictInstance(InstanceId{watcher.instance_id()}, Role::kAdmin);
+    }
+  }
+}
+
 Task<std::optional<InstanceSet>> InstanceRegistry::ListWatchers() {
   const std::vector<Address> addresses = committer_.committed_map().ListRelayAddresses();
   if (addresses.empty()) co_return std::nullopt;

@@ -21,6 +21,9 @@ class InstanceRegistry {
   // Blocklists vanished instances until it is cancelled.
   Task<> Run();
   const std::deque<pb::Eviction>& recent_evictions() const { return recent_evictions_; }
+  // Adds the instances that the relays have seen with a revoked key to the uncommitted blocklist.
+  // No server accepts any other instance of that key, so it ends like a crashed one.
+  Task<> EvictInstancesOfKey(uint64_t key_fingerprint);
 
   Task<Result<pb::RegisterInstanceResponse>> RegisterInstance(
       const CallContext& context, const pb::RegisterInstanceRequest& request);

@@ -73,6 +73,11 @@ pb::ShardAssignment& MapEditor::EditShard(ShardId shard_id) {
   return map_.shards_.at(ToInteger(shard_id));
 }
 
+void MapEditor::PutKey(const pb::KeyInfo& key) {
+  StartEdit().key_names.insert(key.name());
+  map_.keys_[key.name()] = key;
+}
+
 void MapEditor::Blocklist(InstanceId instance_id) {
   if (instance_id == InstanceId{} || map_.IsBlocklisted(instance_id)) return;
   StartEdit().blocklisted.Insert(instance_id);
@@ -109,6 +114,7 @@ pb::MapDelta MapEditor::TakeDelta() {
   }
   for (const PoolId pool_id : edits.pool_ids) *delta.add_pools() = map_.pool(pool_id);
   for (const ShardId shard_id : edits.shard_ids) *delta.add_shards() = *map_.FindShard(shard_id);
+  for (const std::string& name : edits.key_names) *delta.add_keys() = map_.keys_.at(name);
   EncodeBlocklist(edits.blocklisted, delta);
   return delta;
 }

@@ -36,6 +36,7 @@ class MapEditor {
   void RemoveMetadataServer(const std::string& name);
   void AddShard();
   pb::ShardAssignment& EditShard(ShardId shard_id);
+  void PutKey(const pb::KeyInfo& key);
   // Ignores InstanceId{0} and an instance that is blocklisted already.
   void Blocklist(InstanceId instance_id);
 
@@ -49,6 +50,7 @@ class MapEditor {
     absl::btree_set<GroupId> group_ids;
     absl::btree_set<std::string> server_names;
     absl::btree_set<ShardId> shard_ids;
+    absl::btree_set<std::string> key_names;
     InstanceSet blocklisted;
   };
   Edits& StartEdit() { return edits_ ? *edits_ : edits_.emplace(); }

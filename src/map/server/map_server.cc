@@ -3,9 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "map/key_policy.h"
 #include "map/server/admin_service.h"
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
+#include "map/server/key_service.h"
 #include "map/server/probe.h"
 #include "map/server/segment_authority.h"
 #include "map/server/server_monitor.h"
@@ -33,13 +35,15 @@ struct Term {
         registry(rpc, committer),
         monitor(rpc, committer, options, ListOtherMapAddresses(server_options)),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
-        admin(rpc, server_options.name, committer, monitor, registry, options.peers) {}
+        admin(rpc, server_options.name, committer, monitor, registry, options.peers),
+        keys(rpc.pool().keyring(), committer, registry) {}
 
   Committer committer;
   InstanceRegistry registry;
   ServerMonitor monitor;
   SegmentAuthority authority;
   AdminService admin;
+  KeyService keys;
 };
 
 }  // namespace
@@ -54,6 +58,8 @@ class MapServer::Impl {
         pool_(runtime, server_options_.keyring),
         server_(runtime, server_options_.keyring) {
     server_.Register(kProbeServer, std::bind_front(&Impl::ProbeServer, this));
+    server_.Register(kGetServerVersion, std::bind_front(&Impl::GetServerVersion, this));
+    server_.SetKeyPolicy(std::bind_front(&Impl::GetCurrentKeyState, this));
     Route(kWatchMap, &Term::registry, &InstanceRegistry::WatchMap);
     Route(kRegisterInstance, &Term::registry, &InstanceRegistry::RegisterInstance);
     Route(kEndInstance, &Term::registry, &InstanceRegistry::EndInstance);
@@ -70,6 +76,9 @@ class MapServer::Impl {
     Route(kGetSpaceUsage, &Term::admin, &AdminService::GetSpaceUsage);
     Route(kSetPoolQuota, &Term::admin, &AdminService::SetPoolQuota);
     Route(kAddShards, &Term::admin, &AdminService::AddShards);
+    Route(kCreateKey, &Term::keys, &KeyService::CreateKey);
+    Route(kRevokeKey, &Term::keys, &KeyService::RevokeKey);
+    Route(kListKeys, &Term::keys, &KeyService::ListKeys);
     Route(kGetBackupRecords, &Term::admin, &AdminService::GetBackup);
     Route(kGetClusterStatus, &Term::admin, &AdminService::GetStatus,
           /*is_served_when_halted=*/true);
@@ -119,6 +128,29 @@ class MapServer::Impl {
     co_return response;
   }
 
+  Task<Result<pb::ServerVersion>> GetServerVersion(const CallContext& /*context*/,
+                                                   const pb::GetServerVersionRequest& /*request*/) {
+    pb::ServerVersion response;
+    response.set_name(server_options_.name);
+    response.set_software_version(server_options_.software_version);
+    co_return response;
+  }
+
+  KeyState GetCurrentKeyState(const KeyIdentity& key) const {
+    // Without a term, this server has neither a map nor any state to protect.
+    if (term_ == nullptr) return KeyState::kAccepted;
+    // The map of a halted service may lack keys and revocations.
+    if (!key.label.is_shared() && !term_->committer.CheckNotHalted()) return KeyState::kUnknown;
+    return GetKeyState(term_->committer.committed_map(), key);
+  }
+
+  Task<> CloseConnectionsOfRevokedKeys(Term& term) {
+    while (true) {
+      server_.CloseRefusedConnections();
+      co_await term.committer.keys_changed().Wait();
+    }
+  }
+
   Task<> ResignOnNetworkFault(Term& term) {
     Runtime& runtime = rpc_.runtime();
     while (runtime.GetTime() < next_resignation_time_ || !term.monitor.HasNetworkFault()) {
@@ -152,6 +184,7 @@ class MapServer::Impl {
     tasks.Spawn(term->admin.ExportMetrics());
     tasks.Spawn(ResignOnNetworkFault(*term));
     term_ = term;
+    tasks.Spawn(CloseConnectionsOfRevokedKeys(*term));
     const absl::Cleanup end_term = [this] { term_ = nullptr; };
     co_return co_await committer.Run();
   }

@@ -35,6 +35,7 @@ Status ShardAssigner::StartServer(const pb::StartMetadataServerRequest& request,
   editor_.Blocklist(InstanceId{server.instance_id()});
   reports_.erase(InstanceId{server.instance_id()});
   server.set_address(request.address());
+  server.set_software_version(request.software_version());
   server.set_failure_domain(request.failure_domain().empty() ? request.name()
                                                              : request.failure_domain());
   server.set_instance_id(ToInteger(instance_id));

@@ -67,8 +67,8 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
     uint32_t shard_id = 0;
     if (key == kHeadKey) {
       if (!head.ParseFromString(value)) co_return MakeCorruptionError(key);
-      if (head.format_version() != kMapFormatVersion) {
-        co_return MakeError(ErrorCode::kUnsupported, "etcd has format_version={}; expected {}",
+      if (!IsKnownMapFormat(head.format_version())) {
+        co_return MakeError(ErrorCode::kUnsupported, "etcd has format_version={}; expected 1 to {}",
                             head.format_version(), kMapFormatVersion);
       }
     } else if (key.starts_with(kManifestPrefix)) {

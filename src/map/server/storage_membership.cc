@@ -107,6 +107,7 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
   const MemberState disk_state = GetDiskState(request, node);
   editor.Blocklist(InstanceId{node.instance_id()});
   node.set_address(request.address());
+  node.set_software_version(request.software_version());
   node.set_failure_domain(request.failure_domain().empty() ? request.name()
                                                            : request.failure_domain());
   node.set_device_class(request.device_class());

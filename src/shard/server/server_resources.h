@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/key_policy.h"
 #include "rpc/server_options.h"
 #include "shard/metadata_server_options.h"
 #include "shard/server/memory_budget.h"
@@ -40,6 +41,7 @@ struct ServerResources {
   StorageClient storage{rpc, map_follower};
   Condition readiness_changed;
   RpcServer rpc_server{runtime, server_options.keyring};
+  KeyEnforcer key_enforcer{map_follower, rpc_server};
   ShardRouter router{rpc_server, map_follower, server_options.name};
 };
 

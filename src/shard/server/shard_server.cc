@@ -85,6 +85,7 @@ class ShardServer {
     pb::StartMetadataServerRequest request;
     request.set_name(server_.server_options.name);
     request.set_address(server_.server_options.address);
+    request.set_software_version(server_.server_options.software_version);
     request.set_failure_domain(server_.server_options.failure_domain);
     request.set_persisted_epoch(std::max(persisted_epoch_, ToInteger(map_.epoch())));
     Result<Registration> registration = co_await map_service.StartMetadataServer(request);

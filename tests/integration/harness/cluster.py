@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -107,6 +108,13 @@ class Cluster:
         self._cleanup.callback(mount.kill)
         mount.wait_until_mounted()
         return mount
+
+    def create_key(self, name: str, role: str = "client") -> Path:
+        """Return the path of a new copy of the configuration that has only this key."""
+        directory = Path(tempfile.mkdtemp(prefix=name, dir=self.client_directory))
+        (directory / "keys").mkdir()
+        self.run("key", "create", name, "--role", role, "--output", directory / f"keys/{role}.key")
+        return Path(shutil.copy(self.config_path, directory))
 
     def start_all(self, *options: Argument, environment: Environment | None = None) -> None:
         """Run `cluster up`, which returns once the cluster accepts writes."""

@@ -90,7 +90,7 @@ TEST_F(ClusterMapTest, DeltasAndSnapshotsReproduceTheEditedMap) {
 
 TEST_F(ClusterMapTest, MalformedDeltaChangesNothing) {
   const std::vector<std::function<void(pb::MapDelta&)>> corruptions = {
-      [](auto& delta) { delta.set_format_version(2); },
+      [](auto& delta) { delta.set_format_version(kMapFormatVersion + 1); },
       [](auto& delta) { delta.set_epoch(0); },
       [](auto& delta) { delta.mutable_groups()->set_node_ids(0, 99); },
       [](auto& delta) { delta.mutable_groups()->add_node_ids(1); },

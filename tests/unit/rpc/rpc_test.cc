@@ -37,6 +37,7 @@ class RpcTest : public testing::Test {
 
   Task<> Serve(Runtime& runtime) {
     RpcServer server(runtime, keyring_);
+    rpc_server_ = &server;
     const auto echo = std::bind_front(&RpcTest::EchoRequest, this);
     server.Register(kEcho, echo);
     server.Register(kUrgentEcho, echo);
@@ -79,6 +80,7 @@ class RpcTest : public testing::Test {
 
   const Keyring keyring_{Role::kServer, std::string(kKeySize, 'k')};
   uint16_t port_count_ = 1;
+  RpcServer* rpc_server_ = nullptr;
   Address address_ = "server:7000";
   std::vector<int64_t> received_values_;
   std::vector<int64_t> cancelled_values_;
@@ -129,11 +131,49 @@ TEST_F(RpcTest, RejectsTheKeyOfAnotherRole) {
   EXPECT_TRUE(received_values_.empty());
 }
 
+TEST_F(RpcTest, NamedKeyIsBoundToEveryFieldOfItsLabel) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  rpc_server_->SetKeyPolicy([](const KeyIdentity&) { return KeyState::kAccepted; });
+  const KeyLabel label{Role::kClient, std::string(kMaxKeyNameLength, 'a'), Epoch{5}, 6};
+  const auto call_with_label = [&](const KeyLabel& claimed_label) {
+    ConnectionPool pool(driver_, Keyring(claimed_label, keyring_.DeriveKeyring(label).key()));
+    return simulator_.Run(Call(RpcClient(pool), kEcho, 1));
+  };
+  EXPECT_OK(call_with_label(label));
+  for (const KeyLabel& other :
+       {KeyLabel{Role::kAdmin, label.name, Epoch{5}, 6}, KeyLabel{Role::kClient, "a", Epoch{5}, 6},
+        KeyLabel{Role::kClient, "", Epoch{5}, 6}, KeyLabel{Role::kClient, label.name, Epoch{4}, 6},
+        KeyLabel{Role::kClient, label.name, Epoch{5}, 7}}) {
+    EXPECT_ERROR(call_with_label(other), ErrorCode::kUnauthenticated);
+  }
+}
+
+TEST_F(RpcTest, RevocationClosesOnlyTheConnectionsOfItsKey) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  KeyState state = KeyState::kUnknown;
+  rpc_server_->SetKeyPolicy(
+      [&](const KeyIdentity& key) { return key.label.is_shared() ? KeyState::kAccepted : state; });
+  ConnectionPool pool(driver_, keyring_.DeriveKeyring({.role = Role::kClient, .name = "host"}));
+  EXPECT_ERROR(simulator_.Run(Call(RpcClient(pool), kEcho, 2)), ErrorCode::kUnavailable);
+  state = KeyState::kAccepted;
+  Timer timer;
+  driver_.StartTimer(timer, driver_.GetDeadline(1s), [&] {
+    state = KeyState::kRevoked;
+    rpc_server_->CloseRefusedConnections();
+  });
+  EXPECT_ERROR(simulator_.Run(Call(RpcClient(pool), kSleep, 3)), ErrorCode::kUnavailable);
+  EXPECT_ERROR(simulator_.Run(Call(RpcClient(pool), kEcho, 4)), ErrorCode::kBlocklisted);
+  simulator_.RunFor(5s);
+  EXPECT_EQ(GetConnectionCount(), 1);
+  EXPECT_THAT(received_values_, testing::ElementsAre(1, 3));
+}
+
 TEST_F(RpcTest, ServerRejectsAWrongClientProof) {
   ASSERT_OK_AND_ASSIGN(const auto connection, simulator_.Run(driver_.network().Connect(address_)));
   FrameWriter writer;
-  writer.AddFrame({.type = FrameType::kHandshake},
-                  std::string(17, static_cast<char>(Role::kClient)));
+  writer.AddFrame(
+      {.type = FrameType::kHandshake},
+      static_cast<char>(Role::kClient) + std::string(103, '\0'));  // A label and a nonce.
   writer.AddFrame({.type = FrameType::kHandshake}, std::string(kSignatureSize, 'x'));
   writer.AddFrame({.type = FrameType::kRequest, .method_id = kEcho.id});
   ASSERT_OK(simulator_.Run(writer.Flush(*connection)));

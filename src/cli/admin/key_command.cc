@@ -1,0 +1,184 @@
+// `epochfs key create`, `revoke` and `list`
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/text_file.h"
+#include "cli/admin/admin_connection.h"
+#include "cli/admin/client_report.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/key_files.h"
+#include "runtime/backoff.h"
+
+namespace epochfs {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Exceeds the time for which the leader waits for a silent metadata server.
+constexpr Duration kRevocationAttemptTimeout = 8s;
+constexpr Duration kPropagationTimeout = 60s;
+constexpr Duration kPropagationPollDuration = 1s;
+
+struct KeyArguments {
+  std::string config_path;
+  std::string name;
+  std::string role_name;
+  std::string output_path;
+  bool is_json = false;
+};
+
+Task<Result<pb::EpochResponse>> RevokeKey(AdminConnection& connection, const std::string& name,
+                                          Epoch known_epoch) {
+  pb::RevokeKeyRequest request;
+  request.set_name(name);
+  request.set_known_epoch(ToInteger(known_epoch));
+  return connection.map_service().Call(
+      kRevokeKey, std::move(request), MapServiceClient::kDefaultTimeout, kRevocationAttemptTimeout);
+}
+
+Status WriteKey(const Keyring& keyring, const std::string& output_path) {
+  const std::string content = FormatKeyFile(keyring);
+  if (!output_path.empty()) return ReplaceTextFile(output_path, content, 0600);
+  fmt::print("{}", content);
+  return FlushStandardOutput();
+}
+
+Task<Status> RunCreate(AdminConnection& connection, const KeyArguments& arguments) {
+  if (std::error_code error; std::filesystem::exists(arguments.output_path, error)) {
+    co_return MakeSystemError(EEXIST, "--output " + arguments.output_path);
+  }
+  KeyLabel label{.role = *FindRole(arguments.role_name), .name = arguments.name};
+  connection.rpc()
+      .runtime()
+      .GetSecureRandomBytes(sizeof(label.salt))
+      .copy(reinterpret_cast<char*>(&label.salt), sizeof(label.salt));
+  pb::CreateKeyRequest request;
+  request.set_name(label.name);
+  request.set_role(ToInteger(label.role));
+  request.set_salt(label.salt);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await connection.Call(kCreateKey, request));
+  label.creation_epoch = Epoch{response.creation_epoch()};
+  const Status status = WriteKey(Keyring(label, response.key()), arguments.output_path);
+  if (!status) {
+    // Nobody has the key, so this only frees its name for another attempt.
+    std::ignore = co_await RevokeKey(connection, label.name, label.creation_epoch);
+    co_return status;
+  }
+  fmt::print(stderr,
+             "Save the key as {}.key, with mode 600, in its host's key directory. It cannot be "
+             "shown again.\n",
+             arguments.role_name);
+  co_return {};
+}
+
+// Returns the addresses of the storage nodes and metadata servers that are up, by name.
+absl::btree_map<std::string, Address> ListRunningServers(const ClusterMap& map) {
+  absl::btree_map<std::string, Address> servers;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (node.is_up()) servers[node.name()] = node.address();
+  }
+  for (const auto& [name, server] : map.metadata_servers()) {
+    if (server.is_up()) servers[name] = server.address();
+  }
+  return servers;
+}
+
+// Waits until every server has applied `epoch` or is marked down.
+Task<Status> WaitUntilServersHaveEpoch(AdminConnection& connection, uint64_t epoch) {
+  const RpcClient rpc = connection.rpc();
+  const TimePoint deadline = rpc.runtime().GetDeadline(kPropagationTimeout);
+  pb::WatchMapRequest request;
+  request.set_known_epoch(epoch - 1);
+  request.set_max_wait_ms(kPropagationPollDuration / 1ms);
+  absl::btree_set<std::string> confirmed_names;
+  for (Backoff backoff(rpc.runtime(), 20ms, 500ms);; co_await backoff.Wait()) {
+    CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
+    absl::btree_set<std::string> pending_names;
+    const auto poll_server = [&](std::string name, Address address) -> Task<> {
+      const auto update =
+          co_await rpc.Call(kWatchMap, address, request, {.timeout = 2 * kPropagationPollDuration});
+      (update && update->ByteSizeLong() > 0 ? confirmed_names : pending_names).insert(name);
+    };
+    TaskScope polls;
+    for (const auto& [name, address] : ListRunningServers(map)) {
+      if (!confirmed_names.contains(name)) polls.Spawn(poll_server(name, address));
+    }
+    co_await polls.Join();
+    if (pending_names.empty()) co_return {};
+    if (rpc.runtime().GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "no confirmation from {} within {} s",
+                          fmt::join(pending_names, ", "), ToSeconds(kPropagationTimeout));
+    }
+  }
+}
+
+Task<Status> RunRevoke(AdminConnection& connection, const KeyArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await RevokeKey(connection, arguments.name, map.epoch()));
+  if (const Status status = co_await WaitUntilServersHaveEpoch(connection, response.epoch());
+      !status) {
+    co_return MakeError(status.error().code,
+                        "key={} is revoked at epoch={}, but some servers may still accept it: {}; "
+                        "repeat the command",
+                        arguments.name, response.epoch(), status.error().message);
+  }
+  fmt::print("{}\n", response.epoch());
+  co_return {};
+}
+
+Task<Status> RunList(AdminConnection& connection, const KeyArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const pb::ListKeysResponse response, co_await connection.Call(kListKeys));
+  CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
+  absl::btree_map<std::string, size_t> instance_counts;
+  const Watchers watchers =
+      co_await ListWatchers(connection.rpc(), map, /*should_request_activity=*/false);
+  for (const auto& [instance_id, watcher] : watchers) ++instance_counts[watcher.key_name()];
+  const auto get_epoch_or_null = [](uint64_t epoch) { return epoch == 0 ? Json() : Json(epoch); };
+  Json rows = Json::array();
+  Table table = {{"NAME", "ROLE", "STATE", "INSTANCES"}};
+  for (const auto& key : response.keys()) {
+    const std::string role_name(GetRoleName(static_cast<Role>(key.role())));
+    const char* state = key.revocation_epoch() == 0 ? "active" : "revoked";
+    const size_t instance_count = instance_counts[key.name()];
+    rows.push_back({{"name", key.name()},
+                    {"role", role_name},
+                    {"state", state},
+                    {"instance_count", instance_count},
+                    {"creation_epoch", get_epoch_or_null(key.creation_epoch())},
+                    {"revocation_epoch", get_epoch_or_null(key.revocation_epoch())}});
+    table.push_back({key.name(), role_name, state, std::to_string(instance_count)});
+  }
+  arguments.is_json ? PrintJson(rows) : PrintTable(table);
+  co_return {};
+}
+
+}  // namespace
+
+void AddKeyCommand(Command root) {
+  constexpr const char* kExample = "epochfs key create node-17 --role client --output client.key";
+  Command key = root.AddCommand("key", "Manage the keys of single hosts and consumers", kExample);
+  Command create = key.AddCommand("create", "Create a key and print it", kExample);
+  KeyArguments& arguments = SetAdminHandler(create, RunCreate);
+  create.AddOption("NAME", &arguments.name, "The host or consumer that gets the key").SetRequired();
+  create.AddOption("--role", &arguments.role_name, "What the key allows")
+      .SetRequired()
+      .SetChoices({"client", "consumer", "admin"});
+  create.AddOption("--output", &arguments.output_path,
+                   "Write the key to this new file, with mode 600, instead of printing it");
+  Command revoke =
+      key.AddCommand("revoke", "Revoke a key, evict its clients and print the committed epoch",
+                     "epochfs key revoke node-17");
+  revoke.AddOption("NAME", &SetAdminHandler(revoke, RunRevoke).name, "From `epochfs key list`")
+      .SetRequired();
+  Command list =
+      key.AddCommand("list", "List the keys, and count the clients and consumers of each",
+                     "epochfs key list --json");
+  list.AddJsonFlag(&SetAdminHandler(list, RunList).is_json);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,144 @@
+#include "map/server/key_service.h"
+
+#include "base/log.h"
+
+namespace epochfs {
+
+KeyService::KeyService(const Keyring& server_keyring, Committer& committer,
+                       InstanceRegistry& registry)
+    : server_keyring_(server_keyring),
+      server_key_fingerprint_(server_keyring.ComputeFingerprint()),
+      committer_(committer),
+      registry_(registry) {
+  for (const Role role : kAllRoles) {
+    const pb::KeyInfo key = DescribeKey({.role = role});
+    shared_keys_[key.name()] = key;
+  }
+}
+
+Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& /*context*/,
+                                                          const pb::CreateKeyRequest& request) {
+  const Result<KeyLabel> label = AddKey(request);
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  CO_RETURN_IF_ERROR(label);
+  pb::CreateKeyResponse response;
+  response.set_creation_epoch(ToInteger(label->creation_epoch));
+  response.set_key(server_keyring_.DeriveKeyring(*label).key());
+  co_return response;
+}
+
+Task<Result<pb::EpochResponse>> KeyService::RevokeKey(const CallContext& context,
+                                                      const pb::RevokeKeyRequest& request) {
+  const Result<pb::KeyInfo> key = MarkAsRevoked(*context.key, request);
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  CO_RETURN_IF_ERROR(key);
+  LOG(kInfo, "revoked key={} at the request of key={}", key->name(),
+      context.key->label.GetDisplayName());
+  co_await registry_.EvictInstancesOfKey(key->fingerprint());
+  co_return co_await committer_.CommitAndGetEpoch();
+}
+
+Task<Result<pb::ListKeysResponse>> KeyService::ListKeys(const CallContext& /*context*/,
+                                                        const pb::ListKeysRequest& /*request*/) {
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  ClusterMap::Keys keys = shared_keys_;
+  for (const auto& [name, key] : committer_.committed_map().keys()) {
+    if (key.server_key_fingerprint() == server_key_fingerprint_) keys[name] = key;
+  }
+  pb::ListKeysResponse response;
+  for (const auto& [name, key] : keys) {
+    pb::ListKeysResponse::Key& row = *response.add_keys();
+    row.set_name(name);
+    row.set_role(key.role());
+    row.set_creation_epoch(key.creation_epoch());
+    row.set_revocation_epoch(key.revocation_epoch());
+  }
+  co_return response;
+}
+
+pb::KeyInfo KeyService::DescribeKey(const KeyLabel& label) const {
+  pb::KeyInfo key;
+  key.set_name(label.GetDisplayName());
+  key.set_role(ToInteger(label.role));
+  key.set_fingerprint(server_keyring_.DeriveKeyring(label).ComputeFingerprint());
+  key.set_server_key_fingerprint(server_key_fingerprint_);
+  key.set_creation_epoch(ToInteger(label.creation_epoch));
+  return key;
+}
+
+const pb::KeyInfo* KeyService::FindKey(const ClusterMap& map, const std::string& name) const {
+  for (const ClusterMap::Keys* keys : {&map.keys(), &shared_keys_}) {
+    const auto entry = keys->find(name);
+    if (entry != keys->end() && entry->second.server_key_fingerprint() == server_key_fingerprint_)
+      return &entry->second;
+  }
+  return nullptr;
+}
+
+Result<KeyLabel> KeyService::AddKey(const pb::CreateKeyRequest& request) {
+  RETURN_IF_ERROR(CheckKeyName(request.name()));
+  if (shared_keys_.contains(request.name())) {
+    return MakeError(ErrorCode::kInvalidArgument, "name={} is reserved for a shared key",
+                     request.name());
+  }
+  const auto role = static_cast<Role>(request.role());
+  if (role != Role::kClient && role != Role::kConsumer && role != Role::kAdmin) {
+    return MakeError(ErrorCode::kInvalidArgument, "role={} is not client, consumer or admin",
+                     request.role());
+  }
+  MapEditor& editor = committer_.editor();
+  KeyLabel label{.role = role,
+                 .name = request.name(),
+                 .creation_epoch = Epoch{editor.next_epoch()},
+                 .salt = request.salt()};
+  const pb::KeyInfo* existing = FindKey(editor.map(), label.name);
+  if (existing != nullptr) {
+    KeyLabel retried_label = label;
+    retried_label.creation_epoch = Epoch{existing->creation_epoch()};
+    if (DescribeKey(retried_label).fingerprint() == existing->fingerprint()) return retried_label;
+    if (existing->revocation_epoch() == 0) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "key={} already exists; choose another name, or revoke it first",
+                       label.name);
+    }
+  }
+  if (editor.map().keys().size() >= kMaxKeyCount && !editor.map().keys().contains(label.name)) {
+    return MakeError(ErrorCode::kTooLarge,
+                     "the cluster has the maximum of {} key names; reuse that of a revoked key",
+                     kMaxKeyCount);
+  }
+  editor.PutKey(DescribeKey(label));
+  committer_.RefreshMapBackup();
+  return label;
+}
+
+Result<pb::KeyInfo> KeyService::MarkAsRevoked(const KeyIdentity& caller_key,
+                                              const pb::RevokeKeyRequest& request) {
+  RETURN_IF_ERROR(CheckKeyName(request.name()));
+  MapEditor& editor = committer_.editor();
+  const pb::KeyInfo* existing = FindKey(editor.map(), request.name());
+  if (existing == nullptr || existing->creation_epoch() > request.known_epoch()) {
+    return MakeError(ErrorCode::kNotFound, "key={} does not exist; see `epochfs key list`",
+                     request.name());
+  }
+  pb::KeyInfo key = *existing;
+  if (shared_keys_.contains(key.name()) &&
+      ContainsRole(Role::kServer | Role::kAdmin, static_cast<Role>(key.role()))) {
+    return MakeError(ErrorCode::kNotPermitted,
+                     "key={} cannot be revoked, because the cluster needs it to start; use "
+                     "`epochfs cluster replace-keys`",
+                     key.name());
+  }
+  if (key.fingerprint() == caller_key.fingerprint) {
+    return MakeError(ErrorCode::kNotPermitted, "key={} cannot revoke itself; use another admin key",
+                     key.name());
+  }
+  if (key.revocation_epoch() == 0) {
+    key.set_revocation_epoch(editor.next_epoch());
+    editor.PutKey(key);
+    committer_.RefreshMapBackup();
+  }
+  return key;
+}
+
+}  // namespace epochfs

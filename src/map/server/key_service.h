@@ -1,0 +1,36 @@
+#pragma once
+
+#include "map/server/committer.h"
+#include "map/server/instance_registry.h"
+
+namespace epochfs {
+
+// The leader's methods for keys. See map_methods.h for the contracts.
+class KeyService {
+ public:
+  KeyService(const Keyring& server_keyring, Committer& committer, InstanceRegistry& registry);
+
+  Task<Result<pb::CreateKeyResponse>> CreateKey(const CallContext& context,
+                                                const pb::CreateKeyRequest& request);
+  Task<Result<pb::EpochResponse>> RevokeKey(const CallContext& context,
+                                            const pb::RevokeKeyRequest& request);
+  Task<Result<pb::ListKeysResponse>> ListKeys(const CallContext& context,
+                                              const pb::ListKeysRequest& request);
+
+ private:
+  pb::KeyInfo DescribeKey(const KeyLabel& label) const;
+  // Ignores the keys that derive from a replaced server key.
+  const pb::KeyInfo* FindKey(const ClusterMap& map, const std::string& name) const;
+  // Both edit the uncommitted map.
+  Result<KeyLabel> AddKey(const pb::CreateKeyRequest& request);
+  Result<pb::KeyInfo> MarkAsRevoked(const KeyIdentity& caller_key,
+                                    const pb::RevokeKeyRequest& request);
+
+  const Keyring& server_keyring_;
+  uint64_t server_key_fingerprint_;
+  Committer& committer_;
+  InstanceRegistry& registry_;
+  ClusterMap::Keys shared_keys_;
+};
+
+}  // namespace epochfs

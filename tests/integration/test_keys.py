@@ -1,0 +1,204 @@
+"""Keys of single hosts and consumers, and their revocation."""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from checker.faults import get_active_node, get_instance_id, has_problem, interrupt_nodes
+from epochfs import Client, Feed
+from harness import Cluster, Mount, wait_until
+
+
+def wait_for_mount_log(cluster: Cluster, text: str) -> None:
+    wait_until(
+        lambda: any(text in path.read_text() for path in cluster.log_directory.glob("mount-*")),
+        f"a mount has logged {text!r}",
+    )
+
+
+def get_key_states(cluster: Cluster) -> dict[str, str]:
+    return {row["name"]: row["state"] for row in cluster.run_json("key", "list")}
+
+
+def assert_is_revoked(config_path: Path) -> None:
+    with pytest.raises(PermissionError, match="was revoked"):
+        Client(config_path)
+
+
+def assert_is_evicted(cluster: Cluster, instance_id: int) -> None:
+    assert instance_id in [row["instance_id"] for row in cluster.get_status()["recent_evictions"]]
+
+
+def mount_with_new_key(cluster: Cluster, name: str) -> Mount:
+    return cluster.mount("--config", cluster.create_key(name))
+
+
+def test_revocation_ends_only_the_clients_of_its_key(shared_cluster: Cluster) -> None:
+    config_path = shared_cluster.create_key("laptop")
+    mount = shared_cluster.mount("--config", config_path)
+    other_mount = mount_with_new_key(shared_cluster, "node")
+    with Client(config_path) as client:
+        file = client.open_raw("/unclosed", os.O_WRONLY | os.O_CREAT)
+        file.append(b"acknowledged")
+        rows = [row for row in shared_cluster.run_json("client", "list") if row["key"] == "laptop"]
+        assert len(rows) == 2
+
+        shared_cluster.run("key", "revoke", "laptop")
+        for row in rows:
+            assert_is_evicted(shared_cluster, row["instance_id"])
+        assert (other_mount / "unclosed").read_bytes() == b"acknowledged"
+        with pytest.raises(OSError) as failure:
+            file.append(b" stale")
+        assert failure.value.errno in (errno.EIO, errno.EACCES)
+    wait_for_mount_log(shared_cluster, "key=laptop was revoked")
+    with pytest.raises(PermissionError):
+        (mount / "directory").mkdir()
+    mount.unmount()
+    assert_is_revoked(config_path)
+    assert (other_mount / "unclosed").read_bytes() == b"acknowledged"
+    assert get_key_states(shared_cluster).items() >= {("laptop", "revoked"), ("node", "active")}
+
+
+def test_revocation_ends_consumers_and_administrators(shared_cluster: Cluster) -> None:
+    admin = ("--config", shared_cluster.create_key("operator", "admin"))
+    config_path = shared_cluster.create_key("indexer", "consumer")
+    with Feed(config_path) as feed:
+        feed.register_consumer("indexer")
+        reader = shared_cluster.spawn(
+            "feed", "read", "indexer", "--follow", "--config", config_path
+        )
+
+        def count_instances() -> int:
+            rows = shared_cluster.run_json("key", "list")
+            return sum(row["instance_count"] for row in rows if row["name"] == "indexer")
+
+        wait_until(lambda: count_instances() == 2, "both consumers have connected")
+        shared_cluster.run("key", "revoke", "indexer", *admin)
+        assert wait_until(reader.poll, "`feed read` has failed") == 3
+        with pytest.raises(OSError, match="key=indexer was revoked"):
+            feed.get_last_records()
+    result = shared_cluster.run("key", "revoke", "operator", *admin, check=False)
+    assert "cannot revoke itself" in result.stderr
+    top = shared_cluster.spawn("top", "--json", "--interval", 0.1, *admin)
+    assert top.stdout and top.stdout.readline()
+    shared_cluster.run("key", "revoke", "operator")
+    top.communicate()
+    assert top.returncode == 3
+
+
+@pytest.mark.parametrize("role", ["metadata", "storage"])
+def test_server_refuses_a_revoked_key_by_itself(shared_cluster: Cluster, role: str) -> None:
+    """`client list` needs only the map, which these servers also supply."""
+    config_path = shared_cluster.create_key(role, "admin")
+    config = config_path.read_text()
+    address = shared_cluster.get_node(f"{role}-0").address
+    config_path.write_text(
+        f'{config[:config.index("[[node]]")]}[[node]]\n'
+        f'name = "map-0"\nrole = "map"\naddress = "{address}"\ndata_directory = "unused"\n'
+    )
+    command = ("client", "list", "--config", config_path)
+    shared_cluster.run(*command)
+    shared_cluster.run("key", "revoke", role)
+    wait_until(
+        lambda: "was revoked" in shared_cluster.run(*command, check=False).stderr,
+        f"{role}-0 refuses the key",
+    )
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["create", "a:b", "--role", "client"], "letters, digits"),
+        (["create", 65 * "a", "--role", "client"], "1 to 64"),
+        (["create", "shared-client", "--role", "client"], "reserved"),
+        (["create", "host", "--role", "server"], "--role"),
+        (["create", "host", "--role", "client", "--output", "CONFIG"], "File exists"),
+        (["create", "host", "--role", "client", "--output", "CONFIG/key"], "Not a directory"),
+        (["revoke", "unknown"], "key=unknown does not exist"),
+        (["revoke", "shared-admin"], "replace-keys"),
+        (["revoke", "shared-server"], "replace-keys"),
+    ],
+)
+def test_invalid_command_changes_no_active_key(
+    shared_cluster: Cluster, arguments: list[str], message: str
+) -> None:
+    def list_active_keys() -> list[str]:
+        return [name for name, state in get_key_states(shared_cluster).items() if state == "active"]
+
+    expected_names = list_active_keys()
+    arguments = [text.replace("CONFIG", str(shared_cluster.config_path)) for text in arguments]
+    result = shared_cluster.run("key", *arguments, check=False)
+    assert result.returncode != 0 and message in result.stderr
+    assert list_active_keys() == expected_names
+
+
+def test_printed_key_works_as_editors_save_it(shared_cluster: Cluster, tmp_path: Path) -> None:
+    command = ("key", "create", "desktop", "--role", "client")
+    key = shared_cluster.run(*command).stdout.strip()
+    assert "already exists" in shared_cluster.run(*command, check=False).stderr
+    config_path = shutil.copy(shared_cluster.config_path, tmp_path)
+    key_path = tmp_path / "keys/client.key"
+    key_path.parent.mkdir()
+    for text in (key, f"\ufeff{key}\r\n", f"\n  {key} \n\n"):
+        key_path.write_bytes(text.encode())
+        Client(config_path).close()
+    for text, message in (
+        (key[:-1], "client.key: expected a key"),
+        (f"{key}\n{key}", "client.key: expected a key"),
+        (key.replace("client", "consumer"), "has role=consumer; expected role=client"),
+        (key.replace("desktop", "node"), "key=node is outdated, damaged"),
+    ):
+        key_path.write_text(text)
+        with pytest.raises(OSError, match=message) as failure:
+            Client(config_path)
+        assert key[-64:-48] not in str(failure.value)
+
+
+def test_revocations_survive_failover_restart_and_restore(cluster: Cluster) -> None:
+    def check_keys() -> None:
+        assert_is_revoked(old_config_path)
+        assert_is_revoked(cluster.config_path)
+        with pytest.raises(PermissionError, match="key=shared-consumer was revoked"):
+            Feed(cluster.config_path)
+        with Client(new_config_path) as client, client.open("/file") as file:
+            assert file.read() == "content"
+
+    old_config_path = cluster.create_key("host")
+    mount = cluster.mount()
+    (mount / "file").write_text("content")
+    assert (cluster.mount("--config", old_config_path) / "file").read_text() == "content"
+    instance_id = get_instance_id(cluster, mount)
+    cluster.run("map", "backup", cluster.directory / "map.backup")
+    for name in ("host", "shared-client", "shared-consumer"):
+        cluster.run("key", "revoke", name)
+    assert_is_evicted(cluster, instance_id)
+    new_config_path = cluster.create_key("host")
+    check_keys()
+
+    with interrupt_nodes(cluster, "erase", cluster.list_node_names("etcd")):
+        pass
+    wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+    cluster.run("map", "restore", cluster.directory / "map.backup")
+    cluster.stop_all()
+    cluster.start_all()
+    check_keys()
+    cluster.kill_nodes(get_active_node(cluster, "map"), get_active_node(cluster, "metadata"))
+    check_keys()
+
+
+def test_replacing_the_server_key_outdates_every_key(cluster: Cluster) -> None:
+    mount = mount_with_new_key(cluster, "host")
+    cluster.run("key", "revoke", "shared-client")
+    cluster.stop_all()
+    cluster.run("cluster", "replace-keys", cluster.directory)
+    cluster.start_all()
+    wait_for_mount_log(cluster, "key=host is outdated")
+    with pytest.raises(PermissionError):
+        (mount / "directory").mkdir()
+    roles = ("admin", "client", "consumer", "server")
+    assert get_key_states(cluster) == {f"shared-{role}": "active" for role in roles}
+    (mount_with_new_key(cluster, "host") / "file").write_text("content")
+    assert (cluster.mount() / "file").read_text() == "content"
