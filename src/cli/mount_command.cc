@@ -1,5 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "base/size.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "client/paths.h"
 #include "client/process_options.h"
 #include "config/cluster_config.h"
 #include "fuse/mount.h"
@@ -26,6 +28,7 @@ constexpr auto kFstabOptions = std::to_array<std::string_view>(
 struct MountArguments {
   std::string mount_point;
   std::string config_path;
+  std::string subdirectory = "/";
   bool should_detach = false;
   // Several mounts need not share this, because the kernel reclaims the cache under pressure.
   uint64_t cache_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 2 / kMiB * kMiB;
@@ -42,6 +45,8 @@ Status ApplyOptions(MountArguments& arguments) {
         std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
     if (name == "config") {
       arguments.config_path = value;
+    } else if (name == "subdir") {
+      arguments.subdirectory = value;
     } else if (name == "cache-size") {
       ASSIGN_OR_RETURN(arguments.cache_size, ParseSize(value));
     } else if (name == "retry-seconds") {
@@ -57,6 +62,9 @@ Status ApplyOptions(MountArguments& arguments) {
       arguments.options.push_back(option);
     }
   }
+  // An unset shell variable must not mount the whole file system.
+  if (arguments.subdirectory.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "subdirectory: expected a path, got \"\"");
   if (!arguments.config_path.empty()) return {};
   return MakeError(ErrorCode::kInvalidArgument, "--config is required unless {} is set",
                    kConfigEnvironmentVariable);
@@ -81,6 +89,22 @@ Task<Status> StartClient(Runtime& runtime, Client& client, Duration retry_durati
   }
 }
 
+Task<Result<InodeId>> ResolveSubdirectory(Client& client, const std::string& path) {
+  if (path == "/") co_return kRootInodeId;  // Needs no shard.
+  const Credentials caller = GetProcessCredentials();
+  const auto attributes = co_await ResolvePath(client, caller, path);
+  if (attributes && S_ISDIR(attributes->mode())) co_return InodeId{attributes->inode()};
+  co_return MakeSystemError(attributes ? ENOTDIR : ToErrno(attributes.error().code),
+                            fmt::format("subdirectory {:?}", path));
+}
+
+Task<> StopClient(Runtime& runtime, Client& client) {
+  if (!co_await RunUntil(client.Stop(), runtime.Sleep(kClientStopTimeout))) {
+    LOG(kWarning, "the sessions did not close within {} s; their leases will expire",
+        ToSeconds(kClientStopTimeout));
+  }
+}
+
 Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
                        std::optional<Daemon>& daemon) {
   CO_ASSIGN_OR_RETURN(const ClusterAccess access,
@@ -95,6 +119,11 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
   options.data_cache_bytes = arguments.cache_size;
   Client client(pool, std::move(options));
   CO_RETURN_IF_ERROR(co_await StartClient(runtime, client, arguments.retry_seconds * 1s));
+  const Result<InodeId> root_inode = co_await ResolveSubdirectory(client, arguments.subdirectory);
+  if (!root_inode) {
+    co_await StopClient(runtime, client);
+    co_return std::unexpected(root_inode.error());
+  }
 
   // The handler is installed before the mount exists, so that a signal never leaves it behind.
   Event terminated;
@@ -110,14 +139,12 @@ Task<Status> RunClient(SystemRuntime& runtime, const MountArguments& arguments,
   };
   const Status status = co_await ServeMount(runtime, client,
                                             {.mount_point = arguments.mount_point,
+                                             .root_inode = *root_inode,
                                              .fuse_options = arguments.options,
                                              .on_mounted = on_mounted},
                                             terminated.Wait());
   scope.Cancel();
-  if (!co_await RunUntil(client.Stop(), runtime.Sleep(kClientStopTimeout))) {
-    LOG(kWarning, "the sessions did not close within {} s; their leases will expire",
-        ToSeconds(kClientStopTimeout));
-  }
+  co_await StopClient(runtime, client);
   co_return status;
 }
 
@@ -142,6 +169,8 @@ void AddMountCommand(Command root) {
   MountArguments& arguments = mount.SetHandler(RunMount);
   mount.AddOption("MOUNT_POINT", &arguments.mount_point, "An existing directory").SetRequired();
   mount.AddOptionalConfigOption(&arguments.config_path);
+  mount.AddOption("--subdirectory", &arguments.subdirectory,
+                  "The directory of the file system to mount");
   mount.AddFlag("-d,--detach", &arguments.should_detach, "Run in the background once mounted");
   mount.AddOption("--log-file", &arguments.log_path, "The file to which -d appends the log");
   mount.AddSizeOption("--cache-size", &arguments.cache_size, "Memory for cached file data");
@@ -149,9 +178,10 @@ void AddMountCommand(Command root) {
                   "How long to keep trying while the cluster is unavailable");
   mount.AddOption("--metrics-address", &arguments.metrics_address, "HOST:PORT for GET /metrics");
   mount
-      .AddOption("-o,--options", &arguments.options,
-                 "Mount options, such as ro or allow_other, and config=, log-file=, cache-size=, "
-                 "retry-seconds= and metrics-address=")
+      .AddOption(
+          "-o,--options", &arguments.options,
+          "Mount options, such as ro or allow_other, and config=, subdir=, log-file=, cache-size=, "
+          "retry-seconds= and metrics-address=")
       .SetOneArgumentPerUse();
 }
 

@@ -47,6 +47,7 @@ class DirectoryCache final : private DirectoryObserver {
   // invalidation that overtakes it can be without effect.
   Duration LeaseAttributes(ThreadRecord& thread, KernelNode node, const pb::Attributes& attributes);
   void RecordUncachedReply(ThreadRecord& thread, KernelNode node, const pb::Attributes& attributes);
+  void AddRoot(KernelNode node) { stored_permissions_.AddRoot(node); }
   void ForgetNode(KernelNode node) { stored_permissions_.ForgetNode(node); }
 
   bool HasRevokedEntries(InodeId directory) const { return leases_.HasRevokedLeases(directory); }

@@ -43,9 +43,7 @@ class DirectoryNodes {
   // Returns the kernel's entries for `directory`.
   std::vector<Location> ListLocations(InodeId directory) const;
 
-  bool IsDirectory(InodeId inode) const {
-    return inode == kRootInodeId || directories_.contains(inode);
-  }
+  bool IsDirectory(InodeId inode) const { return directories_.contains(inode); }
   bool HasSeveralNodes(InodeId directory) const;
 
  private:

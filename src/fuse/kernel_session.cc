@@ -34,10 +34,6 @@ void PatchOpenReply(const iovec& body) {
   static_cast<fuse_open_out*>(body_end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
 }
 
-ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* /*session*/) {
-  return read(descriptor, buffer, size);
-}
-
 }  // namespace
 
 void SessionDeleter::operator()(fuse_session* session) const {
@@ -114,6 +110,19 @@ void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connectio
   }
 }
 
+ssize_t KernelSession::ReadMessage(int descriptor, void* buffer, size_t size, void* session) {
+  const ssize_t read_size = read(descriptor, buffer, size);
+  if (read_size <= 0) return read_size;
+  const auto translate_root = [&](uint64_t& node_id) {
+    if (node_id == FUSE_ROOT_ID) node_id = static_cast<KernelSession*>(session)->root_.id;
+  };
+  auto* header = static_cast<fuse_in_header*>(buffer);
+  translate_root(header->nodeid);
+  if (header->opcode == FUSE_RENAME || header->opcode == FUSE_RENAME2)
+    translate_root(reinterpret_cast<fuse_rename_in*>(header + 1)->newdir);
+  return read_size;
+}
+
 ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
   // Notifications, which other threads send, have no request id.
   if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0) {
@@ -148,8 +157,8 @@ bool KernelSession::HasQueuedRequests() const {
 void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
 
 bool KernelSession::InvalidateAttributes(KernelNode node) const {
-  return fuse_lowlevel_notify_inval_inode(session_.get(), node.id, /*off=*/-1, /*len=*/0) !=
-         -ENOENT;
+  return fuse_lowlevel_notify_inval_inode(session_.get(), ToKernelId(node), /*off=*/-1,
+                                          /*len=*/0) != -ENOENT;
 }
 
 bool KernelSession::QueueBarrier(InodeId inode) const {
@@ -171,16 +180,16 @@ bool KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
 }
 
 bool KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
-  const int result =
-      fuse_lowlevel_notify_inval_entry(session_.get(), parent.id, name.c_str(), name.size());
+  const int result = fuse_lowlevel_notify_inval_entry(session_.get(), ToKernelId(parent),
+                                                      name.c_str(), name.size());
   return result == 0 || result == -ENOENT;
 }
 
 bool KernelSession::ExpireEntry(KernelNode parent, const std::string& name) const {
   // Such a kernel would ignore the flag, and detach the entry from the processes that are in it.
   if (!supports_entry_expiry_) return false;
-  const int result = fuse_lowlevel_notify_expire_entry(session_.get(), parent.id, name.c_str(),
-                                                       name.size(), FUSE_LL_EXPIRE_ONLY);
+  const int result = fuse_lowlevel_notify_expire_entry(
+      session_.get(), ToKernelId(parent), name.c_str(), name.size(), FUSE_LL_EXPIRE_ONLY);
   return result == 0 || result == -ENOENT;
 }
 

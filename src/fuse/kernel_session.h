@@ -67,8 +67,15 @@ class KernelSession {
   bool ExpireEntry(KernelNode parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }
+  // The kernel calls its root FUSE_ROOT_ID. The session translates that id to and from `root`, so
+  // no other code sees it. Call before Mount.
+  void set_root(KernelNode root) { root_ = root; }
 
  private:
+  uint64_t ToKernelId(KernelNode node) const {
+    return node.id == root_.id ? FUSE_ROOT_ID : node.id;
+  }
+  static ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* session);
   static void ConfigureConnection(void* session, fuse_conn_info* connection);
   static ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* session);
 
@@ -76,6 +83,7 @@ class KernelSession {
   MountState& mount_;
   SessionPointer session_;
   bool supports_entry_expiry_ = false;
+  KernelNode root_ = FUSE_ROOT_ID;
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
   void (*patch_next_reply_)(const iovec& body) = nullptr;
 };

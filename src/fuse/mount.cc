@@ -32,6 +32,12 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::MountState mount(runtime, client);
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
   mount.page_dropper.set_mount_point(options.mount_point);
+  // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.
+  CO_ASSIGN_OR_RETURN(
+      const fuse::KernelNode root,
+      mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true));
+  mount.directory_cache.AddRoot(root);
+  mount.session.set_root(root);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   options.on_mounted();
   LOG(kInfo, "io_uring: advances_offset={} advances_direct_offset={} polls_before_call={}",

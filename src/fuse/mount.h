@@ -16,6 +16,7 @@ namespace epochfs {
 
 struct MountOptions {
   std::string mount_point;                // Absolute.
+  InodeId root_inode = kRootInodeId;      // The directory that appears at the mount point.
   std::vector<std::string> fuse_options;  // Such as "ro" or "allow_other".
   std::function<void()> on_mounted;
 };

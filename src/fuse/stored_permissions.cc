@@ -18,7 +18,7 @@ bool StoredPermissions::RecordReply(KernelNode node, const pb::Attributes& attri
   if (state.permissions != permissions) {
     // The kernel creates each inode but the root from its first reply. It may ignore the first
     // reply after a change, whose request can be older than the invalidation.
-    state = {.permissions = permissions, .is_stored = is_new && node.inode() != kRootInodeId};
+    state = {.permissions = permissions, .is_stored = is_new};
     return false;
   }
   if (state.is_stored) return true;

@@ -21,6 +21,8 @@ class StoredPermissions {
   // Call before each reply to `thread` that has `attributes`. Returns whether the kernel has
   // already stored their mode and owner.
   bool RecordReply(KernelNode node, const pb::Attributes& attributes, ThreadRecord& thread);
+  // The kernel creates its root without a reply.
+  void AddRoot(KernelNode node) { nodes_.try_emplace(node.id); }
   void ForgetNode(KernelNode node) { nodes_.erase(node.id); }
 
  private:

@@ -21,6 +21,7 @@ class StoredPermissionsTest : public testing::Test {
 };
 
 TEST_F(StoredPermissionsTest, FirstReplyInitializesEveryNodeButTheRoot) {
+  permissions_.AddRoot(KernelNode(kRootInodeId, 0));
   EXPECT_FALSE(AnswerRequest(1, 0755));
   EXPECT_TRUE(AnswerRequest(2, 0755));
   EXPECT_FALSE(AnswerRequest(1, 0755, kRootInodeId));
