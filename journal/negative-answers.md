@@ -53,6 +53,10 @@ member's trust instead would reuse catch-up, but replicas differ legitimately by
 so all three could lose it. The comparison asks the authority first: otherwise it would restore each
 segment whose deletion another member has missed. Without an answer it copies.
 
+At first such a member still reported lengths to a recovery while it copied, although it knew that they
+might be short. It now refuses until it holds all records of one other trusted member, which is the
+condition of catch-up. Waiting for both members would stop recoveries whenever the third is down.
+
 ## Why 10,000 seeds missed it
 
 The simulation destroyed two disks at the same instant, and only in a healthy cluster. So no source
