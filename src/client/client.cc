@@ -76,6 +76,11 @@ Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
   return supervisor_->instance().namespace_reader().LeaseAttributes(attributes);
 }
 
+uint32_t Client::CountTimesRefreshCalls(InodeId directory) {
+  if (!supervisor_->IsInstanceUsable()) return 1;
+  return supervisor_->instance().namespace_reader().CountTimesRefreshCalls(directory);
+}
+
 void Client::SetDirectoryObserver(DirectoryObserver* observer) {
   supervisor_->options().directory_observer = observer;
 }

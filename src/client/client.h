@@ -52,6 +52,8 @@ class Client {
   bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   // Returns how long the observer may cache `attributes` unless it is notified. Possibly 0.
   Duration LeaseAttributes(const pb::Attributes& attributes);
+  // Returns how many calls to shards Freshness::kRecentDirectoryTimes would cost now.
+  uint32_t CountTimesRefreshCalls(InodeId directory);
   // `observer` may be null.
   void SetDirectoryObserver(DirectoryObserver* observer);
   // Returns whether a grant keeps other clients from changing a file with these `attributes`.

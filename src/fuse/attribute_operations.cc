@@ -3,6 +3,8 @@
 #include "fuse/end_of_file_calls.h"
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
+#include "fuse/path_calls.h"
+#include "fuse/variant.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -10,34 +12,58 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
+// The C library sizes the buffer of readdir by st_blksize, and each read takes the lock.
+constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
 
 // Returns false if the kernel no longer waits.
 Task<bool> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attributes& attributes,
                                Duration timeout) {
   co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
   request.mount().reported_attributes.Record(attributes);
-  const struct stat values = ToStat(attributes);
+  struct stat values = ToStat(attributes);
+  if (request.mount().directory_gate.IsContended(node.inode()))
+    values.st_blksize = kContendedDirectoryIoSize;
   co_return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
 }
 
-// The kernel asks for a directory's attributes before it uses a cached entry in it.
-Task<Result<pb::Attributes>> ReadAttributes(MountState& mount, InodeId inode) {
-  auto attributes = co_await mount.client.GetAttributes(inode, Freshness::kRecentDirectoryTimes);
-  if (!mount.directory_cache.HasRevokedEntries(inode)) co_return attributes;
-  co_await mount.directory_cache.WaitForRevokedEntries(inode);
-  co_return co_await mount.client.GetAttributes(inode, Freshness::kRecentDirectoryTimes);
+// Runs before the attributes of `directory` are read, and returns the freshness that they need.
+Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
+  MountState& mount = request.mount();
+  const bool is_gated = !request.KeepAdmission() && mount.directory_gate.IsContended(directory);
+  if (!is_gated && mount.client.CountTimesRefreshCalls(directory) == 0)
+    co_return Freshness::kRecentDirectoryTimes;
+  const SystemCall call = (co_await ReadSystemCall(request, directory)).value_or(SystemCall());
+  if (is_gated) co_await PrepareLockedCall(request, directory, call);
+  co_return IsPermissionCheck(call) && !HAS_VARIANT("T") ? Freshness::kDirectoryPermissions
+                                                         : Freshness::kRecentDirectoryTimes;
 }
 
-Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
-  const bool is_seek = file_info != nullptr;  // stat sends no handle.
+// The kernel asks for a directory's attributes before it uses a cached entry in it.
+Task<Result<pb::Attributes>> ReadAttributes(Request& request, InodeId inode) {
+  MountState& mount = request.mount();
+  Freshness freshness = Freshness::kRecentDirectoryTimes;
+  if (mount.directory_nodes.IsDirectory(inode))
+    freshness = co_await PrepareDirectoryReply(request, inode);
+  auto attributes = co_await mount.client.GetAttributes(inode, freshness);
+  if (attributes && freshness == Freshness::kDirectoryPermissions)
+    mount.times_refresher.RecordPermissionCheck(inode);
+  if (!mount.directory_cache.HasRevokedEntries(inode)) co_return attributes;
+  co_await mount.directory_cache.WaitForRevokedEntries(inode);
+  co_return co_await mount.client.GetAttributes(inode, freshness);
+}
+
+Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {
   request.mount().file_attributes.RecordUse(InodeId{node.id});
-  const auto attributes = co_await ReadAttributes(request.mount(), node.inode());
+  const auto attributes = co_await ReadAttributes(request, node.inode());
   if (attributes) {
     if (is_seek) co_await request.mount().kernel_sizes.PrepareSeekReply(node, attributes->size());
-    const Duration timeout =
-        S_ISDIR(attributes->mode())
-            ? request.mount().directory_cache.LeaseAttributes(request.thread(), node, *attributes)
-            : 0s;
+    DirectoryCache& directory_cache = request.mount().directory_cache;
+    Duration timeout = 0s;
+    if (request.mount().directory_gate.IsContended(node.inode())) {
+      directory_cache.RecordUncachedReply(request.thread(), node, *attributes);
+    } else if (S_ISDIR(attributes->mode())) {
+      timeout = directory_cache.LeaseAttributes(request.thread(), node, *attributes);
+    }
     co_await ReplyWithAttributes(request, node, *attributes, timeout);
     co_return {};
   }
@@ -48,6 +74,12 @@ Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* fi
   last_attributes->set_link_count(0);
   co_await ReplyWithAttributes(request, node, *last_attributes, 0s);
   co_return {};
+}
+
+Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
+  if (!request.mount().directory_nodes.IsDirectory(node.inode())) request.AllowThreadedReply();
+  // stat sends no handle.
+  return ReplyWithCurrentAttributes(request, node, /*is_seek=*/file_info != nullptr);
 }
 
 // Before fallocate and copy_file_range, the kernel clears the setuid and setgid bits with the
@@ -86,7 +118,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
   if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
-    co_return co_await GetAttributes(request, node, nullptr);
+    co_return co_await ReplyWithCurrentAttributes(request, node, /*is_seek=*/false);
   }
   if (changes.has_size()) {
     std::optional<FileHandle> file;

@@ -76,6 +76,13 @@ bool IsSleepingOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "S
 
 bool IsBlockedOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "SZDTtI"); }
 
+pid_t ReadProcessId(pid_t thread_id) {
+  constexpr std::string_view kField = "\nTgid:";
+  const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");
+  const size_t offset = status.find(kField);
+  return offset == std::string::npos ? 0 : std::stoi(status.substr(offset + kField.size()));
+}
+
 std::optional<Duration> ReadCpuTime(pid_t thread_id) {
   const Result<std::string> text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id));
   if (!text) return std::nullopt;

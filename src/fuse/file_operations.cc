@@ -63,6 +63,7 @@ Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_in
   }
   const int flags = file_info->flags;
   CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await OpenInode(request, node.inode(), flags));
+  request.AllowThreadedReply();
   co_await ReplyWithFile(request, node, file, flags, /*entry=*/nullptr);
   co_return {};
 }
@@ -87,6 +88,7 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
 Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, mode_t mode,
                         fuse_file_info* file_info) {
   const int flags = file_info->flags;
+  request.BeginDirectoryChange(parent);
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
@@ -125,10 +127,10 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   if (!is_page_read)
     CO_RETURN_IF_ERROR(co_await FillReadBuffer(request, node.inode(), offset, data));
   if (data.size() >= IOV_MAX) data = {Concatenate(data)};
-  absl::InlinedVector<iovec, 8> parts;
-  for (const Bytes& bytes : data) {
-    parts.push_back({.iov_base = const_cast<char*>(bytes.data()), .iov_len = bytes.size()});
-  }
+  const IoVectors parts = ToIoVectors(data);
+  // FillReadBuffer covers only the writebacks before now.
+  if (!is_page_read && !mount.page_cache.MayHaveAnyWritableMapping())
+    request.AllowThreadedReply(std::move(data));
   request.Reply(fuse_reply_iov, parts.data(), parts.size());
   co_return {};
 }

@@ -1,6 +1,5 @@
 #include "fuse/kernel_session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <linux/fuse.h>
 #include <poll.h>
@@ -8,15 +7,12 @@
 #include <unistd.h>
 
 #include <array>
-#include <cstdlib>
 
 #include "base/log.h"
 
 namespace epochfs::fuse {
 namespace {
 
-// The event loop handles its other input and sends its output after this many requests.
-constexpr int kMaxRequestCountPerWakeup = 32;
 // With the kernel's default of 12, the held readahead of one file would block all other files.
 constexpr unsigned kMaxBackgroundRequestCount = 4096;
 
@@ -79,6 +75,13 @@ Status SendSizeRaise(int device, KernelNode node, uint64_t size) {
   return {};
 }
 
+IoVectors ToIoVectors(const BytesList& data) {
+  IoVectors parts;
+  for (const Bytes& bytes : data)
+    parts.push_back({.iov_base = const_cast<char*>(bytes.data()), .iov_len = bytes.size()});
+  return parts;
+}
+
 Status KernelSession::Mount(const std::string& mount_point, const std::vector<std::string>& options,
                             fuse_lowlevel_ops operations) {
   operations.init = ConfigureConnection;
@@ -124,28 +127,27 @@ ssize_t KernelSession::ReadMessage(int descriptor, void* buffer, size_t size, vo
 }
 
 ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
+  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
   // Notifications, which other threads send, have no request id.
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0) {
-    const auto patch = std::exchange(static_cast<KernelSession*>(session)->patch_next_reply_, {});
+  if (header.unique != 0) {
+    auto& self = *static_cast<KernelSession*>(session);
+    self.dispatcher_.RecordReply(header.unique);
+    const auto patch = std::exchange(self.patch_next_reply_, {});
     if (patch != nullptr && part_count == 2) patch(parts[1]);
+    if (std::optional<BytesList> data = std::exchange(self.threaded_reply_data_, {})) {
+      self.QueueReply({parts, parts + part_count}, *std::move(data));
+      return header.len;
+    }
   }
   return writev(descriptor, parts, part_count);
 }
 
-Task<Status> KernelSession::ServeRequests() {
-  const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_.get()));
-  fuse_buf buffer{};
-  const absl::Cleanup free_buffer = [&] { std::free(buffer.mem); };
-  while (true) {
-    co_await watcher->WaitUntilReadable();
-    for (int count = 0; count < kMaxRequestCountPerWakeup; ++count) {
-      const int result = fuse_session_receive_buf(session_.get(), &buffer);
-      if (fuse_session_exited(session_.get()) != 0) co_return {};
-      if (result == -EAGAIN || result == -EINTR) break;
-      if (result < 0) co_return MakeSystemError(-result, "read /dev/fuse");
-      fuse_session_process_buf(session_.get(), &buffer);
-    }
-  }
+void KernelSession::QueueReply(std::span<const iovec> parts, BytesList data) {
+  std::string unowned_parts;
+  for (const iovec& part : parts.first(parts.size() - data.size()))
+    unowned_parts.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  data.insert(data.begin(), Bytes::FromString(std::move(unowned_parts)));
+  reply_writers_.QueueReply(fuse_session_fd(session_.get()), data);
 }
 
 bool KernelSession::HasQueuedRequests() const {

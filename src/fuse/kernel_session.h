@@ -4,12 +4,16 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
 #include "fuse/kernel_node.h"
+#include "fuse/reply_writers.h"
+#include "fuse/request_dispatcher.h"
 #include "runtime/system_runtime.h"
 
 namespace epochfs::fuse {
@@ -35,22 +39,30 @@ Result<SessionPointer> MountSession(const std::string& mount_point, const std::s
 // Sends the notification of KernelSession::RaiseSize to `device`, a session's descriptor.
 Status SendSizeRaise(int device, KernelNode node, uint64_t size);
 
+using IoVectors = absl::InlinedVector<iovec, 8>;
+IoVectors ToIoVectors(const BytesList& data);
+
 // The connection to the kernel: libfuse's session, served on the event loop.
 class KernelSession {
  public:
-  KernelSession(SystemRuntime& runtime, MountState& mount) : runtime_(runtime), mount_(mount) {}
+  KernelSession(RequestDispatcher& dispatcher, MountState& mount)
+      : dispatcher_(dispatcher), mount_(mount) {}
   KernelSession(const KernelSession&) = delete;
 
   // `options` are libfuse's mount options, such as "ro".
   Status Mount(const std::string& mount_point, const std::vector<std::string>& options,
                fuse_lowlevel_ops operations);
   // Passes requests to `operations` until the file system is unmounted.
-  Task<Status> ServeRequests();
+  Task<Status> ServeRequests() { return dispatcher_.ServeRequests(session_.get()); }
   // Returns whether the kernel has requests that ServeRequests has yet to read.
   bool HasQueuedRequests() const;
 
   // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
   void AllowParallelWritesInNextReply();
+  // Lets ReplyWriters write the next reply, which then counts as delivered. `data` is empty, or
+  // owns the last parts of that reply.
+  void AllowThreadedNextReply(BytesList data) { threaded_reply_data_ = std::move(data); }
+  ReplyWriters& reply_writers() { return reply_writers_; }
   // Does not block. Returns false if the kernel has no such inode.
   bool InvalidateAttributes(KernelNode node) const;
   // The same. Makes the kernel queue an empty retrieve_reply behind the requests that it has
@@ -78,10 +90,13 @@ class KernelSession {
   static ssize_t ReadMessage(int descriptor, void* buffer, size_t size, void* session);
   static void ConfigureConnection(void* session, fuse_conn_info* connection);
   static ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* session);
+  void QueueReply(std::span<const iovec> parts, BytesList data);
 
-  SystemRuntime& runtime_;
+  RequestDispatcher& dispatcher_;
   MountState& mount_;
   SessionPointer session_;
+  ReplyWriters reply_writers_;
+  std::optional<BytesList> threaded_reply_data_;
   bool supports_entry_expiry_ = false;
   KernelNode root_ = FUSE_ROOT_ID;
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.

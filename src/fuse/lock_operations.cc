@@ -83,6 +83,7 @@ Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_inf
 // removes flock and F_OFD_SETLK locks.
 Task<Status> FlushFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
+  request.AllowThreadedReply();
   co_await RemoveLocks(request.client(), file, file_info->lock_owner, /*is_flock=*/false);
   co_return {};
 }

@@ -3,21 +3,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <string>
-#include <string_view>
-
-#include "base/text_file.h"
+#include "fuse/caller.h"
 
 namespace epochfs::fuse {
 namespace {
-
-// Returns 0 for a thread that this process cannot see.
-pid_t ReadProcessId(pid_t thread_id) {
-  constexpr std::string_view kField = "\nTgid:";
-  const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");
-  const size_t offset = status.find(kField);
-  return offset == std::string::npos ? 0 : std::stoi(status.substr(offset + kField.size()));
-}
 
 bool SignalProcess(const FileDescriptor& process, int signal_number) {
   return syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0) == 0;

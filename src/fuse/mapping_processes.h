@@ -15,6 +15,7 @@ class MappingProcesses {
  public:
   void RecordPageRead(FileHandle file, pid_t thread_id);
   void RecordClose(FileHandle file);
+  bool empty() const { return processes_.empty(); }
   bool HasThread(pid_t thread_id) const;
   void SendSignal(FileHandle file, int signal_number) const;
 

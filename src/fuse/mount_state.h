@@ -7,6 +7,7 @@
 #include "fuse/attributes.h"
 #include "fuse/caller.h"
 #include "fuse/directory_cache.h"
+#include "fuse/directory_gate.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/file_attribute_cache.h"
 #include "fuse/io_uring_tracker.h"
@@ -14,6 +15,7 @@
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
 #include "fuse/thread_record.h"
+#include "fuse/times_refresher.h"
 #include "runtime/busy_poll_policy.h"
 
 namespace epochfs::fuse {
@@ -33,13 +35,20 @@ struct MountState {
 
   SystemRuntime& runtime;
   Client& client;
-  KernelSession session{runtime, *this};
+  std::string mount_point_name;  // The last component.
+  DirectoryGate directory_gate{runtime};
+  RequestDispatcher dispatcher{runtime,
+                               [this](InodeId inode) { return directory_gate.IsContended(inode); }};
+  // A thread may be blocked on a page of this mount until `session` is destroyed.
+  WorkerPool path_readers{runtime, /*max_thread_count=*/2};
+  KernelSession session{dispatcher, *this};
   BusyPollPolicy busy_poll_policy{runtime};
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};
   DirectoryNodes directory_nodes;
   DirectoryCache directory_cache{runtime, client, session, directory_nodes};
+  TimesRefresher times_refresher{runtime, client};
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;

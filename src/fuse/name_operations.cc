@@ -4,6 +4,7 @@
 
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
+#include "fuse/variant.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -27,6 +28,7 @@ void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
 
 Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   MountState& mount = request.mount();
+  request.KeepAdmission();
   RecordLookupDuringListing(request, parent.inode());
   const auto look_up = [&] {
     return mount.client.Lookup(request.caller(), parent.inode(), name,
@@ -45,6 +47,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
   request.thread().trace.lookup_history = history;
+  if (is_file || !attributes) request.AllowThreadedReply();
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;
@@ -52,6 +55,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
       co_await mount.file_attributes.PrepareReply(*attributes,
                                                   mount.client.HasReadGrant(*attributes))) {
     entry.attr_timeout = ToSeconds(FileAttributeCache::kTimeout);
+    if (HAS_VARIANT("E")) entry.entry_timeout = entry.attr_timeout = 0.02;  // Incoherent.
   }
   SendFileEntry(request, entry);
   co_return {};
@@ -59,6 +63,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
 
 Task<Status> MakeNode(Request& request, KernelNode parent, std::string name, mode_t mode,
                       dev_t device) {
+  request.BeginDirectoryChange(parent);
   const auto attributes =
       co_await request.client().MakeNode(request.caller(), parent.inode(), name, mode, device);
   co_return ReplyWithEntry(request, parent, name, attributes);
@@ -70,6 +75,7 @@ Task<Status> MakeDirectory(Request& request, KernelNode parent, std::string name
 
 Task<Status> MakeSymlink(Request& request, std::string target, KernelNode parent,
                          std::string name) {
+  request.BeginDirectoryChange(parent);
   const auto attributes =
       co_await request.client().MakeSymlink(request.caller(), parent.inode(), name, target);
   co_return ReplyWithEntry(request, parent, name, attributes);
@@ -83,12 +89,15 @@ Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
 }
 
 Task<Status> MakeLink(Request& request, fuse_ino_t inode, KernelNode parent, std::string name) {
+  request.BeginDirectoryChange(parent);
   const auto attributes =
       co_await request.client().Link(request.caller(), InodeId{inode}, parent.inode(), name);
   co_return ReplyWithEntry(request, parent, name, attributes);
 }
 
 Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
+  request.BeginDirectoryChange(parent);
+  request.AllowThreadedReply();
   co_return co_await request.client().Unlink(request.caller(), parent.inode(), name);
 }
 
@@ -99,6 +108,7 @@ Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
 Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location> source,
                         DirectoryNodes::Location target,
                         absl::FunctionRef<Task<Status>(InodeId expected_inode)> remove) {
+  request.BeginDirectoryChange(source.value_or(target).first);
   DirectoryNodes& nodes = request.mount().directory_nodes;
   ThreadRecord& thread = request.thread();
   const bool is_restarted = thread.IsRestartedRemoval(target.second);

@@ -33,6 +33,7 @@ class PageCache {
   bool MayHavePages(InodeId inode) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
   bool MayHaveWritableMapping(pid_t thread_id) const { return processes_.HasThread(thread_id); }
+  bool MayHaveAnyWritableMapping() const { return !processes_.empty(); }
   uint64_t writeback_count() const { return writeback_count_; }
 
   // See PageGate. Call these three at the request's arrival. A failed read is SIGBUS for a mapping.

@@ -11,6 +11,7 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   const auto operation = request.mount().busy_poll_policy.StartOperation();
   Runtime& runtime = request.mount().runtime;
   const TimePoint start_time = runtime.GetTime();
+  request.mount().session.reply_writers().RecordRequest(request.thread_id(), start_time);
   const Status status = co_await handler(request);
   const int error_number = status ? 0 : ToErrno(status.error().code);
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
@@ -26,6 +27,16 @@ Request::Request(fuse_req_t handle)
       mount_(GetMountState(handle)),
       caller_(mount_.credential_cache.GetCredentials(handle, mount_.runtime.GetTime())) {
   fuse_req_interrupt_func(handle, HandleInterrupt, this);
+}
+
+bool Request::KeepAdmission() {
+  thread_->trace.admission = previous_trace_.admission;
+  return previous_trace_.admission != DirectoryGate::Admission{};
+}
+
+void Request::BeginDirectoryChange(KernelNode directory) {
+  directory_change_ = mount_.directory_gate.BeginChange(
+      directory.inode(), thread_id(), previous_trace_.admission, mount_.dispatcher.queue_delay());
 }
 
 void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {

@@ -29,8 +29,20 @@ class Request {
   // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
   template <typename Function, typename... Arguments>
   bool Reply(Function function, Arguments... arguments) {
-    return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
+    if (handle_ == nullptr) return false;
+    if (threaded_reply_data_ && mount_.session.reply_writers().is_busy())
+      mount_.session.AllowThreadedNextReply(*std::move(threaded_reply_data_));
+    return function(std::exchange(handle_, nullptr), arguments...) == 0;
   }
+  // Lets another thread write the reply later. To the kernel that is a delayed caller, but /proc
+  // shows the caller blocked meanwhile, so nothing may infer from that that it has the reply.
+  // `data` is empty, or owns the last parts of the reply that follows at once.
+  void AllowThreadedReply(BytesList data = {}) { threaded_reply_data_ = std::move(data); }
+  // For a lookup or a getattr, which can come between a call's admission and its change. Returns
+  // whether the call is admitted.
+  bool KeepAdmission();
+  // Call at the start of a request that changes entries of `directory`.
+  void BeginDirectoryChange(KernelNode directory);
   // Waits until the caller receives any signal.
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
   // The calling thread's history. It ends with this request unless the handler stores it again.
@@ -49,6 +61,8 @@ class Request {
   Credentials caller_;
   std::shared_ptr<ThreadRecord> thread_ = mount_.threads.GetRecord(fuse_req_ctx(handle_)->pid);
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(KernelClock::now());
+  std::optional<BytesList> threaded_reply_data_;
+  DirectoryGate::Guard directory_change_;
   Event interrupted_;
   Timer signal_check_timer_;
 };

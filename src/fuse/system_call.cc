@@ -18,6 +18,7 @@ constexpr Duration kMaxSleepPollInterval = 30s;
 // The fields of /proc/TID/syscall: the number, six arguments, the stack and instruction pointers.
 constexpr size_t kFieldCount = 9;
 constexpr size_t kFlagsFieldIndex = 6;
+constexpr size_t kStackPointerFieldIndex = 7;
 // The descriptors are among the first three arguments. No 32-bit call with one of these numbers
 // accesses a file's content.
 constexpr std::array kSynchronousCalls{
@@ -39,13 +40,16 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
   const auto refers_to_inode = [&](const std::string& argument) {
     return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
   };
-  if (std::ranges::count(kSynchronousCalls, number) == 0 ||
-      std::ranges::none_of(std::span(fields).subspan(1, kDescriptorArgumentCount),
-                           refers_to_inode)) {
-    return {};
-  }
-  const uint64_t flags = number == SYS_pwritev2 ? ParseField(fields[kFlagsFieldIndex]) : 0;
-  SystemCall call{.type = kSynchronous, .write_flags = static_cast<int>(flags), .number = number};
+  // A 32-bit thread, which has other call numbers, has a 32-bit stack pointer.
+  SystemCall call;
+  const bool is_synchronous =
+      std::ranges::count(kSynchronousCalls, number) != 0 &&
+      std::ranges::any_of(std::span(fields).subspan(1, kDescriptorArgumentCount), refers_to_inode);
+  if (!is_synchronous && ParseField(fields[kStackPointerFieldIndex]) <= UINT32_MAX) return call;
+  if (is_synchronous) call.type = kSynchronous;
+  if (is_synchronous && number == SYS_pwritev2)
+    call.write_flags = static_cast<int>(ParseField(fields[kFlagsFieldIndex]));
+  call.number = number;
   std::ranges::transform(std::span(fields).subspan(1, call.arguments.size()),
                          call.arguments.begin(), ParseField);
   return call;

@@ -1,4 +1,4 @@
-// The system call behind a read, a write or a truncation, read from /proc.
+// The system call behind a request, read from /proc.
 #pragma once
 
 #include <array>
@@ -21,12 +21,12 @@ struct SystemCall {
 
   Type type = Type::kUnknown;
   int write_flags = 0;  // The RWF_ flags of a synchronous write.
-  // These two are set for a synchronous call.
-  uint64_t number = 0;
+  // These two are set for a synchronous call, and for an unrelated call of a 64-bit thread.
+  uint64_t number = UINT64_MAX;
   std::array<uint64_t, 4> arguments{};
 };
 
-// `request` must be for the content of `inode`. Fails if its caller is killed meanwhile.
+// The type is relative to the content of `inode`. Fails if the caller is killed meanwhile.
 Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode);
 
 // Returns nullopt unless `descriptor` of `thread_id` refers to `inode`. Thread-safe.

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/generational_map.h"
+#include "fuse/directory_gate.h"
 #include "fuse/lookup_history.h"
 #include "fuse/reply_receipt.h"
 
@@ -24,6 +25,7 @@ class ThreadRecord {
   struct RequestTrace {
     LookupHistory lookup_history;
     std::optional<InodeId> capability_query;  // The file whose capabilities the request read.
+    DirectoryGate::Admission admission{};
   };
 
   explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}

@@ -16,7 +16,7 @@ void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, si
 Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
                        uint64_t offset, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  Bytes data = Bytes::Copy({buffer, size});
+  Bytes data = request.mount().dispatcher.ShareRequestData({buffer, size});
   PageCache& page_cache = request.mount().page_cache;
   if (file_info->writepage != 0) {
     const PageCache::Guard writeback = page_cache.BeginWriteback(file, offset, size);
@@ -30,6 +30,7 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
                         co_await page_cache.BeginChange(file, offset, size));
     CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
                                               (flags & O_APPEND) != 0));
+    if (!page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
     ReplyWithWrittenSize(request, node, offset, size);
   }
   co_return {};

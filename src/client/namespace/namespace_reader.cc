@@ -171,11 +171,21 @@ bool NamespaceReader::HasEntryGrants(InodeId parent, std::string_view name,
          directory->entries.find(name)->second.lookup_grant;
 }
 
-Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
-  const InodeId directory{attributes.inode()};
+absl::InlinedVector<InodeReference, 1> NamespaceReader::ListCachedPartitions(InodeId directory) {
   absl::InlinedVector<InodeReference, 1> partitions = {cache_.GetInode(directory)};
   for (const pb::DirectorySplit& split : cache_.splits().ListAllSplits(directory))
     partitions.push_back(cache_.GetInode(InodeId{split.partition()}));
+  return partitions;
+}
+
+uint32_t NamespaceReader::CountTimesRefreshCalls(InodeId directory) {
+  return std::ranges::count_if(ListCachedPartitions(directory), [this](const auto& partition) {
+    return !TryUseCache(*partition, Freshness::kRecentDirectoryTimes);
+  });
+}
+
+Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
+  const auto partitions = ListCachedPartitions(InodeId{attributes.inode()});
   const TimePoint now = context_.runtime.GetTime();
   TimePoint deadline = TimePoint::max();
   uint64_t version = 0;

@@ -26,6 +26,7 @@ class NamespaceReader {
 
   bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   Duration LeaseAttributes(const pb::Attributes& attributes);
+  uint32_t CountTimesRefreshCalls(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
 
   // Returns whether the cached state of `inode` may answer a query now.
@@ -39,6 +40,7 @@ class NamespaceReader {
   Task<Result<pb::Attributes>> GatherAttributes(CachedInode& directory, Freshness freshness);
 
  private:
+  absl::InlinedVector<InodeReference, 1> ListCachedPartitions(InodeId directory);
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
                                                      CachedInode& directory, std::string_view name);
   Task<> PrefetchSiblings(const Credentials& caller, CachedInode& directory,

@@ -1,0 +1,71 @@
+// Schedules the calls that compete for the kernel's lock on one directory.
+//
+// The kernel holds that lock exclusively through a change, its lookups and its durable commit, and
+// shared through each lookup of an uncached name and each read of the directory. Its queue is FIFO,
+// so each of a reader's calls waits for every queued change.
+//
+// A contended directory therefore gets no attribute lease, so that each call sends a getattr before
+// it takes the lock. During that getattr, the call's names are loaded into the client's cache, and
+// a change waits until few others are in the kernel's queue. This only delays replies and fills a
+// cache, so a wrong prediction changes no result. See journal/directory-lock.md.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "base/generational_map.h"
+#include "base/ids.h"
+#include "runtime/runtime.h"
+
+namespace epochfs::fuse {
+
+// Detects contention and admits changes. path_calls.h has the part that inspects the calls.
+class DirectoryGate {
+ public:
+  static constexpr uint32_t kMaxAdmittedCount = 2;
+  // An admitted call may send no change. After this long without any, its admission lapses.
+  static constexpr Duration kAdmissionTimeout = 10ms;
+  static constexpr Duration kContentionTimeout = 250ms;
+
+  enum class Admission : uint64_t {};  // 0 for none.
+  // Ends a change when it is destroyed.
+  using Guard = std::shared_ptr<void>;
+
+  explicit DirectoryGate(Runtime& runtime) : runtime_(runtime) {}
+
+  bool IsContended(InodeId directory_id) const;
+  // FIFO. Requires IsContended.
+  Task<Admission> WaitForAdmission(InodeId directory_id);
+  // Call for each request that changes entries. It spent `queue_delay` in RequestQueue.
+  Guard BeginChange(InodeId directory_id, pid_t thread_id, Admission admission,
+                    Duration queue_delay);
+
+ private:
+  struct Waiter {
+    Event admitted;
+    Admission admission{};
+  };
+  struct Directory {
+    pid_t last_thread_id = 0;
+    Duration mean_duration{};
+    TimePoint handover_deadline;  // An earlier change has probably waited for the last one.
+    int contention_score = 0;
+    TimePoint contention_end_time;
+
+    uint32_t running_change_count = 0;
+    Admission admission{};        // Replaced when the admissions lapse.
+    uint32_t admitted_count = 0;  // The calls with `admission` whose change has not ended.
+    std::list<std::shared_ptr<Waiter>> waiters;
+    Timer lapse_timer;
+  };
+
+  void AdmitWaiters(Directory& directory);
+  void ResetAdmissions(Directory& directory);
+
+  Runtime& runtime_;
+  GenerationalMap<InodeId, std::shared_ptr<Directory>, 3'500> directories_;
+  TimePoint contention_end_time_;  // The latest of any directory.
+  uint64_t last_admission_ = 0;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,114 @@
+#include "fuse/path_calls.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <bit>
+#include <filesystem>
+
+#include "fuse/variant.h"
+#include "runtime/compute_on_worker.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr size_t kMaxPathSize = 1024;  // A call with a longer path is not scheduled.
+// Reading a caller's memory can block on a page fault that needs this mount.
+constexpr Duration kPathReadTimeout = 50ms;
+
+// What a call does to the entry that its first path names.
+enum class Effect : uint8_t { kStat, kLookUp, kOpen, kCreate, kRemove };
+
+struct PathCall {
+  uint64_t number;
+  Effect effect;
+  size_t path_index;             // Of the argument. For kOpen, the flags follow it.
+  size_t second_path_index = 0;  // 0 for none.
+};
+
+constexpr auto kPathCalls = std::to_array<PathCall>({
+    {SYS_newfstatat, Effect::kStat, 1},    {SYS_statx, Effect::kStat, 1},
+    {SYS_faccessat, Effect::kLookUp, 1},   {SYS_faccessat2, Effect::kLookUp, 1},
+    {SYS_readlinkat, Effect::kLookUp, 1},  {SYS_chdir, Effect::kLookUp, 0},
+    {SYS_openat, Effect::kOpen, 1},        {SYS_mkdirat, Effect::kCreate, 1},
+    {SYS_mknodat, Effect::kCreate, 1},     {SYS_symlinkat, Effect::kCreate, 2},
+    {SYS_linkat, Effect::kCreate, 3, 1},   {SYS_unlinkat, Effect::kRemove, 1},
+    {SYS_renameat, Effect::kRemove, 1, 3}, {SYS_renameat2, Effect::kRemove, 1, 3},
+#ifdef SYS_open
+    {SYS_stat, Effect::kStat, 0},          {SYS_lstat, Effect::kStat, 0},
+    {SYS_access, Effect::kLookUp, 0},      {SYS_readlink, Effect::kLookUp, 0},
+    {SYS_open, Effect::kOpen, 0},          {SYS_creat, Effect::kCreate, 0},
+    {SYS_mkdir, Effect::kCreate, 0},       {SYS_symlink, Effect::kCreate, 1},
+    {SYS_link, Effect::kCreate, 1},        {SYS_unlink, Effect::kRemove, 0},
+    {SYS_rmdir, Effect::kRemove, 0},       {SYS_rename, Effect::kRemove, 0, 1},
+#endif
+});
+
+const PathCall* FindPathCall(const SystemCall& call) {
+  const auto* path_call = std::ranges::find(kPathCalls, call.number, &PathCall::number);
+  return path_call == kPathCalls.end() ? nullptr : path_call;
+}
+
+// Returns an empty path on any failure.
+std::filesystem::path ReadPath(pid_t thread_id, uint64_t address) {
+  std::array<char, kMaxPathSize> buffer{};
+  const iovec local{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  const iovec remote{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
+  process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+  return buffer.back() == '\0' ? buffer.data() : "";
+}
+
+// Judges only by the parent's name, because the call may just pass through `directory`.
+bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path,
+                      InodeId directory) {
+  if (!path.has_filename()) return false;
+  const std::filesystem::path parent_name = path.parent_path().filename();
+  if (parent_name.empty() || parent_name == ".") return true;
+  if (directory == kRootInodeId) return parent_name == mount.mount_point_name;
+  return 0 < std::ranges::count(mount.directory_nodes.ListLocations(directory),
+                                parent_name.native(), &DirectoryNodes::Location::second);
+}
+
+}  // namespace
+
+bool IsPermissionCheck(const SystemCall& call) {
+  const PathCall* path_call = FindPathCall(call);
+  return path_call != nullptr && path_call->effect != Effect::kStat;
+}
+
+Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {
+  MountState& mount = request.mount();
+  const PathCall* path_call = FindPathCall(call);
+  if (path_call == nullptr) co_return;
+  const bool is_creation = path_call->effect == Effect::kCreate ||
+                           (path_call->effect == Effect::kOpen &&
+                            (call.arguments[path_call->path_index + 1] & O_CREAT) != 0);
+  const bool is_removal = path_call->effect == Effect::kRemove;
+  if (!is_creation && !is_removal && HAS_VARIANT("R")) co_return;
+
+  const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
+    std::vector paths{ReadPath(thread_id, call.arguments[path_call->path_index])};
+    if (path_call->second_path_index != 0)
+      paths.push_back(ReadPath(thread_id, call.arguments[path_call->second_path_index]));
+    return paths;
+  };
+  const auto paths = co_await mount.runtime.RunWithTimeout(
+      ComputeOnWorker(mount.path_readers, read_paths), kPathReadTimeout);
+  if (!paths) co_return;
+
+  bool will_change = false;
+  for (const std::filesystem::path& path : *paths) {
+    if (!MayBeInDirectory(mount, path, directory)) continue;
+    const auto entry = co_await mount.client.Lookup(
+        request.caller(), directory, path.filename().native(), Freshness::kDirectoryPermissions);
+    if (&path == paths->data()) {
+      will_change = entry ? is_removal : is_creation && HasErrorCode(entry, ErrorCode::kNotFound);
+    }
+  }
+  if (will_change)
+    request.thread().trace.admission = co_await mount.directory_gate.WaitForAdmission(directory);
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,16 @@
+// What the system call behind a directory's getattr will do. A permission check and a stat send the
+// same request, so this reads the call from /proc.
+#pragma once
+
+#include "fuse/system_call.h"
+
+namespace epochfs::fuse {
+
+// Returns true only if `call` certainly returns no attributes to its caller.
+bool IsPermissionCheck(const SystemCall& call);
+
+// For the getattr of a contended `directory`; see directory_gate.h. Loads the names that `call` has
+// in it, and waits for the admission if `call` will change them.
+Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,28 @@
+#include "fuse/times_refresher.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A call to a shard takes as much CPU time as this many getattr requests.
+constexpr uint32_t kReplyCountPerCall = 8;
+
+}  // namespace
+
+// Only the replies of one lease period count, because a refresh saves no others.
+void TimesRefresher::RecordPermissionCheck(InodeId directory) {
+  const uint32_t call_count = client_.CountTimesRefreshCalls(directory);
+  if (call_count == 0) return;
+  const TimePoint now = runtime_.GetTime();
+  ReplyCount replies = reply_counts_.Extract(directory).value_or(ReplyCount{});
+  if (now >= replies.expiry_time) replies = {.expiry_time = now + kDirectoryCacheTimeout};
+  if (++replies.count <= kReplyCountPerCall * (call_count - 1)) {
+    reply_counts_.Store(directory, replies);
+  } else if (refreshing_directories_.insert(directory).second) {
+    refreshes_.Spawn([this, directory]() -> Task<> {
+      std::ignore = co_await client_.GetAttributes(directory, Freshness::kRecentDirectoryTimes);
+      refreshing_directories_.erase(directory);
+    });
+  }
+}
+
+}  // namespace epochfs::fuse
