@@ -4,7 +4,6 @@
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/path_calls.h"
-#include "fuse/variant.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -34,8 +33,8 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
     co_return Freshness::kRecentDirectoryTimes;
   const SystemCall call = (co_await ReadSystemCall(request, directory)).value_or(SystemCall());
   if (is_gated) co_await PrepareLockedCall(request, directory, call);
-  co_return IsPermissionCheck(call) && !HAS_VARIANT("T") ? Freshness::kDirectoryPermissions
-                                                         : Freshness::kRecentDirectoryTimes;
+  co_return IsPermissionCheck(call) ? Freshness::kDirectoryPermissions
+                                    : Freshness::kRecentDirectoryTimes;
 }
 
 // The kernel asks for a directory's attributes before it uses a cached entry in it.

@@ -5,8 +5,8 @@
 // so each of a reader's calls waits for every queued change.
 //
 // A contended directory therefore gets no attribute lease, so that each call sends a getattr before
-// it takes the lock. During that getattr, the call's names are loaded into the client's cache, and
-// a change waits until few others are in the kernel's queue. This only delays replies and fills a
+// it takes the lock. During that getattr, a change loads its names into the client's cache, and
+// waits until no other is in the kernel's queue. This only delays replies and fills a
 // cache, so a wrong prediction changes no result. See journal/directory-lock.md.
 #pragma once
 
@@ -22,8 +22,8 @@ namespace epochfs::fuse {
 // Detects contention and admits changes. path_calls.h has the part that inspects the calls.
 class DirectoryGate {
  public:
-  static constexpr uint32_t kMaxAdmittedCount = 2;
-  // An admitted call may send no change. After this long without any, its admission lapses.
+  static constexpr uint32_t kMaxAdmittedCount = 1;
+  // An admitted call may send no change. After this long without any, its admission expires.
   static constexpr Duration kAdmissionTimeout = 10ms;
   static constexpr Duration kContentionTimeout = 250ms;
 
@@ -49,16 +49,20 @@ class DirectoryGate {
     pid_t last_thread_id = 0;
     Duration mean_duration{};
     TimePoint handover_deadline;  // An earlier change has probably waited for the last one.
-    int contention_score = 0;
+    int saturation_score = 0;
+    std::vector<pid_t> window_threads;
+    bool is_gated = false;
+    bool is_first_window = false;  // Since is_gated was set.
     TimePoint contention_end_time;
 
     uint32_t running_change_count = 0;
-    Admission admission{};        // Replaced when the admissions lapse.
+    Admission admission{};        // Replaced when the admissions expire.
     uint32_t admitted_count = 0;  // The calls with `admission` whose change has not ended.
     std::list<std::shared_ptr<Waiter>> waiters;
-    Timer lapse_timer;
+    Timer expiry_timer;
   };
 
+  static void UpdateContention(Directory& directory, pid_t thread_id, TimePoint lock_time);
   void AdmitWaiters(Directory& directory);
   void ResetAdmissions(Directory& directory);
 

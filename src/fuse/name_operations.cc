@@ -4,7 +4,6 @@
 
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
-#include "fuse/variant.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -55,7 +54,6 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
       co_await mount.file_attributes.PrepareReply(*attributes,
                                                   mount.client.HasReadGrant(*attributes))) {
     entry.attr_timeout = ToSeconds(FileAttributeCache::kTimeout);
-    if (HAS_VARIANT("E")) entry.entry_timeout = entry.attr_timeout = 0.02;  // Incoherent.
   }
   SendFileEntry(request, entry);
   co_return {};

@@ -37,7 +37,7 @@ class PageGate {
     virtual Task<> DropPages(PageSet pages) = 0;
     // Waits until the kernel's inode lock has been free. May be cancelled.
     virtual Task<> WaitForInodeLock() = 0;
-    // Waits until the handler of each request that the kernel has queued has started.
+    // Waits until the handler of each writeback that the kernel has queued has started.
     virtual Task<> ReceiveQueuedRequests() = 0;
   };
 

@@ -8,7 +8,6 @@
 #include <bit>
 #include <filesystem>
 
-#include "fuse/variant.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {
@@ -19,7 +18,7 @@ constexpr size_t kMaxPathSize = 1024;  // A call with a longer path is not sched
 constexpr Duration kPathReadTimeout = 50ms;
 
 // What a call does to the entry that its first path names.
-enum class Effect : uint8_t { kStat, kLookUp, kOpen, kCreate, kRemove };
+enum class Effect : uint8_t { kLookUp, kOpen, kCreate, kRemove };
 
 struct PathCall {
   uint64_t number;
@@ -28,8 +27,8 @@ struct PathCall {
   size_t second_path_index = 0;  // 0 for none.
 };
 
+// None of these returns attributes.
 constexpr auto kPathCalls = std::to_array<PathCall>({
-    {SYS_newfstatat, Effect::kStat, 1},    {SYS_statx, Effect::kStat, 1},
     {SYS_faccessat, Effect::kLookUp, 1},   {SYS_faccessat2, Effect::kLookUp, 1},
     {SYS_readlinkat, Effect::kLookUp, 1},  {SYS_chdir, Effect::kLookUp, 0},
     {SYS_openat, Effect::kOpen, 1},        {SYS_mkdirat, Effect::kCreate, 1},
@@ -37,7 +36,6 @@ constexpr auto kPathCalls = std::to_array<PathCall>({
     {SYS_linkat, Effect::kCreate, 3, 1},   {SYS_unlinkat, Effect::kRemove, 1},
     {SYS_renameat, Effect::kRemove, 1, 3}, {SYS_renameat2, Effect::kRemove, 1, 3},
 #ifdef SYS_open
-    {SYS_stat, Effect::kStat, 0},          {SYS_lstat, Effect::kStat, 0},
     {SYS_access, Effect::kLookUp, 0},      {SYS_readlink, Effect::kLookUp, 0},
     {SYS_open, Effect::kOpen, 0},          {SYS_creat, Effect::kCreate, 0},
     {SYS_mkdir, Effect::kCreate, 0},       {SYS_symlink, Effect::kCreate, 1},
@@ -73,10 +71,7 @@ bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path
 
 }  // namespace
 
-bool IsPermissionCheck(const SystemCall& call) {
-  const PathCall* path_call = FindPathCall(call);
-  return path_call != nullptr && path_call->effect != Effect::kStat;
-}
+bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
 
 Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {
   MountState& mount = request.mount();
@@ -86,7 +81,7 @@ Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& 
                            (path_call->effect == Effect::kOpen &&
                             (call.arguments[path_call->path_index + 1] & O_CREAT) != 0);
   const bool is_removal = path_call->effect == Effect::kRemove;
-  if (!is_creation && !is_removal && HAS_VARIANT("R")) co_return;
+  if (!is_creation && !is_removal) co_return;
 
   const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
     std::vector paths{ReadPath(thread_id, call.arguments[path_call->path_index])};

@@ -9,8 +9,8 @@ namespace epochfs::fuse {
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
 
-// For the getattr of a contended `directory`; see directory_gate.h. Loads the names that `call` has
-// in it, and waits for the admission if `call` will change them.
+// For the getattr of a contended `directory`; see directory_gate.h. If `call` will change it, loads
+// its names and waits for its admission.
 Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call);
 
 }  // namespace epochfs::fuse

@@ -10,7 +10,6 @@
 
 #include "base/metrics.h"
 #include "fuse/kernel_session.h"
-#include "fuse/variant.h"
 #include "runtime/system/busy_waiter.h"
 
 namespace epochfs::fuse {
@@ -23,8 +22,9 @@ constexpr size_t kQueueCapacity = 16;
 constexpr uint32_t kMaxBacklogCount = 2;
 constexpr Duration kPollTimeout = 50us;
 // A mount is busy if the calling thread changes kWindowChangeCount times within kMaxWindowDuration.
-constexpr uint32_t kWindowChangeCount = 64;
-constexpr Duration kMaxWindowDuration = 4ms;
+// At half of that rate, the threads cost a third more CPU time and gain nothing.
+constexpr uint32_t kWindowChangeCount = 256;
+constexpr Duration kMaxWindowDuration = 8ms;
 
 const Counter kReplyCount("epochfs_mount_threaded_replies_total",
                           "Replies that a thread other than the event loop wrote.");
@@ -63,7 +63,7 @@ class ReplyWriters::Writer {
     const auto write_reply = [device](const BytesList& message) { WriteReply(device, message); };
     while (true) {
       const auto has_item = [this] { return pending_count_ > 0; };
-      if (!has_item() && (HAS_VARIANT("N") || !busy_waiter.WaitUntil(has_item, kPollTimeout))) {
+      if (!has_item() && !busy_waiter.WaitUntil(has_item, kPollTimeout)) {
         is_blocked_ = true;
         pending_count_.wait(0);
         is_blocked_ = false;
@@ -86,11 +86,11 @@ ReplyWriters::ReplyWriters()
 ReplyWriters::~ReplyWriters() = default;
 
 void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
-  const bool is_late = now - window_start_time_ > (HAS_VARIANT("L") ? 4 : 1) * kMaxWindowDuration;
+  const bool is_late = now - window_start_time_ > kMaxWindowDuration;
   if (thread_id != 0 && std::exchange(last_thread_id_, thread_id) != thread_id)
     ++caller_change_count_;
   if (!is_late && caller_change_count_ < kWindowChangeCount) return;
-  is_busy_ = !is_late && !HAS_VARIANT("W");
+  is_busy_ = !is_late;
   window_start_time_ = now;
   caller_change_count_ = 0;
 }
@@ -109,8 +109,7 @@ ReplyWriters::Writer* ReplyWriters::ChooseWriter(int device) {
     if (writer->is_polling()) return writer.get();
   }
   for (const auto& writer : writers_) {
-    if (writer->pending_count() < (HAS_VARIANT("1") ? 1 : HAS_VARIANT("8") ? 8 : kMaxBacklogCount))
-      return writer.get();
+    if (writer->pending_count() < kMaxBacklogCount) return writer.get();
   }
   if (writers_.size() < max_writer_count_)
     return writers_.emplace_back(std::make_unique<Writer>(device)).get();

@@ -7,13 +7,12 @@
 #include <cstring>
 
 #include "fuse/caller.h"
-#include "fuse/variant.h"
 
 namespace epochfs::fuse {
 namespace {
 
 // The event loop handles its other input and sends its output after this many requests.
-constexpr int kMaxStartCountPerIteration = 16;
+constexpr int kMaxStartCountPerIteration = 32;
 constexpr int kMaxReceiveCountPerIteration = 256;
 // A read or a write costs one more unit of RequestQueue for this many bytes.
 constexpr uint32_t kBytesPerCostUnit = 256 * kKiB;
@@ -67,11 +66,12 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
       co_await RunUntil(runtime_.WaitUntil(flow_became_ready_, runtime_.GetDeadline(timeout)),
                         watcher->WaitUntilReadable());
     }
-    CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
-    if (fuse_session_exited(session_) != 0) co_return {};
-    const TimePoint now = runtime_.GetTime();
-    queue_.ExpireCosts(now);
+    // Callers that are answered at once send their next requests, which then share the output.
     for (int count = 0; count < kMaxStartCountPerIteration; ++count) {
+      if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
+      if (fuse_session_exited(session_) != 0) co_return {};
+      const TimePoint now = runtime_.GetTime();
+      queue_.ExpireCosts(now);
       std::optional<RequestQueue::Entry> entry = queue_.StartNextRequest(now);
       if (!entry) break;
       queue_delay_ = now - entry->arrival_time;
@@ -108,7 +108,7 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
       StartRequest(std::move(entry->message));
   }
   const std::optional<uint32_t> cost = GetCost(header, message);
-  if (!cost || HAS_VARIANT("F")) {
+  if (!cost) {
     StartRequest(std::move(message));
     return;
   }

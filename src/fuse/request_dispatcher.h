@@ -8,7 +8,7 @@
 #include "fuse/request_queue.h"
 #include "runtime/system_runtime.h"
 
-struct fuse_buf;
+struct fuse_buf;  // NOLINT(readability-identifier-naming)
 struct fuse_session;
 
 namespace epochfs::fuse {

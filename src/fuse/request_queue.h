@@ -20,7 +20,7 @@ namespace epochfs::fuse {
 // a lock, a failover or a later request of its own flow.
 class RequestQueue {
  public:
-  static constexpr uint32_t kMaxRunningCost = 128;
+  static constexpr uint32_t kMaxRunningCost = 256;
   static constexpr Duration kCostTimeout = 100ms;
 
   struct Entry {

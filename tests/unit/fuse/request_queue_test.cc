@@ -1,0 +1,66 @@
+#include "fuse/request_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <vector>
+
+namespace epochfs::fuse {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RequestQueueTest : public testing::Test {
+ protected:
+  void AddRequests(uint64_t flow_id, const std::vector<uint64_t>& request_ids, uint32_t cost = 1) {
+    for (const uint64_t request_id : request_ids)
+      queue_.AddRequest(flow_id, {.request_id = request_id, .cost = cost});
+  }
+  std::vector<uint64_t> StartRequests(Duration elapsed_time = 0s) {
+    queue_.ExpireCosts(TimePoint(elapsed_time));
+    std::vector<uint64_t> request_ids;
+    while (const auto entry = queue_.StartNextRequest(TimePoint(elapsed_time)))
+      request_ids.push_back(entry->request_id);
+    return request_ids;
+  }
+
+  RequestQueue queue_;
+};
+
+TEST_F(RequestQueueTest, FlowsTakeTurns) {
+  AddRequests(1, {10, 11, 12, 13});
+  AddRequests(2, {20, 21});
+  EXPECT_THAT(StartRequests(), ElementsAre(10, 20, 11, 21, 12, 13));
+  EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(RequestQueueTest, FlowAtItsLimitDelaysNoOtherFlow) {
+  AddRequests(1, {10, 11, 12, 13}, RequestQueue::kMaxRunningCost / 2);
+  EXPECT_THAT(StartRequests(), ElementsAre(10, 11));
+  AddRequests(2, {20});
+  EXPECT_THAT(StartRequests(), ElementsAre(20));
+  queue_.FinishRequest(11);
+  EXPECT_THAT(StartRequests(), ElementsAre(12));
+}
+
+TEST_F(RequestQueueTest, BlockedRequestStopsCountingOnce) {
+  AddRequests(1, {10, 11, 12}, RequestQueue::kMaxRunningCost);
+  EXPECT_THAT(StartRequests(), ElementsAre(10));
+  EXPECT_THAT(StartRequests(RequestQueue::kCostTimeout / 2), IsEmpty());
+  EXPECT_THAT(StartRequests(RequestQueue::kCostTimeout), ElementsAre(11));
+  queue_.FinishRequest(10);
+  EXPECT_THAT(StartRequests(RequestQueue::kCostTimeout), IsEmpty());
+}
+
+TEST_F(RequestQueueTest, RemovedRequestDoesNotStart) {
+  AddRequests(1, {10, 11});
+  AddRequests(2, {20});
+  EXPECT_TRUE(queue_.RemoveRequest(10));
+  EXPECT_TRUE(queue_.RemoveRequest(20));
+  EXPECT_THAT(StartRequests(), ElementsAre(11));
+  EXPECT_FALSE(queue_.RemoveRequest(11));
+  EXPECT_TRUE(queue_.empty());
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
