@@ -13,7 +13,6 @@ std::vector<ReclaimableBuffer> ReclaimableBuffer::CreateBuffers(size_t count) {
   void* const address = mmap(nullptr, count * kCapacity, PROT_READ | PROT_WRITE,
                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) return buffers;
-  madvise(address, count * kCapacity, MADV_HUGEPAGE);
   for (size_t index = 0; index < count; ++index)
     buffers.push_back(ReclaimableBuffer(static_cast<char*>(address) + index * kCapacity));
   return buffers;
