@@ -38,7 +38,7 @@ The checksums were expected to matter and do not: all passes together were 1% of
 ## What did not work
 
 Eight mounts ran one job at 320 files/s, two with each variant, so all had the same background load. CPU time of a pair per
-file of the job, in ms, in four consecutive runs. Commit "Try a LIFO block cache and timeouts in epoll_pwait2" has the code.
+file of the job, in ms, in four consecutive runs. Commit 8a57335 has the code.
 
 | Variant | Guess | CPU time |
 | --- | --- | --- |
