@@ -86,8 +86,8 @@ class ShardSimulation {
     }
     for (size_t index = 0; index < processes.size(); ++index) {
       SimulatedProcess& process = *processes[index];
-      if (name == "node-jitter") tasks.Spawn(RepeatPauses(process, {1ms, 22ms}, 90ms));
-      if (name == "host-jitter") tasks.Spawn(RepeatPauses(process, {1ms, 20ms}, 100ms));
+      if (name == "node-jitter") tasks.Spawn(RepeatPauses(process, {1ms, 17ms}, 50ms));
+      if (name == "host-jitter") tasks.Spawn(RepeatPauses(process, {1ms, 15ms}, 60ms));
       if (name == "stalls") tasks.Spawn(RepeatPauses(process, {100ms, 400ms}, 6300ms));
       if (name == "slow-nodes" && index % 6 == 0) {
         simulator_.network().SetLinkFaults(process, {.max_extra_latency = 8ms});
@@ -148,6 +148,6 @@ class ShardSimulation {
 
 int main(int argc, char** argv) {
   for (int index = 1; index < argc; ++index) {
-    epochfs::ShardSimulation(/*seed=*/index).MeasureCase(argv[index]);
+    epochfs::ShardSimulation(epochfs::GetTestSeeds(1).front()).MeasureCase(argv[index]);
   }
 }
