@@ -27,6 +27,24 @@ void InsertDirectoryEntries(benchmark::State& state) {
 }
 BENCHMARK(InsertDirectoryEntries)->Arg(1)->Arg(512)->Iterations(200'000);
 
+void ScanDirectory(benchmark::State& state) {
+  constexpr Partition kPartition{Table::kDirectoryEntry};
+  PartitionCache cache(kGiB);
+  cache.AddLoadedRange(kPartition, "", {}, /*is_end=*/true);
+  std::mt19937_64 random(1);
+  for (int64_t count = 0; count < state.range(0); ++count) {
+    cache.Write(kPartition, EncodeKey(random()) + "sample-000001.bam", "inode and type");
+    cache.Commit(/*write_offset=*/1);
+  }
+  uint64_t write_offset = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    cache.Scan(
+        kPartition, "", [](std::string_view key, std::string_view) { return key.back() != 0; },
+        write_offset);
+  }
+}
+BENCHMARK(ScanDirectory)->Arg(200'000)->Iterations(10)->Unit(benchmark::kMillisecond);
+
 // Reports the longest insertion while the cache grows, which is the longest rehash.
 void InsertInodes(benchmark::State& state) {
   PartitionCache cache(4 * kGiB);

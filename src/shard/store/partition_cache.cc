@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kEntryOverhead = 96;
 constexpr uint64_t kAbsentBudgetDivisor = 8;
 constexpr uint64_t kMaxAbsentBudget = 32 * kMiB;
+constexpr size_t kPrefetchedEntryCount = 32;
 constexpr size_t kEvictionStepsPerCharge = 8;
 
 }  // namespace
@@ -47,7 +48,9 @@ std::optional<std::string> PartitionCache::Scan(
   Entry* const first_entry = FindCoveringEntry(partition, begin_key);
   if (first_entry == nullptr) return std::string(begin_key);
   const Entry* const skipped_entry = first_entry->key() == begin_key ? nullptr : first_entry;
+  size_t entry_count = 0;
   for (Entry* entry = first_entry; entry != nullptr; entry = entry->next) {
+    if (++entry_count % kPrefetchedEntryCount == 0) entry->partition->PrefetchSuccessors(*entry);
     MarkUsed(*entry);
     write_offset = std::max(write_offset, entry->write_offset);
     if (entry != skipped_entry && entry->value && !visitor(entry->key(), *entry->value)) break;
@@ -153,6 +156,15 @@ PartitionCache::Entry* PartitionCache::CachedPartition::FindFloor(
     return std::prev(next)->entry;
   }
   return first_entry != nullptr && first_entry->key() <= entry_key ? first_entry : nullptr;
+}
+
+void PartitionCache::CachedPartition::PrefetchSuccessors(const Entry& entry) const {
+  auto slot = index.upper_bound(SearchKey(entry.key()));
+  for (size_t count = 0; count < kPrefetchedEntryCount && slot != index.end(); ++count, ++slot) {
+    __builtin_prefetch(static_cast<const void*>(&slot->entry->next));
+    __builtin_prefetch(&slot->entry->value);
+    __builtin_prefetch(&slot->entry->is_referenced);
+  }
 }
 
 void PartitionCache::CachedPartition::LinkEntry(Entry& entry, Entry* previous) {

@@ -120,6 +120,8 @@ class PartitionCache {
   struct CachedPartition {
     // Returns the last entry whose key is at most `entry_key`, or nullptr.
     Entry* FindFloor(std::string_view entry_key) const;
+    // Starts to load the entries after `entry` into the CPU cache, so that their misses overlap.
+    void PrefetchSuccessors(const Entry& entry) const;
     // `previous` is the result of FindFloor.
     void LinkEntry(Entry& entry, Entry* previous);
     void UnlinkEntry(Entry& entry);
