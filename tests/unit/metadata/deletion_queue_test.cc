@@ -1,3 +1,5 @@
+#include <set>
+
 #include "runtime/for_each.h"
 #include "support/assertions.h"
 #include "support/client_files.h"
@@ -24,20 +26,29 @@ class DeletionQueueTest : public testing::Test {
         .used_bytes();
   }
 
-  Simulator simulator;
+  Simulator simulator{GetTestSeeds(/*default_seed_count=*/1).front()};
   SimulatedCluster cluster{simulator, {.shard_count = 1, .storage_node_count = kNodeCount}};
   Client& client = cluster.AddClient();
   std::vector<std::string> paths;
 };
 
-TEST_F(DeletionQueueTest, BatchesGrowWithTheNodeCount) {
+TEST_F(DeletionQueueTest, SendsAtMostOneRequestPerInterval) {
+  std::set<std::pair<Duration, std::string>> requests;  // Their arrival times and nodes.
+  simulator.AddAuditObserver([&](const SimulatedProcess& node, const AuditEvent& event) {
+    if (event.type == AuditEventType::kSegmentDeleted &&
+        GetAuthority(SegmentId{event.object_id}) == ShardId{0}) {
+      requests.emplace(simulator.elapsed(), node.name());
+    }
+  });
+  const Duration start_time = simulator.elapsed();
   for (const std::string& path : paths) {
     ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
     simulator.RunFor(10ms);
   }
   simulator.RunFor(6s);
   EXPECT_EQ(GetUsedBytes(), 0U);
-  EXPECT_LE(simulator.GetTracePointCount("deletion.batch_read"), 10U);
+  ASSERT_FALSE(requests.empty());
+  EXPECT_LE(std::ssize(requests), (requests.rbegin()->first - start_time) / 8ms);
 }
 
 TEST_F(DeletionQueueTest, DeletesWhatARestartedNodeCopiesDuringABatch) {
