@@ -51,6 +51,20 @@ std::optional<uint32_t> GetCost(const fuse_in_header& header, const Bytes& messa
   }
 }
 
+// The thread id gives all mounts of a host the same order.
+std::optional<uint32_t> GetThreadRank(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_OPEN:
+    case FUSE_OPENDIR:
+    case FUSE_READ:
+    case FUSE_WRITE:
+    case FUSE_FLUSH:
+      return header.pid;
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
@@ -117,6 +131,7 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
   queue_.AddRequest(is_contended ? ~header.nodeid : GetProcessId(static_cast<pid_t>(header.pid)),
                     {.request_id = header.unique,
                      .cost = is_contended ? 0 : *cost,
+                     .thread_rank = GetThreadRank(header),
                      .arrival_time = now,
                      .message = std::move(message)});
 }

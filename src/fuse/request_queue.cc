@@ -1,13 +1,11 @@
 #include "fuse/request_queue.h"
 
-#include <algorithm>
-
 namespace epochfs::fuse {
 
 void RequestQueue::AddRequest(uint64_t flow_id, Entry entry) {
   Flow& flow = flows_[flow_id];
   flow.id = flow_id;
-  flow.entries.push_back(std::move(entry));
+  flow.entries.AddRequest(std::move(entry));
   ++queued_count_;
   UpdateFlow(flow);
 }
@@ -17,8 +15,7 @@ std::optional<RequestQueue::Entry> RequestQueue::StartNextRequest(TimePoint now)
   Flow& flow = *ready_flows_.front();
   ready_flows_.pop_front();
   flow.is_ready = false;
-  Entry entry = std::move(flow.entries.front());
-  flow.entries.pop_front();
+  Entry entry = flow.entries.TakeNextRequest();
   --queued_count_;
   flow.running_cost += entry.cost;
   if (entry.cost > 0)
@@ -29,10 +26,8 @@ std::optional<RequestQueue::Entry> RequestQueue::StartNextRequest(TimePoint now)
 
 std::optional<RequestQueue::Entry> RequestQueue::RemoveRequest(uint64_t request_id) {
   for (auto& [flow_id, flow] : flows_) {
-    const auto position = std::ranges::find(flow.entries, request_id, &Entry::request_id);
-    if (position == flow.entries.end()) continue;
-    Entry entry = std::move(*position);
-    flow.entries.erase(position);
+    std::optional<Entry> entry = flow.entries.RemoveRequest(request_id);
+    if (!entry) continue;
     --queued_count_;
     UpdateFlow(flow);
     return entry;

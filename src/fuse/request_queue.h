@@ -4,17 +4,15 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
-#include <list>
 #include <optional>
 
-#include "base/bytes.h"
-#include "base/units.h"
+#include "fuse/flow_queue.h"
 
 namespace epochfs::fuse {
 
 // Orders the kernel's requests fairly. It does no I/O and reads no clock.
 //
-// Flows, such as calling processes, take turns, and the requests of one flow start in their order.
+// Flows, such as calling processes, take turns, and FlowQueue orders the requests of each.
 // A flow is skipped while its running requests cost kMaxRunningCost, so that it cannot fill the
 // queues of the servers either. A request counts only until kCostTimeout, because it may wait for
 // a lock, a failover or a later request of its own flow.
@@ -23,12 +21,7 @@ class RequestQueue {
   static constexpr uint32_t kMaxRunningCost = 256;
   static constexpr Duration kCostTimeout = 100ms;
 
-  struct Entry {
-    uint64_t request_id = 0;
-    uint32_t cost = 0;
-    TimePoint arrival_time;
-    Bytes message;
-  };
+  using Entry = QueuedRequest;
 
   void AddRequest(uint64_t flow_id, Entry entry);
   // Returns nullopt unless has_ready_flow().
@@ -46,7 +39,7 @@ class RequestQueue {
  private:
   struct Flow {
     uint64_t id = 0;
-    std::list<Entry> entries;
+    FlowQueue entries;
     uint32_t running_cost = 0;
     bool is_ready = false;  // It is in ready_flows_.
   };

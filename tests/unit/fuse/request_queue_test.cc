@@ -62,5 +62,22 @@ TEST_F(RequestQueueTest, RemovedRequestDoesNotStart) {
   EXPECT_TRUE(queue_.empty());
 }
 
+TEST(FlowQueueTest, OverloadPrefersLowRanksButStarvesNoThread) {
+  for (const uint32_t thread_count : {100, 1000}) {
+    FlowQueue queue;
+    uint64_t request_id = 0;
+    for (uint32_t rank = 0; rank < thread_count; ++rank)
+      queue.AddRequest({.request_id = ++request_id, .thread_rank = rank});
+    std::vector<uint64_t> start_counts(thread_count);
+    for (uint64_t index = 0; index < FlowQueue::kFifoInterval * thread_count; ++index) {
+      const uint32_t rank = queue.TakeNextRequest().thread_rank.value();
+      ++start_counts[rank];
+      queue.AddRequest({.request_id = ++request_id, .thread_rank = rank});
+    }
+    EXPECT_GT(start_counts.back(), 0U);
+    EXPECT_EQ(start_counts.front() > start_counts.back(), thread_count > FlowQueue::kMaxFifoCount);
+  }
+}
+
 }  // namespace
 }  // namespace epochfs::fuse
