@@ -1,0 +1,65 @@
+# The kernel's lock on a shared directory
+
+## Problem
+
+A saturated main job stalled for 3.5 to 7 s without a fault. The long samples were verifications, not writes: in one run
+the longest of each took 7.4 s and 0.9 s.
+
+The kernel holds a directory's lock exclusively through each create, rename and unlink, with their lookups and their
+commit. It takes the lock shared for each lookup of an uncached name and each `getdents`. A verification in the shared
+directory does that 30 to 45 times, and waits each time for the changes that are queued. Once the lock is saturated, the
+128 tasks of a closed loop collect there: 45 waits for 40 changes of 3 ms are 5 s.
+
+## Options
+
+Commit `8b0f28a` has the variants. They were switched every 5 s on a running cluster with 8 mounts, on an idle 32-vCPU
+machine with Linux 6.18. Runs 1 and 2 were on tmpfs, in opposite orders, and run 3 on disk. The rate rose during each run,
+and a queue outlasts a switch, so compare neighbouring rows. The gate's first interval, in parentheses, inherited a queue.
+
+| Design | Longest stall, s | Files/s |
+| --- | --- | --- |
+| Before | 2.2; 1.9; 7.4 | 3,672; 5,128; 3,768 |
+| Permission checks fetch no times | 1.5; 1.8; 2.2 | 4,043; 5,186; 2,859 |
+| And the request queue of `mount-fairness.md` | 1.7; 1.2; 3.8 | 3,696; 4,955; 2,605 |
+| And reply threads | 2.6; 1.1; 3.4 | 4,498; 4,901; 3,490 |
+| And a gate that admits two changes | (2.8) 1.3; 0.48; (1.5) 0.50 | 4,502; 4,602; 3,930 |
+| The same, without a prefetch for readers | 0.74; 0.47; 0.57 | 4,437; 4,704; 3,368 |
+| A gate that admits one change | 0.69; 0.44; 0.44 | 4,541; 4,640; 3,758 |
+
+**The gate** gives a contended directory no attribute lease, so each call sends a getattr before it takes the lock. The
+mount reads the call from `/proc`, loads its names, and holds a change there until no other is in the kernel's queue.
+A reader then waits for one change at a time.
+
+Two guesses were wrong:
+
+- Loading the names outside the lock was to shorten each change by a round trip. The shared-directory case fell instead,
+  from 1,973 to 2,138 files/s to 1,644 to 1,987 (six alternations of 1 s on disk). Without a lease, the kernel's permission
+  checks under the lock are requests too. Between machines the balance may differ; that was not timed.
+- A faster mount was to empty the queue. Reply threads did not (`mount-threads.md`).
+
+The gate also moves the waiting from readers to creates, whose p99 is the main job's limit: in run 2 it was 55 to 166 ms
+without the gate and 200 to 260 ms with it. (Both include the verifications above 150 ms.)
+
+## Decision
+
+The gate admits one change, prefetches nothing for readers, and starts only when 32 consecutive changes come from 14
+threads, where a create already waits for about 50 ms. A sustainable load and the shared-directory case do not reach that.
+The price is that a reader can still wait for more than a second behind a shorter queue.
+
+## Directory times
+
+A permission check and a `stat` send the same getattr, so each fetched outdated times, which waits for the directory's last
+commit, often under the lock. The mount now reads the call's number from `/proc` when the times are outdated. A call that
+returns no attributes is answered at once, without a lease, and the times are fetched in the background. A split directory
+needs eight such checks per further partition first. On a loaded machine the mean getattr fell from 1.29 to 0.62 ms, and
+getattrs rose from 3.8 to 4.4 per file (one run each). A `stat` below the directory still waits for the fetch.
+
+## Not built
+
+The commit stays under the lock, so one mount makes one change per commit latency in one directory.
+
+| Idea | Why not |
+| --- | --- |
+| A node per thread for the directory | Replacing its entry breaks `getcwd`, inotify and the mounts below it |
+| Reply `ESTALE`, commit, and hold the restarted call in its path walk | That walk can fail or end elsewhere, after the change has taken effect |
+| Answer a create's lookup with `ENOENT`, without the shard | `/proc` does not show whether a lookup is for the last component |
