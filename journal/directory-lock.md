@@ -50,8 +50,8 @@ The price is that a reader can still wait for more than a second behind a shorte
 
 A permission check and a `stat` send the same getattr, so each fetched outdated times, which waits for the directory's last
 commit, often under the lock. The mount now reads the call's number from `/proc` when the times are outdated. A call that
-returns no attributes is answered at once, without a lease, and the times are fetched in the background. A split directory
-needs eight such checks per further partition first. On a loaded machine the mean getattr fell from 1.29 to 0.62 ms, and
+returns no attributes is answered at once, without a lease, and the times are fetched in the background after 32 such
+checks per partition. With a fetch at the first check, on a loaded machine, the mean getattr fell from 1.29 to 0.62 ms, and
 getattrs rose from 3.8 to 4.4 per file (one run each). A `stat` below the directory still waits for the fetch.
 
 ## Not built

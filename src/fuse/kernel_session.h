@@ -82,6 +82,7 @@ class KernelSession {
   // The kernel calls its root FUSE_ROOT_ID. The session translates that id to and from `root`, so
   // no other code sees it. Call before Mount.
   void set_root(KernelNode root) { root_ = root; }
+  KernelNode root() const { return root_; }
 
  private:
   uint64_t ToKernelId(KernelNode node) const {

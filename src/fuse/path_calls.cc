@@ -64,7 +64,7 @@ bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path
   if (!path.has_filename()) return false;
   const std::filesystem::path parent_name = path.parent_path().filename();
   if (parent_name.empty() || parent_name == ".") return true;
-  if (directory == kRootInodeId) return parent_name == mount.mount_point_name;
+  if (directory == mount.session.root().inode()) return parent_name == mount.mount_point_name;
   return 0 < std::ranges::count(mount.directory_nodes.ListLocations(directory),
                                 parent_name.native(), &DirectoryNodes::Location::second);
 }

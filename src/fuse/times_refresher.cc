@@ -4,7 +4,7 @@ namespace epochfs::fuse {
 namespace {
 
 // A call to a shard takes as much CPU time as this many getattr requests.
-constexpr uint32_t kReplyCountPerCall = 8;
+constexpr uint32_t kReplyCountPerCall = 32;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ void TimesRefresher::RecordPermissionCheck(InodeId directory) {
   const TimePoint now = runtime_.GetTime();
   ReplyCount replies = reply_counts_.Extract(directory).value_or(ReplyCount{});
   if (now >= replies.expiry_time) replies = {.expiry_time = now + kDirectoryCacheTimeout};
-  if (++replies.count <= kReplyCountPerCall * (call_count - 1)) {
+  if (++replies.count <= kReplyCountPerCall * call_count) {
     reply_counts_.Store(directory, replies);
   } else if (refreshing_directories_.insert(directory).second) {
     refreshes_.Spawn([this, directory]() -> Task<> {
