@@ -24,6 +24,3 @@ record without a trace and the third loses it too.
 `node accept-loss` marks all members of the node's unrecoverable groups as restarted. That reuses the
 catch-up after a power failure, in which each copies from both others, so the operator need not choose
 the best replica. It is refused if no group of the node needs it.
-
-The map's format version is unchanged: release 0.1.0 rejects the new state as malformed rather than
-misreading it, and the state ends with the member's catch-up.

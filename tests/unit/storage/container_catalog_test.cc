@@ -65,8 +65,11 @@ TEST_F(ContainerCatalogTest, MissingFileOfARowIsALoss) {
 
 TEST_F(ContainerCatalogTest, IgnoresTheRowsAfterACheckpointOfAnEarlierRelease) {
   process().Crash();
+  SimulatedProcess& editor = simulator().AddProcess("editor");
+  editor.Crash();
+  editor.disk().RestoreSnapshot(disk().TakeSnapshot());
   bool is_written = false;
-  process().Start([&](Runtime& runtime) -> Task<> {
+  editor.Start([&](Runtime& runtime) -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const auto index,
                             co_await runtime.disk().OpenKeyValueStore("/data/index", {}));
     const std::string key = EncodeRowKey(RowKind::kCheckpoint, 0);
@@ -77,8 +80,8 @@ TEST_F(ContainerCatalogTest, IgnoresTheRowsAfterACheckpointOfAnEarlierRelease) {
     CO_ASSERT_OK(co_await index->Flush());
     is_written = true;
   });
-  simulator().Run(
-      [&]() -> Task<> { EXPECT_TRUE(co_await simulator().WaitUntil([&] { return is_written; })); });
+  ASSERT_TRUE(simulator().RunUntil([&] { return is_written; }));
+  disk().RestoreSnapshot(editor.disk().TakeSnapshot());
   EXPECT_EQ(ReopenAndCountHeaderReads(), kContainerCount);
   EXPECT_EQ(ReopenAndCountHeaderReads(), ContainerCatalog::kUncatalogedCount);
 }
