@@ -70,7 +70,7 @@ struct NodeActivity {
   bool IsConnected(TimePoint now) const { return now < response_time + 50s; }
 
   TimePoint response_time = TimePoint::min();
-  TimePoint bulk_append_time = TimePoint::min();  // When it last acknowledged a large record.
+  TimePoint bulk_append_time = TimePoint::min();  // Its last known sync of a large record.
   uint32_t pending_read_count = 0;
 };
 

@@ -84,6 +84,20 @@ void SegmentAppender::ReportStragglers() {
   }
 }
 
+void SegmentAppender::ProbeQueues() {
+  if (!probes_.empty()) return;
+  for (const NodeId node_id : GetBlockingNodes()) probes_.Spawn(ProbeQueue(node_id));
+}
+
+// Uses the control lane, because the data lane's connection may be full of appends.
+Task<> SegmentAppender::ProbeQueue(NodeId node_id) {
+  const pb::GetQueueProgressRequest request;
+  const auto response = co_await storage_.CallNode(kGetQueueProgress, node_id, request, {});
+  if (!response || !response->has_idle_ns()) co_return;
+  storage_.GetActivity(node_id).bulk_append_time =
+      storage_.runtime().GetTime() - Duration(response->idle_ns());
+}
+
 TimePoint SegmentAppender::GetProgressTime() const {
   if (records_.front().is_small()) return progress_time_;
   TimePoint queue_progress_time = storage_.runtime().GetTime();

@@ -54,6 +54,8 @@ class SegmentAppender {
   std::optional<TimePoint> GetHedgeTime(Duration delay) const;
   // Records that the blocking nodes have caused a hedge.
   void ReportStragglers();
+  // Asks the blocking nodes for the progress of their queues, which advances GetProgressTime.
+  void ProbeQueues();
 
   // Returns the node whose error stopped the segment, or else those that have not synced the
   // first pending record. Requires has_pending_records().
@@ -72,7 +74,7 @@ class SegmentAppender {
   void set_is_redundant(bool is_redundant) { is_redundant_ = is_redundant; }
   bool has_slow_replica() const { return slow_replica_detector_.has_slow_replica(); }
   // Returns when the first pending record was sent or its predecessor became durable, whichever is
-  // later. A large record also makes progress while its blocking nodes acknowledge those of other
+  // later. A large record also makes progress while its blocking nodes sync those of other
   // segments: it is in their queues, and a resend would only add load. Requires
   // has_pending_records().
   TimePoint GetProgressTime() const;
@@ -85,6 +87,7 @@ class SegmentAppender {
  private:
   void SendRecord(PendingRecord& record);
   Task<> SendToReplica(PendingRecord& record, size_t replica_index);
+  Task<> ProbeQueue(NodeId node_id);
   void RecordSync(PendingRecord& record, size_t replica_index);
 
   StorageClient& storage_;
@@ -102,6 +105,7 @@ class SegmentAppender {
   Backoff resend_backoff_;
   SlowReplicaDetector slow_replica_detector_;
   TaskScope calls_;
+  TaskScope probes_;
 };
 
 }  // namespace epochfs

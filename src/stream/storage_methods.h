@@ -35,6 +35,10 @@ inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request
 inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{
     {200, "Append", Role::kServer | Role::kAdmin | Role::kClient}};
 
+// Tells a waiting writer whether the node is busy or stalled.
+inline constexpr Method<pb::GetQueueProgressRequest, pb::GetQueueProgressResponse>
+    kGetQueueProgress{{210, "GetQueueProgress", Role::kServer | Role::kAdmin | Role::kClient}};
+
 // Returns exactly the requested committed range, with verified checksums, or fails with kCorrupt.
 // Any node that has the bytes answers, at any epoch, trusted or not. Without them, a trusted member
 // fails with kNotFound and any other node with kUntrusted.

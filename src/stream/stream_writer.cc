@@ -20,7 +20,7 @@ constexpr uint64_t kMaxInFlightBytes = 8 * kMiB;
 // much of one write, it waits for slow replicas rather than fill a small pool with its own copies.
 constexpr uint64_t kMaxDuplicatedBytes = kMaxInFlightBytes / 2;
 constexpr Duration kMinResendTimeout = 250ms;
-// Applies if a replica was suspect before the segment's first append.
+// Applies to a small record if a replica was suspect before the segment's first append.
 constexpr Duration kMinSuspectResendTimeout = 10ms;
 constexpr int kMaxTimeoutDoublingCount = 4;
 // How often a stalled segment is compared with the map and the retry budget again.
@@ -241,11 +241,21 @@ class StreamWriter::Impl {
     }
   }
 
-  TimePoint GetStallTime(const OpenSegment& segment) const {
+  Duration GetResendTimeout(const OpenSegment& segment) const {
     const bool is_small = segment.appender.pending_records().front().is_small();
     const Duration timeout = storage_.GetAppendLatency(is_small).GetTimeout(
-        segment.was_healthy ? kMinResendTimeout : kMinSuspectResendTimeout);
-    return segment.appender.GetProgressTime() + timeout * (1 << timeout_doubling_count_);
+        segment.was_healthy || !is_small ? kMinResendTimeout : kMinSuspectResendTimeout);
+    return timeout * (1 << timeout_doubling_count_);
+  }
+
+  TimePoint GetStallTime(const OpenSegment& segment) const {
+    return segment.appender.GetProgressTime() + GetResendTimeout(segment);
+  }
+
+  // A large record may only be in a long queue, so its nodes are asked after half of the timeout.
+  TimePoint GetProbeTime(const OpenSegment& segment) const {
+    if (segment.appender.pending_records().front().is_small()) return TimePoint::max();
+    return segment.appender.GetProgressTime() + GetResendTimeout(segment) / 2;
   }
 
   TimePoint GetNextCheckTime() const {
@@ -253,8 +263,9 @@ class StreamWriter::Impl {
     TimePoint check_time = now + kMinResendTimeout;
     for (const OpenSegment& segment : segments_) {
       if (!segment.appender.has_pending_records()) continue;
-      const TimePoint deadline =
-          segment.appender.status() ? GetStallTime(segment) : segment.appender.resend_time();
+      const TimePoint deadline = segment.appender.status()
+                                     ? std::min(GetProbeTime(segment), GetStallTime(segment))
+                                     : segment.appender.resend_time();
       check_time = std::min(check_time, deadline > now ? deadline : now + kStallCheckInterval);
     }
     return std::min(check_time, hedge_check_time_);
@@ -304,6 +315,7 @@ class StreamWriter::Impl {
     SegmentAppender& appender = segment.appender;
     const Status& status = appender.status();
     const TimePoint now = storage_.runtime().GetTime();
+    if (status && now >= GetProbeTime(segment)) appender.ProbeQueues();
     if (status && now < GetStallTime(segment)) return {};
     if (!status && IsFatalAppendError(status.error().code)) return status;
 

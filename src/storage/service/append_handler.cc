@@ -80,10 +80,19 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
                         "cannot write segment_id={}: {}", segment_id, status.error().message);
   }
   if (context.role == Role::kClient) repair_throttle_.RecordClientWrite();
+  if (payload_size > kMaxSmallTransferSize) last_bulk_sync_time_ = runtime_.GetTime();
   heartbeats_.AddWrittenBytes(payload_size);
   kAppendedBytes.Increment(static_cast<double>(payload_size));
   kAppendLatency.Observe(runtime_.GetTime() - start_time);
   co_return pb::AppendResponse();
+}
+
+Task<Result<pb::GetQueueProgressResponse>> AppendHandler::GetQueueProgress(
+    CallContext& /*context*/, const pb::GetQueueProgressRequest& /*request*/) const {
+  pb::GetQueueProgressResponse response;
+  if (last_bulk_sync_time_)
+    response.set_idle_ns((runtime_.GetTime() - *last_bulk_sync_time_) / 1ns);
+  co_return response;
 }
 
 Result<Record> AppendHandler::ValidateRequest(CallContext& context,

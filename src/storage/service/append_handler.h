@@ -14,7 +14,7 @@ namespace epochfs {
 // How long a request may wait for an epoch or for space before it fails with kUnavailable.
 inline constexpr Duration kParkTimeout = 4s;
 
-// Serves kAppend.
+// Serves kAppend and kGetQueueProgress.
 class AppendHandler {
  public:
   AppendHandler(Runtime& runtime, const Keyring& keyring, NodeEpoch& node_epoch, LocalStore& store,
@@ -27,6 +27,8 @@ class AppendHandler {
         repair_throttle_(repair_throttle) {}
 
   Task<Result<pb::AppendResponse>> Append(CallContext& context, const pb::AppendRequest& request);
+  Task<Result<pb::GetQueueProgressResponse>> GetQueueProgress(
+      CallContext& context, const pb::GetQueueProgressRequest& request) const;
 
  private:
   // Several commits of the largest size, so that the disk does not idle.
@@ -54,6 +56,7 @@ class AppendHandler {
   // Large records wait here instead of in the log, where they could not be cancelled and would
   // delay small ones.
   Semaphore queued_bulk_bytes_{kMaxQueuedBulkBytes};
+  std::optional<TimePoint> last_bulk_sync_time_;
   // Each is held from an append's arrival to its admission, and exists only while it is in use.
   absl::node_hash_map<SegmentId, Semaphore> admission_mutexes_;
 };

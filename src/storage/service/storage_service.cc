@@ -70,6 +70,8 @@ void StorageService::RegisterVersionedMethod(
 
 void StorageService::RegisterMethods(RpcServer& server) {
   server.Register(kAppend, std::bind_front(&AppendHandler::Append, &append_handler_));
+  server.Register(kGetQueueProgress,
+                  std::bind_front(&AppendHandler::GetQueueProgress, &append_handler_));
   server.Register(kReadSegment, std::bind_front(&StorageService::ReadSegment, this));
   RegisterVersionedMethod(server, kQuerySegment, &StorageService::QuerySegment);
   server.Register(kDeleteSegments, std::bind_front(&StorageService::DeleteSegments, this));

@@ -8,8 +8,8 @@ namespace epochfs {
 namespace {
 
 struct PlacementFixture {
-  explicit PlacementFixture(size_t node_count)
-      : cluster(simulator, {.storage_node_count = node_count}) {
+  explicit PlacementFixture(size_t node_count, const StorageNodeOptions& node_options = {})
+      : cluster(simulator, {.storage_node_count = node_count, .storage = node_options}) {
     simulator.AddAuditObserver([this](const SimulatedProcess& node, const AuditEvent& event) {
       if (event.type == AuditEventType::kAppendApplied &&
           GetPool(event.group_id) == PoolId::kData) {
@@ -60,6 +60,20 @@ TEST(PlacementTest, ClientAvoidsANodeThatAnotherClientFoundSlowUntilItRecovers) 
   EXPECT_GT(count_appends_of_new_clients(), 4);
 }
 
+TEST(PlacementTest, RebalancingBoundsTheImbalanceThatASlowNodeCauses) {
+  constexpr uint64_t kQuotaBytes = 32 * kMiB;
+  PlacementFixture fixture(/*node_count=*/9, {.quota_bytes = kQuotaBytes});
+  fixture.cluster.nodes()[0]->disk().SetLatency({12ms, 14ms});
+  fixture.WriteFiles(fixture.cluster.AddClient(), 500, 90 * kKiB, 20ms);
+  EXPECT_LT(fixture.append_counts[fixture.cluster.nodes()[0]->name()], 20);
+  fixture.simulator.RunFor(6min);
+  ASSERT_OK_AND_ASSIGN(const pb::ClusterStatus status,
+                       fixture.simulator.Run(fixture.cluster.client().Call(kGetClusterStatus, {})));
+  std::vector<uint64_t> used_bytes;
+  for (const auto& [node_id, size] : status.node_used_bytes()) used_bytes.push_back(size);
+  EXPECT_LT(std::ranges::max(used_bytes) - std::ranges::min(used_bytes), kQuotaBytes / 4);
+}
+
 TEST(PlacementTest, ClientStaysOnFewNodesUnlessItWritesManyFilesOrBytes) {
   PlacementFixture fixture(/*node_count=*/32);
   Client& client = fixture.cluster.AddClient();
@@ -72,22 +86,23 @@ TEST(PlacementTest, ClientStaysOnFewNodesUnlessItWritesManyFilesOrBytes) {
   EXPECT_GE(fixture.append_counts.size(), 7);
 }
 
-TEST(PlacementTest, SaturatedDisksGetFewResends) {
-  constexpr int kFileCount = 48;
+TEST(PlacementTest, LargeRecordsInAnAdvancingQueueAreNotResent) {
+  constexpr int kFileCount = 96;
   PlacementFixture fixture(/*node_count=*/6);
-  Client& client = fixture.cluster.AddClient();
-  fixture.WriteFiles(client, 8, kMiB, 0s);
+  fixture.WriteFiles(fixture.cluster.AddClient(), 8, kMiB, 0s);
   fixture.append_counts.clear();
-  for (SimulatedProcess* node : fixture.cluster.nodes()) node->disk().SetLatency({40ms, 50ms});
+  fixture.cluster.nodes()[0]->disk().SetLatency({15ms, 25ms});
   std::vector<Task<Status>> writes;
-  while (writes.size() < kFileCount) writes.push_back(fixture.WriteNewFile(client, kMiB));
+  while (writes.size() < kFileCount) {
+    writes.push_back(fixture.WriteNewFile(fixture.cluster.AddClient(), kMiB));
+  }
   for (const Status& status : fixture.simulator.Run(WaitForAll(std::move(writes)))) {
     EXPECT_OK(status);
   }
   fixture.simulator.RunFor(5s);
   int append_count = 0;
   for (const auto& [name, count] : fixture.append_counts) append_count += count;
-  EXPECT_LE(append_count, kFileCount * kReplicaCount * 11 / 10);
+  EXPECT_EQ(append_count, kFileCount * kReplicaCount);
 }
 
 }  // namespace

@@ -23,6 +23,9 @@ TEST_F(StorageClientTest, HedgesPausedReplicas) {
   ASSERT_OK_AND_ASSIGN(const StreamWrite write, Write(100));
   GetReplicas()[0]->Pause();
   GetReplicas()[1]->Pause();
+  // Otherwise the first read could choose the running replica, and all others its connection.
+  storage().MarkSlowForReads(
+      cluster.map().FindGroup(GroupId{write.extents[0].group_id()})->node_ids[2]);
   const Duration start_time = simulator.elapsed();
   for (int count = 0; count < 30; ++count) EXPECT_TRUE(IsReadable(write));
   EXPECT_LT(simulator.elapsed() - start_time, 200ms);
