@@ -66,6 +66,7 @@ After a resend, a write exists in the abandoned segment, perhaps on one replica,
 segment on three. Recovery does not rewrite a write that is known to be acknowledged, so it must not
 choose the first copy. The design's record format could not tell them apart. Each record now carries
 an attempt number, the writer counts only the latest attempt, and recovery takes the highest.
+[Hedging](stragglers.md) later replaced that rule.
 
 ## Deliberate defects
 
