@@ -57,7 +57,7 @@ TEST(PlacementTest, ClientAvoidsANodeThatAnotherClientFoundSlowUntilItRecovers) 
   EXPECT_EQ(count_appends_of_new_clients(), 0);
   node.disk().SetLatency({0s, 100us});
   fixture.simulator.RunFor(30s);
-  EXPECT_GT(count_appends_of_new_clients(), 4);
+  EXPECT_GT(count_appends_of_new_clients() + count_appends_of_new_clients(), 8);
 }
 
 TEST(PlacementTest, RebalancingBoundsTheImbalanceThatASlowNodeCauses) {
