@@ -79,3 +79,6 @@ and 6.5 s against 7.1, 7.8 and 7.1 s on CephFS. Snakemake did not improve: 12.3,
 10.0 s, and 10.8 and 11.4 s in two earlier runs of older code on another machine of the same type.
 
 Not built: skip the `fchown` to the same owner, one of the 5.8. It must change the ctime and appear in the feed.
+
+A trace shows that 6,249 of Snakemake's writes are the 8 KiB buffers of `bwa`'s standard output, although `st_blksize` is 1 MiB.
+Writes are 87% of the time in the mount's requests, so only a faster durable append can shorten the pipeline.
