@@ -40,8 +40,6 @@ Task<std::vector<std::string>> ReplicaVerifier::FindDamage(const pb::Extent& ext
   const std::vector<ReplicaState> states = co_await WaitForAll(std::move(calls));
   const size_t pending_count = std::ranges::count(states, ReplicaState::kPending);
   report_.pending_replica_count += pending_count;
-  if (std::cmp_greater_equal(std::ranges::count(states, ReplicaState::kIntact), kWriteQuorum))
-    damage.clear();
   if (pending_count < kReplicaCount) co_return damage;
 
   for (const NodeId node_id : former_node_ids) {

@@ -39,7 +39,7 @@ const pb::NodeInfo* ClusterMap::FindNodeByName(std::string_view name) const {
 
 uint64_t ClusterMap::ComputePoolCapacity(PoolId pool_id) const {
   uint64_t capacity = 0;
-  for (const auto& [node_id, node] : nodes_) capacity += node.quota_bytes() / kWriteQuorum;
+  for (const auto& [node_id, node] : nodes_) capacity += node.quota_bytes() / kReplicaCount;
   const uint64_t quota_bytes = pool(pool_id).quota_bytes();
   return quota_bytes != 0 ? std::min(quota_bytes, capacity) : capacity;
 }

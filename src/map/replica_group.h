@@ -10,17 +10,7 @@
 
 namespace epochfs {
 
-inline constexpr size_t kReplicaCount = 4;
-// A record is durable once kWriteQuorum members have synced it, so any kReadQuorum trusted members
-// include one that has it.
-inline constexpr size_t kWriteQuorum = 3;
-inline constexpr size_t kReadQuorum = kReplicaCount - kWriteQuorum + 1;
-
-// Returns the index of the member that gets only the small records at the start of a segment.
-constexpr size_t GetOptionalMemberIndex(uint64_t segment_id) {
-  return (segment_id * 0x9e3779b97f4a7c15 >> 48) % kReplicaCount;
-}
-
+inline constexpr size_t kReplicaCount = 3;
 inline constexpr std::array kAllPools = {PoolId::kData, PoolId::kMetadata, PoolId::kFeed};
 inline constexpr size_t kPoolCount = kAllPools.size();
 

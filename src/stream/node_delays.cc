@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "map/cluster_map.h"
-#include "stream/write_variant.h"
 
 namespace epochfs {
 namespace {
@@ -76,7 +75,7 @@ void NodeDelayTable::RefreshIfDue(const ClusterMap& map, TimePoint now) {
 }
 
 std::vector<NodeId> NodeDelayTable::FindSlowNodes(const ClusterMap& map) const {
-  if (means_.empty() || !IsFeatureEnabled(WriteFeature::kLatencyAwarePlacement)) return {};
+  if (means_.empty()) return {};
   std::vector<double> delays_us;
   absl::flat_hash_map<std::string_view, WeightedMean> domain_means;
   for (const auto& [node_id, mean] : means_) {

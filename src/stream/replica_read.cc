@@ -47,7 +47,7 @@ class HedgedRead {
  private:
   bool is_small() const { return request_.length() <= kMaxSmallTransferSize; }
   // Only a trusted member answers kNotFound, but one node may have an obsolete map.
-  bool IsSegmentDeleted() const { return not_found_count_ > kReadQuorum; }
+  bool IsSegmentDeleted() const { return not_found_count_ >= 2; }
 
   // Returns once a call has succeeded, every call has failed, or another call may start.
   Task<> WaitForHedgeTime(NodeId node_id, bool is_last_replica) {
@@ -120,8 +120,7 @@ Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) 
   const TimePoint start_time = storage.runtime().GetTime();
   Backoff backoff(storage.runtime(), 10ms, 500ms);
   while (true) {
-    if (const auto replicas = storage.ListReadSources(GroupId{extent.group_id()},
-                                                      GetOptionalMemberIndex(extent.segment_id()));
+    if (const auto replicas = storage.ListReadSources(GroupId{extent.group_id()});
         !replicas.empty()) {
       HedgedRead read(storage, request);
       Result<Bytes> data = co_await read.Run(replicas);

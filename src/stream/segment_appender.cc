@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "stream/write_variant.h"
-
 namespace epochfs {
 namespace {
 
 // Only detects a dead connection: the writer leaves a slow segment much earlier if it can.
 constexpr Duration kAppendTimeout = 10s;
-constexpr uint64_t kMaxLagBytes = 4 * kMiB;  // Bounds the calls that a stalled member holds.
 
 }  // namespace
 
@@ -38,26 +35,12 @@ void SegmentAppender::AppendFirst(PendingRecordList& records) {
   length_ += record.payload.size();
   ++record_count_;
   max_sequence_ = std::max(max_sequence_, record.header.sequence());
-  UpdateExcludedMember();
   SendRecord(record);
-}
-
-void SegmentAppender::UpdateExcludedMember() {
-  if (excluded_index_) return;
-  const bool uses_quorum = lane_ == Lane::kData ? IsFeatureEnabled(WriteFeature::kFileQuorum) &&
-                                                      length_ <= kMaxSmallTransferSize
-                                                : IsFeatureEnabled(WriteFeature::kJournalQuorum);
-  const auto* const shortest_length = std::ranges::min_element(synced_lengths_);
-  if (!uses_quorum) {
-    excluded_index_ = GetOptionalMemberIndex(grant().segment_id());
-  } else if (*shortest_length + kMaxLagBytes < records_.front().segment_offset) {
-    excluded_index_ = shortest_length - synced_lengths_.data();
-  }
 }
 
 PendingRecordList SegmentAppender::TakeDurableRecords() {
   PendingRecordList durable_records;
-  while (!records_.empty() && records_.front().synced_replicas.count() >= kWriteQuorum) {
+  while (!records_.empty() && records_.front().synced_replicas.all()) {
     durable_records.splice(durable_records.end(), records_, records_.begin());
     storage_.retry_budget().RecordSuccess();
   }
@@ -129,8 +112,7 @@ std::vector<NodeId> SegmentAppender::GetBlockingNodes() const {
   if (!status()) return {records_.front().failed_node};
   std::vector<NodeId> nodes;
   for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (index != excluded_index_ && !records_.front().synced_replicas[index])
-      nodes.push_back(replicas_[index]);
+    if (!records_.front().synced_replicas[index]) nodes.push_back(replicas_[index]);
   }
   return nodes;
 }
@@ -143,47 +125,27 @@ void SegmentAppender::SendRecord(PendingRecord& record) {
   request_.set_checksum(record.checksum);
   *request_.mutable_header() = record.header;
   for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (index != excluded_index_ && !record.synced_replicas[index])
-      calls_.Spawn(SendToReplica(record, index));
+    if (!record.synced_replicas[index]) calls_.Spawn(SendToReplica(record, index));
   }
 }
 
-Task<> SegmentAppender::SendToReplica(const PendingRecord& sent_record, size_t replica_index) {
+Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_index) {
   const NodeId node_id = replicas_[replica_index];
   // A journal's timeouts also tell the map service about failed nodes.
   CallOptions options{.timeout = kAppendTimeout,
                       .lane = lane_,
                       .should_wait_while_responsive = lane_ == Lane::kData};
-  options.payload.push_back(sent_record.payload);
-  options.payload_crc = sent_record.checksum;
-  const uint64_t segment_offset = sent_record.segment_offset;
-  const uint64_t end_offset = segment_offset + sent_record.payload.size();
+  options.payload.push_back(record.payload);
+  options.payload_crc = record.checksum;
   const TimePoint start_time = storage_.runtime().GetTime();
   request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
-  const auto record = std::ranges::find(records_, segment_offset, &PendingRecord::segment_offset);
   if (response) {
-    const TimePoint now = storage_.runtime().GetTime();
-    synced_lengths_[replica_index] = end_offset;
-    slow_replica_detector_.AddSample(replica_index, start_time, now);
-    // The detector needs samples of every member.
-    if (excluded_index_) slow_replica_detector_.AddSample(*excluded_index_, start_time, now);
-    if (record != records_.end()) {
-      RecordSync(*record, replica_index);
-    } else {
-      NodeActivity& activity = storage_.GetActivity(node_id);
-      if (activity.IsConnected(now)) {
-        storage_.delay_samples().AddSample(
-            node_id, std::max(Duration{}, now - start_time - first_sync_latency_));
-      }
-      activity.response_time = now;
-    }
-  } else if (!excluded_index_ && IsTransientError(response.error().code)) {
-    excluded_index_ = replica_index;
-    storage_.MarkSuspect(node_id);
-  } else if (replica_index != excluded_index_ && record != records_.end() && record->status) {
-    record->status = std::unexpected(std::move(response).error());
-    record->failed_node = node_id;
+    slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());
+    RecordSync(record, replica_index);
+  } else if (record.status) {
+    record.status = std::unexpected(std::move(response).error());
+    record.failed_node = node_id;
     changed_.NotifyAll();
   }
 }
@@ -195,7 +157,6 @@ void SegmentAppender::RecordSync(PendingRecord& record, size_t replica_index) {
   NodeActivity& activity = storage_.GetActivity(node_id);
   if (is_first_sync) {
     record.first_sync_time = now;
-    first_sync_latency_ = now - record.send_time;
     record.did_first_sync_need_handshake = !activity.IsConnected(now);
   }
   if (!record.is_small()) {
@@ -210,8 +171,7 @@ void SegmentAppender::RecordSync(PendingRecord& record, size_t replica_index) {
     storage_.late_append_nodes().Remove(node_id);
   }
   // The first sync determines GetHedgeTime.
-  if (record.synced_replicas.set(replica_index).count() == kWriteQuorum || is_first_sync)
-    changed_.NotifyAll();
+  if (record.synced_replicas.set(replica_index).all() || is_first_sync) changed_.NotifyAll();
 }
 
 }  // namespace epochfs

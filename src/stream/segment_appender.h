@@ -85,11 +85,9 @@ class SegmentAppender {
   TimePoint resend_time() const { return resend_time_; }
 
  private:
-  void UpdateExcludedMember();
   void SendRecord(PendingRecord& record);
+  Task<> SendToReplica(PendingRecord& record, size_t replica_index);
   Task<> ProbeQueue(NodeId node_id);
-  // May outlive `sent_record`, which leaves records_ after its third sync.
-  Task<> SendToReplica(const PendingRecord& sent_record, size_t replica_index);
   void RecordSync(PendingRecord& record, size_t replica_index);
 
   StorageClient& storage_;
@@ -101,11 +99,7 @@ class SegmentAppender {
   uint64_t length_ = 0;
   uint64_t record_count_ = 0;
   uint64_t max_sequence_ = 0;
-  // The one member that gets no more records, because it failed or lags or the segment is large.
-  std::optional<size_t> excluded_index_;
-  std::array<uint64_t, kReplicaCount> synced_lengths_{};
   bool is_redundant_ = false;
-  Duration first_sync_latency_{};  // Of the latest record that has a sync.
   TimePoint progress_time_;
   TimePoint resend_time_;
   Backoff resend_backoff_;

@@ -109,7 +109,7 @@ const ReplicaGroup* StorageClient::FindGroup(GroupId group_id) const {
   return map().FindGroup(group_id);
 }
 
-StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id, size_t last_member_index) {
+StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) {
   const ReplicaGroup* group = FindGroup(group_id);
   if (group == nullptr) return {};
   const TimePoint now = runtime().GetTime();
@@ -127,8 +127,6 @@ StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id, size_t 
   std::ranges::sort(ranks);
   NodeList sources;
   for (const auto& rank : ranks) sources.push_back(std::get<NodeId>(rank));
-  const NodeId last_node_id = group->node_ids[last_member_index];
-  *std::ranges::remove(sources, last_node_id).begin() = last_node_id;
   std::ranges::remove_copy(group->former_node_ids, std::back_inserter(sources), NodeId{0});
   return sources;
 }

@@ -91,7 +91,7 @@ class StorageClient {
   const ReplicaGroup* FindGroup(GroupId group_id) const;
   // Returns a group's members by health, then by expected latency and otherwise at random, followed
   // by its former members.
-  NodeList ListReadSources(GroupId group_id, size_t last_member_index);
+  NodeList ListReadSources(GroupId group_id);
   NodeHealth GetNodeHealth(NodeId node_id) const;
   void MarkSuspect(NodeId node_id) { suspect_nodes_.Add(node_id, runtime().GetTime()); }
   // Affects only ListReadSources: one slow read is no reason for writers to change segments.

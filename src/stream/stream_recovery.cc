@@ -26,7 +26,10 @@ const Counter kRewrittenByteCount("epochfs_stream_rewritten_bytes_total",
                                   "Bytes of recovered tails that were copied to a healthy group.");
 
 // The answers of a segment's trusted replicas, each of which now rejects the writer.
-using FenceResult = std::vector<std::pair<uint64_t, NodeId>>;  // By ascending length.
+struct FenceResult {
+  std::vector<NodeId> nodes;
+  uint64_t shortest_length = UINT64_MAX;
+};
 
 Task<Result<pb::QuerySegmentResponse>> QueryReplica(StorageClient& storage, NodeId node_id,
                                                     pb::QuerySegmentRequest query,
@@ -44,17 +47,19 @@ Task<FenceResult> FenceReplicas(StorageClient& storage, const pb::QuerySegmentRe
   for (const NodeId node_id : replicas) {
     calls.Spawn([&, node_id]() -> Task<> {
       const auto response = co_await QueryReplica(storage, node_id, query, kQueryTimeout);
-      if (response) result.emplace_back(response->length(), node_id);
+      if (response) {
+        result.nodes.push_back(node_id);
+        result.shortest_length = std::min(result.shortest_length, response->length());
+      }
       std::erase(awaited_nodes, node_id);
       answered.NotifyAll();
     });
   }
-  while (result.size() < kReadQuorum && !awaited_nodes.empty()) co_await answered.Wait();
+  while (result.nodes.empty() && !awaited_nodes.empty()) co_await answered.Wait();
   const TimePoint deadline = storage.runtime().GetTime() + kFenceGracePeriod;
   while (!awaited_nodes.empty() && co_await storage.runtime().WaitUntil(answered, deadline)) {
   }
   for (const NodeId node_id : awaited_nodes) storage.MarkSuspect(node_id);
-  std::ranges::sort(result);
   co_return result;
 }
 
@@ -80,7 +85,7 @@ Task<Result<std::vector<StoredPart>>> ListParts(StorageClient& storage, NodeId n
   co_return parts;
 }
 
-// Fences at least two trusted replicas, and returns the records that at most one of them lacks.
+// Fences at least one trusted replica, and returns the records that every fenced replica has.
 Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
                                                       const pb::SegmentGrant& segment) {
   const ReplicaGroup* group = storage.FindGroup(GroupId{segment.group_id()});
@@ -94,17 +99,13 @@ Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
   query.set_group_version(group->version);
 
   const FenceResult fence = co_await FenceReplicas(storage, query, group->node_ids);
-  Result<std::vector<StoredPart>> parts =
-      MakeError(ErrorCode::kUntrusted, "too few trusted replicas of group_id={} answered",
-                segment.group_id());
-  if (fence.size() < kReadQuorum) co_return parts;
-  for (const auto& [length, node_id] : std::span(fence).subspan(1)) {
-    parts = co_await ListParts(storage, node_id, segment, query, fence[1].first);
+  Result<std::vector<StoredPart>> parts = MakeError(
+      ErrorCode::kUntrusted, "no trusted replica of group_id={} answered", segment.group_id());
+  for (const NodeId node_id : fence.nodes) {
+    parts = co_await ListParts(storage, node_id, segment, query, fence.shortest_length);
     if (!parts) continue;
     for (StoredPart& part : *parts) {
-      part.has_all_replicas =
-          fence.size() >= kWriteQuorum &&
-          part.extent.segment_offset() < fence[fence.size() - kWriteQuorum].first;
+      part.has_all_replicas = fence.nodes.size() == kReplicaCount;
     }
     break;
   }

@@ -10,7 +10,6 @@
 #include "stream/segment_appender.h"
 #include "stream/spare_segments.h"
 #include "stream/storage_methods.h"
-#include "stream/write_variant.h"
 
 namespace epochfs {
 namespace {
@@ -274,8 +273,7 @@ class StreamWriter::Impl {
 
   // Returns nullopt unless the last segment has small records that wait for a straggler.
   std::optional<TimePoint> GetHedgeTime() const {
-    if (!min_hedge_delay_ || !IsFeatureEnabled(WriteFeature::kHedging) || segments_.empty())
-      return std::nullopt;
+    if (!min_hedge_delay_ || segments_.empty()) return std::nullopt;
     const SegmentAppender& appender = segments_.back().appender;
     if (appender.is_redundant() || !appender.has_pending_records() || !appender.status() ||
         appender.pending_bytes() > kMaxSmallTransferSize) {

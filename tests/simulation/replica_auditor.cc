@@ -20,23 +20,18 @@ void ReplicaAuditor::RecordEvent(const SimulatedProcess& process, const AuditEve
   const SegmentId segment_id{event.object_id};
   if (event.type == AuditEventType::kSegmentDeleted) deleted_segment_ids_.insert(segment_id);
   if (event.type != AuditEventType::kAppendApplied) return;
-  latest_epochs_[segment_id] = std::max(latest_epochs_[segment_id], event.epoch);
   auto& lengths = synced_lengths_[segment_id];
   lengths[process.name()] = std::max(lengths[process.name()], event.end_offset);
-  if (lengths.size() < kWriteQuorum) return;
-  std::vector<uint64_t> sorted_lengths;
-  for (const auto& [name, length] : lengths) sorted_lengths.push_back(length);
-  std::ranges::sort(sorted_lengths, std::greater{});
-  durable_lengths_[event.group_id][segment_id] = sorted_lengths[kWriteQuorum - 1];
+  if (lengths.size() < kReplicaCount) return;
+  uint64_t durable_length = UINT64_MAX;
+  for (const auto& [name, length] : lengths) durable_length = std::min(durable_length, length);
+  durable_lengths_[event.group_id][segment_id] = durable_length;
 }
 
 void ReplicaAuditor::AuditGroup(const ReplicaGroup& group) {
   if (!durable_lengths_.contains(group.group_id)) return;
   for (const NodeId node_id : group.node_ids) {
-    // Only a member that has just caught up must have every durable record.
-    if (!group.HasTrustedMember(node_id)) untrusted_members_.emplace(group.group_id, node_id);
     if (group.HasTrustedMember(node_id) &&
-        untrusted_members_.erase({group.group_id, node_id}) > 0 &&
         audited_versions_.emplace(group.group_id, group.version, node_id).second) {
       audits_.Spawn(AuditMember(group, node_id));
     }
@@ -50,8 +45,6 @@ Task<> ReplicaAuditor::AuditMember(ReplicaGroup group, NodeId node_id) {
   rpc_.runtime().ReachTracePoint("audit.replica_listed");
   for (const auto& [segment_id, expected_length] : expected_lengths) {
     if (deleted_segment_ids_.contains(segment_id)) continue;
-    // The other members may have acknowledged a record of this version without it.
-    if (latest_epochs_[segment_id] >= Epoch{group.version}) continue;
     EXPECT_GE((*lengths)[segment_id], expected_length) << fmt::format(
         "the trusted node_id={} lacks records of segment_id={} in group_id={} at version={}",
         node_id, segment_id, group.group_id, group.version);

@@ -27,8 +27,6 @@ class ReplicaAuditor {
   std::map<GroupId, SegmentLengths> durable_lengths_;
   std::set<SegmentId> deleted_segment_ids_;
   std::set<std::tuple<GroupId, uint64_t, NodeId>> audited_versions_;
-  std::set<std::pair<GroupId, NodeId>> untrusted_members_;
-  std::map<SegmentId, Epoch> latest_epochs_;  // Of each segment's appends.
   TaskScope audits_;
   MapFollower::Subscription subscription_;
 };

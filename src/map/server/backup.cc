@@ -54,7 +54,7 @@ Status CheckEnoughAnswers(const ClusterMap& map, const Answers& answers) {
   for (const auto& [node_id, node] : map.nodes()) {
     if (!node.is_lost() && !answers.at(node.address())) silent_names.emplace_back(node.name());
   }
-  if (silent_names.size() < kWriteQuorum) return {};
+  if (silent_names.size() < kReplicaCount) return {};
   return MakeError(ErrorCode::kBusy,
                    "the storage nodes {} do not answer and may hold the newest state; start them, "
                    "or pass --force to accept the loss of data",

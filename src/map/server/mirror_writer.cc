@@ -50,7 +50,7 @@ Task<> MirrorWriter::WaitUntilMirrored() {
       current_count += target.is_current ? 1 : 0;
       is_put_running |= !target.is_current && !target.has_failed;
     }
-    return current_count < kWriteQuorum && is_put_running;
+    return current_count < kReplicaCount && is_put_running;
   };
   const TimePoint deadline = rpc_.runtime().GetTime() + kMirrorTimeout;
   while (should_wait()) {

@@ -69,7 +69,7 @@ uint64_t UsageTracker::GetNodePoolBytes(NodeId node_id, PoolId pool_id) const {
 }
 
 uint64_t UsageTracker::GetPoolBytes(PoolId pool_id) const {
-  return replica_bytes_[ToInteger(pool_id)] / kWriteQuorum;
+  return replica_bytes_[ToInteger(pool_id)] / kReplicaCount;
 }
 
 pb::SpaceUsage UsageTracker::GetSpaceUsage(const ClusterMap& map) const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "stream/write_variant.h"
 
 namespace epochfs {
 namespace {
@@ -34,11 +33,6 @@ const LatencyHistogram kBatchLatency(
     "epochfs_shard_journal_batch_seconds",
     "Time from the first transaction of a journal batch to its acknowledgement.");
 
-size_t GetMaxSentBatchCount() {
-  if (IsFeatureEnabled(WriteFeature::kFourBatchesInFlight)) return 4;
-  return IsFeatureEnabled(WriteFeature::kTwoBatchesInFlight) ? 2 : 1;
-}
-
 }  // namespace
 
 JournalWriter::JournalWriter(const ShardWriter& writer, JournalManifest& manifest)
@@ -50,16 +44,9 @@ JournalWriter::JournalWriter(const ShardWriter& writer, JournalManifest& manifes
 
 Task<Status> JournalWriter::Run(Listener& listener) {
   TaskScope writes;
-  TimePoint next_send_time;
   while (stream_.status()) {
     if (!ShouldSendBatch()) {
       co_await changed_.Wait();
-      continue;
-    }
-    // Overlapping batches are spaced evenly over a typical append between machines.
-    if (sent_batch_count_ > 0 && open_batch_.size() < kLargeBatchSize &&
-        runtime_.GetTime() < next_send_time) {
-      co_await runtime_.WaitUntil(changed_, next_send_time);
       continue;
     }
     if (allocator_.GetWaitDuration() > kOutageThreshold) {
@@ -68,15 +55,13 @@ Task<Status> JournalWriter::Run(Listener& listener) {
     co_await listener.WaitForCapacity();
     // A batch that has waited for the previous one leaves ahead of that one's replies.
     if (!std::exchange(has_queued_batch_, false)) co_await runtime_.WaitForIdle();
-    next_send_time = runtime_.GetDeadline(4000us / static_cast<int>(GetMaxSentBatchCount()));
     writes.Spawn(WriteBatch(listener));
   }
   co_return stream_.status();
 }
 
 bool JournalWriter::ShouldSendBatch() const {
-  return is_write_requested() &&
-         (sent_batch_count_ < GetMaxSentBatchCount() || open_batch_.size() >= kLargeBatchSize);
+  return is_write_requested() && (sent_batch_count_ == 0 || open_batch_.size() >= kLargeBatchSize);
 }
 
 Task<> JournalWriter::WriteBatch(Listener& listener) {

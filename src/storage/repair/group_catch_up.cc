@@ -39,21 +39,16 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
                                                  const ReplicaGroup& group, NodeId node_id) {
   std::vector<NodeId> trusted_ids;
   std::vector<NodeId> other_ids;
-  size_t intact_disk_count = 0;
   for (const NodeId member_id : group.node_ids) {
     const pb::NodeInfo& node = *map.FindNode(member_id);
     if (node.is_lost()) continue;
-    if (group.HasIntactMember(member_id)) ++intact_disk_count;
     if (member_id == node_id) continue;
     other_ids.push_back(member_id);
     if (node.is_up() && group.HasTrustedMember(member_id)) trusted_ids.push_back(member_id);
   }
-  while (trusted_ids.size() > kReadQuorum) {
-    std::erase(trusted_ids, NodeId{trusted_ids[runtime.GetRandom(trusted_ids.size())]});
-  }
-  if (trusted_ids.size() == kReadQuorum) return trusted_ids;
-  if (intact_disk_count >= kReadQuorum) return other_ids;
-  return MakeError(ErrorCode::kUnavailable, "too few members of group_id={} passed the disk check",
+  if (!trusted_ids.empty()) return std::vector{trusted_ids[runtime.GetRandom(trusted_ids.size())]};
+  if (map.IsGroupRecoverable(group)) return other_ids;
+  return MakeError(ErrorCode::kUnavailable, "no member of group_id={} has passed the disk check",
                    group.group_id);
 }
 

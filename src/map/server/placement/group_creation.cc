@@ -14,9 +14,9 @@ constexpr double kMinGroupsPerNode = 10;  // Every group of a six-node cluster.
 constexpr double kExcessFactor = 1.5;
 constexpr size_t kMinUsableGroupCount = 4;
 
-// Up to 8 candidates, the search for three partners is exhaustive.
-constexpr size_t kMaxTupleAttemptCount = 512;
-constexpr size_t kTupleStride = 1'000'003;  // A prime above the node limit: it visits every tuple.
+// Up to 16 candidates, the search for two partners is exhaustive.
+constexpr size_t kMaxPairAttemptCount = 256;
+constexpr size_t kPairStride = 1'000'003;  // A prime above the node limit: it visits every pair.
 
 GroupMembers SortMembers(GroupMembers node_ids) {
   std::ranges::sort(node_ids);
@@ -122,19 +122,18 @@ class PoolPlanner {
   }
 
   bool CreateGroupWith(const pb::NodeInfo& first, const NodeList& candidates) {
-    const size_t tuple_count = candidates.size() * candidates.size() * candidates.size();
-    size_t tuple_index = runtime_.GetRandom(tuple_count);
-    for (size_t attempt = 0; attempt < std::min(tuple_count, kMaxTupleAttemptCount); ++attempt) {
-      tuple_index = (tuple_index + kTupleStride) % tuple_count;
-      GroupMembers node_ids = {NodeId{first.node_id()}};
-      absl::flat_hash_set<std::string_view> domains = {first.failure_domain()};
-      for (size_t index = 1, digits = tuple_index; index < kReplicaCount;
-           ++index, digits /= candidates.size()) {
-        const pb::NodeInfo& partner = *candidates[digits % candidates.size()];
-        node_ids[index] = NodeId{partner.node_id()};
-        domains.insert(partner.failure_domain());
-      }
-      if (domains.size() == kReplicaCount && !member_sets_.contains(SortMembers(node_ids))) {
+    const size_t pair_count = candidates.size() * candidates.size();
+    size_t pair_index = runtime_.GetRandom(pair_count);
+    for (size_t attempt = 0; attempt < std::min(pair_count, kMaxPairAttemptCount); ++attempt) {
+      pair_index = (pair_index + kPairStride) % pair_count;
+      const pb::NodeInfo& second = *candidates[pair_index / candidates.size()];
+      const pb::NodeInfo& third = *candidates[pair_index % candidates.size()];
+      const GroupMembers node_ids = {NodeId{first.node_id()}, NodeId{second.node_id()},
+                                     NodeId{third.node_id()}};
+      if (first.failure_domain() != second.failure_domain() &&
+          first.failure_domain() != third.failure_domain() &&
+          second.failure_domain() != third.failure_domain() &&
+          !member_sets_.contains(SortMembers(node_ids))) {
         editor_.AddGroup(pool_id_, node_ids);
         CountGroup(node_ids);
         return true;

@@ -61,7 +61,7 @@ class PoolRepairer {
       return false;
     const bool is_successor_stuck =
         !IsNodeWritable(*map_.FindNode(group.node_ids[index]), GetPool(group.group_id));
-    return CountOtherSources(group, index) < kReadQuorum ||
+    return CountOtherSources(group, index) == 0 ||
            (is_successor_stuck && former->membership() == pb::NodeInfo::IN);
   }
 
@@ -71,8 +71,7 @@ class PoolRepairer {
                                        group.member_states[index] == MemberState::kIncomplete;
     if (node.membership() == pb::NodeInfo::IN && !has_no_space_for_copy) return false;
     // A working replica leaves only a group that is otherwise complete.
-    const size_t min_source_count =
-        map_.IsReplicaAvailable(group, index) ? kReplicaCount - 1 : kReadQuorum;
+    const size_t min_source_count = map_.IsReplicaAvailable(group, index) ? kReplicaCount - 1 : 1;
     return CountOtherSources(group, index) >= min_source_count;
   }
 
