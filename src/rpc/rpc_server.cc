@@ -107,17 +107,6 @@ class RpcServer::Impl {
     }
   }
 
-  std::unique_ptr<NetworkThread> StartThread(const Address& address) {
-    return std::make_unique<NetworkThread>(
-        dynamic_cast<SystemRuntime&>(runtime_),
-        [address, keyring = keyring_, methods = methods_](Runtime& runtime) -> Task<> {
-          Impl server(runtime, keyring);
-          for (const auto& [id, method] : methods) server.Register(method.info, method.handler);
-          CHECK(server.Listen(address).has_value(), "cannot listen at address={}", address);
-          co_await std::suspend_always();
-        });
-  }
-
  private:
   struct RegisteredMethod {
     MethodInfo info;
@@ -336,10 +325,6 @@ void RpcServer::SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key
 void RpcServer::CloseRefusedConnections() { impl_->CloseRefusedConnections(); }
 
 Result<Address> RpcServer::Listen(const Address& address) { return impl_->Listen(address); }
-
-void RpcServer::ListenOnThreads(const Address& address, size_t thread_count) {
-  while (threads_.size() < thread_count) threads_.push_back(impl_->StartThread(address));
-}
 
 void RpcServer::RegisterUntyped(const MethodInfo& method, UntypedHandler handler) {
   impl_->Register(method, std::move(handler));

@@ -10,7 +10,6 @@
 #include "base/result.h"
 #include "rpc/keyring.h"
 #include "rpc/method.h"
-#include "rpc/network_thread.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
 
@@ -57,15 +56,6 @@ class RpcServer {
                                 name, message.size());
           }
           message = {};
-          if (NetworkThread* const thread = NetworkThread::GetCurrent()) {
-            std::optional<Result<Response>> result;
-            const auto run_handler = [&]() -> Task<> {
-              result.emplace(co_await handler(context, request));
-            };
-            co_await thread->RunHandler(run_handler());
-            CO_RETURN_IF_ERROR(*result);
-            co_return (*result)->SerializeAsString();
-          }
           CO_ASSIGN_OR_RETURN(const Response response, co_await handler(context, request));
           co_return context.is_cancelled ? std::string() : response.SerializeAsString();
         });
@@ -80,8 +70,6 @@ class RpcServer {
 
   // Starts accepting connections and returns the bound address.
   Result<Address> Listen(const Address& address);
-  // The same, with the connections spread over threads. Requires a SystemRuntime and a fixed port.
-  void ListenOnThreads(const Address& address, size_t thread_count);
 
  private:
   using UntypedHandler = std::function<Task<Result<std::string>>(CallContext&, Bytes)>;
@@ -89,7 +77,6 @@ class RpcServer {
 
   class Impl;
   std::unique_ptr<Impl> impl_;
-  std::vector<std::unique_ptr<NetworkThread>> threads_;
 };
 
 }  // namespace epochfs

@@ -177,7 +177,6 @@ class TcpNetwork final : public Network {
     FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
     if (!socket.is_valid()) return MakeNetworkError(errno, "listen at", address);
     SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-    if (gettid() != getpid()) SetOption(socket, SOL_SOCKET, SO_REUSEPORT, 1);
     if (bind(socket.get(), endpoint.data(), endpoint.size) != 0 ||
         listen(socket.get(), SOMAXCONN) != 0 ||
         getsockname(socket.get(), endpoint.data(), &endpoint.size) != 0) {

@@ -25,12 +25,7 @@ class ShardServer {
     RegisterHostMethod(kFollowJournal, &ShardHost::FollowJournal);
     RegisterHostMethod(kConfirmWriterStopped, &ShardHost::ConfirmWriterStopped);
     // Fails for a second process with the same configuration, before it can touch the disk.
-    if (const char* thread_count = std::getenv("EPOCHFS_NETWORK_THREADS")) {
-      server_.rpc_server.ListenOnThreads(server_.server_options.listen_address,
-                                         std::stoul(thread_count));
-    } else {
-      CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
-    }
+    CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
     CO_RETURN_IF_ERROR(co_await LoadEpoch());
     while (true) {
       const Status status = co_await RunInstance();
@@ -173,10 +168,6 @@ class ShardServer {
 
 Task<Status> RunShardServer(Runtime& runtime, ServerOptions server_options,
                             MetadataServerOptions options, ShardApplication application) {
-  if (std::getenv("EPOCHFS_NO_SPLIT") != nullptr) {
-    options.split.min_requests_per_second = 1e9;
-    options.split.max_entry_count = UINT32_MAX;
-  }
   ServerResources resources{.runtime = runtime,
                             .server_options = std::move(server_options),
                             .options = options,
