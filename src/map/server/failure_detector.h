@@ -17,7 +17,7 @@ struct HeartbeatTiming {
 };
 
 // A shard waits for its server to be replaced. Writers avoid a storage node without the map.
-inline constexpr HeartbeatTiming kMetadataHeartbeatTiming{.interval = 250ms, .timeout = 3s};
+inline constexpr HeartbeatTiming kMetadataHeartbeatTiming{.interval = 250ms, .timeout = 1500ms};
 inline constexpr HeartbeatTiming kStorageHeartbeatTiming{.interval = 1s, .timeout = 6s};
 
 inline constexpr Duration kDiskHangTimeout = 10s;
