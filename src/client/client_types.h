@@ -22,7 +22,7 @@ class DirectoryObserver {
  public:
   virtual ~DirectoryObserver() = default;
 
-  // Runs before a CAPABILITY_LOOKUP, CAPABILITY_PERMISSIONS or CAPABILITY_COMPLETE grant is
+  // Runs before a grant on a directory or on one of its entries is
   // released. If the grant was lost, it runs before the next operation at that shard succeeds.
   virtual void HandleGrantRelease(const GrantKey& key) = 0;
   // Runs before an operation shows a change that the leased attributes of `directory` lack.

@@ -63,6 +63,8 @@ struct CachedInode : RecencyListEntry {
   // Directories. Invariant: without complete_grant, each entry has a lookup_grant.
   InodeId directory_id = id;  // Differs for a partition of a split directory.
   HeldGrant complete_grant;
+  HeldGrant times_grant;
+  Semaphore times_mutex{1};  // Held while a call refreshes the times.
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
   uint32_t file_miss_count = 0;     // Lookups of files at the shard since the last prefetch.

@@ -41,7 +41,8 @@ InodeReference InodeCache::GetPartition(InodeId directory, std::string_view name
 }
 
 void InodeCache::EraseIfUnused(CachedInode& inode) {
-  if (inode.attributes_grant || inode.complete_grant || !inode.entries.empty()) return;
+  if (inode.attributes_grant || inode.complete_grant || inode.times_grant || !inode.entries.empty())
+    return;
   recency_list_.Remove(inode);
   inodes_.erase(InodeId{inode.id});
 }
@@ -82,6 +83,8 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
       ReleaseOpenGrantIfClosed(*inode);
     } else if (grant.capability() == pb::CAPABILITY_COMPLETE) {
       AcceptGrant(*inode, key, inode->complete_grant, grant, stamp, inode->locked_names.empty());
+    } else if (grant.capability() == pb::CAPABILITY_TIMES) {
+      AcceptGrant(*inode, key, inode->times_grant, grant, stamp, inode->locked_names.empty());
     } else {
       AcceptGrant(*inode, key, inode->attributes_grant, grant, stamp, /*can_acquire=*/true);
     }
@@ -155,6 +158,8 @@ void InodeCache::ReleaseCompleteGrant(CachedInode& directory, uint64_t revoked_s
   }
   ReleaseHeldGrant(directory, MakeKey(pb::CAPABILITY_COMPLETE, directory), directory.complete_grant,
                    revoked_sequence);
+  ReleaseHeldGrant(directory, MakeKey(pb::CAPABILITY_TIMES, directory), directory.times_grant,
+                   /*revoked_sequence=*/0);
 }
 
 // Without its entry, a file is reachable only through a lookup at the shard, which grants it again.
@@ -198,6 +203,9 @@ void InodeCache::HandleRevocation(const pb::Revocation& revocation) {
   } else if (revocation.capability() == pb::CAPABILITY_COMPLETE) {
     ReleaseListedFiles(*inode);
     ReleaseCompleteGrant(*inode, revocation.sequence());
+  } else if (revocation.capability() == pb::CAPABILITY_TIMES) {
+    ReleaseHeldGrant(*inode, MakeKey(pb::CAPABILITY_TIMES, *inode), inode->times_grant,
+                     revocation.sequence());
   } else {
     ReleaseAttributesGrant(*inode, revocation.capability(), revocation.sequence());
   }

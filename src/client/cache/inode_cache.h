@@ -46,6 +46,7 @@ class InodeCache {
   void ApplyEntryChange(CachedInode& directory, const std::string& name,
                         const pb::DirectoryEntry& entry, CallStamp stamp);
 
+  // Also releases CAPABILITY_TIMES, which the same changes outdate.
   void ReleaseCompleteGrant(CachedInode& directory, uint64_t revoked_sequence = 0);
   // Releases every grant that allows caching. An open file keeps CAPABILITY_OPEN.
   void ReleaseGrants(CachedInode& inode);

@@ -14,7 +14,7 @@ namespace {
 TimePoint GetTimesExpiry(const CachedInode& directory, TimePoint now) {
   if (directory.complete_grant) return now + kDirectoryCacheTimeout;
   if (directory.attributes_time < directory.last_seen_change_time) return now;
-  return directory.attributes_time + kDirectoryCacheTimeout;
+  return (directory.times_grant ? now : directory.attributes_time) + kDirectoryCacheTimeout;
 }
 
 }  // namespace
@@ -99,9 +99,24 @@ Task<Result<std::optional<InodeId>>> NamespaceReader::LookupInCache(const Creden
 
 Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Freshness freshness) {
   const InodeReference inode = cache_.GetInode(inode_id);
-  if (!TryUseCache(*inode, freshness)) CO_RETURN_IF_ERROR(co_await FetchInode(*inode, {}));
+  if (!TryUseCache(*inode, freshness)) CO_RETURN_IF_ERROR(co_await RefreshInode(*inode, freshness));
   if (inode->attributes.split_count() > 0) co_return co_await GatherAttributes(*inode, freshness);
   co_return inode->GetVisibleAttributes();
+}
+
+Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshness) {
+  std::optional<Semaphore::Permit> permit;
+  if (inode.is_directory() && freshness == Freshness::kRecentDirectoryTimes) {
+    // Concurrent path walks share a call, so a slow shard gets fewer of them rather than more.
+    const TimePoint start_time = context_.runtime.GetTime();
+    permit.emplace(co_await inode.times_mutex.Acquire());
+    if (start_time < GetTimesExpiry(inode, start_time) &&
+        cache_.TryUseGrant(inode, inode.attributes_grant)) {
+      co_return {};
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await FetchInode(inode, {}));
+  co_return {};
 }
 
 Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& directory,

@@ -41,6 +41,7 @@ class NamespaceReader {
 
  private:
   absl::InlinedVector<InodeReference, 1> ListCachedPartitions(InodeId directory);
+  Task<Status> RefreshInode(CachedInode& inode, Freshness freshness);
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
                                                      CachedInode& directory, std::string_view name);
   Task<> PrefetchSiblings(const Credentials& caller, CachedInode& directory,

@@ -11,6 +11,9 @@ constexpr size_t kBytesPerGrant = 250;
 constexpr size_t kMaxShardGrantLimit = 1'000'000;
 constexpr size_t kMinHolderGrantLimit = 256;
 constexpr size_t kMaxHolderGrantLimit = 65'536;
+constexpr size_t kMinClientCountForTimes = 64;
+// A revocation and a new grant cost a client as many calls as polling for this long.
+constexpr Duration kMinUnchangedDurationForTimes = 1s;
 
 const Counter kIssuedCount("epochfs_metadata_grants_issued_total", "Capability grants issued.");
 const Counter kRevocationCount("epochfs_metadata_revocations_total", "Grants revoked or recalled.");
@@ -66,6 +69,16 @@ bool CapabilityTable::GrantComplete(Transaction& transaction, GrantHolder& holde
                                     pb::InodeState& state) {
   return !contention_.IsContended(InodeId{state.attributes().inode()}) &&
          GrantOnInode(transaction, holder, pb::CAPABILITY_COMPLETE, Epoch{}, state);
+}
+
+void CapabilityTable::GrantTimes(Transaction& transaction, GrantHolder& holder,
+                                 pb::InodeState& state) {
+  const pb::Attributes& attributes = state.attributes();
+  const Holders* clients = FindHolders({pb::CAPABILITY_PERMISSIONS, InodeId{attributes.inode()}});
+  if (clients != nullptr && clients->size() >= kMinClientCountForTimes &&
+      Duration(runtime_.GetWallTimeNs() - attributes.ctime_ns()) >= kMinUnchangedDurationForTimes) {
+    GrantOnInode(transaction, holder, pb::CAPABILITY_TIMES, Epoch{}, state);
+  }
 }
 
 void CapabilityTable::EndLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,

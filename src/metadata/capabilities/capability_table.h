@@ -33,6 +33,9 @@ class CapabilityTable {
   // Grants CAPABILITY_COMPLETE in `state` unless the directory is contended. If it returns true,
   // the entries of non-directories in the same response need no GrantLookup.
   bool GrantComplete(Transaction& transaction, GrantHolder& holder, pb::InodeState& state);
+  // Grants CAPABILITY_TIMES in `state` if many clients use the directory and it has not changed
+  // recently. Elsewhere, polling costs less than making each change wait for other clients.
+  void GrantTimes(Transaction& transaction, GrantHolder& holder, pb::InodeState& state);
   // Ends the holder's CAPABILITY_LOOKUP on an entry that its own request removes.
   void EndLookup(Transaction& transaction, GrantHolder& holder, InodeId directory_id,
                  std::string_view name);

@@ -15,6 +15,7 @@ void RevocationSet::RevokeEntry(InodeId directory_id, std::string_view name) {
 
 void RevocationSet::RevokeDirectoryAttributes(InodeId directory_id) {
   needs_all_holders_ = true;
+  RevokeConflicts({pb::CAPABILITY_TIMES, directory_id});
   if (RevokeConflicts({pb::CAPABILITY_COMPLETE, directory_id})) {
     table_.contention().MarkContended(directory_id);
   }

@@ -36,6 +36,31 @@ TEST_F(CacheTest, ListingCachesASmallDirectoryUntilAnotherClientChangesIt) {
   });
 }
 
+TEST_F(CacheTest, TimesOfAWidelyUsedDirectoryAreCachedUntilItChanges) {
+  std::vector<Client*> clients = {&first_};
+  while (clients.size() < 64) clients.push_back(&cluster_.AddClient());
+  const auto get_times = [](Client* client) {
+    return client->GetAttributes(kRootInodeId, Freshness::kRecentDirectoryTimes);
+  };
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await MakeDirectory(first_, "initial"));
+    for (Client* client : clients) CO_ASSERT_OK(co_await get_times(client));
+    for (const char* name : {"local", "remote"}) {
+      co_await Sleep(2s);
+      for (Client* client : clients) CO_ASSERT_OK(co_await get_times(client));
+      co_await Sleep(2s);
+      for (Client* client : clients) EXPECT_TRUE(co_await IsAnsweredLocally(get_times(client)));
+
+      CO_ASSERT_OK(co_await MakeDirectory(first_, name));
+      CO_ASSERT_OK_AND_ASSIGN(const auto expected, co_await second_.GetAttributes(kRootInodeId));
+      for (Client* client : clients) {
+        CO_ASSERT_OK_AND_ASSIGN(const auto actual, co_await get_times(client));
+        EXPECT_EQ(actual.mtime_ns(), expected.mtime_ns());
+      }
+    }
+  });
+}
+
 TEST_F(CacheTest, EmptyingAListedDirectoryNeedsTheOtherClientOnlyOnce) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await MakeDirectory(first_, "task"));
