@@ -7,6 +7,7 @@ namespace {
 
 // The time that servers get to find a new leader, or to start along with it.
 constexpr Duration kDiscoveryGrace = 3s;
+constexpr Duration kMinLeaderPause = 1s;
 constexpr Duration kStabilityDelay = 1s;
 // Extends the heartbeat timeout until another map server confirms the silence.
 constexpr Duration kUnconfirmedSilenceGrace = 20s;
@@ -17,6 +18,16 @@ constexpr Duration kMinPeerReportSpan = 10s;
 constexpr int kMinReportingDomainCount = 2;
 
 }  // namespace
+
+void FailureDetector::Tick(Duration sleep_duration) {
+  observed_time_ += kTickInterval;
+  if (sleep_duration < kMinLeaderPause) return;
+  for (auto& [instance_id, server] : servers_) {
+    if (!HasTimedOut(server)) {
+      server.failure_time = std::max(server.failure_time, observed_time_ + kDiscoveryGrace);
+    }
+  }
+}
 
 void FailureDetector::Add(InstanceId instance_id, HeartbeatTiming timing) {
   servers_[instance_id] = {.timing = timing,

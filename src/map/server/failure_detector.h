@@ -31,8 +31,9 @@ class FailureDetector {
  public:
   static constexpr Duration kTickInterval = 100ms;
 
-  // Call it each time that a sleep of kTickInterval ends.
-  void Tick() { observed_time_ += kTickInterval; }
+  // Call it each time that a sleep of kTickInterval ends, with its actual duration. After a long
+  // one, the servers may have been paused too, and get time to resume.
+  void Tick(Duration sleep_duration);
   Duration observed_time() const { return observed_time_; }
 
   // Starts or stops the monitoring of an instance. The other methods require a monitored instance.

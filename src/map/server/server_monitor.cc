@@ -71,8 +71,9 @@ Task<> ServerMonitor::Run() {
   for (const auto& [node_id, node] : editor_.map().nodes()) AddServer(node, node_id);
   for (const auto& [name, server] : editor_.map().metadata_servers()) AddServer(server, NodeId{});
   while (true) {
+    const TimePoint sleep_start_time = rpc_.runtime().GetTime();
     co_await rpc_.runtime().Sleep(FailureDetector::kTickInterval);
-    detector_.Tick();
+    detector_.Tick(rpc_.runtime().GetTime() - sleep_start_time);
     for (const InstanceId id : detector_.TakeInstancesToProbe()) {
       probes_.Spawn(Probe(id));
       probes_.Spawn(ProbeIndirectly(id));

@@ -52,7 +52,7 @@ TEST_F(ShardAssignerTest, KilledServerLosesItsShardAndGetsItBackOnceItHasCaughtU
 
 TEST_F(ShardAssignerTest, PausedServerIsReplacedAndRejoins) {
   GetActiveProcess().Pause();
-  EXPECT_FALSE(WaitForFailover(2500ms));
+  EXPECT_FALSE(WaitForFailover(1s));
   ASSERT_TRUE(WaitForFailover(700ms));
   GetActiveProcess().Resume();
   EXPECT_TRUE(WaitForMap([&] { return IsBalanced(); }, 5s));
