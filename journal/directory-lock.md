@@ -44,7 +44,7 @@ without the gate and 200 to 260 ms with it. (Both include the verifications abov
 
 The gate admits one change, prefetches nothing for readers, and starts only when 32 consecutive changes come from 14
 threads, where a create already waits for about 50 ms. A sustainable load and the shared-directory case do not reach that.
-The price is that a reader can still wait for more than a second behind a shorter queue.
+The price is that readers still wait behind a shorter queue: the longest stall was 2.2 s in one run on a machine with other work.
 
 ## Directory times
 
