@@ -53,7 +53,7 @@ enum class Freshness : uint8_t {
   // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout,
   // but include each change of an entry that this client has seen.
   kRecentDirectoryTimes,
-  // Of a directory, only the type, mode, owner and parent are current. Enough to resolve a path.
+  // Of a directory, only the type, mode, owner, ACLs and parent are current, as a path needs.
   kDirectoryPermissions,
 };
 

@@ -4,6 +4,7 @@
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/path_calls.h"
+#include "protocol/acl.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -132,14 +133,15 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
                     ? mount.directory_cache.RunAttributeChange(
                           node.inode(), changes.has_uid() || changes.has_gid(), std::move(change))
                     : std::move(change)));
+  if (changes.has_mode()) mount.kernel_acls.InvalidateAcls(node.inode());
   if (is_directory) mount.directory_cache.RecordUncachedReply(request.thread(), node, attributes);
   co_await ReplyWithAttributes(request, node, attributes, 0s);
   co_return {};
 }
 
-// An ACL that was stored but not enforced would make `cp -a` skip its chmod.
+// `cp -a` and `ls -l` probe names such as system.nfs4_acl, which must not cost a request.
 Status CheckXattrNamespace(std::string_view name) {
-  if (!name.starts_with(XATTR_SYSTEM_PREFIX)) return {};
+  if (!name.starts_with(XATTR_SYSTEM_PREFIX) || IsAclName(name)) return {};
   return MakeError(ErrorCode::kUnsupported, "unsupported xattr name={}", name);
 }
 
@@ -156,13 +158,48 @@ Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_si
   return {};
 }
 
-Task<Status> GetXattr(Request& request, fuse_ino_t inode, std::string name, size_t buffer_size) {
+// The kernel also sends this request for a permission check, between the other requests of a call.
+Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, size_t buffer_size) {
+  MountState& mount = request.mount();
+  request.KeepTrace();
+  auto attributes =
+      co_await mount.client.GetAttributes(node.inode(), Freshness::kDirectoryPermissions);
+  mount.kernel_acls.PrepareReply(node, attributes && mount.client.HasReadGrant(*attributes));
+  if (HasErrorCode(attributes, ErrorCode::kStale)) {
+    if (auto last_attributes = mount.reported_attributes.Find(node.inode()))
+      attributes = *std::move(last_attributes);
+  }
+  CO_RETURN_IF_ERROR(attributes);
+  CO_ASSIGN_OR_RETURN(const std::string value, GetAcl(*attributes, name));
+  co_return ReplyWithXattr(request, value, buffer_size);
+}
+
+// A `value` of nullopt removes the attribute.
+Task<Status> ChangeXattr(Request& request, InodeId inode, std::string name,
+                         std::optional<std::string> value, int flags) {
+  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
+  MountState& mount = request.mount();
+  const auto send_change = [&]() -> Task<Result<pb::Attributes>> {
+    CO_RETURN_IF_ERROR(co_await mount.client.SetXattr(request.caller(), inode, name, value, flags));
+    if (IsAclName(name)) mount.kernel_acls.InvalidateAcls(inode);
+    co_return pb::Attributes();
+  };
+  const bool changes_directory_mode = IsAclName(name) && mount.directory_nodes.IsDirectory(inode);
+  CO_RETURN_IF_ERROR(co_await (changes_directory_mode
+                                   ? mount.directory_cache.RunAttributeChange(
+                                         inode, /*is_owner_change=*/false, send_change())
+                                   : send_change()));
+  co_return {};
+}
+
+Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_t buffer_size) {
+  if (IsAclName(name)) co_return co_await ReplyWithAcl(request, node, name, buffer_size);
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   if (name == XATTR_NAME_CAPS) {
-    request.thread().trace.capability_query = InodeId{inode};
+    request.thread().trace.capability_query = node.inode();
   }
   CO_ASSIGN_OR_RETURN(const std::string value,
-                      co_await request.client().GetXattr(request.caller(), InodeId{inode}, name));
+                      co_await request.client().GetXattr(request.caller(), node.inode(), name));
   co_return ReplyWithXattr(request, value, buffer_size);
 }
 
@@ -176,16 +213,11 @@ Task<Status> ListXattrs(Request& request, fuse_ino_t inode, size_t buffer_size) 
 
 Task<Status> SetXattr(Request& request, fuse_ino_t inode, std::string name, const char* data,
                       size_t size, int flags) {
-  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
-  const std::string value(data, size);
-  co_return co_await request.client().SetXattr(request.caller(), InodeId{inode}, name, value,
-                                               flags);
+  return ChangeXattr(request, InodeId{inode}, std::move(name), std::string(data, size), flags);
 }
 
 Task<Status> RemoveXattr(Request& request, fuse_ino_t inode, std::string name) {
-  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
-  co_return co_await request.client().SetXattr(request.caller(), InodeId{inode}, name,
-                                               std::nullopt);
+  return ChangeXattr(request, InodeId{inode}, std::move(name), std::nullopt, /*flags=*/0);
 }
 
 Task<Status> GetSpaceUsage(Request& request, fuse_ino_t /*inode*/) {

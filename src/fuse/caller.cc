@@ -1,11 +1,13 @@
 #include "fuse/caller.h"
 
+#include <linux/capability.h>
 #include <sched.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <sstream>
 
 #include "base/text_file.h"
 
@@ -27,6 +29,41 @@ std::vector<gid_t> ReadGroups(fuse_req_t request) {
   return groups;
 }
 
+// `status` is the content of /proc/TID/status.
+uint64_t ParseBitSet(const std::string& status, std::string_view field) {
+  const size_t offset = status.find(field);
+  return offset == std::string::npos ? 0
+                                     : std::strtoull(&status[offset + field.size()], nullptr, 16);
+}
+
+// `id_map` is the content of /proc/TID/uid_map or gid_map.
+void ParseIdMap(const std::string& id_map,
+                google::protobuf::RepeatedPtrField<pb::IdRange>& ranges) {
+  std::istringstream lines(id_map);
+  for (uint32_t inner_id = 0, first_id = 0, count = 0; lines >> inner_id >> first_id >> count;) {
+    pb::IdRange& range = *ranges.Add();
+    range.set_first_id(first_id);
+    range.set_count(count);
+  }
+}
+
+// Adds the ids of the thread's user namespace, if that is not the mount's and the thread has a
+// capability on files there. The kernel checks the particular capability.
+void ReadMappedIds(pid_t thread_id, Credentials& credentials) {
+  constexpr uint64_t kFileCapabilities =
+      1U << CAP_CHOWN | 1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH | 1U << CAP_FOWNER;
+  static const std::string kOwnUidMap = ReadTextFile("/proc/self/uid_map").value_or("");
+  const auto read_file = [thread_id](std::string_view name) {
+    return ReadTextFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+  };
+  const std::string uid_map = read_file("uid_map");
+  if (uid_map == kOwnUidMap ||
+      (ParseBitSet(read_file("status"), "\nCapEff:") & kFileCapabilities) == 0)
+    return;
+  ParseIdMap(uid_map, *credentials.mutable_mapped_uids());
+  ParseIdMap(read_file("gid_map"), *credentials.mutable_mapped_gids());
+}
+
 // `states` has the state letters of /proc/TID/status. Reading /proc/TID/stat would deadlock with an
 // exec that waits for a flush request.
 bool HasStateOrExited(pid_t thread_id, std::string_view states) {
@@ -43,26 +80,29 @@ bool HasStateOrExited(pid_t thread_id, std::string_view states) {
 Credentials CredentialCache::GetCredentials(fuse_req_t request, TimePoint now) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
   Credentials credentials;
+  if (caller.uid != 0) {
+    if (now >= expiry_time_) {
+      credentials_by_caller_.clear();
+      expiry_time_ = now + kCacheTimeout;
+    }
+    const auto [entry, is_new] =
+        credentials_by_caller_.try_emplace({caller.pid, caller.uid, caller.gid});
+    if (is_new) {
+      const std::vector<gid_t> groups = ReadGroups(request);
+      entry->second.mutable_supplementary_gids()->Add(groups.begin(), groups.end());
+      ReadMappedIds(caller.pid, entry->second);
+    }
+    credentials = entry->second;
+  }
   credentials.set_uid(caller.uid);
   credentials.set_gid(caller.gid);
-  if (caller.uid == 0) return credentials;
-  if (now >= expiry_time_) {
-    groups_by_caller_.clear();
-    expiry_time_ = now + kCacheTimeout;
-  }
-  const auto [entry, is_new] = groups_by_caller_.try_emplace({caller.pid, caller.uid, caller.gid});
-  if (is_new) entry->second = ReadGroups(request);
-  credentials.mutable_supplementary_gids()->Add(entry->second.begin(), entry->second.end());
+  credentials.set_umask(caller.umask);
   return credentials;
 }
 
 bool HasFatalSignalPending(pid_t thread_id) {
   const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");
-  const auto get_signal_set = [&](std::string_view field) -> uint64_t {
-    const size_t offset = status.find(field);
-    return offset == std::string::npos ? 0
-                                       : std::strtoull(&status[offset + field.size()], nullptr, 16);
-  };
+  const auto get_signal_set = [&](std::string_view field) { return ParseBitSet(status, field); };
   const uint64_t unhandled_signals =
       (get_signal_set("\nSigPnd:") | get_signal_set("\nShdPnd:")) &
       ~(get_signal_set("\nSigBlk:") | get_signal_set("\nSigIgn:") | get_signal_set("\nSigCgt:"));

@@ -13,14 +13,15 @@ namespace epochfs::fuse {
 
 inline const Credentials& GetRootCredentials() { return Credentials::default_instance(); }
 
-// Reads each thread's supplementary groups at most once a second. An outdated entry grants nothing,
-// because the kernel checks permissions too.
+// Reads each thread's supplementary groups and user namespace once a second. An outdated entry
+// grants nothing, because the kernel checks permissions too.
 class CredentialCache {
  public:
   Credentials GetCredentials(fuse_req_t request, TimePoint now);
+  void ExpireEntries() { expiry_time_ = {}; }
 
  private:
-  absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, std::vector<gid_t>> groups_by_caller_;
+  absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, Credentials> credentials_by_caller_;
   TimePoint expiry_time_;
 };
 

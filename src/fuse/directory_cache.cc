@@ -27,8 +27,8 @@ bool CanConfirmReceipts(ThreadRecord& thread) {
 }  // namespace
 
 DirectoryCache::DirectoryCache(SystemRuntime& runtime, Client& client, const KernelSession& session,
-                               const DirectoryNodes& nodes)
-    : runtime_(runtime), client_(client), session_(session), nodes_(nodes) {
+                               const DirectoryNodes& nodes, KernelAcls& acls)
+    : runtime_(runtime), client_(client), session_(session), nodes_(nodes), acls_(acls) {
   client_.SetDirectoryObserver(this);
 }
 
@@ -146,7 +146,9 @@ void DirectoryCache::HandleGrantRelease(const GrantKey& key) {
     return;
   }
   InvalidateAttributes(key.inode_id);
-  if (key.capability == pb::CAPABILITY_PERMISSIONS) RevokeOwner(key.inode_id);
+  if (key.capability != pb::CAPABILITY_PERMISSIONS) return;
+  acls_.InvalidateAcls(key.inode_id);
+  RevokeOwner(key.inode_id);
 }
 
 void DirectoryCache::InvalidateAttributes(InodeId directory) {

@@ -23,6 +23,7 @@
 #include "client/client.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/entry_lease_table.h"
+#include "fuse/kernel_acls.h"
 #include "fuse/kernel_session.h"
 #include "fuse/stored_permissions.h"
 
@@ -33,7 +34,7 @@ class DirectoryCache final : private DirectoryObserver {
   using Location = DirectoryNodes::Location;
 
   DirectoryCache(SystemRuntime& runtime, Client& client, const KernelSession& session,
-                 const DirectoryNodes& nodes);
+                 const DirectoryNodes& nodes, KernelAcls& acls);
   DirectoryCache(const DirectoryCache&) = delete;
   ~DirectoryCache() override;
 
@@ -103,6 +104,7 @@ class DirectoryCache final : private DirectoryObserver {
   Client& client_;
   const KernelSession& session_;
   const DirectoryNodes& nodes_;
+  KernelAcls& acls_;
   EntryLeaseTable leases_;
   StoredPermissions stored_permissions_;
   absl::node_hash_map<InodeId, AttributeLease> attribute_leases_;

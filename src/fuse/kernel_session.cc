@@ -101,6 +101,8 @@ void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connectio
   // exact. Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC changes the cached size under the inode lock.
   connection->want =
       FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  // A default ACL replaces the umask, so the shard applies that.
+  connection->want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
   auto& self = *static_cast<KernelSession*>(session);

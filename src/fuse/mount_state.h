@@ -24,8 +24,10 @@ namespace epochfs::fuse {
 struct MountState {
   MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
     client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
-    client.SetReadReleaseHandler(
-        [this](InodeId inode) { file_attributes.InvalidateAttributes(inode); });
+    client.SetReadReleaseHandler([this](InodeId inode) {
+      file_attributes.InvalidateAttributes(inode);
+      kernel_acls.InvalidateAcls(inode);
+    });
   }
   MountState(const MountState&) = delete;
   ~MountState() {
@@ -46,8 +48,9 @@ struct MountState {
   CredentialCache credential_cache;
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};
+  KernelAcls kernel_acls{session};
   DirectoryNodes directory_nodes;
-  DirectoryCache directory_cache{runtime, client, session, directory_nodes};
+  DirectoryCache directory_cache{runtime, client, session, directory_nodes, kernel_acls};
   TimesRefresher times_refresher{runtime, client};
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};

@@ -13,7 +13,10 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   const TimePoint start_time = runtime.GetTime();
   request.mount().session.reply_writers().RecordRequest(request.thread_id(), start_time);
   const Status status = co_await handler(request);
-  const int error_number = status ? 0 : ToErrno(status.error().code);
+  int error_number = status ? 0 : ToErrno(status.error().code);
+  // The kernel has allowed the call, and repeats it after ESTALE.
+  if ((error_number == EACCES || error_number == EPERM) && request.RefreshCaller())
+    error_number = ESTALE;
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
   if (error_number == ESTALE) request.thread().RecordRestart(KernelClock::now());
   request.Reply(fuse_reply_err, error_number);
@@ -42,6 +45,14 @@ void Request::BeginDirectoryChange(KernelNode directory) {
 void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {
   static_cast<Request*>(request)->interrupted_.Set();
   static_cast<Request*>(request)->ScheduleFatalSignalCheck();
+}
+
+bool Request::RefreshCaller() {
+  if (is_answered()) return false;
+  const std::string previous_caller = caller_.SerializeAsString();
+  mount_.credential_cache.ExpireEntries();
+  caller_ = mount_.credential_cache.GetCredentials(handle_, mount_.runtime.GetTime());
+  return caller_.SerializeAsString() != previous_caller;
 }
 
 // The check repeats, because the kernel reports only the first signal.

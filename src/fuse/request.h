@@ -21,6 +21,8 @@ class Request {
 
   MountState& mount() const { return mount_; }
   Client& client() const { return mount_.client; }
+  // Reads the caller's credentials again, and returns whether they have changed.
+  bool RefreshCaller();
   const Credentials& caller() const { return caller_; }
   ThreadRecord& thread() const { return *thread_; }
   pid_t thread_id() const { return thread_->thread_id(); }
@@ -47,6 +49,8 @@ class Request {
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
   // The calling thread's history. It ends with this request unless the handler stores it again.
   LookupHistory& lookup_history() { return previous_trace_.lookup_history; }
+  // Hides this request from the thread's next one, which then sees the previous request's trace.
+  void KeepTrace() { thread_->trace = previous_trace_; }
   // Returns whether the thread's previous request read the file capabilities of `inode`.
   bool FollowsCapabilityQuery(InodeId inode) const {
     return previous_trace_.capability_query == inode;

@@ -52,6 +52,8 @@ void CopyReplicatedAttributes(const pb::Attributes& source, pb::Attributes& dest
   destination.set_mode(source.mode());
   destination.set_uid(source.uid());
   destination.set_gid(source.gid());
+  *destination.mutable_access_acl() = source.access_acl();
+  *destination.mutable_default_acl() = source.default_acl();
 }
 
 void AddPartitionAttributes(const pb::Attributes& partition, pb::Attributes& directory) {

@@ -14,6 +14,7 @@ inline constexpr size_t kMaxPathLength = 4095;  // Also the limit of a symbolic 
 inline constexpr size_t kMaxXattrValueSize = 64 * kKiB;
 inline constexpr uint32_t kMaxXattrCount = 256;   // Per inode, so that the names fit listxattr(2).
 inline constexpr uint32_t kMaxLinkCount = 65000;  // Per non-directory.
+inline constexpr size_t kMaxAclEntryCount = 128;  // ACLs are part of every copy of the attributes.
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 // A mutation's request_id exceeds the confirmed_request_id by at most this much.
 inline constexpr uint64_t kRequestWindowSize = 65536;

@@ -1,22 +1,55 @@
 #include "protocol/permissions.h"
 
+#include <linux/posix_acl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "protocol/acl.h"
+
 namespace epochfs {
 namespace {
 
-uint32_t GetAllowedAccess(const pb::Credentials& credentials, const pb::Attributes& attributes) {
-  const uint32_t mode = attributes.mode();
-  if (credentials.uid() == 0) {
-    const bool is_executable = S_ISDIR(mode) || (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    return R_OK | W_OK | (is_executable ? X_OK : 0);
+bool ContainsId(const google::protobuf::RepeatedPtrField<pb::IdRange>& ranges, uint32_t id) {
+  return std::ranges::any_of(
+      ranges, [id](const pb::IdRange& range) { return id - range.first_id() < range.count(); });
+}
+
+bool AllowsAccess(uint32_t permissions, uint32_t access_mask) {
+  return (access_mask & ~(permissions & S_IRWXO)) == 0;
+}
+
+// For a caller who is not the owner. One entry must allow all of `access_mask`.
+bool IsAllowedByAcl(const pb::Credentials& credentials, const pb::Attributes& attributes,
+                    uint32_t access_mask) {
+  const uint32_t acl_mask = attributes.mode() >> 3;
+  bool has_matching_group = false;
+  for (const uint64_t packed_entry : attributes.access_acl()) {
+    const AclEntry entry = UnpackAclEntry(packed_entry);
+    const bool is_allowed = AllowsAccess(entry.permissions & acl_mask, access_mask);
+    if (entry.tag == ACL_USER) {
+      if (entry.id == credentials.uid()) return is_allowed;
+    } else if (IsGroupMember(credentials, entry.tag == ACL_GROUP ? entry.id : attributes.gid())) {
+      if (is_allowed) return true;
+      has_matching_group = true;
+    }
   }
-  if (credentials.uid() == attributes.uid()) return (mode & S_IRWXU) >> 6;
-  if (IsGroupMember(credentials, attributes.gid())) return (mode & S_IRWXG) >> 3;
-  return mode & S_IRWXO;
+  return !has_matching_group && AllowsAccess(attributes.mode(), access_mask);
+}
+
+bool IsAccessAllowed(const pb::Credentials& credentials, const pb::Attributes& attributes,
+                     uint32_t access_mask) {
+  const uint32_t mode = attributes.mode();
+  if (IsPrivileged(credentials, attributes.uid(), attributes.gid())) {
+    const bool is_executable = S_ISDIR(mode) || (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+    return AllowsAccess(R_OK | W_OK | (is_executable ? X_OK : 0), access_mask);
+  }
+  if (credentials.uid() == attributes.uid()) return AllowsAccess(mode >> 6, access_mask);
+  // Linux ignores an ACL whose mask is empty.
+  if (!attributes.access_acl().empty() && (mode & S_IRWXG) != 0)
+    return IsAllowedByAcl(credentials, attributes, access_mask);
+  return AllowsAccess(IsGroupMember(credentials, attributes.gid()) ? mode >> 3 : mode, access_mask);
 }
 
 }  // namespace
@@ -26,9 +59,19 @@ bool IsGroupMember(const pb::Credentials& credentials, uint32_t gid) {
   return credentials.gid() == gid || std::ranges::find(gids, gid) != gids.end();
 }
 
+bool IsPrivileged(const pb::Credentials& credentials, uint32_t uid, uint32_t gid) {
+  return credentials.uid() == 0 ||
+         (ContainsId(credentials.mapped_uids(), uid) && ContainsId(credentials.mapped_gids(), gid));
+}
+
+bool HasOwnerRights(const pb::Credentials& credentials, const pb::Attributes& attributes) {
+  return credentials.uid() == 0 || credentials.uid() == attributes.uid() ||
+         ContainsId(credentials.mapped_uids(), attributes.uid());
+}
+
 Status CheckAccess(const pb::Credentials& credentials, const pb::Attributes& attributes,
                    uint32_t access_mask) {
-  if ((access_mask & ~GetAllowedAccess(credentials, attributes)) == 0) return {};
+  if (IsAccessAllowed(credentials, attributes, access_mask)) return {};
   return MakeError(ErrorCode::kAccessDenied,
                    "uid={} lacks access_mask={} on inode={} with mode={:o} uid={} gid={}",
                    credentials.uid(), access_mask, attributes.inode(), attributes.mode(),

@@ -8,7 +8,12 @@ namespace epochfs {
 
 bool IsGroupMember(const pb::Credentials& credentials, uint32_t gid);
 
-// Fails with kAccessDenied unless the mode allows `access_mask` (R_OK, W_OK and X_OK bits).
+// Returns whether the caller is root, or root in a user namespace that maps `uid` and `gid`.
+bool IsPrivileged(const pb::Credentials& credentials, uint32_t uid, uint32_t gid);
+// Returns whether the caller is the owner, root, or root in a user namespace that maps the owner.
+bool HasOwnerRights(const pb::Credentials& credentials, const pb::Attributes& attributes);
+
+// Fails with kAccessDenied unless the mode and the ACL allow `access_mask` (R_OK, W_OK and X_OK).
 Status CheckAccess(const pb::Credentials& credentials, const pb::Attributes& attributes,
                    uint32_t access_mask);
 

@@ -272,7 +272,7 @@ def test_extended_attributes(mounted_directories: Directories) -> None:
     with pytest.raises(OSError, match=os.strerror(errno.ENODATA)):
         os.getxattr(first, "user.sample")
     with pytest.raises(OSError, match=os.strerror(errno.EOPNOTSUPP)):
-        os.getxattr(first, "system.posix_acl_access")
+        os.getxattr(first, "system.nfs4_acl")
 
 
 def test_statfs_reports_capacity(mounted_directories: Directories) -> None:

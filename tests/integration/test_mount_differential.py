@@ -17,6 +17,7 @@ from typing import Any
 
 import pytest
 
+from harness.acl import ACCESS_ACL, DEFAULT_ACL, draw_acl, read_acls
 from harness.kernel import KERNEL_VERSION, SUPPORTS_SHARED_MAPPINGS
 from harness.system_calls import RENAME_NOREPLACE, punch_hole, renameat2
 
@@ -44,7 +45,7 @@ def describe_entry(path: Path) -> object:
         content = sorted(os.listdir(path))
     elif path.is_file():
         content = path.read_bytes()
-    return describe_attributes(path.lstat()), content
+    return describe_attributes(path.lstat()), content, read_acls(path)
 
 
 def describe_tree(root: Path) -> dict[Path, object]:
@@ -108,6 +109,7 @@ class Operation:
     descriptor_index: int
     data_seed: int
     name: str = ""
+    uses_acls: bool = False
 
     def list_functions(
         self, root: Path, descriptors: Descriptors
@@ -124,6 +126,8 @@ class Operation:
         owner = generator.choices([-1, *USER_IDS], k=2)
         flock_type = generator.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN])
         range_lock_type = generator.choice([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK])
+        acl_name = generator.choice([ACCESS_ACL, DEFAULT_ACL])
+        acl = draw_acl(generator, USER_IDS)
         held = descriptors.get(self.descriptor_index, 1 << 30)  # The default gives EBADF.
 
         def apply_to_file(flags: int, function: Callable[..., object], *arguments: Any) -> object:
@@ -176,7 +180,15 @@ class Operation:
             fcntl.flock(held, fcntl.LOCK_UN)
             fcntl.flock(held, flock_type | fcntl.LOCK_NB)
 
-        return {
+        acl_functions: dict[str, tuple[int, Callable[[], object]]] = {
+            "set_acl": (12, lambda: os.setxattr(path, acl_name, acl)),
+            "set_parent_acl": (2, lambda: os.setxattr(path.parent, DEFAULT_ACL, acl)),
+            "get_acl": (4, lambda: os.getxattr(path, acl_name)),
+            "get_held_acl": (2, lambda: os.getxattr(held, ACCESS_ACL)),
+            "remove_acl": (2, lambda: os.removexattr(path, acl_name)),
+            "access": (8, lambda: os.access(path, size % 8, effective_ids=True)),
+        }
+        return (acl_functions if self.uses_acls else {}) | {
             "write": (8, lambda: apply_to_file(os.O_WRONLY | self.flags, os.pwrite, data, offset)),
             "read": (3, lambda: apply_to_file(os.O_RDONLY, os.pread, size, offset)),
             "copy_file_range": (3, lambda: apply_to_file(os.O_RDONLY, copy_range)),
@@ -221,7 +233,7 @@ class Operation:
             return "EINVAL", None
 
 
-def draw_operation(generator: random.Random) -> Operation:
+def draw_operation(generator: random.Random, uses_acls: bool) -> Operation:
     def draw_path() -> str:
         return "/".join(generator.choices(NAMES, k=generator.choice([1, 1, 1, 2, 2, 3])))
 
@@ -238,6 +250,7 @@ def draw_operation(generator: random.Random) -> Operation:
         | generator.choice([0, 0, os.O_APPEND, os.O_TRUNC]),
         descriptor_index=generator.randrange(DESCRIPTOR_COUNT),
         data_seed=generator.getrandbits(32),
+        uses_acls=uses_acls,
     )
     functions = operation.list_functions(Path(), {})
     weights = [weight for weight, _ in functions.values()]
@@ -251,10 +264,13 @@ def local_directory() -> Iterator[Path]:
         yield Path(directory)
 
 
+@pytest.mark.parametrize("uses_acls", [False, True])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("EPOCHFS_SEED_COUNT", 2))))
 def test_mounts_match_a_local_directory(
-    mounted_directories: tuple[Path, Path], local_directory: Path, seed: int
+    mounted_directories: tuple[Path, Path], local_directory: Path, seed: int, uses_acls: bool
 ) -> None:
+    if uses_acls and os.geteuid() != 0:
+        pytest.skip("only root can compare trees with arbitrary ACLs")
     for directory in (mounted_directories[0], local_directory):
         directory.chmod(0o777)
     generator = random.Random(seed)
@@ -263,7 +279,7 @@ def test_mounts_match_a_local_directory(
     names_by_status: dict[str, set[str]] = {}
     try:
         for index in range(OPERATION_COUNT):
-            operation = draw_operation(generator)
+            operation = draw_operation(generator, uses_acls)
             outcome = operation.get_outcome(mounted_directories[index % 2], mount_descriptors)
             expected_outcome = operation.get_outcome(local_directory, local_descriptors)
             assert outcome == expected_outcome, f"{index=} {operation}"

@@ -4,6 +4,7 @@
 
 #include "client/namespace/directory_lister.h"
 #include "client/requests.h"
+#include "protocol/acl.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -164,10 +165,19 @@ Task<Result<std::string>> NamespaceReader::ReadSymlink(InodeId inode_id) {
 Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& caller,
                                                              InodeId inode_id,
                                                              std::string_view name) {
+  if (IsAclName(name)) {
+    CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                        co_await GetAttributes(inode_id, Freshness::kDirectoryPermissions));
+    pb::GetXattrResponse response;
+    CO_ASSIGN_OR_RETURN(*response.mutable_value(), GetAcl(attributes, name));
+    co_return response;
+  }
   const InodeReference inode = cache_.GetInode(inode_id);
   if (TryUseCache(*inode, Freshness::kDirectoryPermissions) &&
       inode->attributes.xattr_count() == 0 && CheckAccess(caller, inode->attributes, R_OK)) {
-    if (name.empty()) co_return pb::GetXattrResponse();
+    pb::GetXattrResponse response;
+    ListAclNames(inode->attributes, response);
+    if (name.empty()) co_return response;
     co_return MakeError(ErrorCode::kNoAttribute, "inode={} has no attribute {:?}", inode_id, name);
   }
   auto request = MakeInodeRequest<pb::GetXattrRequest>(caller, inode_id);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/ids.h"
+#include "protocol/acl.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
@@ -13,15 +14,16 @@ namespace {
 
 constexpr uint64_t kDirectorySize = 4096;
 
-bool MayKeepSetgid(const pb::Credentials& caller, uint32_t gid) {
-  return caller.uid() == 0 || IsGroupMember(caller, gid);
+bool MayKeepSetgid(const pb::Credentials& caller, const pb::Attributes& attributes) {
+  return IsPrivileged(caller, attributes.uid(), attributes.gid()) ||
+         IsGroupMember(caller, attributes.gid());
 }
 
 // Returns the mode after a change of the owner or content by `caller`.
 uint32_t GetModeWithoutPrivileges(const pb::Credentials& caller, const pb::Attributes& attributes) {
   uint32_t mode = attributes.mode();
   if (S_ISDIR(mode)) return mode;
-  if ((mode & S_IXGRP) != 0 || !MayKeepSetgid(caller, attributes.gid())) mode &= ~S_ISGID;
+  if ((mode & S_IXGRP) != 0 || !MayKeepSetgid(caller, attributes)) mode &= ~S_ISGID;
   return mode & ~S_ISUID;
 }
 
@@ -60,7 +62,11 @@ Status CheckContentChange(const pb::Attributes& attributes, const pb::AttributeC
 
 Status CheckOwnerChange(const pb::Credentials& caller, const pb::Attributes& attributes,
                         const pb::AttributeChanges& changes) {
-  if (caller.uid() == 0) return {};
+  if (IsPrivileged(caller, attributes.uid(), attributes.gid()) &&
+      IsPrivileged(caller, changes.has_uid() ? changes.uid() : attributes.uid(),
+                   changes.has_gid() ? changes.gid() : attributes.gid())) {
+    return {};
+  }
   RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
   if (changes.has_uid() && changes.uid() != attributes.uid()) {
     return MakeError(ErrorCode::kNotPermitted, "only root may change the uid of inode={} to {}",
@@ -84,10 +90,6 @@ Status CheckTimeChanges(const pb::Credentials& caller, const pb::Attributes& att
 }
 
 }  // namespace
-
-bool HasOwnerRights(const pb::Credentials& caller, const pb::Attributes& attributes) {
-  return caller.uid() == 0 || caller.uid() == attributes.uid();
-}
 
 Status CheckOwnerRights(const pb::Credentials& caller, const pb::Attributes& attributes) {
   if (HasOwnerRights(caller, attributes)) return {};
@@ -120,8 +122,9 @@ Result<pb::StoredInode> MakeNewInode(const pb::CreateRequest& request,
   attributes.set_gid(parent_setgid != 0 ? parent.attributes().gid() : caller.gid());
   attributes.set_link_count(1);
   uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
-  if ((mode & S_IXGRP) != 0 && !MayKeepSetgid(caller, attributes.gid())) mode &= ~S_ISGID;
+  if ((mode & S_IXGRP) != 0 && !MayKeepSetgid(caller, attributes)) mode &= ~S_ISGID;
   attributes.set_mode(mode);
+  InheritAcl(parent.attributes(), caller.umask(), attributes);
 
   switch (mode & S_IFMT) {
     case S_IFREG:
@@ -129,7 +132,7 @@ Result<pb::StoredInode> MakeNewInode(const pb::CreateRequest& request,
     case S_IFSOCK:
       return inode;
     case S_IFDIR:
-      InitializeDirectory(attributes, (mode & (S_ISVTX | ACCESSPERMS)) | parent_setgid,
+      InitializeDirectory(attributes, (attributes.mode() & (S_ISVTX | ACCESSPERMS)) | parent_setgid,
                           ToInteger(GetDirectoryId(parent.attributes())));
       inode.set_depth(parent.depth() + 1);
       return inode;
@@ -189,7 +192,7 @@ void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeCha
   if (changes.has_gid()) attributes.set_gid(changes.gid());
   if (changes.has_mode()) {
     uint32_t permissions = changes.mode() & ALLPERMS;
-    if (!MayKeepSetgid(caller, attributes.gid())) permissions &= ~S_ISGID;
+    if (!MayKeepSetgid(caller, attributes)) permissions &= ~S_ISGID;
     attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
   }
   if (changes.is_atime_now()) attributes.set_atime_ns(time_ns);
@@ -199,6 +202,21 @@ void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeCha
   if (attributes.split_count() > 0 && (changes.has_mtime_ns() || changes.is_mtime_now()))
     attributes.set_mtime_change_ns(time_ns);
   attributes.set_ctime_ns(time_ns);
+}
+
+Status ChangeAcl(const pb::SetXattrRequest& request, pb::Attributes& attributes) {
+  const pb::Credentials& caller = request.header().credentials();
+  RETURN_IF_ERROR(SetAcl(request.name(), request.value(), attributes));
+  if (request.name() == kDefaultAclName && !S_ISDIR(attributes.mode())) {
+    if (attributes.default_acl().empty()) return {};
+    return MakeError(ErrorCode::kAccessDenied, "non-directory inode={} cannot have a default ACL",
+                     attributes.inode());
+  }
+  if (request.name() == kAccessAclName && !request.value().empty() &&
+      !MayKeepSetgid(caller, attributes)) {
+    attributes.set_mode(attributes.mode() & ~S_ISGID);
+  }
+  return CheckOwnerRights(caller, attributes);
 }
 
 }  // namespace epochfs

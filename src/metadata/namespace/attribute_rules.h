@@ -7,8 +7,6 @@
 
 namespace epochfs {
 
-// Returns whether `caller` is the owner or root.
-bool HasOwnerRights(const pb::Credentials& caller, const pb::Attributes& attributes);
 // Fails with kNotPermitted unless HasOwnerRights.
 Status CheckOwnerRights(const pb::Credentials& caller, const pb::Attributes& attributes);
 // Fails with kNotDirectory, or like CheckAccess.
@@ -28,5 +26,7 @@ Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes
 // Applies `changes` and their side effects on the mode and times, but leaves the size unchanged.
 void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
                            int64_t time_ns, pb::Attributes& attributes);
+// Sets or removes the ACL that `request` names. After an error, discard `attributes`.
+Status ChangeAcl(const pb::SetXattrRequest& request, pb::Attributes& attributes);
 
 }  // namespace epochfs

@@ -7,6 +7,7 @@
 #include "metadata/files/stream_table.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/xattr_table.h"
+#include "protocol/acl.h"
 #include "protocol/directory_partition.h"
 
 namespace epochfs {
@@ -35,15 +36,19 @@ Status CheckNotPartition(const pb::Attributes& attributes) {
 
 // Involves every partition even in a change of the times, which orders it with their clocks.
 Status PlanPartitionChanges(OperationPlan& plan, const pb::StoredInode& directory,
-                            const pb::SetAttributesRequest& request) {
+                            const pb::Attributes& changed) {
   return plan.ReadPartitions(directory, [&](const auto& split, const auto& /*partition*/) {
-    pb::Attributes changed = directory.attributes();
-    ApplyAttributeChanges(request.header().credentials(), request.changes(), /*time_ns=*/0,
-                          changed);
     pb::InodeStep& step = plan.ChangeInode(InodeId{split.partition()}, /*link_delta=*/0);
     CopyReplicatedAttributes(changed, *step.mutable_replicated_attributes());
     return Status();
   });
+}
+
+void StoreChangedInode(Transaction& transaction, pb::StoredInode& inode, pb::FeedRecord& record) {
+  if (S_ISDIR(inode.attributes().mode())) transaction.AddPeekBarrier();
+  InodeTable::Store(transaction, inode);
+  AddChangedInode(inode.attributes(), record);
+  *record.mutable_link() = inode.link();
 }
 
 }  // namespace
@@ -74,17 +79,16 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
       RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
       plan.record().set_type(pb::FeedRecord::SETATTR);
       plan.record().set_inode(request.inode());
-      return PlanPartitionChanges(plan, inode, request);
+      pb::Attributes changed = attributes;
+      ApplyAttributeChanges(context.credentials(), changes, /*time_ns=*/0, changed);
+      return PlanPartitionChanges(plan, inode, changed);
     };
     ASSIGN_OR_RETURN(auto record, coordinator.ApplyPlan(transaction, context.revocations, planner));
 
     pb::Attributes& attributes = *inode.mutable_attributes();
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
-    if (S_ISDIR(attributes.mode())) transaction.AddPeekBarrier();
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
-    InodeTable::Store(transaction, inode);
-    AddChangedInode(attributes, record);
-    *record.mutable_link() = inode.link();
+    StoreChangedInode(transaction, inode, record);
     RETURN_IF_ERROR(transaction.AddFeedRecord(std::move(record)));
     return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
   };
@@ -102,21 +106,29 @@ Task<Result<pb::GetXattrResponse>> AttributeService::GetXattr(CallContext& call,
   return executor_.ExecuteQuery<pb::GetXattrResponse>(call, request.header(), body);
 }
 
-Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(CallContext& call,
+Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(Coordinator& coordinator,
+                                                           CallContext& call,
                                                            pb::SetXattrRequest& request) {
-  const auto body = [this, &request](Transaction& transaction, RequestContext& context,
-                                     pb::EmptyResponse& response) -> Status {
-    ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, InodeId{request.inode()}));
-    pb::Attributes& attributes = *inode.mutable_attributes();
-    RETURN_IF_ERROR(CheckNotPartition(attributes));
-    RETURN_IF_ERROR(WriteXattr(transaction, request, attributes));
-    RevokeCachedAttributes(context.revocations, attributes);
-    RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+  const auto body = [this, &coordinator, &request](Transaction& transaction,
+                                                   RequestContext& context,
+                                                   pb::EmptyResponse& response) -> Status {
+    pb::StoredInode inode;
+    const auto planner = [&](OperationPlan& plan) -> Status {
+      ASSIGN_OR_RETURN(inode, inodes_.Load(transaction, InodeId{request.inode()}));
+      RETURN_IF_ERROR(CheckNotPartition(inode.attributes()));
+      RETURN_IF_ERROR(WriteXattr(transaction, request, *inode.mutable_attributes()));
+      RevokeCachedAttributes(context.revocations, inode.attributes());
+      RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+      plan.record().set_type(pb::FeedRecord::XATTR);
+      plan.record().set_inode(request.inode());
+      if (!IsAclName(request.name())) return {};
+      return PlanPartitionChanges(plan, inode, inode.attributes());
+    };
+    ASSIGN_OR_RETURN(auto record, coordinator.ApplyPlan(transaction, context.revocations, planner));
 
-    attributes.set_ctime_ns(clock_.GenerateTimestamp());
-    InodeTable::Store(transaction, inode);
-    *response.mutable_header()->add_changed_inodes() = attributes;
-    pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::XATTR, inode);
+    inode.mutable_attributes()->set_ctime_ns(record.time_ns());
+    StoreChangedInode(transaction, inode, record);
+    *response.mutable_header()->add_changed_inodes() = inode.attributes();
     record.set_xattr_name(request.name());
     if (request.has_value()) record.set_xattr_value(request.value());
     return transaction.AddFeedRecord(std::move(record));

@@ -11,25 +11,21 @@ class FileOperations;
 class AttributeService {
  public:
   AttributeService(InodeTable& inodes, RequestExecutor& executor, CapabilityTable& capabilities,
-                   FileOperations& files, HybridClock& clock)
-      : inodes_(inodes),
-        executor_(executor),
-        capabilities_(capabilities),
-        files_(files),
-        clock_(clock) {}
+                   FileOperations& files)
+      : inodes_(inodes), executor_(executor), capabilities_(capabilities), files_(files) {}
 
   // `coordinator` takes the change to the other partitions of a split directory.
   Task<Result<pb::InodeResponse>> SetAttributes(Coordinator& coordinator, CallContext& call,
                                                 pb::SetAttributesRequest& request);
   Task<Result<pb::GetXattrResponse>> GetXattr(CallContext& call, pb::GetXattrRequest& request);
-  Task<Result<pb::EmptyResponse>> SetXattr(CallContext& call, pb::SetXattrRequest& request);
+  Task<Result<pb::EmptyResponse>> SetXattr(Coordinator& coordinator, CallContext& call,
+                                           pb::SetXattrRequest& request);
 
  private:
   InodeTable& inodes_;
   RequestExecutor& executor_;
   CapabilityTable& capabilities_;
   FileOperations& files_;
-  HybridClock& clock_;
 };
 
 }  // namespace epochfs

@@ -30,10 +30,9 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
   routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
   routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
-
-  const auto attributes = routes.Select(&NamespaceService::attributes_);
-  attributes.Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
-  attributes.Add(metadata_methods::kSetXattr, &AttributeService::SetXattr);
+  routes.Add(metadata_methods::kSetXattr, &NamespaceService::SetXattr);
+  routes.Select(&NamespaceService::attributes_)
+      .Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
 
   const auto inspection = routes.Select(&NamespaceService::inspection_);
   inspection.Add(kListInodes, &InspectionService::ListInodes);
@@ -177,6 +176,12 @@ Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& cal
                                                                 pb::SetAttributesRequest& request) {
   Coordinator coordinator(context_, inodes_, steps_, decisions_);
   co_return co_await attributes_.SetAttributes(coordinator, call, request);
+}
+
+Task<Result<pb::EmptyResponse>> NamespaceService::SetXattr(CallContext& call,
+                                                           pb::SetXattrRequest& request) {
+  Coordinator coordinator(context_, inodes_, steps_, decisions_);
+  co_return co_await attributes_.SetXattr(coordinator, call, request);
 }
 
 Status NamespaceService::CreateRootIfAbsent(Transaction& transaction) {

@@ -33,6 +33,7 @@ class NamespaceService {
   Task<Result<pb::RenameResponse>> Rename(CallContext& call, pb::RenameRequest& request);
   Task<Result<pb::InodeResponse>> SetAttributes(CallContext& call,
                                                 pb::SetAttributesRequest& request);
+  Task<Result<pb::EmptyResponse>> SetXattr(CallContext& call, pb::SetXattrRequest& request);
 
   Status CreateRootIfAbsent(Transaction& transaction);
   Coordinator BeginOperation(const CallContext& call, uint64_t parent, std::string_view name);
@@ -44,7 +45,7 @@ class NamespaceService {
   FileOperations& files_;
   ListingCache listings_{context_.listing_budget_bytes};
   DirectoryReader reader_{inodes_, capabilities_, listings_};
-  AttributeService attributes_{inodes_, executor_, capabilities_, files_, context_.clock};
+  AttributeService attributes_{inodes_, executor_, capabilities_, files_};
   InspectionService inspection_{context_, inodes_};
   StepExecutor steps_{inodes_, files_, listings_};
   DirectoryPlacement placement_{context_};

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "metadata/files/file_operations.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/directory_table.h"
@@ -29,6 +31,7 @@ bool MeetsRequirement(const pb::StoredInode& inode, const pb::InodeStep& step) {
   const pb::Attributes& attributes = inode.attributes();
   return attributes.mode() == step.expected_mode() && attributes.uid() == step.expected_uid() &&
          attributes.gid() == step.expected_gid() && attributes.parent() == step.expected_parent() &&
+         std::ranges::equal(attributes.access_acl(), step.expected_access_acl()) &&
          attributes.split_count() == step.expected_split_count() &&
          (step.link_delta() >= 0 || inode.splits().empty() ||
           inode.splits().rbegin()->moved_entry_count() == step.expected_moved_entry_count()) &&
@@ -65,7 +68,8 @@ Status StepExecutor::ResolveConflicts(Transaction& transaction, const pb::ShardS
     const InodeId inode_id{step.inode()};
     if (!S_ISDIR(step.expected_mode())) {
       revocations.RevokeReaders(inode_id);
-    } else if (step.link_delta() != 0 || step.new_parent() != 0) {
+    } else if (step.link_delta() != 0 || step.new_parent() != 0 ||
+               step.has_replicated_attributes()) {
       revocations.RevokeDirectoryPermissions(inode_id);
     } else {
       revocations.RevokeDirectoryAttributes(inode_id);

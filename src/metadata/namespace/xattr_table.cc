@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "metadata/namespace/attribute_rules.h"
+#include "protocol/acl.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -72,6 +73,7 @@ Status ReadXattrs(Transaction& transaction, const pb::GetXattrRequest& request,
                   const pb::Attributes& attributes, pb::GetXattrResponse& response) {
   const pb::Credentials& caller = request.header().credentials();
   if (request.name().empty()) {
+    ListAclNames(attributes, response);
     if (attributes.xattr_count() == 0) return {};
     const auto add_name = [&](std::string_view name, std::string_view /*value*/) {
       if (caller.uid() == 0 || !name.starts_with(kTrustedPrefix)) *response.add_names() = name;
@@ -96,6 +98,7 @@ Status WriteXattr(Transaction& transaction, const pb::SetXattrRequest& request,
     return MakeError(ErrorCode::kTooLarge, "xattr value has {} bytes; the limit is {}",
                      request.value().size(), kMaxXattrValueSize);
   }
+  if (IsAclName(name)) return ChangeAcl(request, attributes);
   RETURN_IF_ERROR(CheckXattrAccess(request.header().credentials(), attributes, name, W_OK));
   ASSIGN_OR_RETURN(const auto old_value, FindXattr(transaction, attributes, name));
   if (!old_value && (!request.has_value() || (request.flags() & XATTR_REPLACE) != 0)) {

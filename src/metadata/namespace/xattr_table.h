@@ -1,5 +1,5 @@
-// Extended attributes in the namespaces "user.", "trusted." and "security.", with the permission
-// rules of Linux. Any other name, such as that of an ACL, fails with kUnsupported.
+// Extended attributes in the namespaces "user.", "trusted." and "security.", and ACLs, with the
+// permission rules of Linux. Any other name fails with kUnsupported.
 #pragma once
 
 #include "proto/metadata.pb.h"
@@ -10,7 +10,7 @@ namespace epochfs {
 Status ReadXattrs(Transaction& transaction, const pb::GetXattrRequest& request,
                   const pb::Attributes& attributes, pb::GetXattrResponse& response);
 
-// Sets or removes the attribute, and updates the xattr_count of `attributes`.
+// Sets or removes the attribute, and updates the xattr_count, or the ACL and mode, of `attributes`.
 Status WriteXattr(Transaction& transaction, const pb::SetXattrRequest& request,
                   pb::Attributes& attributes);
 

@@ -288,7 +288,7 @@ TEST_P(PosixSemanticsTest, StoresExtendedAttributes) {
 
 TEST_P(PosixSemanticsTest, RefusesInvalidExtendedAttributes) {
   ExpectSuccess({MakeFile("/b/file", 0600), MakeSymlink("/b/link", "file")});
-  EXPECT_EQ(Execute(SetXattr("/b/file", "system.posix_acl_access", "")), EOPNOTSUPP);
+  EXPECT_EQ(Execute(SetXattr("/b/file", "system.nfs4_acl", "")), EOPNOTSUPP);
   EXPECT_EQ(Execute(SetXattr("/b/file", "user.", "")), EINVAL);
   EXPECT_EQ(Execute(SetXattr("/b/file", "user." + std::string(kMaxNameLength, 'n'), "")), ERANGE);
   EXPECT_EQ(Execute(SetXattr("/b/file", "user.key", std::string(kMaxXattrValueSize + 1, 'v'))),
