@@ -42,6 +42,8 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kIo, EIO},
     {ErrorCode::kUnauthenticated, EACCES},
     {ErrorCode::kTimeout, ETIMEDOUT},
+    {ErrorCode::kQuotaExceeded, EDQUOT},
+    {ErrorCode::kCrossDevice, EXDEV},
 });
 
 ErrorCode ToErrorCode(int error_number) {

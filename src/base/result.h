@@ -54,6 +54,9 @@ enum class ErrorCode : uint8_t {
   kCorrupt,            // A checksum or a format check failed.
   kRetry,              // Internal to a shard: see Transaction::RetryAfter.
   kMoved,              // A split has moved the name to another partition of its directory.
+  // More errors that applications see.
+  kQuotaExceeded,  // EDQUOT
+  kCrossDevice,    // EXDEV
 };
 
 struct Error {

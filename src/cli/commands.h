@@ -17,6 +17,7 @@ void AddKeyCommand(Command root);
 void AddMapCommand(Command root);
 void AddNodeCommand(Command root);
 void AddPoolCommand(Command root);
+void AddQuotaCommand(Command root);
 void AddShardCommand(Command root);
 void AddStatusCommand(Command root);
 void AddTopCommand(Command root);

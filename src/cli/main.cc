@@ -16,6 +16,7 @@ void AddCommands(Command root) {
   AddClientCommand(root);
   AddKeyCommand(root);
   AddPoolCommand(root);
+  AddQuotaCommand(root);
   AddNodeCommand(root);
   AddShardCommand(root);
   AddMapCommand(root);

@@ -247,6 +247,11 @@ bool Client::HasPageGrant(InodeId inode) const {
          supervisor_->instance().file_writer().HasPageGrant(inode);
 }
 
+void Client::RecordPageRead(InodeId inode, uint64_t length) {
+  if (supervisor_->IsInstanceUsable())
+    supervisor_->instance().file_writer().RecordPageRead(inode, length);
+}
+
 Task<Status> Client::WriteBackPages(FileHandle file, uint64_t offset, Bytes data) {
   return supervisor_->RunMutation(
       BindFile(*supervisor_, file,

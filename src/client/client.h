@@ -106,8 +106,8 @@ class Client {
 
   // The result is shorter than `length` only at the end of the file.
   Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
-  // Applies all of `data` or, on kNoSpace, none of it. An `offset` of nullopt appends atomically.
-  // Returns the offset of the first byte. A `condition` requires an `offset`.
+  // Applies all of `data` or, on kNoSpace or kQuotaExceeded, none of it. An `offset` of nullopt
+  // appends atomically. Returns the offset of the first byte. A `condition` requires an `offset`.
   Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
                                WriteCondition condition = WriteCondition::kNone);
   // `whence` is SEEK_DATA or SEEK_HOLE.
@@ -120,6 +120,8 @@ class Client {
   Task<Status> AcquirePageGrant(FileHandle file);
   // Returns whether the grant covers further pages. It may end at any suspension.
   bool HasPageGrant(InodeId inode) const;
+  // Counts loaded pages against the file's quota, which can end HasPageGrant.
+  void RecordPageRead(InodeId inode, uint64_t length);
   // Writes changed pages, up to the file's size, also on a pool that has filled since the grant.
   // Fails with kIo once the grant has ended.
   Task<Status> WriteBackPages(FileHandle file, uint64_t offset, Bytes data);

@@ -120,6 +120,7 @@ Task<Status> PageCache::AdmitRead(FileHandle handle, uint64_t offset, uint64_t l
   file->has_read_pages = true;
   if (file->mappable_handles.contains(handle)) processes_.RecordPageRead(handle, thread_id);
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(GetPageRange(offset, length)));
+  client_.RecordPageRead(file->inode, length);
   if (!file->page_version) {
     CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(file->inode));
     if (!file->page_version) file->page_version = GetContentVersion(attributes);

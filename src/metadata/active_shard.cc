@@ -10,6 +10,8 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   SegmentReferenceService::RegisterMethods(routes.Select(&ActiveShard::segment_reference_service_));
   SpaceUsageService::RegisterMethods(routes.Select(&ActiveShard::space_usage_service_));
   NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));
+  QuotaService::RegisterMethods(routes.Select(&ActiveShard::quota_service_));
+  QuotaAuthority::RegisterMethods(routes.Select(&ActiveShard::quota_authority_));
   FeedService::RegisterMethods(routes.Select(&ActiveShard::feed_service_));
 }
 
@@ -20,6 +22,7 @@ Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await locks_.LoadLocks(sessions_));
   CO_RETURN_IF_ERROR(co_await orphans_.LoadOrphans());
   CO_RETURN_IF_ERROR(co_await namespace_service_.Start());
+  CO_RETURN_IF_ERROR(co_await quota_authority_.Start());
   evictor_.Start();
   background_tasks_.Spawn(monitor_.Run());
   background_tasks_.Spawn(unclosed_files_.Run());

@@ -7,6 +7,8 @@
 #include "metadata/files/segment_reference_service.h"
 #include "metadata/files/space_usage_service.h"
 #include "metadata/namespace/namespace_service.h"
+#include "metadata/quotas/quota_authority.h"
+#include "metadata/quotas/quota_service.h"
 #include "metadata/sessions/evictor.h"
 #include "metadata/sessions/session_monitor.h"
 #include "metadata/sessions/session_service.h"
@@ -31,7 +33,8 @@ class ActiveShard : public ShardServices {
   RequestExecutor executor_{shard_, sessions_, capabilities_};
 
   DeletionQueue deletions_{shard_};
-  StreamTable streams_{shard_, capabilities_, deletions_};
+  AllowanceTable allowances_{shard_};
+  StreamTable streams_{shard_, capabilities_, deletions_, allowances_};
   OrphanTable orphans_{shard_, inodes_, capabilities_, deletions_};
   LockTable locks_{shard_};
   FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_, deletions_};
@@ -47,7 +50,10 @@ class ActiveShard : public ShardServices {
   LockService lock_service_{shard_.runtime, inodes_, sessions_, executor_, locks_};
   SegmentReferenceService segment_reference_service_{shard_, inodes_};
   SpaceUsageService space_usage_service_{shard_, executor_};
-  NamespaceService namespace_service_{shard_, inodes_, executor_, capabilities_, files_};
+  NamespaceService namespace_service_{shard_,        inodes_, executor_,
+                                      capabilities_, files_,  allowances_};
+  QuotaService quota_service_{shard_, inodes_, capabilities_, allowances_};
+  QuotaAuthority quota_authority_{shard_};
   FeedService feed_service_{shard_};
   TaskScope background_tasks_;
 };

@@ -22,7 +22,7 @@ class InodeTable {
                                               LockMode mode = LockMode::kExclusive);
   // Returns the inode if it is a directory; otherwise, or to report any error, use Find. Its
   // parent, times and counts may be unacknowledged, so the reply need not wait for the latest
-  // change of an entry. A change of a directory's mode or owner must call AddPeekBarrier.
+  // change of an entry. A change of a directory's mode, owner or ACL must call AddPeekBarrier.
   Result<std::optional<pb::StoredInode>> PeekDirectory(Transaction& transaction, InodeId inode_id);
   // Returns whether Load with the default mode would wait for a lock.
   bool IsLocked(InodeId inode_id) const { return locks_.HasConflict({.inode_id = inode_id}); }
@@ -37,7 +37,7 @@ class InodeTable {
 
   // Returns an unused id, and declares the partitions that an inode with `mode` owns as new.
   static InodeId AllocateId(Transaction& transaction, ShardId shard_id, uint32_t mode);
-  // Increments the version of `inode` and writes it. The change needs a feed record.
+  // Increments the version of `inode`, charges its quota and writes it. That needs a feed record.
   static void Store(Transaction& transaction, pb::StoredInode& inode);
   // Writes `inode`, whose attributes must be unchanged.
   static void StoreSameVersion(Transaction& transaction, const pb::StoredInode& inode);

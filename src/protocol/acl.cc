@@ -113,10 +113,9 @@ Result<std::string> GetAcl(const pb::Attributes& attributes, std::string_view na
   std::ranges::transform(acl, entries.begin(), UnpackAclEntry);
   if (is_access) {
     const uint32_t mode = attributes.mode();
-    entries.push_back({.tag = ACL_USER_OBJ, .permissions = (mode & S_IRWXU) >> 6});
+    entries.insert(entries.begin(), {.tag = ACL_USER_OBJ, .permissions = (mode & S_IRWXU) >> 6});
     entries.push_back({.tag = ACL_MASK, .permissions = (mode & S_IRWXG) >> 3});
     entries.push_back({.tag = ACL_OTHER, .permissions = mode & S_IRWXO});
-    std::ranges::stable_sort(entries, {}, &AclEntry::tag);
   }
   std::string value = EncodeHeader();
   for (const AclEntry& entry : entries) {

@@ -55,5 +55,7 @@ inline constexpr Method<pb::CommitStreamRequest, pb::CommitStreamResponse> kComm
 inline constexpr Method<pb::LockRequest, pb::EmptyResponse> kSetLock{{339, "SetLock", kCallers}};
 inline constexpr Method<pb::CloseFileRequest, pb::EmptyResponse> kCloseFile{
     {345, "CloseFile", kCallers}};
+inline constexpr Method<pb::ReserveQuotaRequest, pb::ReserveQuotaResponse> kReserveQuota{
+    {346, "ReserveQuota", kCallers}};
 
 }  // namespace epochfs::metadata_methods

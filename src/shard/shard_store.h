@@ -47,6 +47,8 @@ enum class Table : uint8_t {
   kFormerLink,
   kLinkState,
   kUnclosedFile,
+  kQuota,
+  kQuotaUsage,
 };
 
 // The keys of one table that share an owner, such as a directory's entries. It is the unit of

@@ -4,6 +4,7 @@ import errno
 import os
 import stat
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -107,7 +108,8 @@ def test_partitions_enforce_and_inherit_after_failover(cluster: Cluster) -> None
             assert stat.S_IMODE((directory / f"new{name}").stat().st_mode) == 0o750
             assert read_acls(directory / f"new{name}")[DEFAULT_ACL] == acl
             client.stat(f"large/{name}")
-        for permissions, function in ((5, client.unlink), (0, client.stat)):
+        refused_calls: dict[int, Callable[[str], object]] = {5: client.unlink, 0: client.stat}
+        for permissions, function in refused_calls.items():
             os.setxattr(directory, ACCESS_ACL, encode_user_acl([USER_ID], permissions))
             for name in names:
                 with pytest.raises(PermissionError):

@@ -17,8 +17,10 @@ from typing import Any
 
 import pytest
 
+from harness import Cluster
 from harness.acl import ACCESS_ACL, DEFAULT_ACL, draw_acl, read_acls
 from harness.kernel import KERNEL_VERSION, SUPPORTS_SHARED_MAPPINGS
+from harness.quota import assert_usage_matches_walk
 from harness.system_calls import RENAME_NOREPLACE, punch_hole, renameat2
 
 OPERATION_COUNT = 3000
@@ -267,12 +269,18 @@ def local_directory() -> Iterator[Path]:
 @pytest.mark.parametrize("uses_acls", [False, True])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("EPOCHFS_SEED_COUNT", 2))))
 def test_mounts_match_a_local_directory(
-    mounted_directories: tuple[Path, Path], local_directory: Path, seed: int, uses_acls: bool
+    shared_cluster: Cluster,
+    mounted_directories: tuple[Path, Path],
+    local_directory: Path,
+    seed: int,
+    uses_acls: bool,
 ) -> None:
     if uses_acls and os.geteuid() != 0:
         pytest.skip("only root can compare trees with arbitrary ACLs")
     for directory in (mounted_directories[0], local_directory):
         directory.chmod(0o777)
+    if uses_acls:
+        shared_cluster.run("quota", "set", mounted_directories[0].name, "--bytes", "64MiB")
     generator = random.Random(seed)
     mount_descriptors: Descriptors = {}
     local_descriptors: Descriptors = {}
@@ -289,6 +297,8 @@ def test_mounts_match_a_local_directory(
             os.close(descriptor)
     for directory in mounted_directories:
         assert describe_tree(directory) == describe_tree(local_directory)
+    if uses_acls:
+        assert_usage_matches_walk(shared_cluster, mounted_directories[0])
     # The run must not consist of trivial failures.
     assert len(names_by_status["OK"]) >= len(operation.list_functions(Path(), {})) - 2
     assert names_by_status.keys() >= {"ENOENT", "EEXIST", "ENOTDIR", "EISDIR", "ENODATA"}

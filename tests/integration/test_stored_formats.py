@@ -15,6 +15,7 @@ import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
+from harness.quota import assert_usage_matches_walk
 from stored_cluster import (
     ARCHIVE_DIRECTORY,
     CONSUMER_NAME,
@@ -149,3 +150,9 @@ def test_server_tells_its_protocol_version_to_a_client_of_another(shared_cluster
         connection.sendall(b"EFS\x63".ljust(40, b"\0"))
         assert connection.recv(4, socket.MSG_WAITALL) == b"EFS\x02"
     wait_for_log_message(shared_cluster, "map-0.log", "peer has protocol_version=99; expected 2")
+
+
+def test_quota_counts_a_stored_tree(cluster: Cluster) -> None:
+    cluster.start_all()
+    cluster.run("quota", "set", "/", "--bytes", "1GiB")
+    assert_usage_matches_walk(cluster, cluster.mount().path)

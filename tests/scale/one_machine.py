@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import shlex
 import subprocess
 import sys
@@ -60,6 +61,10 @@ def run_on_new_cluster(options: argparse.Namespace, cases: Sequence[str]) -> lis
     ):
         cluster.start_all(*shlex.split(options.cluster_options))
         mounts = [cluster.mount() for _ in range(options.mount_count)]
+        if options.setup_command:
+            environment = os.environ | {"EPOCHFS_CONFIG": str(cluster.config_path)}
+            root = mounts[0].path if mounts else None
+            subprocess.run(options.setup_command, shell=True, check=True, cwd=root, env=environment)
         pids = [node.pid for node in cluster.list_nodes()] + [m.process.pid for m in mounts]
         target = [f"--config={cluster.config_path}", f"--server-pids={','.join(map(str, pids))}"]
         if mounts:
@@ -80,6 +85,7 @@ def main() -> int:
     add_option("--mount-count", type=int, default=8, help="0 selects library clients")
     add_option("--cluster-options", default="--storage-quota 8GiB", help="of `cluster up`")
     add_option("--bench-options", default="", help="such as another file system's --mounts")
+    add_option("--setup-command", help="a shell command to run first, in the first mount")
     add_option("--program", default=EPOCHFS, help="the load generator, or libcephfs_benchmark")
     options = parser.parse_args()
     results = []

@@ -16,6 +16,11 @@ constexpr Duration kMinPageGrantDuration = 5ms;
 constexpr Duration kNoSpaceRetryDelay = 200ms;
 // Later segments are placed without regard to latency, which evens out the use of space.
 constexpr uint64_t kMinBulkFileSize = kMiB;
+// Each reservation interrupts the writes for two commits, so it grows with the stream.
+constexpr uint64_t kReservationGrowthFactor = 8;
+constexpr uint64_t kMaxPreferredReservation = kGiB;
+// Lets an instruction that needs several pages finish, however small the reservation is.
+constexpr uint64_t kMinPageReadBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -32,6 +37,7 @@ FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCac
       release_pages_(release_pages),
       writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()}) {
   writer_.EnableHedging();
+  if (grant.has_reserved_bytes()) reserved_bytes_ = grant.reserved_bytes();
 }
 
 FileStream::Use FileStream::AcquireUse() {
@@ -41,14 +47,40 @@ FileStream::Use FileStream::AcquireUse() {
 }
 
 void FileStream::UseReleaser::operator()(FileStream* stream) const {
-  if (--stream->use_count_ > 0) return;
-  stream->pending_end_offset_ = 0;
-  stream->became_unused_.NotifyAll();
+  if (--stream->use_count_ == 0) stream->pending_end_offset_ = 0;
+  stream->use_ended_.NotifyAll();
 }
 
 std::optional<uint64_t> FileStream::GetAppendOffset() const {
   if (is_shared_) return std::nullopt;
   return std::max(inode_->GetVisibleAttributes().size(), pending_end_offset_);
+}
+
+bool FileStream::AcceptsPages() const {
+  return accepts_pages_ && used_bytes_ > 0 &&
+         std::min(page_read_bytes_, hole_bytes_) <=
+             std::max(used_bytes_ + reserved_bytes_, kMinPageReadBytes);
+}
+
+Task<Status> FileStream::UseReservation(uint64_t length) {
+  if (length > reserved_bytes_) {
+    while (use_count_ > 1) co_await use_ended_.Wait();
+    co_await CommitAcknowledgedWrites(/*should_close=*/false);
+    const uint64_t expected_bytes =
+        kReservationGrowthFactor * (used_bytes_ + length) + (is_page_stream() ? hole_bytes_ : 0);
+    pb::ReserveQuotaRequest request;
+    request.set_inode(ToInteger(inode_->id));
+    request.set_stream_id(ToInteger(id_));
+    request.set_min_bytes(length);
+    request.set_preferred_bytes(std::min(expected_bytes, kMaxPreferredReservation));
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await session_.Mutate(metadata_methods::kReserveQuota, request));
+    reserved_bytes_ = reply.message.reserved_bytes();
+    if (used_bytes_ == 0) open_time_ = context_.runtime.GetTime();
+  }
+  reserved_bytes_ -= length;
+  used_bytes_ += length;
+  co_return {};
 }
 
 Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes data,
@@ -92,11 +124,13 @@ std::optional<pb::StreamPosition> FileStream::GetNextCommitPosition() const {
 }
 
 Task<> FileStream::CommitWrites() {
-  while (use_count_ > 0) co_await became_unused_.Wait();
+  while (use_count_ > 0) co_await use_ended_.Wait();
   co_await CommitAcknowledgedWrites(/*should_close=*/false);
 }
 
 Task<> FileStream::ReleasePages() {
+  // The grant starts with its first reservation.
+  while (used_bytes_ == 0 && use_count_ > 0) co_await use_ended_.Wait();
   const Duration remaining_time = open_time_ + kMinPageGrantDuration - context_.runtime.GetTime();
   if (remaining_time > 0s) co_await context_.runtime.Sleep(remaining_time);
   accepts_pages_ = false;
@@ -108,7 +142,7 @@ Task<> FileStream::Close() {
   is_close_requested_ = true;
   if (is_page_stream()) co_await ReleasePages();
   is_closing_ = true;
-  while (use_count_ > 0) co_await became_unused_.Wait();
+  while (use_count_ > 0) co_await use_ended_.Wait();
   co_await CommitAcknowledgedWrites(/*should_close=*/true);
   closed_.Set();
 }

@@ -27,7 +27,9 @@ class FileStream final : private SegmentAllocator {
 
   StreamId id() const { return id_; }
   bool is_page_stream() const { return release_pages_ != nullptr; }
-  bool accepts_pages() const { return accepts_pages_; }
+  // Also false once the loaded pages could fill more holes than the stream has reserved.
+  bool AcceptsPages() const;
+  void RecordPageRead(uint64_t length) { page_read_bytes_ += length; }
   // A page stream takes writes between these two states, while its pages are released.
   bool is_close_requested() const { return is_close_requested_; }
   bool is_closing() const { return is_closing_; }
@@ -36,6 +38,9 @@ class FileStream final : private SegmentAllocator {
   Use AcquireUse();
   // Returns the file's size after the writes in flight, or nullopt if the stream is shared.
   std::optional<uint64_t> GetAppendOffset() const;
+  // Takes `length` bytes from the reservation under the file's quota, which it renews if necessary.
+  // Fails with kQuotaExceeded. The caller holds the file's write_mutex and one Use.
+  Task<Status> UseReservation(uint64_t length);
   // Releases `write_permit` once the write has its position in the stream. After an error the
   // caller must close the stream before it reports the error, which cancels the write. With
   // `is_end_required`, a shared stream's commit fails unless `offset` is the file's size.
@@ -71,17 +76,21 @@ class FileStream final : private SegmentAllocator {
   const bool is_shared_;
   const Epoch barrier_epoch_;
   const PageReleaseHandler* const release_pages_;
-  const TimePoint open_time_ = context_.runtime.GetTime();
+  TimePoint open_time_ = context_.runtime.GetTime();
   StreamWriter writer_;
   uint64_t completed_sequence_ = 0;  // The last write whose task has seen its acknowledgement.
   uint64_t pending_end_offset_ = 0;  // Covers the writes in flight, for the offset of an append.
+  uint64_t reserved_bytes_ = UINT64_MAX;  // Unlimited for a file without a quota.
+  uint64_t used_bytes_ = 0;               // The sum of the lengths that UseReservation has taken.
+  uint64_t page_read_bytes_ = 0;
+  const uint64_t hole_bytes_ = inode_->attributes.size() - inode_->attributes.allocated_bytes();
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
   bool is_close_requested_ = false;
   bool is_closing_ = false;
   bool is_file_closed_ = false;
   bool has_reported_file_close_ = false;
-  Condition became_unused_;
+  Condition use_ended_;
   Event failed_;  // writer_ accepts no more writes.
   Event closed_;
   Semaphore commit_mutex_{1};

@@ -9,6 +9,8 @@
 namespace epochfs {
 namespace {
 
+constexpr uint64_t kMinPageGrantReservation = 4 * kKiB;
+
 const Counter kWrittenBytes("epochfs_client_written_bytes_total", "Bytes of successful writes.");
 const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
                                    "Writes that failed and were cancelled at their shard.");
@@ -22,6 +24,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
   if (data.empty()) co_return offset.value_or(0);
   Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
   CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(*file));
+  CO_RETURN_IF_ERROR(co_await used.stream->UseReservation(data.size()));
   const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
   const bool should_check_at_shard = condition == WriteCondition::kAtEnd && !end_offset;
   if (condition != WriteCondition::kNone && !should_check_at_shard && offset != end_offset) {
@@ -46,8 +49,10 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
     if (HasPageGrant(inode_id)) co_return {};
     const std::shared_ptr<FileStream> stream = FindStream(inode_id);
     if (!stream) {
-      CO_RETURN_IF_ERROR(co_await OpenStream(*file, &release_pages));
-      co_return {};
+      CO_ASSIGN_OR_RETURN(const UsedStream used, co_await OpenStream(*file, &release_pages));
+      const Status status = co_await used.stream->UseReservation(kMinPageGrantReservation);
+      if (!status) CloseStream(inode_id);
+      co_return status;
     }
     permit.reset();  // The writebacks of an earlier page stream need it.
     CloseStream(inode_id);
@@ -57,7 +62,12 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
 
 bool FileWriter::HasPageGrant(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  return stream && stream->accepts_pages() && !IsPoolFull();
+  return stream && stream->AcceptsPages() && !IsPoolFull();
+}
+
+void FileWriter::RecordPageRead(InodeId inode_id, uint64_t length) {
+  if (const std::shared_ptr<FileStream> stream = FindStream(inode_id))
+    stream->RecordPageRead(length);
 }
 
 Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset,
@@ -74,6 +84,8 @@ Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t
   const uint64_t size = *stream->GetAppendOffset();
   if (offset >= size || data.empty()) co_return {};
   data = data.Slice(0, std::min<uint64_t>(data.size(), size - offset));
+  // The stores have already happened, so a quota can refuse only later ones.
+  if (!co_await stream->UseReservation(data.size())) CloseStream(inode_id);
   CO_RETURN_IF_ERROR(co_await WriteToStream(*file, std::move(used), offset, std::move(data),
                                             /*is_end_required=*/false, std::move(permit)));
   co_return {};

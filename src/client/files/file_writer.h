@@ -30,6 +30,7 @@ class FileWriter {
   Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
                                 const PageReleaseHandler& release_pages);
   bool HasPageGrant(InodeId inode_id) const;
+  void RecordPageRead(InodeId inode_id, uint64_t length);
   Task<Status> WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset, Bytes data);
   // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
   UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp,

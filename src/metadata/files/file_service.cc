@@ -30,6 +30,7 @@ void FileService::RegisterMethods(const ShardRoutes<FileService>& routes) {
   routes.Add(metadata_methods::kGetInode, &FileService::GetInode);
   routes.Add(metadata_methods::kOpenStream, &FileService::OpenStream);
   routes.Add(metadata_methods::kAddSegments, &FileService::AddSegments);
+  routes.Add(metadata_methods::kReserveQuota, &FileService::ReserveQuota);
   routes.Add(metadata_methods::kCommitStream, &FileService::CommitStream);
 }
 
@@ -159,6 +160,23 @@ Task<Result<pb::AddSegmentsResponse>> FileService::AddSegments(
                                 *response.mutable_segments());
   };
   return executor_.ExecuteMutation<pb::AddSegmentsResponse>(call, request.header(), body);
+}
+
+Task<Result<pb::ReserveQuotaResponse>> FileService::ReserveQuota(
+    CallContext& call, const pb::ReserveQuotaRequest& request) {
+  QuotaAdmission admission(streams_.allowances());
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::ReserveQuotaResponse& response) -> Status {
+    ASSIGN_OR_RETURN(HeldGrant * grant, GetWriteGrant(context, InodeId{request.inode()},
+                                                      StreamId{request.stream_id()}));
+    grant->is_writer_stalled = grant->is_revoked;
+    ASSIGN_OR_RETURN(const int64_t reserved_bytes,
+                     streams_.ReserveQuota(transaction, request, admission));
+    response.set_reserved_bytes(reserved_bytes);
+    return {};
+  };
+  co_return co_await executor_.ExecuteMutation<pb::ReserveQuotaResponse>(call, request.header(),
+                                                                         body);
 }
 
 Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(

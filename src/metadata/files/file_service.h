@@ -35,6 +35,8 @@ class FileService {
                                                   const pb::OpenStreamRequest& request);
   Task<Result<pb::AddSegmentsResponse>> AddSegments(CallContext& call,
                                                     const pb::AddSegmentsRequest& request);
+  Task<Result<pb::ReserveQuotaResponse>> ReserveQuota(CallContext& call,
+                                                      const pb::ReserveQuotaRequest& request);
   Task<Result<pb::CommitStreamResponse>> CommitStream(CallContext& call,
                                                       const pb::CommitStreamRequest& request);
 

@@ -15,6 +15,7 @@ namespace {
 // The keys are stream ids.
 constexpr Partition kStreamPartition{Table::kStream};
 constexpr size_t kMaxRegisteredSegmentCount = 16384;
+constexpr int64_t kInitialReservedBytes = 256 * kKiB;  // A small file needs no further request.
 
 void StoreStream(Transaction& transaction, const pb::StoredStream& stream) {
   PutMessage(transaction, kStreamPartition, EncodeKey(stream.stream_id()), stream);
@@ -77,6 +78,15 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
   attributes.set_mtime_ns(is_shared ? clock.GenerateTimestamp() : commit.mtime_ns());
   attributes.set_ctime_ns(std::max(attributes.ctime_ns(), attributes.mtime_ns()));
   return {};
+}
+
+void ConsumeReservation(Transaction& transaction, const pb::CommitStreamRequest& commit,
+                        pb::StoredStream& stream) {
+  int64_t reserved_bytes = stream.reserved_bytes();
+  for (const pb::Extent& extent : commit.extents())
+    reserved_bytes -= std::min(reserved_bytes, static_cast<int64_t>(extent.length()));
+  ChargeReservation(transaction, stream, reserved_bytes);
+  stream.set_reserved_bytes(reserved_bytes);
 }
 
 Status DeregisterFinishedSegments(const pb::CommitStreamRequest& commit, pb::StoredStream& stream,
@@ -167,6 +177,11 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
     RaiseBarrier(inode, segment.epoch());
   }
   editor.FlushChanges();
+  if (inode.quota_id() != 0) {
+    stream.set_quota_id(inode.quota_id());
+    allowances_.ReserveBytes(transaction, stream, /*min_bytes=*/0, kInitialReservedBytes);
+    grant.set_reserved_bytes(stream.reserved_bytes());
+  }
   StoreStream(transaction, stream);
 
   const Epoch barrier_epoch = capabilities_.GetBarrierEpoch(Epoch{inode.content().barrier_epoch()});
@@ -231,6 +246,28 @@ pb::SegmentGrant StreamTable::RegisterSegment(pb::StoredStream& stream, SegmentL
   return grant;
 }
 
+Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
+                                          const pb::ReserveQuotaRequest& request,
+                                          QuotaAdmission& admission) {
+  ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, StreamId{request.stream_id()}));
+  if (stream.quota_id() == 0 ||
+      std::max(request.min_bytes(), request.preferred_bytes()) > kMaxFileSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "stream_id={} with quota_id={} cannot reserve min_bytes={} preferred_bytes={}",
+                     stream.stream_id(), stream.quota_id(), request.min_bytes(),
+                     request.preferred_bytes());
+  }
+  const auto min_bytes = static_cast<int64_t>(request.min_bytes());
+  if (min_bytes > stream.reserved_bytes()) {
+    RETURN_IF_ERROR(admission.CheckAllowance(
+        transaction, stream.quota_id(), min_bytes - stream.reserved_bytes(), /*file_count=*/0));
+  }
+  allowances_.ReserveBytes(transaction, stream, min_bytes,
+                           static_cast<int64_t>(request.preferred_bytes()));
+  StoreStream(transaction, stream);
+  return stream.reserved_bytes();
+}
+
 Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
                                  pb::FeedRecord::CloseReason close_reason, pb::StoredStream& stream,
                                  pb::StoredInode& inode) {
@@ -247,6 +284,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
                                 std::span(unused_ids.data(), unused_ids.size())));
   } else {
     stream.set_committed_sequence(std::max(stream.committed_sequence(), commit.through_sequence()));
+    ConsumeReservation(transaction, commit, stream);
     RETURN_IF_ERROR(DeregisterFinishedSegments(commit, stream, editor.segments()));
     StoreStream(transaction, stream);
   }
@@ -273,6 +311,7 @@ Status StreamTable::CloseStream(Transaction& transaction, const pb::StoredStream
     RETURN_IF_ERROR(ledger.DeregisterSegment(SegmentId{segment.segment_id()},
                                              unused_ids.contains(segment.segment_id())));
   }
+  ChargeReservation(transaction, stream, /*reserved_bytes=*/0);
   transaction.Delete(kStreamPartition, EncodeKey(stream.stream_id()));
   transaction.OnCommit(
       [this, instance_id = InstanceId{stream.instance_id()}, inode_id = InodeId{stream.inode()}] {

@@ -2,6 +2,7 @@
 
 #include "metadata/capabilities/capability_table.h"
 #include "metadata/files/content_editor.h"
+#include "metadata/quotas/allowance_table.h"
 
 namespace epochfs {
 
@@ -13,8 +14,14 @@ using SegmentGrants = google::protobuf::RepeatedPtrField<pb::SegmentGrant>;
 // Invariant: a client's stream has a row exactly while the capability table has its write grant.
 class StreamTable {
  public:
-  StreamTable(const ShardContext& shard, CapabilityTable& capabilities, DeletionQueue& deletions)
-      : shard_(shard), capabilities_(capabilities), deletions_(deletions) {}
+  StreamTable(const ShardContext& shard, CapabilityTable& capabilities, DeletionQueue& deletions,
+              const AllowanceTable& allowances)
+      : shard_(shard),
+        capabilities_(capabilities),
+        deletions_(deletions),
+        allowances_(allowances) {}
+
+  const AllowanceTable& allowances() const { return allowances_; }
 
   // Restores the write grants of the loaded `sessions`.
   Task<Status> LoadWriteGrants(SessionTable& sessions);
@@ -41,6 +48,9 @@ class StreamTable {
   Status AddSegments(Transaction& transaction, pb::StoredStream& stream,
                      std::span<const ReplicaGroup* const> groups, InstanceId writer_id,
                      SegmentGrants& grants);
+  // Replaces the reservation of the stream that `request` names, and returns its size.
+  Result<int64_t> ReserveQuota(Transaction& transaction, const pb::ReserveQuotaRequest& request,
+                               QuotaAdmission& admission);
   // Validates and applies `commit`, and stores `inode`. Adds a feed record if it has extents, or if
   // it is the last close after a write, which `close_reason` then describes.
   Status CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
@@ -58,6 +68,7 @@ class StreamTable {
   const ShardContext& shard_;
   CapabilityTable& capabilities_;
   DeletionQueue& deletions_;
+  const AllowanceTable& allowances_;
 };
 
 }  // namespace epochfs

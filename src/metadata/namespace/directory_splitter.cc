@@ -26,6 +26,7 @@ const Counter kMovedEntryCount("epochfs_directory_split_entries_total",
 pb::StoredInode MakePartition(const pb::StoredInode& giver, uint64_t min_key) {
   pb::StoredInode partition;
   partition.set_depth(giver.depth());
+  partition.set_quota_id(giver.quota_id());
   pb::Attributes& attributes = *partition.mutable_attributes();
   CopyReplicatedAttributes(giver.attributes(), attributes);
   attributes.set_link_count(2);

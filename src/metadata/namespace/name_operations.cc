@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "metadata/namespace/attribute_rules.h"
+#include "metadata/quotas/allowance_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
@@ -61,6 +62,20 @@ Status CheckExpectedInode(const ResolvedName& entry, uint64_t expected_inode) {
 Status CheckMayAdd(const pb::Credentials& caller, const ResolvedName& entry) {
   RETURN_IF_ERROR(CheckAbsent(entry));
   return CheckAccess(caller, entry.directory.attributes(), W_OK);
+}
+
+// Usage never moves between quotas, because for a directory that would take a walk.
+Status CheckSameQuota(const pb::StoredInode& inode, const ResolvedName& destination) {
+  if (inode.quota_id() == destination.directory.quota_id()) return {};
+  return MakeNameError(ErrorCode::kCrossDevice, destination, "is under another quota");
+}
+
+Status CheckQuotaOfRename(OperationPlan& plan, const ResolvedName& source,
+                          const ResolvedName& destination, const pb::StoredInode& moved) {
+  if (source.parent() != destination.parent())
+    RETURN_IF_ERROR(CheckSameQuota(source.directory, destination));
+  if (moved.quota_id() == destination.directory.quota_id()) return {};
+  return CountUnassignedRename(plan.transaction());
 }
 
 // Returns the entry's inode if `caller` may remove the entry.
@@ -158,12 +173,16 @@ Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta) {
   return {};
 }
 
-Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request,
+Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request, QuotaAdmission& admission,
                   absl::FunctionRef<ShardId(uint32_t depth)> choose_shard) {
   const pb::Credentials& caller = request.header().credentials();
   ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
   RETURN_IF_ERROR(CheckMayAdd(caller, entry));
   ASSIGN_OR_RETURN(pb::StoredInode inode, MakeNewInode(request, entry.directory));
+  inode.set_quota_id(entry.directory.quota_id());
+  RETURN_IF_ERROR(admission.CheckAllowance(plan.transaction(), inode.quota_id(), /*bytes=*/0,
+                                           /*file_count=*/1));
+  ChargeFiles(plan.transaction(), inode.quota_id(), 1);
   DescribeOperation(plan, GetCreationType(request.mode()), entry);
   const ShardId shard_id =
       S_ISDIR(request.mode()) ? choose_shard(inode.depth()) : GetShard(entry.partition());
@@ -178,6 +197,7 @@ Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request) {
   RETURN_IF_ERROR(CheckMayAdd(caller, entry));
   ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(InodeId{request.inode()}));
   RETURN_IF_ERROR(PlanLinkDelta(plan, entry, inode, 1));
+  RETURN_IF_ERROR(CheckSameQuota(inode, entry));
   entry.target.set_inode(request.inode());
   entry.target.set_file_type(inode.attributes().mode() & S_IFMT);
   plan.ChangeEntry(entry.partition(), entry.name, entry.target);
@@ -220,6 +240,7 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
   }
   const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
   if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved.attributes(), W_OK));
+  RETURN_IF_ERROR(CheckQuotaOfRename(plan, source, destination, moved));
   if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, destination, *replaced, -1));
 
   pb::InodeStep& step =

@@ -7,6 +7,8 @@
 
 namespace epochfs {
 
+class QuotaAdmission;
+
 // Checks that `caller` may look `name` up in `directory`.
 Status CheckSearch(const pb::Credentials& caller, const pb::Attributes& directory,
                    std::string_view name);
@@ -15,7 +17,7 @@ Status CheckSearch(const pb::Credentials& caller, const pb::Attributes& director
 Status CheckLinkDelta(const pb::StoredInode& inode, int32_t link_delta);
 
 // `choose_shard` returns the shard for a new directory at a depth.
-Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request,
+Status PlanCreate(OperationPlan& plan, const pb::CreateRequest& request, QuotaAdmission& admission,
                   absl::FunctionRef<ShardId(uint32_t depth)> choose_shard);
 Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request);
 Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request);

@@ -15,12 +15,13 @@ namespace epochfs {
 
 NamespaceService::NamespaceService(const ShardContext& context, InodeTable& inodes,
                                    RequestExecutor& executor, CapabilityTable& capabilities,
-                                   FileOperations& files)
+                                   FileOperations& files, const AllowanceTable& allowances)
     : context_(context),
       inodes_(inodes),
       executor_(executor),
       capabilities_(capabilities),
-      files_(files) {}
+      files_(files),
+      allowances_(allowances) {}
 
 void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& routes) {
   routes.Add(metadata_methods::kLookup, &NamespaceService::Lookup);
@@ -95,7 +96,10 @@ Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
     if (!directory_shard) directory_shard = placement_.ChooseShard(depth);
     return *directory_shard;
   };
-  const auto planner = [&](OperationPlan& plan) { return PlanCreate(plan, request, choose_shard); };
+  QuotaAdmission admission(allowances_);
+  const auto planner = [&](OperationPlan& plan) {
+    return PlanCreate(plan, request, admission, choose_shard);
+  };
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::EntryResponse& response) -> Status {
     pb::DirectoryEntry& entry = *response.mutable_entry();

@@ -9,6 +9,7 @@
 #include "metadata/namespace/split_policy.h"
 #include "metadata/paths/link_backfill.h"
 #include "metadata/paths/link_service.h"
+#include "metadata/quotas/allowance_table.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
@@ -17,7 +18,8 @@ namespace epochfs {
 class NamespaceService {
  public:
   NamespaceService(const ShardContext& context, InodeTable& inodes, RequestExecutor& executor,
-                   CapabilityTable& capabilities, FileOperations& files);
+                   CapabilityTable& capabilities, FileOperations& files,
+                   const AllowanceTable& allowances);
 
   static void RegisterMethods(const ShardRoutes<NamespaceService>& routes);
   // Creates the root directory if necessary, and resumes the cross-shard transactions and splits.
@@ -43,6 +45,7 @@ class NamespaceService {
   RequestExecutor& executor_;
   CapabilityTable& capabilities_;
   FileOperations& files_;
+  const AllowanceTable& allowances_;
   ListingCache listings_{context_.listing_budget_bytes};
   DirectoryReader reader_{inodes_, capabilities_, listings_};
   AttributeService attributes_{inodes_, executor_, capabilities_, files_};

@@ -26,6 +26,7 @@ Result<pb::StoredInode> OperationPlan::ReadInode(InodeId inode_id, std::string_v
   step.set_expected_uid(attributes.uid());
   step.set_expected_gid(attributes.gid());
   *step.mutable_expected_access_acl() = attributes.access_acl();
+  step.set_expected_quota_id(inode->quota_id());
   step.set_expected_parent(attributes.parent());
   step.set_expected_split_count(attributes.split_count());
   if (!inode->splits().empty())

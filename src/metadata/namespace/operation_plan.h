@@ -44,6 +44,8 @@ class OperationPlan {
   // Completes a creation on another shard with the id that it assigned.
   void SetNewInodeId(InodeId inode_id);
 
+  // For changes of local rows that need no lock. They commit with the operation.
+  Transaction& transaction() { return transaction_; }
   pb::ShardSteps& local_steps() { return local_steps_; }
   const RemoteSteps& remote_steps() const { return remote_steps_; }
   // The operation's type, inode and names. Applying the steps adds the rest.

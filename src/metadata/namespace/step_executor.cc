@@ -32,6 +32,7 @@ bool MeetsRequirement(const pb::StoredInode& inode, const pb::InodeStep& step) {
   return attributes.mode() == step.expected_mode() && attributes.uid() == step.expected_uid() &&
          attributes.gid() == step.expected_gid() && attributes.parent() == step.expected_parent() &&
          std::ranges::equal(attributes.access_acl(), step.expected_access_acl()) &&
+         inode.quota_id() == step.expected_quota_id() &&
          attributes.split_count() == step.expected_split_count() &&
          (step.link_delta() >= 0 || inode.splits().empty() ||
           inode.splits().rbegin()->moved_entry_count() == step.expected_moved_entry_count()) &&

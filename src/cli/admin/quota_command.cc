@@ -1,0 +1,177 @@
+// `epochfs quota set` and `epochfs quota list`
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/size.h"
+#include "cli/admin/admin_connection.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "client/paths.h"
+#include "client/process_options.h"
+#include "map/shard_call.h"
+#include "protocol/quota_methods.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kCallTimeout = 60s;  // Covers a failover and the eviction of a writer.
+constexpr Duration kPollInterval = 100ms;
+
+using QuotaEntry = pb::ListQuotasResponse::Entry;
+
+struct SetArguments {
+  std::string config_path;
+  std::string path;
+  std::string byte_limit;
+  std::string file_limit;
+};
+
+struct ListArguments {
+  std::string config_path;
+  bool is_json = false;
+};
+
+template <typename Request, typename Response>
+Task<Result<Response>> CallAuthority(AdminConnection& connection, Client& client,
+                                     const Method<Request, Response>& method,
+                                     Request request = {}) {
+  request.set_shard(ToInteger(kQuotaAuthorityShard));
+  const RpcClient rpc = connection.rpc();
+  co_return co_await CallShard(rpc, client.map_follower(), kQuotaAuthorityShard, method, request,
+                               {.timeout = kCallTimeout});
+}
+
+template <typename Arguments, auto Handler>
+Task<Status> RunWithClient(AdminConnection& connection, const Arguments& arguments) {
+  Client client(connection.rpc().pool(),
+                MakeProcessClientOptions(connection.map_service().addresses()));
+  CO_RETURN_IF_ERROR(co_await client.Start());
+  const Status status = co_await Handler(connection, client, arguments);
+  co_await client.Stop();
+  co_return status;
+}
+
+Result<uint64_t> ParseCount(std::string_view text) {
+  if (uint64_t count = 0; absl::SimpleAtoi(std::string(text), &count)) return count;
+  return MakeError(ErrorCode::kInvalidArgument, "--files={:?} is neither a number nor `none`",
+                   text);
+}
+
+Result<int64_t> ParseLimit(const std::string& text,
+                           Result<uint64_t> (*parse_number)(std::string_view)) {
+  if (absl::EqualsIgnoreCase(text, "none")) return kNoQuotaLimit;
+  ASSIGN_OR_RETURN(const uint64_t limit, parse_number(text));
+  if (std::cmp_less(limit, kNoQuotaLimit)) return static_cast<int64_t>(limit);
+  return MakeError(ErrorCode::kInvalidArgument, "the limit {:?} must be below 2^62", text);
+}
+
+std::string_view GetStateName(const pb::Quota& quota) {
+  if (quota.state() == pb::Quota::ACTIVE) return "active";
+  return quota.state() == pb::Quota::COUNTING ? "counting" : "removing";
+}
+
+void PrintQuotasAsText(const std::vector<QuotaEntry>& entries) {
+  Table rows = {{"PATH", "USED", "LIMIT", "FILES", "FILE LIMIT", "STATE"}};
+  for (const QuotaEntry& entry : entries) {
+    const pb::Quota& quota = entry.quota();
+    rows.push_back(
+        {entry.path(), FormatSize(entry.usage().bytes()),
+         quota.byte_limit() == kNoQuotaLimit ? "none" : FormatSize(quota.byte_limit()),
+         std::to_string(entry.usage().file_count()),
+         quota.file_limit() == kNoQuotaLimit ? "none" : std::to_string(quota.file_limit()),
+         std::string(GetStateName(quota))});
+  }
+  PrintTable(rows);
+}
+
+void PrintQuotasAsJson(const std::vector<QuotaEntry>& entries) {
+  using Json = nlohmann::ordered_json;
+  const auto convert_limit = [](int64_t limit) {
+    return limit == kNoQuotaLimit ? Json() : Json(limit);
+  };
+  Json output = Json::array();
+  for (const QuotaEntry& entry : entries) {
+    output.push_back({{"path", entry.path()},
+                      {"inode", entry.quota().id()},
+                      {"used_bytes", entry.usage().bytes()},
+                      {"reserved_bytes", entry.usage().reserved_bytes()},
+                      {"quota_bytes", convert_limit(entry.quota().byte_limit())},
+                      {"used_files", entry.usage().file_count()},
+                      {"quota_files", convert_limit(entry.quota().file_limit())},
+                      {"state", GetStateName(entry.quota())}});
+  }
+  PrintJson(output);
+}
+
+Result<pb::SetQuotaRequest> ParseLimits(const SetArguments& arguments) {
+  if (arguments.byte_limit.empty() && arguments.file_limit.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "--bytes or --files is required");
+  pb::SetQuotaRequest request;
+  if (!arguments.byte_limit.empty()) {
+    ASSIGN_OR_RETURN(const int64_t limit, ParseLimit(arguments.byte_limit, ParseSize));
+    request.set_byte_limit(limit);
+  }
+  if (!arguments.file_limit.empty()) {
+    ASSIGN_OR_RETURN(const int64_t limit, ParseLimit(arguments.file_limit, ParseCount));
+    request.set_file_limit(limit);
+  }
+  return request;
+}
+
+Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(pb::SetQuotaRequest request, ParseLimits(arguments));
+  const Credentials root;
+  const auto directory = co_await ResolvePath(client, root, arguments.path, /*should_follow=*/true);
+  if (!directory || !S_ISDIR(directory->mode())) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "PATH={:?}, relative to the root of the file system: {}", arguments.path,
+                        directory ? "not a directory" : directory.error().message);
+  }
+  request.set_quota_id(directory->inode());
+  CO_RETURN_IF_ERROR(co_await CallAuthority(connection, client, kSetQuota, request));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await CallAuthority(connection, client, kListQuotas));
+    const auto entry =
+        std::ranges::find(response.entries(), request.quota_id(),
+                          [](const QuotaEntry& candidate) { return candidate.quota().id(); });
+    if (entry == response.entries().end()) {
+      fmt::print("{:?} has no quota\n", arguments.path);
+      co_return {};
+    }
+    if (entry->quota().state() == pb::Quota::ACTIVE) {
+      PrintQuotasAsText({*entry});
+      co_return {};
+    }
+    co_await connection.rpc().runtime().Sleep(kPollInterval);
+  }
+}
+
+Task<Status> RunList(AdminConnection& connection, Client& client, const ListArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await CallAuthority(connection, client, kListQuotas));
+  std::vector<QuotaEntry> entries(response.entries().begin(), response.entries().end());
+  std::ranges::sort(entries, {}, &QuotaEntry::path);
+  (arguments.is_json ? PrintQuotasAsJson : PrintQuotasAsText)(entries);
+  co_return {};
+}
+
+}  // namespace
+
+void AddQuotaCommand(Command root) {
+  constexpr const char* kExample =
+      "epochfs quota set groups/genomics --bytes 20TiB --files 5000000";
+  Command quota =
+      root.AddCommand("quota", "Limit the bytes and files of directory trees", kExample);
+  Command set = quota.AddCommand("set", "Set or remove the limits of a directory tree", kExample);
+  SetArguments& arguments = SetAdminHandler(set, RunWithClient<SetArguments, RunSet>);
+  set.AddOption("PATH", &arguments.path, "Relative to the root of the file system").SetRequired();
+  set.AddOption("--bytes", &arguments.byte_limit, "A size, or `none`");
+  set.AddOption("--files", &arguments.file_limit, "A number of files and directories, or `none`");
+  Command list = quota.AddCommand("list", "Show each quota and its usage", "epochfs quota list");
+  list.AddJsonFlag(&SetAdminHandler(list, RunWithClient<ListArguments, RunList>).is_json);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,99 @@
+#include "metadata/quotas/allowance_table.h"
+
+#include "base/metrics.h"
+#include "metadata/namespace/cross_shard_methods.h"
+#include "protocol/quota_methods.h"
+
+namespace epochfs {
+namespace {
+
+// One stream takes at most this fraction of what the shard may still reserve in advance.
+constexpr int64_t kReservationDivisor = 4;
+// An unlinked file is deleted once the clients that cached it have released it.
+constexpr Duration kOrphanWaitDelay = 50ms;
+constexpr int kMaxOrphanWaitCount = 20;
+
+const Counter kRefusalCount("epochfs_quota_refusals_total",
+                            "Requests that exceeded a directory's quota.");
+
+}  // namespace
+
+Status AllowanceTable::CheckRound(const pb::QuotaRound& round) {
+  authority_epoch_ = std::max(authority_epoch_, round.takeover_epoch());
+  if (round.takeover_epoch() == authority_epoch_) return {};
+  return MakeError(ErrorCode::kVersionMismatch, "the authority of takeover_epoch={} is deposed",
+                   round.takeover_epoch());
+}
+
+void AllowanceTable::SuspendAllowance(uint64_t quota_id, const pb::QuotaRound& round) {
+  entries_[quota_id] = {.round = round};
+}
+
+void AllowanceTable::SetAllowances(const pb::SetAllowancesRequest& request) {
+  for (int index = 0; index < std::min(request.quota_ids_size(), request.allowances_size());
+       ++index) {
+    Entry& entry = entries_[request.quota_ids(index)];
+    if (entry.round.takeover_epoch() == request.round().takeover_epoch() &&
+        entry.round.sequence() == request.round().sequence()) {
+      entry.allowance = request.allowances(index);
+    }
+  }
+}
+
+const pb::QuotaAllowance* AllowanceTable::FindAllowance(uint64_t quota_id) const {
+  const auto entry = entries_.find(quota_id);
+  return entry != entries_.end() && entry->second.allowance ? &*entry->second.allowance : nullptr;
+}
+
+void AllowanceTable::ReserveBytes(Transaction& transaction, pb::StoredStream& stream,
+                                  int64_t min_bytes, int64_t preferred_bytes) const {
+  int64_t reserved_bytes = min_bytes;
+  const pb::QuotaAllowance* allowance = FindAllowance(stream.quota_id());
+  if (const auto usage = LoadQuotaUsage(transaction, stream.quota_id());
+      usage && allowance != nullptr) {
+    const int64_t max_reserved_bytes =
+        std::min(allowance->max_reserved_bytes(), allowance->max_bytes() - usage->bytes());
+    const int64_t spare_bytes =
+        max_reserved_bytes - usage->reserved_bytes() + stream.reserved_bytes();
+    reserved_bytes =
+        std::max(min_bytes, std::min(preferred_bytes, spare_bytes / kReservationDivisor));
+  }
+  ChargeReservation(transaction, stream, reserved_bytes);
+  stream.set_reserved_bytes(reserved_bytes);
+}
+
+Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_id, int64_t bytes,
+                                      int64_t file_count) {
+  if (quota_id == 0) return {};
+  ASSIGN_OR_RETURN(const pb::QuotaUsage usage, LoadQuotaUsage(transaction, quota_id));
+  const pb::QuotaAllowance* allowance = table_.FindAllowance(quota_id);
+  if (allowance != nullptr &&
+      (bytes == 0 || bytes <= allowance->max_bytes() - usage.bytes() - usage.reserved_bytes()) &&
+      (file_count == 0 || file_count <= allowance->max_file_count() - usage.file_count())) {
+    return {};
+  }
+  RETURN_IF_ERROR(status_);
+  pb::RequestAllowanceRequest request;
+  request.set_requester_shard(ToInteger(table_.shard_.shard_id));
+  request.set_quota_id(quota_id);
+  request.set_bytes(bytes);
+  request.set_file_count(file_count);
+  return transaction.RetryAfter(RequestAllowance(std::move(request)));
+}
+
+Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
+  const auto response =
+      co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, kRequestAllowance, request);
+  if (!response) {
+    status_ = std::unexpected(response.error());
+  } else if (response->has_recent_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
+    co_await table_.shard_.runtime.Sleep(kOrphanWaitDelay);
+  } else if (response->is_exceeded()) {
+    kRefusalCount.Increment();
+    status_ = MakeError(ErrorCode::kQuotaExceeded,
+                        "bytes={} and file_count={} exceed a quota at or above directory={}",
+                        request.bytes(), request.file_count(), request.quota_id());
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "metadata/quotas/usage_table.h"
+#include "shard/shard_context.h"
+
+namespace epochfs {
+
+// What one shard may admit under each quota. The allowances of all shards sum to at most the limit.
+// They are in memory only: without one, the shard admits nothing until it has asked the authority.
+class AllowanceTable {
+ public:
+  explicit AllowanceTable(const ShardContext& shard) : shard_(shard) {}
+
+  // Fails with kVersionMismatch if `round` is from a deposed authority.
+  Status CheckRound(const pb::QuotaRound& round);
+  void SuspendAllowance(uint64_t quota_id, const pb::QuotaRound& round);
+  void SetAllowances(const pb::SetAllowancesRequest& request);
+
+  // Sets the reservation of `stream` to `min_bytes`, which a QuotaAdmission must have admitted, or
+  // to as much of `preferred_bytes` as the allowance can spare. The caller then writes `stream`.
+  void ReserveBytes(Transaction& transaction, pb::StoredStream& stream, int64_t min_bytes,
+                    int64_t preferred_bytes) const;
+
+ private:
+  friend class QuotaAdmission;
+
+  struct Entry {
+    std::optional<pb::QuotaAllowance> allowance;
+    pb::QuotaRound round;  // Of the latest suspension.
+  };
+
+  // Returns nullptr if the shard has none.
+  const pb::QuotaAllowance* FindAllowance(uint64_t quota_id) const;
+
+  const ShardContext& shard_;
+  absl::flat_hash_map<uint64_t, Entry> entries_;
+  uint64_t authority_epoch_ = 0;
+};
+
+// Admits one request under a quota. It lasts across all runs of the transaction body.
+class QuotaAdmission {
+ public:
+  explicit QuotaAdmission(const AllowanceTable& table) : table_(table) {}
+
+  // Succeeds if the transaction may charge this much more. Fails with kRetry while it asks the
+  // authority, or with kQuotaExceeded.
+  Status CheckAllowance(Transaction& transaction, uint64_t quota_id, int64_t bytes,
+                        int64_t file_count);
+
+ private:
+  Task<> RequestAllowance(pb::RequestAllowanceRequest request);
+
+  const AllowanceTable& table_;
+  Status status_;
+  int orphan_wait_count_ = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,277 @@
+#include "metadata/quotas/quota_authority.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/quotas/tree_assigner.h"
+#include "protocol/limits.h"
+#include "protocol/quota_methods.h"
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Partition kQuotaPartition{Table::kQuota};  // The keys are quota ids.
+constexpr size_t kMaxQuotaCount = 10000;
+constexpr size_t kFetchConcurrency = 64;
+constexpr Duration kRetryDelay = 5s;
+constexpr std::chrono::nanoseconds kMaxRecentOrphanAge = 1s;
+
+const Counter kRoundCount("epochfs_quota_rounds_total",
+                          "Redistributions of a quota among the shards.");
+
+Status ValidateLimits(const pb::SetQuotaRequest& request) {
+  for (const int64_t limit : {request.byte_limit(), request.file_limit()}) {
+    if (limit < 0 || limit > kNoQuotaLimit)
+      return MakeError(ErrorCode::kInvalidArgument, "limit={} is outside [0, {}]", limit,
+                       kNoQuotaLimit);
+  }
+  return {};
+}
+
+}  // namespace
+
+void QuotaAuthority::RegisterMethods(const ShardRoutes<QuotaAuthority>& routes) {
+  routes.Add(kSetQuota, &QuotaAuthority::SetQuota);
+  routes.Add(kListQuotas, &QuotaAuthority::ListQuotas);
+  routes.Add(kRequestAllowance, &QuotaAuthority::RequestAllowance);
+}
+
+Task<Status> QuotaAuthority::Start() {
+  if (shard_.shard_id != kQuotaAuthorityShard) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      co_await LoadPartition<pb::Quota>(shard_.store, kQuotaPartition));
+  for (const auto& [key, quota] : rows) quotas_[quota.id()] = quota;
+  assignment_.Spawn(AssignPendingTrees());
+  co_return {};
+}
+
+Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*call*/,
+                                                              const pb::SetQuotaRequest& request) {
+  const uint64_t quota_id = request.quota_id();
+  CO_RETURN_IF_ERROR(ValidateLimits(request));
+  CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(quota_id));
+  if (shard_.shard_id != kQuotaAuthorityShard || !directory) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "shard={} cannot set a quota on inode={}",
+                        shard_.shard_id, quota_id);
+  }
+  Semaphore::Permit permit = co_await mutex_.Acquire();
+  pb::Quota quota = SelectQuotaFamily(quotas_, quota_id).at(quota_id);
+  const bool is_new = !quotas_.contains(quota_id);
+  const bool is_lowered = request.has_byte_limit() && request.byte_limit() < quota.byte_limit();
+  quota.set_id(quota_id);
+  if (is_new) quota.set_parent_id(directory->quota_id());
+  if (request.has_byte_limit()) quota.set_byte_limit(request.byte_limit());
+  if (request.has_file_limit()) quota.set_file_limit(request.file_limit());
+  if (quota.byte_limit() == kNoQuotaLimit && quota.file_limit() == kNoQuotaLimit) {
+    if (is_new) co_return pb::EmptyQuotaResponse();
+    quota.set_state(pb::Quota::REMOVING);
+  } else if (quota.state() == pb::Quota::REMOVING) {
+    quota.set_state(pb::Quota::COUNTING);
+  }
+  if (is_new && quotas_.size() >= kMaxQuotaCount)
+    co_return MakeError(ErrorCode::kTooLarge, "the file system has the maximum of {} quotas",
+                        kMaxQuotaCount);
+  QuotaMap quotas = quotas_;
+  quotas[quota_id] = quota;
+  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
+  CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
+  permit.reset();  // Closing streams waits for clients, which may be waiting for a round.
+  if (is_lowered) {
+    pb::CollectUsageRequest closing;
+    closing.set_should_close_streams(true);
+    CO_RETURN_IF_ERROR(co_await CollectUsage(SelectQuotaFamily(quotas_, quota_id), closing));
+  }
+  co_return pb::EmptyQuotaResponse();
+}
+
+Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
+    CallContext& /*call*/, const pb::ListQuotasRequest& /*request*/) {
+  CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(quotas_));
+  CO_ASSIGN_OR_RETURN(const QuotaDistribution distribution, co_await CollectUsage(quotas_));
+  pb::ListQuotasResponse response;
+  for (const auto& [quota_id, quota] : distribution.quotas()) {
+    pb::ListQuotasResponse::Entry& entry = *response.add_entries();
+    *entry.mutable_quota() = quota;
+    *entry.mutable_usage() = distribution.GetTotalUsage(quota_id);
+  }
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(*response.mutable_entries(), kFetchConcurrency,
+                                                  [this](auto& entry) { return FillPath(entry); }));
+  co_return response;
+}
+
+Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
+    CallContext& /*call*/, const pb::RequestAllowanceRequest& request) {
+  const uint64_t quota_id = request.quota_id();
+  const uint64_t earlier_round_count = started_round_count_;
+  const auto earlier_round = last_rounds_[quota_id];
+  Semaphore::Permit permit = co_await mutex_.Acquire();
+  // Waiting requests share a round, but only one that started after a request may refuse it.
+  auto round = last_rounds_[quota_id];
+  if (!round || round == earlier_round ||
+      (round->sequence <= earlier_round_count && !round->distribution.CanAdmit(request))) {
+    CO_RETURN_IF_ERROR(co_await RunRound(request));
+    round = last_rounds_[quota_id];
+  }
+  permit.reset();
+  pb::RequestAllowanceResponse response;
+  if (round->distribution.CanAdmit(request)) co_return response;
+  const QuotaMap& family = round->distribution.quotas();
+  const pb::QuotaUsage& usage =
+      round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
+  response.set_is_exceeded(true);
+  response.set_has_recent_orphans(shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() <
+                                  kMaxRecentOrphanAge.count());
+  co_return response;
+}
+
+Task<Result<QuotaDistribution>> QuotaAuthority::CollectUsage(QuotaMap quotas,
+                                                             pb::CollectUsageRequest request) {
+  for (const auto& [quota_id, quota] : quotas) request.add_quota_ids(quota_id);
+  std::vector<pb::CollectUsageResponse> usages(shard_.map().shard_count());
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      usages, usages.size(), [&](pb::CollectUsageResponse& usage) -> Task<Status> {
+        const auto shard_id = static_cast<ShardId>(&usage - usages.data());
+        CO_ASSIGN_OR_RETURN(usage,
+                            co_await CallPeerShard(shard_, shard_id, kCollectUsage, request));
+        co_return {};
+      }));
+  co_return QuotaDistribution(std::move(quotas), std::move(usages));
+}
+
+Task<Status> QuotaAuthority::RunRound(pb::RequestAllowanceRequest request) {
+  kRoundCount.Increment();
+  pb::CollectUsageRequest collection;
+  collection.mutable_round()->set_takeover_epoch(ToInteger(shard_.takeover_epoch));
+  collection.mutable_round()->set_sequence(++started_round_count_);
+  CO_ASSIGN_OR_RETURN(
+      QuotaDistribution distribution,
+      co_await CollectUsage(SelectQuotaFamily(quotas_, request.quota_id()), collection));
+  std::vector<pb::SetAllowancesRequest> allowances = distribution.DivideAllowances(
+      distribution.CanAdmit(request) ? request : pb::RequestAllowanceRequest());
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      allowances, allowances.size(), [&](pb::SetAllowancesRequest& update) -> Task<Status> {
+        *update.mutable_round() = collection.round();
+        CO_RETURN_IF_ERROR(
+            co_await CallPeerShard(shard_, ShardId{update.shard()}, kSetAllowances, update));
+        co_return {};
+      }));
+  const auto round = std::make_shared<FinishedRound>(started_round_count_, std::move(distribution));
+  for (const auto& [quota_id, quota] : round->distribution.quotas()) last_rounds_[quota_id] = round;
+  co_return {};
+}
+
+Task<Status> QuotaAuthority::ResetAllowances(uint64_t quota_id) {
+  pb::RequestAllowanceRequest request;
+  request.set_quota_id(quota_id);
+  return RunRound(std::move(request));
+}
+
+Task<Status> QuotaAuthority::StoreQuotas(QuotaMap quotas) {
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    for (const auto& [quota_id, quota] : quotas_) {
+      if (!quotas.contains(quota_id)) transaction.Delete(kQuotaPartition, EncodeKey(quota_id));
+    }
+    for (const auto& [quota_id, quota] : quotas) {
+      const auto stored = quotas_.find(quota_id);
+      if (stored == quotas_.end() ||
+          stored->second.SerializeAsString() != quota.SerializeAsString())
+        PutMessage(transaction, kQuotaPartition, EncodeKey(quota_id), quota);
+    }
+    return {};
+  }));
+  quotas_ = std::move(quotas);
+  std::erase_if(last_rounds_, [this](const auto& entry) { return !quotas_.contains(entry.first); });
+  quotas_changed_.NotifyAll();
+  co_return {};
+}
+
+// One tree at a time, because trees may be nested.
+Task<> QuotaAuthority::AssignPendingTrees() {
+  while (true) {
+    const auto pending = std::ranges::find_if(
+        quotas_, [](const auto& entry) { return entry.second.state() != pb::Quota::ACTIVE; });
+    if (pending == quotas_.end()) {
+      co_await quotas_changed_.Wait();
+    } else if (const Status status = co_await AssignTree(pending->second); !status) {
+      LOG(kWarning, "cannot count the tree of a quota yet: {}", status.error().message);
+      co_await shard_.runtime.Sleep(kRetryDelay);
+    }
+  }
+}
+
+Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
+  const bool is_removal = quota.state() == pb::Quota::REMOVING;
+  const uint64_t new_quota_id = is_removal ? quota.parent_id() : quota.id();
+  TreeAssigner assigner(shard_, is_removal ? quota.id() : quota.parent_id(), new_quota_id);
+  CO_ASSIGN_OR_RETURN(const QuotaDistribution before, co_await CollectUsage({}));
+  CO_ASSIGN_OR_RETURN(const auto nested_ids, co_await assigner.AssignTree(InodeId{quota.id()}));
+  CO_ASSIGN_OR_RETURN(const QuotaDistribution after, co_await CollectUsage({}));
+  if (after.CountUnassignedRenames() != before.CountUnassignedRenames()) co_return {};
+
+  // Until it was assigned, the directory could move, or its parent could get a quota.
+  std::optional<pb::StoredInode> parent;
+  CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(quota.id()));
+  if (directory && InodeId{quota.id()} != kRootInodeId) {
+    CO_ASSIGN_OR_RETURN(parent, co_await FetchDirectory(directory->attributes().parent()));
+  }
+
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  QuotaMap quotas = quotas_;
+  const auto current = quotas.find(quota.id());
+  if (current == quotas.end() || current->second.state() != quota.state()) co_return {};
+  current->second.set_parent_id(parent ? parent->quota_id() : 0);
+  current->second.set_state(pb::Quota::ACTIVE);
+  if (is_removal && current->second.parent_id() != new_quota_id) {
+    current->second.set_state(pb::Quota::REMOVING);
+  } else if (is_removal) {
+    quotas.erase(current);
+  }
+  for (const uint64_t nested_id : nested_ids) {
+    if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(new_quota_id);
+  }
+  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
+  co_return co_await ResetAllowances(quota.id());
+}
+
+Task<Result<std::optional<pb::StoredInode>>> QuotaAuthority::FetchDirectory(uint64_t directory) {
+  pb::FetchStateRequest request;
+  request.set_inode(directory);
+  CO_ASSIGN_OR_RETURN(
+      const auto response,
+      co_await CallPeerShard(shard_, GetShard(InodeId{directory}), kFetchState, request));
+  if (response.inodes().empty() || response.inodes(0).attributes().parent() == 0 ||
+      response.inodes(0).has_partition())
+    co_return std::nullopt;
+  co_return response.inodes(0);
+}
+
+Task<Status> QuotaAuthority::DeleteStaleQuotas(QuotaMap quotas) {
+  co_return co_await ForEachConcurrently(
+      quotas, kFetchConcurrency, [this](const auto& entry) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(entry.first));
+        if (directory) co_return {};
+        const Semaphore::Permit permit = co_await mutex_.Acquire();
+        QuotaMap remaining = quotas_;
+        remaining.erase(entry.first);
+        co_return co_await StoreQuotas(std::move(remaining));
+      });
+}
+
+Task<Status> QuotaAuthority::FillPath(pb::ListQuotasResponse::Entry& entry) {
+  std::string& path = *entry.mutable_path();
+  // The length bounds a walk that concurrent renames lead in a circle.
+  for (uint64_t inode = entry.quota().id();
+       InodeId{inode} != kRootInodeId && path.size() <= kMaxPathLength;) {
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(inode));
+    if (!directory) break;
+    // Shortly after an upgrade, an inode may not record its name yet.
+    path.insert(0, "/" + (directory->has_link() ? directory->link().name()
+                                                : fmt::format("<inode {}>", inode)));
+    inode = directory->attributes().parent();
+  }
+  if (path.empty()) path = "/";
+  co_return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,110 @@
+#include "metadata/quotas/quota_service.h"
+
+#include <sys/stat.h>
+
+#include "metadata/capabilities/revocation_set.h"
+#include "protocol/quota_methods.h"
+#include "runtime/for_each.h"
+#include "shard/keys.h"
+
+namespace epochfs {
+namespace {
+
+bool ShouldAssign(const pb::StoredInode& inode, const pb::AssignQuotaRequest& request) {
+  if (inode.quota_id() == request.new_quota_id()) return false;
+  if (inode.quota_id() == request.old_quota_id() || inode.quota_id() == 0) return true;
+  // A file with a hard link in another quota's tree stays with that quota.
+  return S_ISDIR(inode.attributes().mode()) ? !IsQuotaRoot(inode)
+                                            : inode.attributes().link_count() == 1;
+}
+
+void MoveCharges(Transaction& transaction, pb::StoredInode& inode, uint64_t quota_id) {
+  ReleaseCharges(transaction, inode);
+  inode.clear_charged_bytes();
+  inode.clear_is_charged_as_orphan();
+  inode.set_quota_id(quota_id);
+  if (!inode.has_partition() && !IsQuotaRoot(inode)) ChargeFiles(transaction, quota_id, 1);
+  ChargeContent(transaction, inode);
+  InodeTable::StoreSameVersion(transaction, inode);
+}
+
+}  // namespace
+
+void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
+  routes.Add(kCollectUsage, &QuotaService::CollectUsage);
+  routes.Add(kSetAllowances, &QuotaService::SetAllowances);
+  routes.Add(kAssignQuota, &QuotaService::AssignQuota);
+}
+
+Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
+    CallContext& /*call*/, const pb::CollectUsageRequest& request) {
+  if (request.should_close_streams()) CO_RETURN_IF_ERROR(co_await CloseStreams(request));
+  pb::CollectUsageResponse response;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    response.Clear();
+    for (const uint64_t quota_id : request.quota_ids()) {
+      ASSIGN_OR_RETURN(*response.add_usages(), LoadQuotaUsage(transaction, quota_id));
+    }
+    ASSIGN_OR_RETURN(const uint64_t rename_count, LoadUnassignedRenameCount(transaction));
+    response.set_unassigned_rename_count(rename_count);
+    if (!request.has_round()) return {};
+    transaction.OnCommit([&] {
+      for (const uint64_t quota_id : request.quota_ids())
+        allowances_.SuspendAllowance(quota_id, request.round());
+    });
+    return allowances_.CheckRound(request.round());
+  }));
+  co_return response;
+}
+
+Task<Status> QuotaService::CloseStreams(const pb::CollectUsageRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto streams,
+                      co_await LoadPartition<pb::StoredStream>(shard_.store, {Table::kStream}));
+  RevocationSet revocations(capabilities_);
+  co_return co_await shard_.store.Execute([&](Transaction& transaction) {
+    for (const auto& [key, stream] : streams) {
+      if (std::ranges::count(request.quota_ids(), stream.quota_id()) > 0)
+        revocations.RevokeWriters(InodeId{stream.inode()});
+    }
+    return revocations.CheckReleased(transaction);
+  });
+}
+
+Task<Result<pb::EmptyQuotaResponse>> QuotaService::SetAllowances(
+    CallContext& /*call*/, const pb::SetAllowancesRequest& request) {
+  allowances_.SetAllowances(request);
+  co_return pb::EmptyQuotaResponse();
+}
+
+Task<Result<pb::AssignQuotaResponse>> QuotaService::AssignQuota(
+    CallContext& /*call*/, const pb::AssignQuotaRequest& request) {
+  pb::AssignQuotaResponse response;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      request.inodes(), request.inodes_size(),
+      [&](uint64_t inode) { return AssignInode(InodeId{inode}, request, response); }));
+  co_return response;
+}
+
+Task<Status> QuotaService::AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,
+                                       pb::AssignQuotaResponse& response) {
+  const Semaphore::Permit permit = co_await assignment_permits_.Acquire();
+  RevocationSet revocations(capabilities_);
+  std::optional<pb::StoredInode> inode;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(inode, inodes_.Find(transaction, inode_id));
+    if (!inode || !ShouldAssign(*inode, request)) return {};
+    revocations.RevokeWriters(inode_id);  // Their streams have no reservation under the new quota.
+    RETURN_IF_ERROR(revocations.CheckReleased(transaction));
+    MoveCharges(transaction, *inode, request.new_quota_id());
+    return transaction.ReserveSpace();
+  }));
+  if (!inode || !S_ISDIR(inode->attributes().mode())) co_return {};
+  if (inode->quota_id() == request.new_quota_id()) {
+    response.add_directories(ToInteger(inode_id));
+  } else {
+    response.add_nested_quota_ids(ToInteger(inode_id));
+  }
+  co_return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "metadata/capabilities/capability_table.h"
+#include "metadata/inode_table.h"
+#include "metadata/quotas/allowance_table.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+// Serves the quota authority's calls on one shard.
+class QuotaService {
+ public:
+  QuotaService(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
+               AllowanceTable& allowances)
+      : shard_(shard), inodes_(inodes), capabilities_(capabilities), allowances_(allowances) {}
+
+  static void RegisterMethods(const ShardRoutes<QuotaService>& routes);
+
+ private:
+  Task<Result<pb::CollectUsageResponse>> CollectUsage(CallContext& call,
+                                                      const pb::CollectUsageRequest& request);
+  Task<Result<pb::EmptyQuotaResponse>> SetAllowances(CallContext& call,
+                                                     const pb::SetAllowancesRequest& request);
+  Task<Result<pb::AssignQuotaResponse>> AssignQuota(CallContext& call,
+                                                    const pb::AssignQuotaRequest& request);
+
+  Task<Status> CloseStreams(const pb::CollectUsageRequest& request);
+  Task<Status> AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,
+                           pb::AssignQuotaResponse& response);
+
+  const ShardContext& shard_;
+  InodeTable& inodes_;
+  CapabilityTable& capabilities_;
+  AllowanceTable& allowances_;
+  Semaphore assignment_permits_{256};  // Leaves most of the event loop to clients.
+};
+
+}  // namespace epochfs

@@ -1,0 +1,65 @@
+#include "metadata/quotas/tree_assigner.h"
+
+#include "metadata/namespace/cross_shard_methods.h"
+#include "protocol/inspection_methods.h"
+#include "protocol/quota_methods.h"
+#include "runtime/for_each.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kConcurrentDirectoryCount = 32;
+
+}  // namespace
+
+Task<Result<std::vector<uint64_t>>> TreeAssigner::AssignTree(InodeId root) {
+  const InodeCookies roots = {{ToInteger(root), 0}};
+  CO_RETURN_IF_ERROR(co_await AssignInodes(roots));
+  while (!unvisited_directories_.empty()) {
+    const InodeCookies directories = std::exchange(unvisited_directories_, {});
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+        directories, kConcurrentDirectoryCount,
+        [this](const auto& entry) { return VisitDirectory(entry.first, entry.second); }));
+  }
+  co_return nested_quota_ids_;
+}
+
+Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes) {
+  std::map<ShardId, pb::AssignQuotaRequest> requests;
+  for (const auto& [inode, cookie] : inodes) requests[GetShard(InodeId{inode})].add_inodes(inode);
+  co_return co_await ForEachConcurrently(
+      requests, requests.size(), [&](auto& entry) -> Task<Status> {
+        auto& [shard_id, request] = entry;
+        request.set_old_quota_id(old_quota_id_);
+        request.set_new_quota_id(new_quota_id_);
+        CO_ASSIGN_OR_RETURN(const auto response,
+                            co_await CallPeerShard(shard_, shard_id, kAssignQuota, request));
+        for (const uint64_t directory : response.directories())
+          unvisited_directories_[directory] = inodes[directory];
+        std::ranges::copy(response.nested_quota_ids(), std::back_inserter(nested_quota_ids_));
+        co_return {};
+      });
+}
+
+Task<Status> TreeAssigner::VisitDirectory(uint64_t directory, uint64_t min_received_cookie) {
+  pb::DumpInodeRequest request;
+  request.set_inode(directory);
+  request.set_min_received_cookie(min_received_cookie);
+  do {
+    const auto page =
+        co_await CallPeerShard(shard_, GetShard(InodeId{directory}), kDumpInode, request);
+    if (HasErrorCode(page, ErrorCode::kStale)) co_return {};
+    CO_RETURN_IF_ERROR(page);
+    InodeCookies inodes;
+    for (const pb::DirectoryEntry& entry : page->entries()) inodes[entry.inode()] = 0;
+    if (page->next_cursor() == 0) {
+      for (const pb::DirectorySplit& split : page->splits())
+        inodes[split.partition()] = split.moved_cookie();
+    }
+    CO_RETURN_IF_ERROR(co_await AssignInodes(std::move(inodes)));
+    request.set_cursor(page->next_cursor());
+  } while (request.cursor() != 0);
+  co_return {};
+}
+
+}  // namespace epochfs
