@@ -244,7 +244,10 @@ Status DirectorySplitter::ApplyBatch(Transaction& transaction,
   const pb::EntryBatch& batch = request.batch();
   const InodeId receiver_id{batch.partition()};
   ASSIGN_OR_RETURN(auto receiver, inodes_.Find(transaction, receiver_id, LockMode::kNone));
-  if (!receiver || receiver->partition().received_cookie() >= batch.last_cookie()) return {};
+  // The batch may have overtaken the decision that creates the partition. Without that
+  // transaction's lock, the directory was removed, so the batch is empty.
+  if (!receiver) return inodes_.locks().CheckAvailable(transaction, {.inode_id = receiver_id});
+  if (receiver->partition().received_cookie() >= batch.last_cookie()) return {};
   for (const pb::EntryBatch::Entry& entry : batch.entries()) {
     StoreEntry(transaction, receiver_id, entry.name(), entry.target());
     listings_.RecordChange(transaction, receiver_id, entry.name(), {}, entry.target());

@@ -227,6 +227,30 @@ TEST(DirectorySplitTest, EntriesInTransitKeepTheDirectoryFromBeingRemoved) {
   EXPECT_TRUE(was_batch_in_transit);
 }
 
+// The giver retries the decision and the first batch independently, so either can arrive first.
+TEST(DirectorySplitTest, FirstBatchWaitsForTheCreationOfItsPartition) {
+  for (const uint64_t seed : GetTestSeeds(20)) {
+    SplitFixture fixture(seed);
+    Simulator& simulator = fixture.simulator();
+    const auto receiver = std::make_shared<SimulatedProcess*>();
+    simulator.AddTracePointObserver([receiver](SimulatedProcess& process, std::string_view name) {
+      if (name == "transaction.prepared") *receiver = &process;
+    });
+    simulator.Run([&]() -> Task<> {
+      while (simulator.GetTracePointCount("split.beginning") == 0)
+        co_await simulator.driver().Sleep(10us);
+    });
+    (*receiver)->Pause();
+    simulator.RunFor(100ms);
+    simulator.network().ResetConnections(**receiver);
+    (*receiver)->Resume();
+    simulator.RunFor(kSplitDuration);
+    for (int index = 0; index < kEntryCount; ++index)
+      ASSERT_EQ(fixture.Execute(MakeFile(GetPath(index))), EEXIST);
+    fixture.ExpectConsistency();
+  }
+}
+
 TEST(DirectorySplitTest, FullPoolPausesASplitWithoutBlockingRemovals) {
   SplitFixture fixture(/*seed=*/1, {.max_entry_count = 40, .batch_entry_count = 1, .window = 10s});
   Simulator& simulator = fixture.simulator();
