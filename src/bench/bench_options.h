@@ -105,6 +105,7 @@ struct BenchOptions {
   // The main job only.
   double files_per_second = 0;  // The arrival rate of all parts together; 0 saturates.
   double warmup_seconds = 0;
+  double ramp_seconds = 0;  // The start of the warm-up, in which the arrival rate rises linearly.
   double interval_seconds = 0;  // If positive, each such part of `seconds` is also reported.
   bool should_alternate_epochs = false;  // Commits no epochs in the intervals 0, 2, 4 and so on.
   uint32_t consumer_count = 3;

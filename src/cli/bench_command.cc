@@ -39,6 +39,9 @@ Status ValidateOptions(const BenchOptions& options) {
       (options.part_count == 1 || options.bench_case.workload != bench::Workload::kMainJob)) {
     return reject("--idle-first-part requires --case main and at least 2 --parts");
   }
+  if (options.ramp_seconds > (options.files_per_second > 0 ? options.warmup_seconds : 0)) {
+    return reject("--ramp requires --rate, and must not exceed --warmup");
+  }
   if (options.should_alternate_epochs &&
       (options.interval_seconds == 0 || options.epochs_per_minute == 0)) {
     return reject("--alternate-epochs requires --interval and --epochs-per-minute");
@@ -135,6 +138,10 @@ void AddLoadOptions(Command command, BenchOptions& options) {
   command.AddOption("--seconds", &options.seconds, "The measured duration")
       .SetRange(0.01, kMaxSeconds);
   command.AddOption("--warmup", &options.warmup_seconds, "Unmeasured seconds before that")
+      .SetRange(0, kMaxSeconds);
+  command
+      .AddOption("--ramp", &options.ramp_seconds,
+                 "Seconds of the warm-up in which arrivals rise to --rate")
       .SetRange(0, kMaxSeconds);
   command
       .AddOption("--interval", &options.interval_seconds,

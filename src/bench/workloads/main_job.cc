@@ -1,3 +1,4 @@
+#include <cmath>
 #include <deque>
 
 #include "bench/workloads/file_operations.h"
@@ -21,6 +22,12 @@ void RecordWriteLatencies(const PipelineTask& task, PhaseResult& phase) {
 void CountFiles(const PipelineTask& task, PhaseResult& phase) {
   phase.file_count += kFilesPerTask;
   for (const FilePlan& file : task.plan().files) phase.byte_count += file.size;
+}
+
+// Returns when a task arrives that would arrive after `seconds` at a constant rate.
+double ApplyRamp(double seconds, double ramp_seconds) {
+  return 2 * seconds < ramp_seconds ? std::sqrt(2 * seconds * ramp_seconds)
+                                    : seconds + (ramp_seconds / 2);
 }
 
 // Decides when and where each PipelineTask runs, and keeps the statistics.
@@ -75,7 +82,8 @@ class MainJob {
     // The parts take turns in one arrival sequence.
     for (uint64_t index = options_.part_index - idle_part_count_;;
          index += options_.part_count - idle_part_count_) {
-      const TimePoint arrival_time = start_time_ + FromSeconds(interval_seconds * index);
+      const TimePoint arrival_time =
+          start_time_ + FromSeconds(ApplyRamp(interval_seconds * index, options_.ramp_seconds));
       co_await SleepUntil(std::min(arrival_time, arrival_end_time_));
       if (arrival_time >= arrival_end_time_ || context_.is_stop_requested) break;
       if (running_task_count_ == kMaxRunningTaskCount) {
