@@ -155,8 +155,10 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
   }
   std::optional<Status> status;
   if (const Address& address = assignment->active().address(); !address.empty()) {
-    status = co_await server_calls_.Run(context_.rpc.pool().Call(
-        context_.rpc.identity(), method, address, request, response, {.timeout = timeout}));
+    const bool is_urgent = method.priority == Priority::kUrgent;
+    status = co_await server_calls_.Run(
+        context_.rpc.pool().Call(context_.rpc.identity(), method, address, request, response,
+                                 {.timeout = timeout, .should_wait_while_responsive = !is_urgent}));
   }
   if (!status)
     co_return MakeError(ErrorCode::kWrongServer, "shard={} is changing servers", shard_id_);

@@ -105,7 +105,8 @@ Task<> DirectoryPlacement::SamplePeerLoads() {
     if (shard_id != context_.shard_id) calls.Spawn(sample_peer(shard_id));
   }
   co_await calls.Join();
-  peer_loads_ = std::move(loads);
+  // An overloaded host loses its calls, and then needs the previous sample to shed load.
+  if (2 * loads.size() >= peer_loads_.size()) peer_loads_ = std::move(loads);
 }
 
 }  // namespace epochfs
