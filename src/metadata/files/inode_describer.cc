@@ -39,9 +39,9 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
   if (S_ISDIR(attributes.mode())) {
     capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_PERMISSIONS, Epoch{}, state);
     *state.mutable_splits() = inode.splits();
-    if (BelongsToSplitDirectory(attributes)) return {};
     capabilities.GrantTimes(transaction, holder, state);
-    if (inode.entry_count() == 0) capabilities.GrantComplete(transaction, holder, state);
+    if (inode.entry_count() == 0 && !BelongsToSplitDirectory(attributes))
+      capabilities.GrantComplete(transaction, holder, state);
     return {};
   }
 
