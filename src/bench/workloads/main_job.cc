@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kTaskRetention = 10s;
 constexpr Duration kDelayAfterFailure = 100ms;
-constexpr Duration kStopCheckInterval = 100ms;
 constexpr size_t kFinalDeletionConcurrency = 128;
 // Bounds the memory of a run whose arrival rate is far above what the file system sustains.
 constexpr uint64_t kMaxRunningTaskCount = 50'000;
@@ -51,9 +50,7 @@ class MainJob {
     TaskScope cpu_measurement;
     cpu_measurement.Spawn(MeasureServerCpu());
     if (options_.part_index < idle_part_count_) {
-      while (Clock::now() < arrival_end_time_ && !context_.is_stop_requested) {
-        co_await context_.runtime.Sleep(kStopCheckInterval);
-      }
+      co_await WaitForEndOfArrivals();
     } else {
       co_await (options_.files_per_second > 0 ? RunOpenLoop() : RunClosedLoop());
     }
@@ -75,6 +72,14 @@ class MainJob {
     PipelineTask task;
     TimePoint deletion_time;
   };
+
+  Task<> WaitForEndOfArrivals() {
+    context_.StartStep("idle seconds");
+    while (Clock::now() < arrival_end_time_ && !context_.is_stop_requested) {
+      co_await SleepUntil(std::min(Clock::now() + 1s, arrival_end_time_));
+      ++context_.step_item_count;
+    }
+  }
 
   Task<> RunOpenLoop() {
     const double interval_seconds = kFilesPerTask / options_.files_per_second;
