@@ -47,8 +47,21 @@ Six `fio` jobs with direct synced writes, in MiB/s, two runs on a busy machine:
 | Overwriting | 774; 972 | 1,307; 1,174 |
 | The same, two in flight | 1,293; 1,228 | 2,083; 1,581 |
 
-So the belief in `storage-container-log.md`, that one write in flight reaches the disk's limit, was wrong
-for overwrites: it was compared with an `fio` that also had one. The data log now has up to three, but a
-batch overlaps only from 256 KiB on. An earlier attempt without that condition lost, because small
-appends shared fewer syncs (`commit-latency.md`). The price is the journal log's: damage to the last three
-commits before a crash looks like a torn write.
+So we guessed that one write in flight leaves the disk idle. Commit 43a4ba1 gave the data log three, with
+overlap only for batches of 256 KiB or more. Alternating runs on an idle 32-vCPU machine, with library clients:
+
+| Case | One in flight | Overlap from 256 KiB | From 64 KiB |
+| --- | --- | --- | --- |
+| One of six stores with 16 writers of 64 KiB, MiB/s | 294; 356; 250 | 288; 318; 253 | 319; 318; 259 |
+| Main job, saturated, 15 s after 12 s, files/s | 5,339; 4,540; 4,734 | 4,657; 5,011; 5,273 | |
+| Its longest stall, ms | 109; 160; 128 | 153; 224; 126 | |
+| 16 KiB files on a new cluster, files/s | | 17,196; 18,203 | With extending writes overlapped too: 16,288; 15,824 |
+
+The guess was wrong: the gain of `fio` probably came from the busy machine's scheduling delays. Overlap also
+makes damage to three commits look like a torn write instead of one, so it was reverted.
+
+## What is left
+
+The stores alone write 1,500 to 2,100 MiB/s, but the main job only about 1,050, with two thirds of the CPU idle.
+That is the rate of new space, and the job was measured while its recycling had just begun. Its many small
+journal commits may be the limit instead. A run of several minutes would tell the two apart, and was not made.

@@ -30,13 +30,9 @@ const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
 const LatencyHistogram kCommitLatency("epochfs_storage_commit_seconds",
                                       "Time to write and sync one group commit.");
 
-size_t GetMaxWriteCount(LogKind kind) { return IsLatencyCritical(kind) ? 3 : 1; }
-
-// Returns the size from which a batch does not wait for the writes in flight. Each shard has one
-// journal batch in flight, which would otherwise wait for another shard's. File data has many more
-// writers, who gain by sharing a sync until the transfer costs more than the sync. See
-// journal/commit-latency.md and journal/storage-throughput.md.
-size_t GetMinOverlappedSize(LogKind kind) { return kind == LogKind::kJournal ? 0 : 256 * kKiB; }
+// Each shard has one journal batch in flight, which would otherwise wait for another shard's. File
+// data has many more writers, who gain more by sharing a sync. See journal/commit-latency.md.
+size_t GetMaxWriteCount(LogKind kind) { return kind == LogKind::kJournal ? 3 : 1; }
 
 }  // namespace
 
@@ -61,7 +57,6 @@ ContainerLog::Position ContainerLog::Append(EntryHeader header, std::string_view
   if (!is_batch_open_) OpenBatch();
   Position position{container_->header.id, offset_, batches_.back().commit};
   AppendEntry(header, payload);
-  if (started_count_ > 0 && CanStartWrite()) changed_.NotifyAll();
   if (offset_ >= containers_.container_size() ||
       (kind_ == LogKind::kDeletion && offset_ >= kMaxDeletionContainerSize)) {
     SealContainer();
@@ -195,8 +190,8 @@ bool ContainerLog::CanStartWrite() const {
   // A container's header is synced after the previous container, and before its other commits. An
   // extension runs alone, because only one of the concurrent syncs would get a metadata error.
   const Batch& batch = batches_[started_count_];
-  return batch.size >= GetMinOverlappedSize(kind_) && batches_.front().offset > 0 &&
-         batch.offset > 0 && batch.offset + batch.size <= batch.container->allocated_size;
+  return batches_.front().offset > 0 && batch.offset > 0 &&
+         batch.offset + batch.size <= batch.container->allocated_size;
 }
 
 Task<> ContainerLog::WriteBatch(Batch& batch) {

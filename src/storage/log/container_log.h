@@ -24,9 +24,9 @@ Task<Status> WaitForCommit(CommitPtr commit);
 // Appends entries to a sequence of containers, with group commit.
 //
 // A write takes everything that was queued meanwhile. One is in flight at a time, or a few in the
-// latency-critical logs, and they finish in order. Only those can be torn. A failed write also
-// fails every later commit that is queued, and the log continues in a new container: the failed
-// range is never written or synced again.
+// journal log, and they finish in order. Only those can be torn. A failed write also fails every
+// later commit that is queued, and the log continues in a new container: the failed range is never
+// written or synced again.
 class ContainerLog {
  public:
   struct Position {
@@ -97,7 +97,7 @@ class ContainerLog {
   std::deque<Batch> batches_;
   bool is_batch_open_ = false;  // The last of batches_ takes more entries.
   size_t started_count_ = 0;    // The first of batches_ whose writes have started.
-  Condition changed_;           // A batch was opened or written, or may start.
+  Condition changed_;           // A batch was opened or written.
   Timer marker_timer_;
   TaskScope writes_;
   TaskScope tasks_;

@@ -1,4 +1,4 @@
-// A latency-critical log has several writes in flight, which may reach the disk in any order.
+// The journal log has several writes in flight, which may reach the disk in any order.
 #include <array>
 
 #include "unit/storage/store_fixture.h"
@@ -6,25 +6,17 @@
 namespace epochfs {
 namespace {
 
-struct Workload {
-  LogKind log;
-  size_t record_size;
-  uint64_t quota_bytes;
-  size_t recycled_record_count;
-  DurationRange round_duration;
-};
+constexpr size_t kRecordSize = 1500;
 
-class LogWriters : public StoreFixture {
+class JournalWriters : public StoreFixture {
  public:
-  LogWriters(uint64_t seed, const Workload& workload)
-      : StoreFixture(seed, workload.quota_bytes, 2 * kMiB), workload_(workload) {}
-  ~LogWriters() { simulator().Shutdown(); }
+  explicit JournalWriters(uint64_t seed) : StoreFixture(seed, 64 * kMiB, 2 * kMiB) {}
+  ~JournalWriters() { simulator().Shutdown(); }
 
   void RunUntilPowerLoss(bool should_fail_writes) {
-    RunInStore([this] { return PrepareFreeFiles(); });
     RandomSource& random = simulator().random();
     for (size_t index = 0; index < lengths_.size(); ++index) process().Spawn(AppendRecords(index));
-    simulator().RunFor(random.DrawDuration(workload_.round_duration));
+    simulator().RunFor(random.DrawDuration({20ms, 60ms}));
     if (should_fail_writes) disk().SetFaults({.write_error_probability = 0.2});
     simulator().RunFor(random.DrawDuration({0ms, 3ms}));
     process().CutPower();
@@ -35,21 +27,10 @@ class LogWriters : public StoreFixture {
   }
 
  private:
-  // Only overwrites overlap, and large commits get no file of zeros.
-  Task<> PrepareFreeFiles() {
-    if (workload_.recycled_record_count == 0) co_return;
-    const uint64_t number = next_temporary_number_++;
-    for (size_t index = 0; index < workload_.recycled_record_count; ++index) {
-      CO_ASSERT_OK(co_await Append(number, index * kMiB, kMiB));
-    }
-    co_await Delete(number);
-    co_await process().Sleep(1s);
-  }
-
   Task<> AppendRecords(size_t index) {
-    while (co_await Append(index + 1, lengths_[index], workload_.record_size,
-                           pb::SPACE_CLASS_JOURNAL, workload_.log)) {
-      lengths_[index] += workload_.record_size;
+    while (co_await Append(index + 1, lengths_[index], kRecordSize, pb::SPACE_CLASS_JOURNAL,
+                           LogKind::kJournal)) {
+      lengths_[index] += kRecordSize;
       co_await process().Sleep(simulator().random().DrawDuration({0s, 200us}));
     }
   }
@@ -63,17 +44,15 @@ class LogWriters : public StoreFixture {
     }
   }
 
-  Workload workload_;
-  uint64_t next_temporary_number_ = 100;
   uint64_t disk_id_ = store().disk_id();
   std::array<uint64_t, 5> lengths_{};  // Acknowledged, by segment number - 1.
 };
 
-void RunWorkloadWithFaults(const Workload& workload, size_t default_seed_count) {
+TEST(OverlappedWritesTest, KeepsAcknowledgedRecordsThroughWriteErrorsAndPowerLoss) {
   Simulator::TracePointCounts counts;
-  for (const uint64_t seed : GetTestSeeds(default_seed_count)) {
-    LogWriters writers(seed, workload);
-    for (int round = 0; round < 8 && !testing::Test::HasFailure(); ++round) {
+  for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/20)) {
+    JournalWriters writers(seed);
+    for (int round = 0; round < 8 && !HasFailure(); ++round) {
       writers.RunUntilPowerLoss(/*should_fail_writes=*/round % 2 == 1);
     }
     for (const auto& [name, count] : writers.simulator().trace_point_counts())
@@ -83,16 +62,6 @@ void RunWorkloadWithFaults(const Workload& workload, size_t default_seed_count) 
        {"storage.writes_overlapped", "storage.torn_commit_dropped", "storage.write_failed"}) {
     EXPECT_GT(counts[name], 10U) << name;
   }
-}
-
-TEST(OverlappedWritesTest, KeepsAcknowledgedRecordsThroughWriteErrorsAndPowerLoss) {
-  RunWorkloadWithFaults({LogKind::kJournal, 1500, 64 * kMiB, 0, {20ms, 60ms}},
-                        /*default_seed_count=*/20);
-}
-
-TEST(OverlappedWritesTest, KeepsAcknowledgedRecordsOfLargeDataCommits) {
-  RunWorkloadWithFaults({LogKind::kData, 200 * kKiB, 512 * kMiB, 4, {0ms, 1ms}},
-                        /*default_seed_count=*/6);
 }
 
 }  // namespace
