@@ -81,3 +81,23 @@ sessions instead would need a table with its own expiry. The regression test is
   feed record. The test helpers leaked a file handle when they were cancelled. A removed node that is
   restarted joins again. With two members of a group down and the third restarted, the group waits
   for `node lost`, as documented.
+
+## Counts of faults and races
+
+Seeds 1 to 1,800 passed at bb86a50 (`scripts/simulate.sh 1800`). Some of their counts:
+
+| Event | Count |
+| --- | --- |
+| The rarest fault | 335 |
+| A trusted replica checked | 392,122 |
+| Work held at a barrier | 929 |
+| A blocklisted append rejected | 1,639 |
+| An epoch that waited for admitted appends | 8,583 |
+| An evicted writer's stream recovered | 5,506 |
+| A recovered tail rewritten | 853 |
+| A write cancelled | 1,722 |
+| A retry answered from its journaled result | 19,635 |
+| A shard failover | 1,362 |
+| A cross-shard decision restored at a takeover | 653 |
+| A torn commit dropped at a restart | 47 |
+| A trimming of the feed archive | 6,117 |
