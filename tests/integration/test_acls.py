@@ -13,6 +13,7 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from harness.acl import ACCESS_ACL, DEFAULT_ACL, encode_user_acl, read_acls
 from test_directory_split import SPLIT_ENTRY_COUNT, is_split, split_small_directories
+from test_feed_index import assert_index_matches
 from test_mount_differential import act_as_user, describe_tree
 from test_mount_permissions import PROJECT_GROUP_ID, USER_ID, Directories, succeeds_as_user
 
@@ -90,6 +91,8 @@ def test_invalid_acl_changes_nothing(shared_cluster: Cluster) -> None:
 def test_partitions_enforce_and_inherit_after_failover(cluster: Cluster) -> None:
     split_small_directories(cluster)
     directory = cluster.mount() / "large"
+    database_path = cluster.directory / "index.sqlite"
+    assert_index_matches(cluster, directory.parent, database_path, "indexer")
     directory.mkdir()
     acl = encode_user_acl([USER_ID], 7)
     os.setxattr(directory, ACCESS_ACL, acl)
@@ -114,6 +117,8 @@ def test_partitions_enforce_and_inherit_after_failover(cluster: Cluster) -> None
             for name in names:
                 with pytest.raises(PermissionError):
                     function(f"large/{name}")
+    os.setxattr(directory / "0", ACCESS_ACL, acl)
+    assert_index_matches(cluster, directory.parent, database_path, "indexer")
     cluster.run("fsck")
 
 

@@ -58,7 +58,6 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
   Semaphore::Permit permit = co_await mutex_.Acquire();
   pb::Quota quota = SelectQuotaFamily(quotas_, quota_id).at(quota_id);
   const bool is_new = !quotas_.contains(quota_id);
-  const bool is_lowered = request.has_byte_limit() && request.byte_limit() < quota.byte_limit();
   quota.set_id(quota_id);
   if (is_new) quota.set_parent_id(directory->quota_id());
   if (request.has_byte_limit()) quota.set_byte_limit(request.byte_limit());
@@ -77,7 +76,7 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
   CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
   CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
   permit.reset();  // Closing streams waits for clients, which may be waiting for a round.
-  if (is_lowered) {
+  if (request.has_byte_limit()) {
     pb::CollectUsageRequest closing;
     closing.set_should_close_streams(true);
     CO_RETURN_IF_ERROR(co_await CollectUsage(SelectQuotaFamily(quotas_, quota_id), closing));
@@ -88,6 +87,7 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
 Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
     CallContext& /*call*/, const pb::ListQuotasRequest& /*request*/) {
   CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(quotas_));
+  std::ignore = co_await mutex_.Acquire();  // A quota is listed only with its allowances in force.
   CO_ASSIGN_OR_RETURN(const QuotaDistribution distribution, co_await CollectUsage(quotas_));
   pb::ListQuotasResponse response;
   for (const auto& [quota_id, quota] : distribution.quotas()) {
@@ -204,10 +204,12 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   const bool is_removal = quota.state() == pb::Quota::REMOVING;
   const uint64_t new_quota_id = is_removal ? quota.parent_id() : quota.id();
   TreeAssigner assigner(shard_, is_removal ? quota.id() : quota.parent_id(), new_quota_id);
-  CO_ASSIGN_OR_RETURN(const QuotaDistribution before, co_await CollectUsage({}));
-  CO_ASSIGN_OR_RETURN(const auto nested_ids, co_await assigner.AssignTree(InodeId{quota.id()}));
-  CO_ASSIGN_OR_RETURN(const QuotaDistribution after, co_await CollectUsage({}));
-  if (after.CountUnassignedRenames() != before.CountUnassignedRenames()) co_return {};
+  for (std::optional<uint64_t> rename_count;;) {
+    CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage({}));
+    if (rename_count == usage.CountUnassignedRenames()) break;
+    rename_count = usage.CountUnassignedRenames();
+    CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}));
+  }
 
   // Until it was assigned, the directory could move, or its parent could get a quota.
   std::optional<pb::StoredInode> parent;
@@ -227,7 +229,7 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   } else if (is_removal) {
     quotas.erase(current);
   }
-  for (const uint64_t nested_id : nested_ids) {
+  for (const uint64_t nested_id : assigner.nested_quota_ids()) {
     if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(new_quota_id);
   }
   CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));

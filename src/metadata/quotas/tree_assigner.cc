@@ -12,7 +12,8 @@ constexpr size_t kConcurrentDirectoryCount = 32;
 
 }  // namespace
 
-Task<Result<std::vector<uint64_t>>> TreeAssigner::AssignTree(InodeId root) {
+Task<Status> TreeAssigner::RunPass(InodeId root) {
+  InodeCookies earlier_directories = std::exchange(visited_directories_, {});
   const InodeCookies roots = {{ToInteger(root), 0}};
   CO_RETURN_IF_ERROR(co_await AssignInodes(roots));
   while (!unvisited_directories_.empty()) {
@@ -20,8 +21,11 @@ Task<Result<std::vector<uint64_t>>> TreeAssigner::AssignTree(InodeId root) {
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
         directories, kConcurrentDirectoryCount,
         [this](const auto& entry) { return VisitDirectory(entry.first, entry.second); }));
+    visited_directories_.insert(directories.begin(), directories.end());
+    for (const auto& [directory, cookie] : directories) earlier_directories.erase(directory);
+    if (unvisited_directories_.empty()) unvisited_directories_.swap(earlier_directories);
   }
-  co_return nested_quota_ids_;
+  co_return {};
 }
 
 Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes) {
@@ -36,7 +40,8 @@ Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes) {
                             co_await CallPeerShard(shard_, shard_id, kAssignQuota, request));
         for (const uint64_t directory : response.directories())
           unvisited_directories_[directory] = inodes[directory];
-        std::ranges::copy(response.nested_quota_ids(), std::back_inserter(nested_quota_ids_));
+        nested_quota_ids_.insert(response.nested_quota_ids().begin(),
+                                 response.nested_quota_ids().end());
         co_return {};
       });
 }

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <map>
-#include <vector>
+#include <set>
 
 #include "shard/shard_context.h"
 
 namespace epochfs {
 
-// One pass that moves a directory tree to another quota while clients use it. A directory is
+// Moves a directory tree to another quota while clients use it. A directory is
 // assigned before it is listed, so a new entry either is listed or inherits the new quota. Only a
 // rename can hide an entry; the shards count those, and the caller then makes another pass.
 class TreeAssigner {
@@ -15,8 +15,10 @@ class TreeAssigner {
   TreeAssigner(const ShardContext& shard, uint64_t old_quota_id, uint64_t new_quota_id)
       : shard_(shard), old_quota_id_(old_quota_id), new_quota_id_(new_quota_id) {}
 
-  // Returns the outermost quotas nested in the tree, which it does not enter.
-  Task<Result<std::vector<uint64_t>>> AssignTree(InodeId root);
+  // Also visits the directories of earlier passes, so a rename cannot hide those.
+  Task<Status> RunPass(InodeId root);
+  // The outermost quotas nested in the tree, which a pass does not enter.
+  const std::set<uint64_t>& nested_quota_ids() const { return nested_quota_ids_; }
 
  private:
   // Inodes, each with the cookie up to which a partition must have received its entries.
@@ -29,7 +31,8 @@ class TreeAssigner {
   const uint64_t old_quota_id_;
   const uint64_t new_quota_id_;
   InodeCookies unvisited_directories_;
-  std::vector<uint64_t> nested_quota_ids_;
+  InodeCookies visited_directories_;
+  std::set<uint64_t> nested_quota_ids_;
 };
 
 }  // namespace epochfs
