@@ -92,3 +92,7 @@ entries in cookie order then had only two ranges of keys, and their median moved
 entries. Small tests sampled whole directories and passed; the counter of moved entries showed it.
 
 New partitions at first got creation times like any inode, so a split changed the directory's ctime.
+
+The first batch could overtake the decision that creates its partition. The receiver took the missing
+inode for a removed directory and acknowledged the batch, whose entries were lost. A crash at each
+step and 430 simulation seeds had not produced that order. The batch now waits for the creation's lock.
