@@ -18,12 +18,18 @@ constexpr std::string_view GetPoolName(PoolId pool_id) {
   return std::array{"data", "metadata", "feed"}[ToInteger(pool_id)];
 }
 
+// Part of the map, storage and journal formats, which all store group ids.
+inline constexpr uint32_t kGroupIdStride = 3;
+static_assert(kPoolCount <= kGroupIdStride, "another pool needs a new format of group ids");
+static_assert(ToInteger(PoolId::kData) == 0 && ToInteger(PoolId::kMetadata) == 1 &&
+              ToInteger(PoolId::kFeed) == 2);
+
 // A group's id names its pool. Requires counter > 0.
 constexpr GroupId MakeGroupId(PoolId pool_id, uint32_t counter) {
-  return static_cast<GroupId>((counter * kPoolCount) + ToInteger(pool_id));
+  return static_cast<GroupId>((counter * kGroupIdStride) + ToInteger(pool_id));
 }
 constexpr PoolId GetPool(GroupId group_id) {
-  return static_cast<PoolId>(ToInteger(group_id) % kPoolCount);
+  return static_cast<PoolId>(ToInteger(group_id) % kGroupIdStride);
 }
 
 // The values are part of the map format.

@@ -46,7 +46,8 @@ def call_etcd(cluster: Cluster, method: str, request: dict[str, str]) -> Any:
 
 
 def kill_all_but_etcd(cluster: Cluster) -> None:
-    cluster.kill_nodes(*(node.name for node in cluster.list_nodes() if node.role != "etcd"))
+    nodes = cluster.list_nodes()
+    cluster.kill_nodes(*(node.name for node in nodes if node.pid and node.role != "etcd"))
 
 
 def describe_tree(client: Client, directory: str = "") -> dict[str, dict[str, Any]]:
@@ -120,13 +121,19 @@ def write_archive(cluster: Cluster) -> Path:
     with Client(cluster.config_path) as client:
         expected = {"tree": describe_tree(client), "feed": cluster.read_feed(CONSUMER_NAME)}
     (directory / "expected.json").write_text(json.dumps(expected))
+    return archive_cluster(cluster)
+
+
+def archive_cluster(cluster: Cluster, name_suffix: str = "") -> Path:
+    """Kill the nodes of `cluster`, and return the path of an archive of their data."""
+    directory = cluster.directory
     kill_all_but_etcd(cluster)
     entries = call_etcd(cluster, "range", ETCD_KEY_RANGE)["kvs"]
     values = {entry["key"]: entry["value"] for entry in entries if "lease" not in entry}
     (directory / "etcd.json").write_text(json.dumps(values))
 
     version = cluster.run("--version").stdout.split()[1].partition("+")[0]
-    archive_path = ARCHIVE_DIRECTORY / f"{version}.tar.xz"
+    archive_path = ARCHIVE_DIRECTORY / f"{version}{name_suffix}.tar.xz"
     patterns = ("*.json", "*.toml", "*.backup", "*.sqlite", "nodes/metadata-*", "nodes/storage-*")
 
     def filter_member(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
