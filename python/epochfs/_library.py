@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import functools
+import itertools
 import os
 import threading
 from collections.abc import Callable, Generator
@@ -149,11 +150,15 @@ class _SignalCheck(threading.local):
 _get_signal_check = functools.cache(_SignalCheck)
 
 
-def _call_function(name: str, *arguments: object) -> int:
+def _call_function(name: str, *arguments: object, results: list[int] | None = None) -> int:
+    """`results` receives the return value even if a signal handler raises after the call."""
+    results = [] if results is None else results
     library = _load_library()
     signal_errors = _get_signal_check().errors
     try:
-        result: int = getattr(library, f"epochfs_{name}")(*arguments) or 0
+        # No bytecode, and so no signal handler, runs between the call and the append.
+        results.extend(itertools.starmap(getattr(library, f"epochfs_{name}"), [arguments]))
+        result = results[-1] or 0
         if signal_errors:
             raise signal_errors[0]
     finally:
@@ -185,13 +190,6 @@ def resolve_config_path(config_path: PathArgument | None) -> str:
     return os.fsdecode(config_path)
 
 
-def connect_handle(function_name: str, config_path: PathArgument | None) -> c_void_p:
-    encoded_path = encode_string(resolve_config_path(config_path))
-    pointer = c_void_p()
-    _call_function(function_name, encoded_path, ctypes.byref(pointer))
-    return pointer
-
-
 class Handle:
     """Owns a C handle, and raises ValueError where C has undefined behavior."""
 
@@ -200,22 +198,23 @@ class Handle:
         self._destructor_name = destructor_name
         self._process_id = os.getpid()
         self._condition = threading.Condition()
-        self._calling_thread_ids: list[int] = []
+        self._calling_thread_ids: dict[object, int] = {}  # By call.
         self.is_closed = False
 
-    def call_function(self, name: str, *arguments: object) -> int:
+    def call_function(self, name: str, *arguments: object, results: list[int] | None = None) -> int:
         """Call epochfs_`name` with this handle and `arguments`. A failure raises OSError."""
         if os.getpid() != self._process_id:
             raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
-        with self._condition:
-            if self.is_closed:
-                raise ValueError(f"{name} on a closed connection")
-            self._calling_thread_ids.append(threading.get_ident())
+        call = object()
         try:
-            return _call_function(name, self._pointer, *arguments)
-        finally:
             with self._condition:
-                self._calling_thread_ids.remove(threading.get_ident())
+                if self.is_closed:
+                    raise ValueError(f"{name} on a closed connection")
+                self._calling_thread_ids[call] = threading.get_ident()
+            return _call_function(name, self._pointer, *arguments, results=results)
+        finally:
+            self._calling_thread_ids.pop(call, None)
+            with self._condition:
                 self._condition.notify_all()
 
     def collect_values(self, name: str, *arguments: object) -> list[bytes]:
@@ -240,13 +239,30 @@ class Handle:
         if os.getpid() != self._process_id:
             return
         with self._condition:
-            if threading.get_ident() in self._calling_thread_ids:
+            if threading.get_ident() in list(self._calling_thread_ids.values()):
                 raise RuntimeError("a signal handler cannot close the connection during a call")
             self.is_closed = True
             self._condition.wait_for(lambda: not self._calling_thread_ids)
             pointer, self._pointer = self._pointer, c_void_p()
             if pointer:
                 _call_function(self._destructor_name, pointer)
+
+
+def create_handle(create: Callable[[object], int], destructor_name: str) -> Handle:
+    """Pass `create` the address for a new C handle, which is freed after an exception."""
+    pointer = c_void_p()
+    handle = Handle(pointer, destructor_name)
+    try:
+        create(ctypes.byref(pointer))
+    except BaseException:  # A signal handler may raise after the call has succeeded.
+        handle.close()
+        raise
+    return handle
+
+
+def connect_handle(name: str, destructor_name: str, config_path: PathArgument | None) -> Handle:
+    encoded_path = encode_string(resolve_config_path(config_path))
+    return create_handle(functools.partial(_call_function, name, encoded_path), destructor_name)
 
 
 class HandleOwner:

@@ -12,7 +12,6 @@ from typing import IO, Any
 from ._library import (
     Attributes,
     Entry,
-    Handle,
     HandleOwner,
     PathArgument,
     check_range,
@@ -45,7 +44,7 @@ class Client(HandleOwner):
 
     def __init__(self, config_path: PathArgument | None = None) -> None:
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
-        self._handle = Handle(connect_handle("connect", config_path), "disconnect")
+        self._handle = connect_handle("connect", "disconnect", config_path)
         self._open_files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
         # Without a disconnect, other clients would wait for this one's lease to expire.
         atexit.register(self._close_at_exit)
@@ -98,8 +97,8 @@ class Client(HandleOwner):
 
     def open_raw(self, path: PathArgument, flags: int, mode: int = 0o644) -> RawFile:
         """Open an unbuffered file with the `flags` of `os.open`."""
-        descriptor = self._call_with_path("open", path, flags & ~os.O_APPEND, mode)
-        return RawFile(self._handle, descriptor, flags, os.fsdecode(path))
+        with _add_path_to_error(path):
+            return RawFile(self._handle, path, flags, mode)
 
     def stat(self, path: PathArgument, *, follow_symlinks: bool = True) -> Attributes:
         attributes = Attributes()

@@ -1,6 +1,7 @@
 """The change feed."""
 
 import ctypes
+import functools
 import json
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
@@ -13,6 +14,7 @@ from ._library import (
     PathArgument,
     check_range,
     connect_handle,
+    create_handle,
     encode_string,
 )
 
@@ -54,7 +56,7 @@ class Feed(HandleOwner):
 
     def __init__(self, config_path: PathArgument | None = None) -> None:
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
-        self._handle = Handle(connect_handle("feed_connect", config_path), "feed_disconnect")
+        self._handle = connect_handle("feed_connect", "feed_disconnect", config_path)
         self._reader_handles: set[Handle] = set()
 
     @property
@@ -124,14 +126,13 @@ class Feed(HandleOwner):
         super().close()
 
     def _open_reader_handle(self, consumer: str, options: FeedReaderOptions) -> Handle:
-        pointer = ctypes.c_void_p()
-        self._handle.call_function(
+        open_reader = functools.partial(
+            self._handle.call_function,
             "feed_open_reader_with_options",
             encode_string(consumer),
             ctypes.byref(options),
-            ctypes.byref(pointer),
         )
-        handle = Handle(pointer, "feed_close_reader")
+        handle = create_handle(open_reader, "feed_close_reader")
         self._reader_handles.add(handle)
         return handle
 

@@ -7,7 +7,7 @@ import io
 import os
 from typing import TYPE_CHECKING
 
-from ._library import Attributes, Handle, check_range
+from ._library import Attributes, Handle, PathArgument, check_range, encode_string
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -22,13 +22,19 @@ def _convert_to_bytes(buffer: "ReadableBuffer") -> bytes:
 class RawFile(io.RawIOBase):
     """An open file. Each write is atomic, and durable when it returns."""
 
-    def __init__(self, client: Handle, descriptor: int, flags: int, name: str) -> None:
-        self.name = name
+    def __init__(self, client: Handle, path: PathArgument, flags: int, mode: int) -> None:
+        self._open_results: list[int] = []  # The descriptor or an error, once the open has ended.
+        self.name = os.fsdecode(path)
         self.mode = {os.O_RDONLY: "rb", os.O_WRONLY: "wb"}.get(flags & os.O_ACCMODE, "rb+")
         self._client = client
-        self._descriptor = descriptor
         self._flags = flags
-        self._position = self.stat().size if flags & os.O_APPEND else 0
+        try:
+            arguments = encode_string(path), flags & ~os.O_APPEND, mode
+            client.call_function("open", *arguments, results=self._open_results)
+            self._position = self.stat().size if flags & os.O_APPEND else 0
+        except BaseException:
+            self.close()
+            raise
 
     def readable(self) -> bool:
         return self._flags & os.O_ACCMODE != os.O_WRONLY
@@ -110,7 +116,8 @@ class RawFile(io.RawIOBase):
         if not self.closed:
             super().close()
             with contextlib.suppress(ValueError):  # A disconnect has closed the descriptor.
-                self._client.call_function("close", self._descriptor)
+                if self._open_results and self._open_results[0] >= 0:
+                    self._client.call_function("close", self._open_results[0])
 
     def _read_into_buffer(self, buffer: "WriteableBuffer", offset: int) -> int:
         length = memoryview(buffer).nbytes
@@ -120,4 +127,4 @@ class RawFile(io.RawIOBase):
     def _call_function(self, name: str, *arguments: object) -> int:
         if self.closed:
             raise ValueError(f"{name} on the closed file {self.name!r}")
-        return self._client.call_function(name, self._descriptor, *arguments)
+        return self._client.call_function(name, self._open_results[0], *arguments)

@@ -18,7 +18,7 @@ from typing import Any
 
 import pytest
 
-from epochfs import Client, Feed
+from epochfs import Client, Feed, _library
 from epochfs.fsspec_adapter import EpochFileSystem
 from harness import BUILD_DIRECTORY, Cluster
 from harness.program import REPOSITORY_DIRECTORY
@@ -288,6 +288,19 @@ def handle_signal_after_delay(handler: Callable[[int, Any], object]) -> Iterator
 def expect_keyboard_interrupt() -> Iterator[None]:
     with handle_signal_after_delay(signal.default_int_handler), pytest.raises(KeyboardInterrupt):
         yield
+
+
+def test_interrupt_at_the_end_of_an_open_closes_the_file(client: Client) -> None:
+    with client.open_raw("/interrupted-open", os.O_WRONLY | os.O_CREAT):
+        pass
+    # As if a handler had raised too late for the library to cancel the call.
+    _library._get_signal_check().errors.append(KeyboardInterrupt())
+    with pytest.raises(KeyboardInterrupt):
+        client.open_raw("/interrupted-open", os.O_RDONLY)
+    for descriptor in (1, 2):
+        with pytest.raises(OSError) as error:
+            client._handle.call_function("close", descriptor)
+        assert error.value.errno == errno.EBADF
 
 
 def test_only_a_raising_signal_handler_interrupts_a_lock_wait(client: Client) -> None:
