@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "fuse/connection_watchdog.h"
 #include "fuse/kernel_probe.h"
 #include "fuse/operations.h"
 #include "runtime/compute_on_worker.h"
@@ -31,6 +32,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
                       co_await ComputeOnWorker(runtime, fuse::ProbeKernel));
   CO_RETURN_IF_ERROR(fuse::CheckKernelFeatures(features));
 
+  fuse::ConnectionWatchdog watchdog;
   fuse::MountState mount(runtime, client);
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
   mount.mount_point_name = std::filesystem::path(options.mount_point).filename();
@@ -42,6 +44,10 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.directory_cache.AddRoot(root);
   mount.session.set_root(root);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
+  if (const Status started = watchdog.Start(options.mount_point); !started) {
+    LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
+        started.error().message);
+  }
   options.on_mounted();
   LOG(kInfo, "io_uring: advances_offset={} advances_direct_offset={} polls_before_call={}",
       features.io_uring.advances_offset, features.io_uring.advances_direct_offset,

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/result.h"
+
+namespace epochfs::fuse {
+
+// A child process that aborts the kernel's connection if this process is killed.
+//
+// The kernel does that itself only once every thread has exited. But a thread that sends a
+// notification waits uninterruptibly for locks and writebacks, and those wait for replies.
+class ConnectionWatchdog {
+ public:
+  ConnectionWatchdog() = default;
+  ConnectionWatchdog(const ConnectionWatchdog&) = delete;
+  ~ConnectionWatchdog();
+
+  // Call once, after mounting, on the thread that answers requests. It causes no request.
+  Status Start(const std::string& mount_point);
+
+ private:
+  pid_t child_id_ = -1;
+};
+
+}  // namespace epochfs::fuse
