@@ -115,8 +115,8 @@ class Client {
   // Returns all extents in ascending order.
   Task<Result<std::vector<pb::Extent>>> ListExtents(FileHandle file);
 
-  // A page grant lets the caller keep writable copies of a file's pages: any access by another
-  // client first waits for the release handler. Fails with kNoSpace on a full pool.
+  // A page grant lets the caller keep writable copies of a file's pages: a read or change by
+  // another client first waits for the release handler. Fails with kNoSpace on a full pool.
   Task<Status> AcquirePageGrant(FileHandle file);
   // Returns whether the grant covers further pages. It may end at any suspension.
   bool HasPageGrant(InodeId inode) const;

@@ -89,7 +89,7 @@ Task<Result<SpaceUsage>> ClientInstance::GetSpaceUsage() {
 Task<Status> ClientInstance::Shutdown() {
   co_await file_writer_.CloseAllStreams();
   is_closing_sessions_ = true;
-  lock_confirmations_.Cancel();
+  check_answers_.Cancel();
   co_await sessions_.CloseAll();
   co_return {};
 }
@@ -102,10 +102,22 @@ void ClientInstance::HandleRevocation(const pb::Revocation& revocation) {
   }
 }
 
-void ClientInstance::HandleLockCheck(InodeId inode_id, uint64_t check_id) {
+void ClientInstance::HandleCheck(const pb::Revocation& check) {
   if (is_closing_sessions_) return;
-  lock_confirmations_.Spawn(
-      ConfirmLocks(context_.runtime, sessions_, options_, cache_.GetInode(inode_id), check_id));
+  check_answers_.Spawn(AnswerCheck(check));
+}
+
+Task<> ClientInstance::AnswerCheck(pb::Revocation check) {
+  const InodeId inode_id{check.inode()};
+  if (check.check() == pb::Revocation::UNLOCKS) {
+    co_await WaitForUnlocks(context_.runtime, options_, cache_.GetInode(inode_id));
+  } else {
+    co_await file_writer_.CommitAcknowledgedWrites(inode_id);
+  }
+  pb::AnswerCheckRequest request;
+  request.set_check_id(check.sequence());
+  std::ignore =
+      co_await sessions_.GetSession(inode_id).Query(metadata_methods::kAnswerCheck, request);
 }
 
 }  // namespace epochfs

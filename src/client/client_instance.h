@@ -40,7 +40,8 @@ class ClientInstance final : private SessionObserver {
   Task<Status> OpenAtShard(OpenFile& file, uint32_t access_mask);
 
   void HandleRevocation(const pb::Revocation& revocation) override;
-  void HandleLockCheck(InodeId inode_id, uint64_t check_id) override;
+  void HandleCheck(const pb::Revocation& check) override;
+  Task<> AnswerCheck(pb::Revocation check);
   void HandleSessionEnd(ShardId shard_id) override { cache_.HandleSessionEnd(shard_id); }
   void HandleSessionStart(const std::vector<InodeId>& open_inodes) override {
     cache_.HandleSessionStart(open_inodes);
@@ -62,7 +63,7 @@ class ClientInstance final : private SessionObserver {
   NamespaceWriter namespace_writer_{context_.runtime, sessions_, cache_, namespace_reader_,
                                     file_writer_};
   bool is_closing_sessions_ = false;
-  TaskScope lock_confirmations_;
+  TaskScope check_answers_;
 };
 
 }  // namespace epochfs

@@ -50,6 +50,8 @@ enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.
 
 enum class Freshness : uint8_t {
   kExact,
+  // Like a read, it also ends another client's page grant, so that its stores count as writes.
+  kWithMappedStores,
   // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout,
   // but include each change of an entry that this client has seen.
   kRecentDirectoryTimes,

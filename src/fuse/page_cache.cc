@@ -66,7 +66,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
 
   // Costs no request while the client has a read grant.
   Task<> FollowChanges() {
-    const Result<pb::Attributes> attributes = co_await cache.client_.GetAttributes(inode);
+    const Result<pb::Attributes> attributes = co_await cache.client_.GetAttributes(
+        inode, gate.has_pages() ? Freshness::kWithMappedStores : Freshness::kExact);
     if (!attributes) co_return;  // The error concerns no caller.
     co_await cache.kernel_sizes_.FollowGrowth(ToInteger(inode), attributes->size(),
                                               /*should_drop_pages=*/true);

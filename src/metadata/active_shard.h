@@ -47,7 +47,8 @@ class ActiveShard : public ShardServices {
   SessionService session_service_{shard_, sessions_, executor_, locks_};
   FileService file_service_{shard_,
                             {inodes_, capabilities_, executor_, streams_, files_, compactor_}};
-  LockService lock_service_{shard_.runtime, inodes_, sessions_, executor_, locks_};
+  LockService lock_service_{shard_.runtime, inodes_, sessions_,
+                            executor_,      locks_,  capabilities_.holder_checks()};
   SegmentReferenceService segment_reference_service_{shard_, inodes_};
   SpaceUsageService space_usage_service_{shard_, executor_};
   NamespaceService namespace_service_{shard_,        inodes_, executor_,

@@ -31,8 +31,8 @@ inline constexpr Method<pb::GetXattrRequest, pb::GetXattrResponse> kGetXattr{
     {313, "GetXattr", kCallers}};
 inline constexpr Method<pb::LockRequest, pb::TestLockResponse> kTestLock{
     {314, "TestLock", kCallers}};
-inline constexpr Method<pb::ConfirmLocksRequest, pb::EmptyResponse> kConfirmLocks{
-    {319, "ConfirmLocks", kCallers}};
+inline constexpr Method<pb::AnswerCheckRequest, pb::EmptyResponse> kAnswerCheck{
+    {319, "AnswerCheck", kCallers}};
 
 inline constexpr Method<pb::EmptyRequest, pb::SpaceUsageResponse> kGetSpaceUsage{
     {315, "GetSpaceUsage", kCallers}};

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
 
 pytestmark = requires_shared_mappings
@@ -94,6 +95,52 @@ def test_read_into_a_mapping_remains_although_a_stat_drops_its_pages(
                 os.stat(mounted_directories[observer_index] / "file")
     assert read_size.result() == len(content)
     assert (second / "file").read_bytes() == content
+
+
+def test_other_clients_stat_keeps_the_pages_that_a_read_has_pinned(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    first, second = mounted_directories
+    content = random.Random(1).randbytes(16 << 20)
+    (first / "source").write_bytes(content)
+    source_path = shared_cluster.mount() / first.name / "source"
+    with open(first / "file", "w+b") as file, open(source_path, "rb", 0) as source:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping, ThreadPoolExecutor(1) as executor:
+            read_size = executor.submit(source.readinto, mapping)
+            while not read_size.done():
+                assert os.stat(second / "file").st_size == len(content)
+    assert read_size.result() == len(content)
+    assert (second / "file").read_bytes().count(bytes(mmap.PAGESIZE)) == 0
+    assert (second / "file").read_bytes() == content
+
+
+def test_other_clients_stat_includes_each_write_to_a_mapped_file(
+    mounted_directories: Directories,
+) -> None:
+    first, second = (directory / "file" for directory in mounted_directories)
+    first.write_bytes(b"a")
+    with open(first, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        for offset in range(mmap.PAGESIZE, mmap.PAGESIZE + 20):
+            mapping[:] = b"b"
+            os.pwrite(file.fileno(), b"c", offset)
+            attributes = second.stat()
+            assert attributes.st_size == offset + 1
+            assert attributes.st_mtime_ns <= first.stat().st_mtime_ns
+        mapping[:] = b"d"
+        second.stat()
+        assert second.read_bytes().startswith(b"d")
+
+
+def test_read_only_mapping_follows_another_clients_stores(mounted_directories: Directories) -> None:
+    first, second = (directory / "file" for directory in mounted_directories)
+    first.write_bytes(b"a")
+    with open(second, "rb") as reader, mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as view:
+        assert view[:] == b"a"
+        with open(first, "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapping:
+            mapping[:] = b"b"
+            # The kernel's periodic writeback would follow after 30 s.
+            wait_until(lambda: view[:] == b"b", "the store is visible", timeout_s=20)
 
 
 def insert_rows(database_path: Path) -> None:

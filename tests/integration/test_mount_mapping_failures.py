@@ -67,6 +67,40 @@ def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
                 assert mapping[:] == b"x" * FILE_SIZE
 
 
+def test_mount_that_is_killed_during_a_page_invalidation_exits(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+
+    def is_invalidating() -> bool:
+        paths = Path(f"/proc/{first.process.pid}/task").glob("*/wchan")
+        return any(path.read_text().startswith(("folio_wait", "fuse_wait")) for path in paths)
+
+    names = cluster.list_node_names("storage")
+    (second / "file").touch()  # A new session would need the storage nodes.
+    with run_mapper(first / "file", expected_exit_code=0):
+        cluster.pause_nodes(*names)  # The invalidation then waits for a writeback.
+        with subprocess.Popen(["cat", second / "file"], stdout=subprocess.DEVNULL):
+            try:
+                wait_until(is_invalidating, "a thread of the mount waits for a page")
+                first.process.kill()
+                wait_until(lambda: first.process.poll() is not None, "the mount has exited")
+            finally:
+                if first.process.poll() is None:
+                    subprocess.run(["umount", "--force", "--no-canonicalize", first.path])
+                second.kill()
+                cluster.resume_nodes(*names)
+
+
+def test_stat_after_a_failover_keeps_the_pages(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    (second / "file").write_bytes(b"a")
+    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = b"b"
+        cluster.restart_nodes(*cluster.list_node_names("metadata"))
+        assert (second / "file").stat().st_size == 1
+        fields = Path("/proc/self/smaps").read_text().partition(str(first / "file"))[2].split()
+        assert fields[fields.index("Rss:") + 1] != "0"
+
+
 def test_eviction_signals_the_process_whose_stores_are_lost(cluster: Cluster) -> None:
     mount = cluster.mount()
     wait_until(lambda: cluster.list_instance_ids(mount.path), "the client is listed")

@@ -7,8 +7,8 @@
 namespace epochfs {
 namespace {
 
-// A busy mount's queue may never be empty. It is FIFO and the mount reads 32 requests per event
-// loop iteration, so this many iterations cover the first 16,384 requests.
+// A busy mount's queue may never be empty. It is FIFO, and the mount reads up to 256 requests per
+// event loop iteration and starts the releases among them at once.
 constexpr int kMaxDrainIterationCount = 512;
 
 }  // namespace
@@ -64,17 +64,12 @@ Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessio
   }
 }
 
-Task<> ConfirmLocks(Runtime& runtime, ShardSessions& sessions, const ClientOptions& options,
-                    InodeReference inode, uint64_t check_id) {
+Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, InodeReference inode) {
   for (int iteration = 0; iteration < kMaxDrainIterationCount; ++iteration) {
     if (!options.has_queued_requests || !options.has_queued_requests()) break;
     co_await runtime.Sleep(0s);
   }
   (co_await inode->lock_mutex.Acquire()).reset();
-  pb::ConfirmLocksRequest request;
-  request.set_check_id(check_id);
-  std::ignore =
-      co_await sessions.GetSession(inode->id).Query(metadata_methods::kConfirmLocks, request);
 }
 
 }  // namespace epochfs

@@ -25,8 +25,7 @@ Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessio
                                                            std::shared_ptr<OpenFile> file,
                                                            pb::FileLock lock, bool should_wait);
 
-// Answers the lock check `check_id` once the shard has applied the unlocks of all earlier closes.
-Task<> ConfirmLocks(Runtime& runtime, ShardSessions& sessions, const ClientOptions& options,
-                    InodeReference inode, uint64_t check_id);
+// Waits until the shard has applied the unlocks of all earlier closes.
+Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, InodeReference inode);
 
 }  // namespace epochfs

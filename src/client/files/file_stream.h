@@ -48,6 +48,8 @@ class FileStream final : private SegmentAllocator {
                                Semaphore::Permit write_permit);
   // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
   std::optional<pb::StreamPosition> GetNextCommitPosition() const;
+  // Does not wait for the writes in flight. Only Close sets `should_close`.
+  Task<> CommitAcknowledgedWrites(bool should_close);
   // Waits for the writes in flight and commits all writes.
   Task<> CommitWrites();
   // The same, and releases the grant. Call it once.
@@ -63,7 +65,6 @@ class FileStream final : private SegmentAllocator {
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
   Task<> ReleasePages();
   void ScheduleCommit();
-  Task<> CommitAcknowledgedWrites(bool should_close);
   Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append,
                                            bool is_end_required);
   pb::CommitStreamRequest MakeCommitRequest(uint64_t through_sequence, bool should_finish_segments);

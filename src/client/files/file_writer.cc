@@ -163,6 +163,11 @@ Task<> FileWriter::CommitWrites(InodeId inode_id) {
     co_await stream->CommitWrites();
 }
 
+Task<> FileWriter::CommitAcknowledgedWrites(InodeId inode_id) {
+  if (const std::shared_ptr<FileStream> stream = FindStream(inode_id))
+    co_await stream->CommitAcknowledgedWrites(/*should_close=*/false);
+}
+
 std::optional<pb::StreamPosition> FileWriter::GetNextCommitPosition(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
   return stream ? stream->GetNextCommitPosition() : std::nullopt;

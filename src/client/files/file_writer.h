@@ -38,6 +38,7 @@ class FileWriter {
   // Commits every write that has started. The caller holds the file's write_mutex.
   Task<> CommitWrites(InodeId inode_id);
   // See FileStream.
+  Task<> CommitAcknowledgedWrites(InodeId inode_id);
   std::optional<pb::StreamPosition> GetNextCommitPosition(InodeId inode_id) const;
 
   // Starts to close the file's stream, if it has one.

@@ -116,7 +116,9 @@ Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshne
       co_return {};
     }
   }
-  CO_RETURN_IF_ERROR(co_await FetchInode(inode, {}));
+  pb::GetInodeRequest request;
+  if (freshness == Freshness::kWithMappedStores) request.set_extents_offset(kMaxFileSize);
+  CO_RETURN_IF_ERROR(co_await FetchInode(inode, std::move(request)));
   co_return {};
 }
 
@@ -238,7 +240,7 @@ bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
 bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
   if (!inode.is_directory())
     return inode.IsSettled() && cache_.TryUseGrant(inode, inode.attributes_grant);
-  if (freshness == Freshness::kExact)
+  if (freshness == Freshness::kExact || freshness == Freshness::kWithMappedStores)
     return inode.locked_names.empty() && cache_.TryUseGrant(inode, inode.complete_grant);
   const TimePoint now = context_.runtime.GetTime();
   const bool are_times_acceptable =

@@ -258,8 +258,8 @@ Task<> ShardSession::PollWhileNeeded() {
     backoff.Reset();
     ApplyResponseHeader(response.header());
     for (const pb::Revocation& revocation : response.revocations()) {
-      if (revocation.is_lock_check()) {
-        observer_.HandleLockCheck(InodeId{revocation.inode()}, revocation.sequence());
+      if (revocation.check() != pb::Revocation::NONE) {
+        observer_.HandleCheck(revocation);
       } else {
         observer_.HandleRevocation(revocation);
       }

@@ -16,8 +16,8 @@ namespace epochfs {
 class SessionObserver {
  public:
   virtual void HandleRevocation(const pb::Revocation& revocation) = 0;
-  // See pb::Revocation::is_lock_check.
-  virtual void HandleLockCheck(InodeId inode_id, uint64_t check_id) = 0;
+  // See pb::Revocation::check.
+  virtual void HandleCheck(const pb::Revocation& check) = 0;
   // The session has ended, and with it every grant of `shard_id` but the write grants.
   virtual void HandleSessionEnd(ShardId shard_id) = 0;
   // The session has started, with CAPABILITY_OPEN on the earlier result of ListOpenInodes.

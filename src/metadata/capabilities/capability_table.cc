@@ -221,7 +221,9 @@ void CapabilityTable::RecallGrants(GrantHolder& holder) {
 
 void CapabilityTable::ResetHolder(GrantHolder& holder) {
   holder.last_sequence = 1;
-  holder.revocations.clear();
+  std::erase_if(holder.revocations, [](const pb::Revocation& revocation) {
+    return revocation.check() == pb::Revocation::NONE;  // A request may wait for a check.
+  });
   holder.confirmed_revocation_count = 0;
   holder.poll_wakeup.NotifyAll();
   GrantList grants;

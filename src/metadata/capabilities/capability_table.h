@@ -9,6 +9,7 @@
 #include "map/cluster_map.h"
 #include "metadata/capabilities/contention_tracker.h"
 #include "metadata/capabilities/grant_holder.h"
+#include "metadata/capabilities/holder_checks.h"
 #include "shard/shard_store.h"
 
 namespace epochfs {
@@ -84,6 +85,7 @@ class CapabilityTable {
     use_observer_ = std::move(observer);
   }
   ContentionTracker& contention() { return contention_; }
+  HolderChecks& holder_checks() { return holder_checks_; }
 
   // The reconnect window lasts while a session may hold grants of the shard's previous instance.
   void AddUnknownHolder() { ++unknown_holder_count_; }
@@ -110,6 +112,7 @@ class CapabilityTable {
   Epoch takeover_epoch_;
   SplitHashMap<GrantKey, Resource> resources_;
   ContentionTracker contention_;
+  HolderChecks holder_checks_{runtime_};
   size_t shard_grant_limit_;
   size_t holder_grant_limit_ = 0;
   size_t unknown_holder_count_ = 0;

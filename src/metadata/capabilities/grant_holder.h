@@ -25,6 +25,7 @@ struct HeldGrant
   Duration revocation_age{};
   pb::Capability capability{};
   bool is_revoked = false;
+  bool is_page_stream = false;
   // The writer has asked for segments since the revocation, so storage delays its last writes.
   bool is_writer_stalled = false;
 };

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace epochfs {
+namespace {
+
+// The check is then repeated, unless the stream has ended.
+constexpr Duration kCommitCheckTimeout = 2s;
+
+}  // namespace
 
 RevocationSet::~RevocationSet() {
   for (const GrantKey& key : blocked_keys_) table_.RemoveBlock(key);
@@ -51,6 +57,31 @@ Status RevocationSet::CheckReleased(Transaction& transaction) {
   }
   if (keys.empty()) return {};
   return transaction.RetryAfter(WaitForReleases(std::move(keys)));
+}
+
+Status RevocationSet::CheckWritesCommitted(Transaction& transaction, InodeId inode_id) {
+  if (FindUnrevokedPageStream(inode_id) != nullptr) {
+    if (committed_inode_id_ == inode_id) return {};
+    return transaction.RetryAfter(RequestCommit(inode_id));
+  }
+  RevokeExclusiveWriter(inode_id);
+  return CheckReleased(transaction);
+}
+
+HeldGrant* RevocationSet::FindUnrevokedPageStream(InodeId inode_id) const {
+  CapabilityTable::Holders* const writers = table_.FindHolders(MakeStreamKey(inode_id));
+  if (writers == nullptr) return nullptr;
+  HeldGrant& grant = writers->begin()->second;
+  return grant.is_page_stream && !grant.is_revoked && IsConflicting(grant) ? &grant : nullptr;
+}
+
+Task<> RevocationSet::RequestCommit(InodeId inode_id) {
+  const HeldGrant* const stream = FindUnrevokedPageStream(inode_id);
+  if (stream == nullptr) co_return;
+  const bool is_answered =
+      co_await table_.holder_checks().AskHolder(*stream->holder, pb::Revocation::WRITES, inode_id,
+                                                table_.runtime_.GetDeadline(kCommitCheckTimeout));
+  if (is_answered) committed_inode_id_ = inode_id;
 }
 
 Status RevocationSet::CheckStreamsUnblocked(Transaction& transaction, InodeId inode_id) {

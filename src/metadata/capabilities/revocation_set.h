@@ -40,6 +40,10 @@ class RevocationSet {
 
   // Fails with kRetry until the grants revoked since the previous call have ended.
   Status CheckReleased(Transaction& transaction);
+  // Fails with kRetry until the file's stored attributes include each write that returned before
+  // this request. Closes another client's exclusive stream, but lets a page stream only commit:
+  // dropping pages loses the data of direct I/O into them.
+  Status CheckWritesCommitted(Transaction& transaction, InodeId inode_id);
   // Fails with kRetry while another request waits in RevokeWriters or RevokeExclusiveWriter.
   Status CheckStreamsUnblocked(Transaction& transaction, InodeId inode_id);
 
@@ -54,12 +58,15 @@ class RevocationSet {
   bool RevokeConflicts(GrantKey key);
   Task<> WaitForReleases(std::vector<GrantKey> keys);
   Task<> WaitUntilUnblocked(GrantKey key);
+  HeldGrant* FindUnrevokedPageStream(InodeId inode_id) const;
+  Task<> RequestCommit(InodeId inode_id);
 
   CapabilityTable& table_;
   InstanceId requester_id_;
   std::span<const uint64_t> exempt_inodes_;
   std::vector<GrantKey> blocked_keys_;
   std::vector<GrantKey> conflicting_keys_;
+  InodeId committed_inode_id_{};  // Of the last RequestCommit that was answered.
   // Whether a grant of the shard's previous instance may conflict.
   bool needs_all_holders_ = false;
 };

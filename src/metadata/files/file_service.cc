@@ -32,6 +32,7 @@ void FileService::RegisterMethods(const ShardRoutes<FileService>& routes) {
   routes.Add(metadata_methods::kAddSegments, &FileService::AddSegments);
   routes.Add(metadata_methods::kReserveQuota, &FileService::ReserveQuota);
   routes.Add(metadata_methods::kCommitStream, &FileService::CommitStream);
+  routes.Add(metadata_methods::kAnswerCheck, &FileService::AnswerCheck);
 }
 
 Task<Result<pb::InodeResponse>> FileService::GetInode(CallContext& call,
@@ -80,6 +81,9 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
                         context.header.affinity_seed(), inode, *response.mutable_stream());
     RETURN_IF_ERROR(StreamTable::InheritWrites(transaction, context.instance_id(), inode_id,
                                                StreamId{response.stream().stream_id()}));
+    if (request.is_page_stream())
+      RETURN_IF_ERROR(
+          streams_.MarkPageStream(transaction, StreamId{response.stream().stream_id()}));
     if (ClearPrivilegeBits(context.credentials(), attributes)) {
       attributes.set_ctime_ns(shard_.clock.GenerateTimestamp());
       InodeTable::Store(transaction, inode);
@@ -216,6 +220,15 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
   };
   co_return co_await executor_.ExecuteMutation<pb::CommitStreamResponse>(call, request.header(),
                                                                          body);
+}
+
+Task<Result<pb::EmptyResponse>> FileService::AnswerCheck(CallContext& call,
+                                                         const pb::AnswerCheckRequest& request) {
+  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
+  capabilities_.holder_checks().RecordAnswer(call.instance_id, request.check_id());
+  pb::EmptyResponse response;
+  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  co_return response;
 }
 
 }  // namespace epochfs

@@ -37,6 +37,8 @@ class FileService {
                                                     const pb::AddSegmentsRequest& request);
   Task<Result<pb::ReserveQuotaResponse>> ReserveQuota(CallContext& call,
                                                       const pb::ReserveQuotaRequest& request);
+  Task<Result<pb::EmptyResponse>> AnswerCheck(CallContext& call,
+                                              const pb::AnswerCheckRequest& request);
   Task<Result<pb::CommitStreamResponse>> CommitStream(CallContext& call,
                                                       const pb::CommitStreamRequest& request);
 

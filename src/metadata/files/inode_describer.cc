@@ -46,18 +46,19 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
   }
 
   const pb::Capability write_capability = capabilities.GetWriteCapability(inode_id);
-  if (write_capability != pb::CAPABILITY_NONE &&
-      capabilities.HasOtherWriter(holder.instance_id, inode_id)) {
+  const bool has_other_writer = write_capability != pb::CAPABILITY_NONE &&
+                                capabilities.HasOtherWriter(holder.instance_id, inode_id);
+  if (has_other_writer) {
     capabilities.contention().MarkContended(inode_id);
-    request.revocations.RevokeExclusiveWriter(inode_id);
-    RETURN_IF_ERROR(request.revocations.CheckReleased(transaction));
+    if (extents_offset) request.revocations.RevokeExclusiveWriter(inode_id);
+    RETURN_IF_ERROR(request.revocations.CheckWritesCommitted(transaction, inode_id));
   }
   if (S_ISLNK(attributes.mode())) state.set_symlink_target(inode.symlink_target());
   if (S_ISREG(attributes.mode())) {
     state.set_barrier_epoch(inode.content().barrier_epoch());
     RETURN_IF_ERROR(DescribeExtents(transaction, inode.content(), extents_offset, state));
   }
-  if (write_capability != pb::CAPABILITY_SHARED_WRITE) {
+  if (write_capability != pb::CAPABILITY_SHARED_WRITE && !has_other_writer) {
     capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_READ,
                               Epoch{inode.content().barrier_epoch()}, state);
   }

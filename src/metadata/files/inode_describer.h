@@ -9,8 +9,9 @@ namespace epochfs {
 
 // Fills `state` with the attributes, symbolic link target and first extents of `inode`. Grants
 // CAPABILITY_READ, or on a directory CAPABILITY_PERMISSIONS and, if it is empty,
-// CAPABILITY_COMPLETE. Fails with kRetry until another client's exclusive stream is closed.
-// With `extents_offset`, the extents are a large page from that offset on.
+// CAPABILITY_COMPLETE. Fails with kRetry until another client's earlier writes are committed.
+// A read needs a grant or `extents_offset`. That also closes another client's page stream, and the
+// extents are a large page from that offset on.
 Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
                      RequestContext& request, const pb::StoredInode& inode, pb::InodeState& state,
                      std::optional<uint64_t> extents_offset = std::nullopt);

@@ -1,7 +1,5 @@
 #include "metadata/files/lock_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "metadata/sessions/session_table.h"
 #include "protocol/metadata_methods.h"
 
@@ -20,7 +18,6 @@ Task<> WaitForNotification(Runtime& runtime, Condition& condition, TimePoint dea
 void LockService::RegisterMethods(const ShardRoutes<LockService>& routes) {
   routes.Add(metadata_methods::kSetLock, &LockService::SetLock);
   routes.Add(metadata_methods::kTestLock, &LockService::TestLock);
-  routes.Add(metadata_methods::kConfirmLocks, &LockService::ConfirmLocks);
 }
 
 Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
@@ -64,16 +61,6 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
   co_return co_await executor_.ExecuteQuery<pb::TestLockResponse>(call, request.header(), body);
 }
 
-Task<Result<pb::EmptyResponse>> LockService::ConfirmLocks(CallContext& call,
-                                                          const pb::ConfirmLocksRequest& request) {
-  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
-  const auto check = pending_checks_.find({call.instance_id, request.check_id()});
-  if (check != pending_checks_.end()) check->second->NotifyAll();
-  pb::EmptyResponse response;
-  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
-  co_return response;
-}
-
 Task<> LockService::AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
                               absl::btree_set<InstanceId>& confirmed_ids) {
   const SessionPointer holder = sessions_.FindSession(holder_id);
@@ -81,17 +68,8 @@ Task<> LockService::AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint 
     co_await runtime_.Sleep(kReconnectPollInterval);
     co_return;
   }
-  // Random, because a client may resend its answer to the shard's next server.
-  const std::pair<InstanceId, uint64_t> key(holder_id, runtime_.GetRandom(UINT64_MAX));
-  Condition answered;
-  pending_checks_.emplace(key, &answered);
-  const absl::Cleanup remove_check = [&] { pending_checks_.erase(key); };
-  pb::Revocation& check = holder->grants.revocations.emplace_back();
-  check.set_is_lock_check(true);
-  check.set_inode(ToInteger(inode_id));
-  check.set_sequence(key.second);
-  holder->grants.poll_wakeup.NotifyAll();
-  if (co_await runtime_.WaitUntil(answered, deadline)) confirmed_ids.insert(holder_id);
+  if (co_await checks_.AskHolder(holder->grants, pb::Revocation::UNLOCKS, inode_id, deadline))
+    confirmed_ids.insert(holder_id);
 }
 
 }  // namespace epochfs

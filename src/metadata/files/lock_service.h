@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "metadata/files/lock_table.h"
@@ -14,20 +13,19 @@ namespace epochfs {
 class LockService {
  public:
   LockService(Runtime& runtime, InodeTable& inodes, SessionTable& sessions,
-              RequestExecutor& executor, LockTable& locks)
+              RequestExecutor& executor, LockTable& locks, HolderChecks& checks)
       : runtime_(runtime),
         inodes_(inodes),
         sessions_(sessions),
         executor_(executor),
-        locks_(locks) {}
+        locks_(locks),
+        checks_(checks) {}
 
   static void RegisterMethods(const ShardRoutes<LockService>& routes);
 
  private:
   Task<Result<pb::EmptyResponse>> SetLock(CallContext& call, const pb::LockRequest& request);
   Task<Result<pb::TestLockResponse>> TestLock(CallContext& call, const pb::LockRequest& request);
-  Task<Result<pb::EmptyResponse>> ConfirmLocks(CallContext& call,
-                                               const pb::ConfirmLocksRequest& request);
   // Sends a lock check, and adds `holder_id` to `confirmed_ids` if it answers before `deadline`.
   Task<> AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
                    absl::btree_set<InstanceId>& confirmed_ids);
@@ -37,8 +35,7 @@ class LockService {
   SessionTable& sessions_;
   RequestExecutor& executor_;
   LockTable& locks_;
-  // By holder and check id.
-  absl::btree_map<std::pair<InstanceId, uint64_t>, Condition*> pending_checks_;
+  HolderChecks& checks_;
 };
 
 }  // namespace epochfs

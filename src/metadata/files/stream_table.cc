@@ -101,6 +101,11 @@ Status DeregisterFinishedSegments(const pb::CommitStreamRequest& commit, pb::Sto
   return {};
 }
 
+void CopyPageFlagToGrant(const pb::StoredStream& stream, CapabilityTable& capabilities) {
+  capabilities.FindGrant(InstanceId{stream.instance_id()}, MakeStreamKey(InodeId{stream.inode()}))
+      ->is_page_stream = stream.is_page_stream();
+}
+
 }  // namespace
 
 Task<Status> StreamTable::LoadWriteGrants(SessionTable& sessions) {
@@ -111,6 +116,7 @@ Task<Status> StreamTable::LoadWriteGrants(SessionTable& sessions) {
         if (const SessionPointer session = sessions.FindSession(InstanceId{stream.instance_id()})) {
           capabilities_.AddGrant(session->grants, MakeStreamKey(InodeId{stream.inode()}),
                                  stream.capability(), stream.stream_id());
+          CopyPageFlagToGrant(stream, capabilities_);
         }
         return {};
       });
@@ -192,6 +198,14 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
     capabilities_.ReportGrant(holder, inode_id, barrier_epoch);
     capabilities_.AddGrant(holder, MakeStreamKey(inode_id), capability, stream_id);
   });
+}
+
+Status StreamTable::MarkPageStream(Transaction& transaction, StreamId stream_id) {
+  ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, stream_id));
+  stream.set_is_page_stream(true);
+  StoreStream(transaction, stream);
+  transaction.OnCommit([this, stream] { CopyPageFlagToGrant(stream, capabilities_); });
+  return {};
 }
 
 Status StreamTable::InheritWrites(Transaction& transaction, InstanceId instance_id,

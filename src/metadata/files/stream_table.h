@@ -39,6 +39,8 @@ class StreamTable {
   // version is 0.
   void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
                   uint64_t affinity_seed, pb::StoredInode& inode, pb::StreamGrant& grant);
+  // Call after OpenStream, in its transaction.
+  Status MarkPageStream(Transaction& transaction, StreamId stream_id);
   // Makes a new stream report the close of its file, if UnclosedFiles has that.
   static Status InheritWrites(Transaction& transaction, InstanceId instance_id, InodeId inode_id,
                               StreamId stream_id);

@@ -1,0 +1,27 @@
+#include "metadata/capabilities/holder_checks.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace epochfs {
+
+Task<bool> HolderChecks::AskHolder(GrantHolder& holder, pb::Revocation::Check type,
+                                   InodeId inode_id, TimePoint deadline) {
+  // Random, because a client may resend its answer to the shard's next server.
+  const std::pair<InstanceId, uint64_t> key(holder.instance_id, runtime_.GetRandom(UINT64_MAX));
+  Condition answered;
+  pending_checks_.emplace(key, &answered);
+  const absl::Cleanup remove_check = [&] { pending_checks_.erase(key); };
+  pb::Revocation& check = holder.revocations.emplace_back();
+  check.set_check(type);
+  check.set_inode(ToInteger(inode_id));
+  check.set_sequence(key.second);
+  holder.poll_wakeup.NotifyAll();
+  co_return co_await runtime_.WaitUntil(answered, deadline);
+}
+
+void HolderChecks::RecordAnswer(InstanceId holder_id, uint64_t check_id) {
+  const auto check = pending_checks_.find({holder_id, check_id});
+  if (check != pending_checks_.end()) check->second->NotifyAll();
+}
+
+}  // namespace epochfs
