@@ -92,3 +92,18 @@ Kept:
 - `Checkpointer::ReportProblems` also sets a gauge, because it is the one function of that class that
   runs while an upload waits.
 - The other 12 pairs of repeated lines are lists of constants, enumerators or includes.
+
+## The changes since 0.1.0
+
+Searches covered the whole difference. Only the mount's scheduler and caches, the locks, the
+capability table and the client's file streams were read.
+
+| Kind | Finding | Change |
+| --- | --- | --- |
+| Format | Adding a pool would have changed the pool of every stored group id | `kGroupIdStride`, with static assertions |
+| Two jobs | `LockService` also implemented the questions to a client, which `stat` now needs too | `HolderChecks` |
+| Duplicate | Creating a C handle in Python (2 copies) | `create_handle` |
+| Comment | The bound on draining the kernel's queue described the earlier dispatcher | Rewritten |
+
+The first 40 of 63 pairs of repeated lines are alike only in shape, except one list of imports. No added
+function is named only once, apart from a RocksDB override, and no added line reads an environment variable.
