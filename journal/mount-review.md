@@ -37,8 +37,9 @@ back on a slow machine. The shard now asks again; a dead holder loses its lease 
 read-only mapping had relied on the revocation, and now asks for it (`Freshness::kWithMappedStores`).
 
 The loss remains when pages do get dropped during such a read. FUSE's only invalidation ignores pins,
-and the kernel also runs it by itself, at an `open` and when it sees a new mtime. Not built: eviction through
-`process_madvise(MADV_PAGEOUT)`, which respects pins. It needs ptrace access, and leaves those two cases.
+and the kernel runs it by itself at each `mmap`. As on 0.1.0, the mount also has it do so at an `open` and at a
+new mtime, which keeps `sendfile` current. Not built: eviction through `process_madvise(MADV_PAGEOUT)`,
+which respects pins. It needs ptrace access, and leaves those three cases.
 
 ## A killed mount
 

@@ -2,7 +2,6 @@
 
 import fcntl
 import mmap
-import os
 import subprocess
 import sys
 import threading
