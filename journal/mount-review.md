@@ -16,6 +16,7 @@ They ran on real mounts on Linux 7.3. Rows marked "read" have no directed run.
 | A reply thread delays a page, or a write's reply, beyond an eviction | Cannot occur: neither is threaded for a file with pages | Read |
 | A caller is killed while its request is queued, and its release overtakes the request | Cannot occur: the interrupt starts the request first | Read |
 | Another client calls `stat` while a direct read has pinned mapped pages | **Lost data**; fixed | 546 of 4,096 pages; none on 0.1.0 |
+| Such a read loads more pages than its stream has reserved under a quota | **Lost data** without any other process; fixed | 30 of 40 MiB, under a limit of 64 MiB |
 | The mount is killed while an invalidation waits for a writeback | **Hung**; fixed | Paused storage nodes |
 | A Python signal handler raises just after `open` or `connect` has succeeded | **Leaked the handle**; fixed | An injected exception, for `open` |
 
@@ -35,6 +36,9 @@ A `stat` needs the size and times of the writes that have returned, but not the 
 The first version revoked the stream after 2 s without an answer, which would have brought the loss
 back on a slow machine. The shard now asks again; a dead holder loses its lease anyway. The poll of a
 read-only mapping had relied on the revocation, and now asks for it (`Freshness::kWithMappedStores`).
+
+Under a quota, a mount obtained more space by replacing its page stream. It now extends the stream's
+reservation, and drops the pages only if that is refused.
 
 The loss remains when pages do get dropped during such a read. FUSE's only invalidation ignores pins,
 and the kernel runs it by itself at each `mmap`. As on 0.1.0, the mount also has it do so at an `open` and at a

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import mmap
 import os
 import random
 import shutil
@@ -121,6 +122,23 @@ def test_mapping_of_a_full_tree_is_readable_but_not_writable(
     process = subprocess.run([sys.executable, "-c", program], cwd=second, capture_output=True)
     assert (process.stdout, process.returncode) == (b"97\n", -signal.SIGBUS)
     assert get_quota(shared_cluster, first)["used_bytes"] == 4096
+
+
+@requires_shared_mappings
+def test_read_into_a_mapping_outlasts_its_first_reservation(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    first, second = mounted_directories
+    size = 40 * MIB
+    (first / "source").write_bytes(b"x" * size)
+    (first / "tree").mkdir()
+    shared_cluster.run("quota", "set", f"{first.name}/tree", "--bytes", "64MiB")
+    with open(first / "tree/file", "w+b") as file, open(second / "source", "rb", 0) as source:
+        file.truncate(size)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert source.readinto(mapping) == size
+    lost_bytes = size - (second / "tree/file").read_bytes().count(b"x")
+    assert lost_bytes == 0
 
 
 @requires_shared_mappings

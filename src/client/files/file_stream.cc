@@ -62,22 +62,30 @@ bool FileStream::AcceptsPages() const {
              std::max(used_bytes_ + reserved_bytes_, kMinPageReadBytes);
 }
 
+Task<Status> FileStream::RenewReservation(uint64_t min_bytes) {
+  while (use_count_ > 1) co_await use_ended_.Wait();
+  co_await CommitAcknowledgedWrites(/*should_close=*/false);
+  const uint64_t expected_bytes =
+      kReservationGrowthFactor * (used_bytes_ + min_bytes) + (is_page_stream() ? hole_bytes_ : 0);
+  pb::ReserveQuotaRequest request;
+  request.set_inode(ToInteger(inode_->id));
+  request.set_stream_id(ToInteger(id_));
+  request.set_min_bytes(min_bytes);
+  request.set_preferred_bytes(std::min(expected_bytes, kMaxPreferredReservation));
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await session_.Mutate(metadata_methods::kReserveQuota, request));
+  reserved_bytes_ = reply.message.reserved_bytes();
+  if (used_bytes_ == 0) open_time_ = context_.runtime.GetTime();
+  co_return {};
+}
+
+Task<Status> FileStream::ReserveMorePages() {
+  const uint64_t covered_bytes = std::min(page_read_bytes_ + kMinPageReadBytes, hole_bytes_);
+  return RenewReservation(covered_bytes - std::min(used_bytes_, covered_bytes));
+}
+
 Task<Status> FileStream::UseReservation(uint64_t length) {
-  if (length > reserved_bytes_) {
-    while (use_count_ > 1) co_await use_ended_.Wait();
-    co_await CommitAcknowledgedWrites(/*should_close=*/false);
-    const uint64_t expected_bytes =
-        kReservationGrowthFactor * (used_bytes_ + length) + (is_page_stream() ? hole_bytes_ : 0);
-    pb::ReserveQuotaRequest request;
-    request.set_inode(ToInteger(inode_->id));
-    request.set_stream_id(ToInteger(id_));
-    request.set_min_bytes(length);
-    request.set_preferred_bytes(std::min(expected_bytes, kMaxPreferredReservation));
-    CO_ASSIGN_OR_RETURN(const auto reply,
-                        co_await session_.Mutate(metadata_methods::kReserveQuota, request));
-    reserved_bytes_ = reply.message.reserved_bytes();
-    if (used_bytes_ == 0) open_time_ = context_.runtime.GetTime();
-  }
+  if (length > reserved_bytes_) CO_RETURN_IF_ERROR(co_await RenewReservation(length));
   reserved_bytes_ -= length;
   used_bytes_ += length;
   co_return {};

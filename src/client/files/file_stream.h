@@ -41,6 +41,8 @@ class FileStream final : private SegmentAllocator {
   // Takes `length` bytes from the reservation under the file's quota, which it renews if necessary.
   // Fails with kQuotaExceeded. The caller holds the file's write_mutex and one Use.
   Task<Status> UseReservation(uint64_t length);
+  // Under the same conditions, extends the reservation beyond the loaded pages.
+  Task<Status> ReserveMorePages();
   // Releases `write_permit` once the write has its position in the stream. After an error the
   // caller must close the stream before it reports the error, which cancels the write. With
   // `is_end_required`, a shared stream's commit fails unless `offset` is the file's size.
@@ -63,6 +65,7 @@ class FileStream final : private SegmentAllocator {
  private:
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
+  Task<Status> RenewReservation(uint64_t min_bytes);
   Task<> ReleasePages();
   void ScheduleCommit();
   Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append,

@@ -54,6 +54,11 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
       if (!status) CloseStream(inode_id);
       co_return status;
     }
+    // A new stream would drop the pages, and with them the data of direct I/O in progress.
+    if (stream->is_page_stream() && !stream->is_close_requested() && !IsPoolFull()) {
+      const FileStream::Use use = stream->AcquireUse();
+      if (co_await stream->ReserveMorePages() && HasPageGrant(inode_id)) co_return {};
+    }
     permit.reset();  // The writebacks of an earlier page stream need it.
     CloseStream(inode_id);
     co_await stream->WaitUntilClosed();
