@@ -22,7 +22,7 @@ partition gets every listing, so more partitions than the load needs are a loss.
 
 ## One shard on several cores
 
-This was bounded, not built. In a profile of one shard that served only the shared directory at
+`multi-core-shard.md` has a prototype. In a profile of one shard that served only the shared directory at
 2,000 files/s, transaction bodies took 42% of the loop, those of mutations 29%, and system calls 23%.
 With one commit order and everything else on other cores, the gain is at most 3.4 times, or 2.4 while
 queries share the store's cache with mutations. The target needs 2.8 times without any slack, and the
