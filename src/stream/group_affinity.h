@@ -13,15 +13,18 @@ class GroupAffinity {
   explicit GroupAffinity(Runtime& runtime) : runtime_(runtime) {}
 
   // Returns GroupPreferences::affinity_seed for one new stream. It is 0 in a small cluster and for
-  // a busy client: both keep all connections open, and need the bandwidth of many groups.
+  // a busy client: both keep all connections open, and need the bandwidth of many groups. It is
+  // also 0 before the previous stream has written, because the group's share is unknown until then.
   uint64_t TakeSeed(size_t node_count);
-  // The seed advances with these bytes, which stripes small files like one large file.
-  void AddWrittenBytes(uint64_t size) { written_bytes_ += size; }
+  // Files that one client writes together are often read by all, so a group gets few of their
+  // bytes.
+  void AddWrittenBytes(uint64_t size);
 
  private:
   Runtime& runtime_;
-  uint64_t first_seed_ = 0;
-  uint64_t written_bytes_ = 0;
+  uint64_t seed_ = 0;
+  uint64_t written_bytes_ = 0;  // Since seed_ was chosen.
+  bool is_first_write_pending_ = false;
   TimePoint window_end_time_;
   uint32_t window_stream_count_ = 0;
 };
