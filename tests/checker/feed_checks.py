@@ -131,6 +131,8 @@ def order_by_dependencies(records: Iterable[JsonObject]) -> Iterator[JsonObject]
             row = ready[0].popleft()
             last_records[row["shard"]] = row["record"] + row.get("count", 1) - 1
             yield row
+    for queue in queues.values():  # Their dependencies lie outside the recording.
+        yield from queue
 
 
 def replay_entries(

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from checker.scenario import check_promises, enable_audit_trace
+from epochfs import Client
 from harness import Cluster, wait_until
 from test_feed_index import assert_index_matches
 
@@ -96,3 +97,21 @@ def test_crash_in_split(cluster: Cluster, step: str) -> None:
         cluster.run("cluster", "stop", cluster.directory, *names)
         cluster.start_nodes(*names)
         scenario.recorder.wait_for_progress(operation_count=1000)
+
+
+@pytest.mark.long_scenario
+def test_crash_of_the_receiver_before_it_creates_the_partition(cluster: Cluster) -> None:
+    names = {str(index) for index in range(SPLIT_ENTRY_COUNT + 4)}
+    with Client(cluster.config_path) as client:
+        for name in names:
+            client.symlink("target", name)
+    split_small_directories(cluster, "transaction.committing")
+    with Client(cluster.config_path) as client:
+
+        def is_split_after_a_request() -> bool:
+            client.symlink("target", "temporary")
+            client.unlink("temporary")
+            return is_split(cluster, "/")
+
+        wait_until(is_split_after_a_request, "the directory is split")
+        assert set(client.listdir("/")) == names

@@ -145,6 +145,28 @@ def test_appends_work(mounted_directories: Paths, open_flags: int, submission_fl
     assert (second / "file").read_bytes() == b"firstsecond"
 
 
+@with_each_submission_mode
+@with_each_open_mode
+@pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
+def test_calls_keep_and_show_the_appends_of_another_mount(
+    mounted_directories: Paths, open_flags: int, submission_flags: int, opcode: int
+) -> None:
+    first, second = mounted_directories
+    with open_file(first / "file", 0) as other, open_file(second / "file", open_flags) as file:
+        other.write(b"a")
+        assert file.seek(0, os.SEEK_END) == 1
+        other.write(b"bcd")
+        buffer = bytearray(b"xyz")
+        batch = [Submission(opcode, submission_flags, file.fileno(), buffer, offset=0)]
+        results = run_io_uring_batch(batch)
+        if opcode == IORING_OP_WRITE and results == [-errno.EINTR]:  # The cached size was stale.
+            assert (first / "file").read_bytes() == b"abcd"
+            results = run_io_uring_batch(batch)
+        assert (results, buffer) == ([3], b"abc" if opcode == IORING_OP_READ else b"xyz")
+        assert file.write(b"B") == 1
+        assert os.pread(file.fileno(), 10, 0) == buffer[:1] + b"B" + buffer[2:] + b"d"
+
+
 def test_mount_without_ptrace_access_overwrites_nothing(paths_without_ptrace: Paths) -> None:
     _, path = paths_without_ptrace
     for open_flags in (0, os.O_DIRECT, os.O_NONBLOCK, os.O_DIRECT | os.O_NONBLOCK):

@@ -155,6 +155,22 @@ TEST(DirectorySplitTest, ModeAndOwnerApplyToEveryPartition) {
   fixture.ExpectConsistency();
 }
 
+TEST(DirectorySplitTest, ModeAppliesToTheCachedEntriesOfEveryPartition) {
+  SplitFixture fixture;
+  fixture.CompleteSplits();
+  Client& client = fixture.DrawClient();
+  Credentials user;
+  user.set_uid(1000);
+  user.set_gid(1000);
+  for (const bool is_searchable : {true, true, false, false, true}) {
+    fixture.ExpectSuccess({SetAttributes("/a", is_searchable ? "mode: 0755" : "mode: 0700")});
+    for (int index = 0; index < kEntryCount; ++index) {
+      ASSERT_EQ(fixture.simulator().Run(ResolvePath(client, user, GetPath(index))).has_value(),
+                is_searchable);
+    }
+  }
+}
+
 TEST(DirectorySplitTest, TimesAndLinkCountCoverEveryPartition) {
   SplitFixture fixture;
   fixture.CompleteSplits();
