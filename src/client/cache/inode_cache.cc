@@ -147,6 +147,7 @@ void InodeCache::ApplyEntryChange(CachedInode& directory, const std::string& nam
   if (calls.GetOldestCall() == 0) return;
   calls.RecordChange(key);
   calls.RecordChange(MakeKey(pb::CAPABILITY_COMPLETE, directory));
+  calls.RecordChange(MakeKey(pb::CAPABILITY_TIMES, directory));
 }
 
 void InodeCache::ReleaseCompleteGrant(CachedInode& directory, uint64_t revoked_sequence) {
