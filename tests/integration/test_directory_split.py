@@ -100,8 +100,10 @@ def test_crash_in_split(cluster: Cluster, step: str) -> None:
 
 
 @pytest.mark.long_scenario
-def test_crash_of_the_receiver_before_it_creates_the_partition(cluster: Cluster) -> None:
-    names = {str(index) for index in range(SPLIT_ENTRY_COUNT + 4)}
+@pytest.mark.parametrize("trial", range(8))
+def test_receiver_crashes_before_it_creates_the_partition(cluster: Cluster, trial: int) -> None:
+    """In about a third of the trials, the first batch reaches its successor before the decision."""
+    names = {f"{trial}-{index}" for index in range(SPLIT_ENTRY_COUNT + 4)}
     with Client(cluster.config_path) as client:
         for name in names:
             client.symlink("target", name)
@@ -114,4 +116,5 @@ def test_crash_of_the_receiver_before_it_creates_the_partition(cluster: Cluster)
             return is_split(cluster, "/")
 
         wait_until(is_split_after_a_request, "the directory is split")
+        cluster.run("fsck")
         assert set(client.listdir("/")) == names
