@@ -15,6 +15,7 @@ from checker.history import (
     make_block,
     parse_blocks,
 )
+from checker.mapping_checks import CounterAccess, check_counter_accesses
 
 LINK = Operation("a", 0, "test-key", "link", 0, 1)
 APPEND = Operation("b", 0, "test-key", "append", 10, 20)
@@ -185,3 +186,20 @@ def make_event(event_type: str, epoch: int) -> JsonObject:
 def test_audit_trace_violations(events: list[JsonObject], expected_count: int) -> None:
     checker = AuditChecker([lambda: events, lambda: [make_event("blocklisted", 5)]])
     assert len(list(checker.check_traces())) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("values_by_start_ns", "is_valid"),
+    [
+        ({0: 0, 12: 0, 14: 1, 30: 1}, True),
+        ({30: 0}, False),
+        ({12: 1, 14: 0}, False),
+        ({0: 1}, False),
+        ({30: 2}, False),
+    ],
+)
+def test_loads_of_a_mapped_counter(values_by_start_ns: dict[int, int], is_valid: bool) -> None:
+    accesses = [CounterAccess(counter_index=0, value=1, is_store=True, start_ns=10, end_ns=20)]
+    for start_ns, value in values_by_start_ns.items():
+        accesses.append(CounterAccess(0, value, False, start_ns, start_ns + 1))
+    assert any(check_counter_accesses(accesses)) != is_valid
