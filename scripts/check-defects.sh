@@ -39,8 +39,8 @@ check_defect 'ENOSPC before the cancel commits' metadata_test '*.NoSpaceIsReturn
 check_defect 'applying a retried request twice' metadata_test 'SessionTest.Duplicate*' \
   src/metadata/sessions/request_executor.cc 'if (has_outcome)' 'if (has_outcome && false)'
 check_defect 'acknowledging at two replicas' stream_test '*.TwoReplicasDoNotAcknowledge' \
-  src/stream/segment_appender.cc 'if (record.synced_replicas.set(replica_index).all())' \
-  'if (record.synced_replicas.set(replica_index).count() >= 2 && record.synced_replicas.set().all())'
+  src/stream/segment_appender.cc 'record.synced_replicas.set(replica_index).all()' \
+  '(record.synced_replicas.set(replica_index).count() >= 2 && record.synced_replicas.set().all())'
 check_defect 'skipping the sync' storage_test '*.KeepsAcknowledgedRecords*' \
   src/storage/log/write_scheduler.cc 'file.WriteAndSync(offset' 'file.Write(offset'
 check_defect 'skipping the blocklist check on one replica' storage_test 'Fencing*' \
