@@ -1,4 +1,5 @@
 #include <linux/xattr.h>
+#include <sys/syscall.h>
 
 #include "fuse/end_of_file_calls.h"
 #include "fuse/entry_replies.h"
@@ -52,11 +53,21 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, InodeId inode) {
   co_return co_await mount.client.GetAttributes(inode, freshness);
 }
 
+// A notification from before a truncation restores its size, and makes the kernel ignore the reply.
+Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  co_await kernel_sizes.PrepareSeekReply(node, size);
+  if (!kernel_sizes.MayBeRaisedBeyond(node, size)) co_return;
+  const Result<SystemCall> call = co_await ReadSystemCall(request, node.inode());
+  if (call && call->number == SYS_lseek)
+    co_await kernel_sizes.RefreshSize(request.thread_id(), static_cast<int>(call->arguments[0]));
+}
+
 Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {
   request.mount().file_attributes.RecordUse(InodeId{node.id});
   const auto attributes = co_await ReadAttributes(request, node.inode());
   if (attributes) {
-    if (is_seek) co_await request.mount().kernel_sizes.PrepareSeekReply(node, attributes->size());
+    if (is_seek) co_await PrepareSeekReply(request, node, attributes->size());
     DirectoryCache& directory_cache = request.mount().directory_cache;
     Duration timeout = 0s;
     if (request.mount().directory_gate.IsContended(node.inode())) {

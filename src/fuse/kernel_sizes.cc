@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "fuse/caller.h"
 
@@ -137,6 +138,26 @@ Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
     StartRaise(node, size, /*should_drop_pages=*/size > state->sizes.last);
   }
   co_await WaitForNotifications(node, kWorkerDeadlockTimeout);  // lseek locks no page.
+}
+
+bool KernelSizes::MayBeRaisedBeyond(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && state->raised_size > size;
+}
+
+Task<> KernelSizes::RefreshSize(pid_t thread_id, int descriptor) {
+  if (is_stopped_) co_return;
+  auto read_size = [path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor)] {
+    struct statx attributes{};
+    // A failure leaves the cached size to the reply that follows.
+    statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &attributes);
+  };
+  const auto refreshed = std::make_shared<Event>();
+  notifications_.Spawn([this, read_size = std::move(read_size), refreshed]() -> Task<> {
+    co_await runtime_.RunOnWorker(read_size);
+    refreshed->Set();
+  });
+  co_await RunUntil(refreshed->Wait(), runtime_.Sleep(kWorkerDeadlockTimeout));
 }
 
 // The cached last page has zeros after the old size.

@@ -2,6 +2,7 @@
 
 import os
 import random
+import subprocess
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -107,6 +108,27 @@ def test_seek_to_the_end_includes_appends_while_other_threads_call_stat(
                 assert reader.seek(0, os.SEEK_END) == size
     for future in futures:
         future.result()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")
+def test_seek_to_the_end_is_exact_after_a_late_size_notification(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    library_path, marker_path = tmp_path / "delayed_notification.so", tmp_path / "marker"
+    source_path = Path(__file__).with_name("delayed_notification.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    environment = {"LD_PRELOAD": str(library_path), "DELAY_MARKER_PATH": str(marker_path)}
+    first, second = cluster.mount(), cluster.mount(environment=environment)
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
+        with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
+            stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")
+            writer.truncate(1000)
+            wait_until(marker_path.exists, "the second mount is about to raise its cached size")
+            cleanup.callback(marker_path.unlink)
+            writer.truncate(10)
+            end_offset = executor.submit(reader.seek, 0, os.SEEK_END)
+            wait_until(lambda: "fuse_do_getattr" in stack_path.read_text(), "lseek has a request")
+    assert end_offset.result() == 10
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")
