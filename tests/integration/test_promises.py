@@ -13,7 +13,7 @@ import pytest
 from checker.audit_checks import AuditChecker
 from checker.faults import OUTAGE_DURATION_S, get_active_node, get_instance_id, interrupt_nodes
 from checker.partition import drop_packets, restart_with_group_ids
-from checker.scenario import check_promises, enable_audit_trace, list_audit_paths
+from checker.scenario import Scenario, check_promises, enable_audit_trace, list_audit_paths
 from harness import Cluster, wait_until
 
 ROLES = ("etcd", "map", "metadata", "storage")
@@ -226,6 +226,20 @@ def test_client_killed_with_two_storage_nodes_erased(cluster: Cluster) -> None:
         cluster.start_nodes(*names)
 
 
+def inject_random_fault(
+    cluster: Cluster, scenario: Scenario, generator: random.Random, names: list[str]
+) -> None:
+    """Interrupt the nodes `names`, possibly evict the first mount, and wait for the recovery."""
+    fault = generator.choice(["kill", "erase", "pause"])
+    print(fault, names)
+    if generator.random() < 0.5:
+        cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[0]))
+    with interrupt_nodes(cluster, fault, names):
+        time.sleep(generator.uniform(0, 6))
+    scenario.recorder.wait_for_progress()
+    cluster.wait_until_healthy()
+
+
 @pytest.mark.long_scenario
 @pytest.mark.parametrize("seed", range(3))
 def test_random_faults(cluster: Cluster, seed: int) -> None:
@@ -236,14 +250,7 @@ def test_random_faults(cluster: Cluster, seed: int) -> None:
             role = generator.choice(["metadata", "storage"])
             names = [generator.choice(cluster.list_node_names(role))]
             names.append(generator.choice(sorted({*cluster.list_node_names()} - {*names})))
-            fault = generator.choice(["kill", "erase", "pause"])
-            print(fault, names)
-            if generator.random() < 0.5:
-                cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[0]))
-            with interrupt_nodes(cluster, fault, names):
-                time.sleep(generator.uniform(0, 6))
-            scenario.recorder.wait_for_progress()
-            cluster.wait_until_healthy()
+            inject_random_fault(cluster, scenario, generator, names)
 
 
 @pytest.mark.long_scenario

@@ -2,11 +2,9 @@
 
 import os
 import random
-import time
 
 import pytest
 
-from checker.faults import get_instance_id, interrupt_nodes
 from checker.mapping_checks import check_counter_accesses
 from checker.mapping_workload import record_counter_accesses
 from checker.scenario import MOUNT_COUNT, check_promises, enable_audit_trace
@@ -15,6 +13,7 @@ from harness.kernel import requires_shared_mappings
 from harness.quota import assert_usage_matches_walk
 from test_directory_split import split_small_directories
 from test_feed_index import assert_index_matches, query_rows
+from test_promises import inject_random_fault
 
 pytestmark = [pytest.mark.long_scenario, requires_shared_mappings]
 
@@ -32,6 +31,7 @@ def test_combined_features_under_random_faults(
     enable_audit_trace(cluster, monkeypatch)
     cluster.start_all()
     split_small_directories(cluster)
+    cluster.run("quota", "set", "/", "--bytes", "1TiB")  # A concurrent rename could give EXDEV.
     database_path = cluster.directory / "index.sqlite"
     indexer = cluster.spawn("feed", "index", "indexer", "--database", database_path)
     mapped_paths = [cluster.mount() / "counters" for _ in range(MOUNT_COUNT)]
@@ -40,22 +40,13 @@ def test_combined_features_under_random_faults(
         record_counter_accesses(mapped_paths, cluster.log_directory / "counters.jsonl") as accesses,
     ):
         scenario.evicted_clients.add(0)
-        quota_command = cluster.spawn("quota", "set", "/", "--bytes", "1TiB")
         for round_index in range(FAULT_ROUND_COUNT):
             roles = ("metadata", generator.choice(["map", "storage", "storage"]))
             names = [generator.choice(cluster.list_node_names(role)) for role in roles]
-            fault = generator.choice(["kill", "erase", "pause"])
-            print(fault, names)
             if round_index % 3 == 1:
                 cluster.run("shard", "add", "--count", 1)
                 scenario.recorder.feed.start_readers()
-            if generator.random() < 0.5:
-                cluster.run("client", "evict", get_instance_id(cluster, scenario.mounts[0]))
-            with interrupt_nodes(cluster, fault, names):
-                time.sleep(generator.uniform(0, 4))
-            scenario.recorder.wait_for_progress()
-            cluster.wait_until_healthy()
-        assert quota_command.wait() == 0
+            inject_random_fault(cluster, scenario, generator, names)
     print(f"counter_access_count={len(accesses)}")
     assert any(access.is_store for access in accesses)
     assert list(check_counter_accesses(accesses)) == []
