@@ -37,8 +37,10 @@ It counted 101,000 inodes in 0.46 s. Renames between quotas give `EXDEV`, becaus
 - Charging mapped pages only at writeback left the excess to the kernel's dirty limit. Page reads now count against the
   reservation, up to the file's holes. Stores to a sparse 64 MiB file end within 1 MiB of a 16 MiB limit.
 - A second counting pass started from the root again, so a renamed directory could hide a file that the first pass had
-  missed. Later passes now revisit all known directories. A failover of the authority between passes loses that list, so
-  a miss is still possible then. Removing the quota and setting it again counts anew.
+  missed. Revisiting the known directories was not enough: a failover of the authority lost that list, and a test counted
+  400 of 401 inodes. A repeated or resumed pass now finds the assigned directories by scanning every shard's inode table.
+  A journaled list would avoid the scan, but omit the directories created meanwhile. Repeating the pass after every
+  rename of a directory would never end in a busy tree. The scan was not timed on a large file system.
 
 ## Cost
 

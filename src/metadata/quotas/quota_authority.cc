@@ -204,11 +204,13 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   const bool is_removal = quota.state() == pb::Quota::REMOVING;
   const uint64_t new_quota_id = is_removal ? quota.parent_id() : quota.id();
   TreeAssigner assigner(shard_, is_removal ? quota.id() : quota.parent_id(), new_quota_id);
-  for (std::optional<uint64_t> rename_count;;) {
+  CO_ASSIGN_OR_RETURN(const auto root, co_await FetchDirectory(quota.id()));
+  bool is_partly_assigned = root && root->quota_id() == new_quota_id;
+  for (std::optional<uint64_t> rename_count;; is_partly_assigned = true) {
     CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage({}));
     if (rename_count == usage.CountUnassignedRenames()) break;
     rename_count = usage.CountUnassignedRenames();
-    CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}));
+    CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}, is_partly_assigned));
   }
 
   // Until it was assigned, the directory could move, or its parent could get a quota.
@@ -228,6 +230,9 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
     current->second.set_state(pb::Quota::REMOVING);
   } else if (is_removal) {
     quotas.erase(current);
+    for (auto& [nested_id, nested] : quotas) {
+      if (nested.parent_id() == quota.id()) nested.set_parent_id(new_quota_id);
+    }
   }
   for (const uint64_t nested_id : assigner.nested_quota_ids()) {
     if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(new_quota_id);

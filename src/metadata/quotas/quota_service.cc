@@ -92,6 +92,9 @@ Task<Status> QuotaService::AssignInode(InodeId inode_id, const pb::AssignQuotaRe
   std::optional<pb::StoredInode> inode;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(inode, inodes_.Find(transaction, inode_id));
+    if (inode && request.required_quota_id() != 0 &&
+        inode->quota_id() != request.required_quota_id())
+      inode.reset();
     if (!inode || !ShouldAssign(*inode, request)) return {};
     revocations.RevokeWriters(inode_id);  // Their streams have no reservation under the new quota.
     RETURN_IF_ERROR(revocations.CheckReleased(transaction));

@@ -12,8 +12,9 @@ constexpr size_t kConcurrentDirectoryCount = 32;
 
 }  // namespace
 
-Task<Status> TreeAssigner::RunPass(InodeId root) {
-  InodeCookies earlier_directories = std::exchange(visited_directories_, {});
+Task<Status> TreeAssigner::RunPass(InodeId root, bool is_partly_assigned) {
+  if (is_partly_assigned) CO_RETURN_IF_ERROR(co_await ScanShards(ToInteger(root)));
+  InodeCookies visited_directories;
   const InodeCookies roots = {{ToInteger(root), 0}};
   CO_RETURN_IF_ERROR(co_await AssignInodes(roots));
   while (!unvisited_directories_.empty()) {
@@ -21,14 +22,37 @@ Task<Status> TreeAssigner::RunPass(InodeId root) {
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
         directories, kConcurrentDirectoryCount,
         [this](const auto& entry) { return VisitDirectory(entry.first, entry.second); }));
-    visited_directories_.insert(directories.begin(), directories.end());
-    for (const auto& [directory, cookie] : directories) earlier_directories.erase(directory);
-    if (unvisited_directories_.empty()) unvisited_directories_.swap(earlier_directories);
+    for (const auto& [directory, cookie] : directories) visited_directories[directory] = cookie;
+    std::erase_if(unvisited_directories_, [&](const auto& entry) {
+      const auto visited = visited_directories.find(entry.first);
+      return visited != visited_directories.end() && visited->second >= entry.second;
+    });
   }
   co_return {};
 }
 
-Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes) {
+Task<Status> TreeAssigner::ScanShards(uint64_t quota_id) {
+  std::vector<ShardId> shard_ids(shard_.map().shard_count());
+  for (size_t index = 0; index < shard_ids.size(); ++index)
+    shard_ids[index] = static_cast<ShardId>(index);
+  co_return co_await ForEachConcurrently(
+      shard_ids, shard_ids.size(), [&](ShardId shard_id) -> Task<Status> {
+        pb::ListInodesRequest request;
+        for (uint64_t end_inode = UINT64_MAX; request.begin_inode() < end_inode;) {
+          CO_ASSIGN_OR_RETURN(const auto page,
+                              co_await CallPeerShard(shard_, shard_id, kListInodes, request));
+          if (page.inodes().empty()) co_return {};
+          InodeCookies inodes;
+          for (const uint64_t inode : page.inodes()) inodes[inode] = 0;
+          request.set_begin_inode(inodes.rbegin()->first + 1);
+          CO_RETURN_IF_ERROR(co_await AssignInodes(std::move(inodes), quota_id));
+          end_inode = std::min(end_inode, page.end_inode());
+        }
+        co_return {};
+      });
+}
+
+Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes, uint64_t required_quota_id) {
   std::map<ShardId, pb::AssignQuotaRequest> requests;
   for (const auto& [inode, cookie] : inodes) requests[GetShard(InodeId{inode})].add_inodes(inode);
   co_return co_await ForEachConcurrently(
@@ -36,6 +60,7 @@ Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes) {
         auto& [shard_id, request] = entry;
         request.set_old_quota_id(old_quota_id_);
         request.set_new_quota_id(new_quota_id_);
+        request.set_required_quota_id(required_quota_id);
         CO_ASSIGN_OR_RETURN(const auto response,
                             co_await CallPeerShard(shard_, shard_id, kAssignQuota, request));
         for (const uint64_t directory : response.directories())
@@ -62,6 +87,7 @@ Task<Status> TreeAssigner::VisitDirectory(uint64_t directory, uint64_t min_recei
         inodes[split.partition()] = split.moved_cookie();
     }
     CO_RETURN_IF_ERROR(co_await AssignInodes(std::move(inodes)));
+    shard_.runtime.ReachTracePoint("quota.page_assigned");
     request.set_cursor(page->next_cursor());
   } while (request.cursor() != 0);
   co_return {};

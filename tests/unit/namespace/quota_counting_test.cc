@@ -1,0 +1,55 @@
+// Counting an existing tree for a quota while clients rename its directories.
+#include "map/shard_call.h"
+#include "protocol/quota_methods.h"
+#include "support/namespace_fixture.h"
+
+namespace epochfs {
+namespace {
+
+// The authority crashes after it has assigned /a/x/.../x/moved, but not the file in it. While its
+// successor descends the tree, that directory moves up into /a.
+TEST(QuotaCountingTest, RenamedDirectoryHidesNoFileAfterAFailover) {
+  constexpr uint64_t kDepth = 400;
+  NamespaceFixture fixture(/*shard_count=*/1);
+  Simulator& simulator = fixture.simulator();
+  std::string path = "/a";
+  for (uint64_t depth = 1; depth < kDepth; ++depth)
+    fixture.ExpectSuccess({MakeDirectory(path += "/x")});
+  path += "/moved";
+  fixture.ExpectSuccess({MakeDirectory(path), MakeFile(path + "/file")});
+  const uint64_t directory = fixture.GetAttributes("/a").inode();
+  uint64_t page_count = 0;
+  simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name == "quota.page_assigned" && ++page_count == kDepth) process.Crash();
+  });
+  const auto move_directory = [&]() -> Task<> {
+    CO_ASSERT_TRUE(co_await simulator.WaitUntil([&] { return page_count > kDepth; }));
+    CO_ASSERT_OK(co_await ExecuteOperation(fixture.DrawClient(), {}, RenamePath(path, "/a/moved")));
+  };
+
+  ConnectionPool pool(simulator.driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
+  const RpcClient rpc(pool);
+  MapFollower& follower = fixture.cluster().follower();
+  int64_t file_count = 0;
+  simulator.Run([&]() -> Task<> {
+    TaskScope renames;
+    renames.Spawn(move_directory());
+    pb::SetQuotaRequest request;
+    request.set_quota_id(directory);
+    request.set_file_limit(1000);
+    CO_ASSERT_OK(co_await CallShard(rpc, follower, kQuotaAuthorityShard, kSetQuota, request));
+    for (bool is_active = false; !is_active;) {
+      co_await simulator.driver().Sleep(100ms);
+      CO_ASSERT_OK_AND_ASSIGN(const auto quotas,
+                              co_await CallShard(rpc, follower, kQuotaAuthorityShard, kListQuotas,
+                                                 pb::ListQuotasRequest()));
+      is_active = quotas.entries(0).quota().state() == pb::Quota::ACTIVE;
+      file_count = quotas.entries(0).usage().file_count();
+    }
+    co_await renames.Join();
+  });
+  EXPECT_EQ(file_count, kDepth + 1);
+}
+
+}  // namespace
+}  // namespace epochfs
