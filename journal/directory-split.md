@@ -48,7 +48,14 @@ the receiver, and `rmdir` compares the counts of moved and received entries.
 **Link counts and times do not move with entries.** Each partition counts what requests changed
 there, so `stat` and feed consumers add up the same values at any point of a split. The highest mtime
 would be wrong after `utimes`, and that of the highest ctime after `chmod`, hence `mtime_change_ns`.
-A change on a shard whose hybrid clock is behind can leave the directory's mtime unchanged.
+
+**A `stat` advances the clocks of lagging shards.** At first, a change on such a shard got a time below
+the highest, and left the directory's times unchanged: 2 of 30 creations in a test. Adding a count of
+changes to the times would break `utimes`. Instead, a `stat` returns only once every partition's shard
+has reached its ctime. Comparing with the shards' last timestamps would take a second round in every busy
+directory, so responses carry the server's wall clock, from which the client derives a lower bound.
+With synchronized clocks, that test makes no extra call. A wall clock that is set back invalidates the
+bound until the next response, at most 2.5 s later. Feed consumers that combine partitions get no such guarantee.
 
 **The routing key has four fields:** hashes of the name up to its first dot, up to its second, without
 temporary affixes, and whole. Removing "the last extension" fails on paper: `x.3.tmp` gives `x`, and

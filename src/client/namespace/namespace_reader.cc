@@ -143,6 +143,13 @@ Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& dire
   pb::Attributes attributes = directory.attributes;
   for (const InodeReference& partition : std::span(partitions).subspan(1))
     AddPartitionAttributes(partition->attributes, attributes);
+  // A later change in any partition must get a time above the one that the caller sees.
+  TaskScope clock_calls;
+  for (const InodeReference& partition : partitions) {
+    ShardSession& session = sessions_.GetSession(partition->id);
+    if (!session.HasClockReached(attributes.ctime_ns())) clock_calls.Spawn(session.AdvanceClock());
+  }
+  co_await clock_calls.Join();
   co_return attributes;
 }
 

@@ -15,6 +15,8 @@ constexpr Duration kMaxCallDeferral = 5ms;
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+// The rates of two hosts' clocks differ by at most 1 / kClockDriftDivisor.
+constexpr int64_t kClockDriftDivisor = 1000;
 
 bool ShouldRetry(const Status& status) {
   return !status &&
@@ -175,7 +177,31 @@ void ShardSession::FillRequestHeader(pb::RequestHeader& header) const {
   header.set_clock_ns(context_.clock.latest_ns());
 }
 
-void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header) {
+int64_t ShardSession::GetMinWallTimeNs(TimePoint time) const {
+  const int64_t elapsed_ns = (time - server_clock_.receive_time).count();
+  return server_clock_.wall_time_ns + elapsed_ns - std::abs(elapsed_ns) / kClockDriftDivisor;
+}
+
+bool ShardSession::HasClockReached(int64_t time_ns) const {
+  return time_ns <= server_clock_.clock_ns ||
+         time_ns < GetMinWallTimeNs(context_.runtime.GetTime());
+}
+
+Task<> ShardSession::AdvanceClock() {
+  context_.runtime.ReachTracePoint("client.shard_clock_advanced");
+  pb::EmptyRequest request;  // Its header carries the clock.
+  std::ignore = co_await Query(metadata_methods::kReleaseGrants, request);
+}
+
+void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoint send_time) {
+  server_clock_.clock_ns = std::max(server_clock_.clock_ns, header.clock_ns());
+  // Keeps the bound from the least delayed response, unless the server's clock was set back.
+  const TimePoint now = context_.runtime.GetTime();
+  if (header.wall_time_ns() > GetMinWallTimeNs(now) ||
+      header.wall_time_ns() < GetMinWallTimeNs(send_time)) {
+    server_clock_.wall_time_ns = header.wall_time_ns();
+    server_clock_.receive_time = now;
+  }
   context_.clock.ObserveTimestamp(header.clock_ns());
   if (header.has_map_update()) context_.map_follower.Apply(header.map_update());
 }
@@ -226,12 +252,13 @@ Task<Status> ShardSession::Open() {
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (true) {
     request.set_epoch(ToInteger(context_.map_follower.epoch()));
+    request.set_clock_ns(context_.clock.latest_ns());
     const TimePoint send_time = context_.runtime.GetTime();
     pb::OpenSessionResponse response;
     const Status status =
         co_await CallServer(metadata_methods::kOpenSession, request, response, kCallTimeout);
     if (status) {
-      ApplyResponseHeader(response.header());
+      ApplyResponseHeader(response.header(), send_time);
       session_id_ = response.session_id();
       RenewLease(send_time, response.lease_ns());
       observer_.HandleSessionStart(open_inodes);
@@ -258,7 +285,7 @@ Task<> ShardSession::PollWhileNeeded() {
       continue;
     }
     backoff.Reset();
-    ApplyResponseHeader(response.header());
+    ApplyResponseHeader(response.header(), send_time);
     for (const pb::Revocation& revocation : response.revocations()) {
       if (revocation.check() != pb::Revocation::NONE) {
         observer_.HandleCheck(revocation);
@@ -312,6 +339,7 @@ Task<bool> ShardSession::TryClose() {
 void ShardSession::EndSession() {
   session_id_ = 0;
   lease_expiry_ = {};
+  server_clock_ = {.receive_time = context_.runtime.GetTime()};
   observer_.HandleSessionEnd(shard_id_);
   releases_.Clear();
   calls_.ClearTombstones();

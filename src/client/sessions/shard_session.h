@@ -65,6 +65,11 @@ class ShardSession {
   // Lets the deferred calls start, ahead of the caller's own.
   Task<> FlushDeferredCalls();
 
+  // Returns whether the shard's later timestamps are known to exceed `time_ns`.
+  bool HasClockReached(int64_t time_ns) const;
+  // Advances the shard's hybrid clock to this instance's.
+  Task<> AdvanceClock();
+
   // Returns whether the lease allows the use of cached state now. Keeps the session from idling.
   bool UseLease();
   TimePoint lease_expiry() const { return lease_expiry_; }
@@ -88,7 +93,7 @@ class ShardSession {
     CO_ASSIGN_OR_RETURN(reply.stamp,
                         co_await CallUntilAnswered(method, request, *request.mutable_header(),
                                                    reply.message, is_mutation));
-    ApplyResponseHeader(reply.message.header());
+    ApplyResponseHeader(reply.message.header(), reply.stamp.start_time);
     co_return reply;
   }
   Task<Result<CallStamp>> CallUntilAnswered(const MethodInfo& method, const Message& request,
@@ -105,7 +110,9 @@ class ShardSession {
   Task<Status> CallServer(const MethodInfo& method, const Message& request, Message& response,
                           Duration timeout);
   void FillRequestHeader(pb::RequestHeader& header) const;
-  void ApplyResponseHeader(const pb::ResponseHeader& header);
+  void ApplyResponseHeader(const pb::ResponseHeader& header, TimePoint send_time);
+  // Returns a lower bound of the server's wall clock at `time`.
+  int64_t GetMinWallTimeNs(TimePoint time) const;
   uint64_t GetConfirmedRequestId() const;
   void WatchOldestCall();
   // Waits for `delay`, or until the session or its server changes.
@@ -131,6 +138,12 @@ class ShardSession {
   Duration lease_duration_{};
   TimePoint lease_expiry_;
   TimePoint last_use_time_;
+  struct ServerClock {
+    int64_t clock_ns = 0;
+    int64_t wall_time_ns = 0;
+    TimePoint receive_time;  // Of wall_time_ns.
+  };
+  ServerClock server_clock_;
   uint64_t last_request_id_ = 0;
   absl::btree_set<uint64_t> unanswered_request_ids_;
   CallTracker calls_;

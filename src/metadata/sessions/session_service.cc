@@ -1,5 +1,6 @@
 #include "metadata/sessions/session_service.h"
 
+#include "metadata/sessions/client_clock.h"
 #include "protocol/metadata_methods.h"
 
 namespace epochfs {
@@ -48,6 +49,7 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
     co_return MakeError(ErrorCode::kWrongServer, "epoch={} precedes takeover_epoch={} of shard={}",
                         request.epoch(), shard_.takeover_epoch, shard_.shard_id);
   }
+  ObserveClientTimestamp(shard_, request.clock_ns());
   pb::OpenSessionResponse response;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const uint64_t session_id,
