@@ -24,7 +24,8 @@ Task<Result<ClientInstance::OpenResult>> ClientInstance::Open(Credentials caller
   CachedInode& inode = file->inode();
   const bool should_truncate = (flags & O_TRUNC) != 0;
   const uint32_t access_mask = file->access_mask() | (should_truncate ? W_OK : 0);
-  if (access_mask == R_OK && namespace_reader_.TryUseCache(inode, Freshness::kExact)) {
+  if (access_mask == R_OK &&
+      co_await namespace_reader_.TryUseCacheAfterRenewal(inode, Freshness::kExact)) {
     CO_RETURN_IF_ERROR(CheckAccess(file->opener(), inode.attributes, R_OK));
   } else {
     CO_RETURN_IF_ERROR(co_await OpenAtShard(*file, access_mask));

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -67,6 +68,8 @@ struct CachedInode : RecencyListEntry {
   Semaphore times_mutex{1};  // Held while a call refreshes the times.
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
+  // The first Lookup call in flight for each name, which owns the key and signals its own end.
+  absl::btree_map<std::string_view, std::shared_ptr<Condition>> pending_lookups;
   uint32_t file_miss_count = 0;     // Lookups of files at the shard since the last prefetch.
   TimePoint last_seen_change_time;  // Attributes that were read before it lack a known change.
   uint64_t leased_version = 0;      // Of the last Client::LeaseAttributes.

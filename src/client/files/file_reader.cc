@@ -80,7 +80,7 @@ Task<Result<FileReader::MappedRange>> FileReader::MapRange(CachedInode& inode, u
                                                            uint64_t length) {
   if (inode.layout.committed_extent_count() > kMaxOpenFileExtentCount)
     inode.layout.ClearCommittedExtents();
-  bool should_fetch = !namespace_reader_.TryUseCache(inode, Freshness::kExact);
+  bool should_fetch = !co_await namespace_reader_.TryUseCacheAfterRenewal(inode, Freshness::kExact);
   uint64_t unknown_offset = std::min(offset, kMaxFileSize);
   while (true) {
     if (should_fetch) {

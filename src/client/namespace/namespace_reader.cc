@@ -1,5 +1,6 @@
 #include "client/namespace/namespace_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include "client/namespace/directory_lister.h"
@@ -29,9 +30,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
   InodeId removed_inode_id{};
   while (true) {
     if (!inode_id) {
-      auto request = MakeEntryRequest<pb::LookupRequest>(caller, directory->id, name);
-      const auto result =
-          co_await sessions_.GetSession(directory->id).Query(metadata_methods::kLookup, request);
+      const auto result = co_await LookupAtShard(caller, *directory, name);
       if (HasErrorCode(result, ErrorCode::kMoved)) {
         std::ignore = co_await FetchInode(*directory, {});  // The next lookup repeats an error.
         directory = cache_.GetPartition(parent, name);
@@ -73,6 +72,18 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
   }
 }
 
+Task<Result<Reply<pb::EntryResponse>>> NamespaceReader::LookupAtShard(const Credentials& caller,
+                                                                      CachedInode& directory,
+                                                                      std::string_view name) {
+  const bool is_first = !directory.pending_lookups.contains(name);
+  if (is_first) directory.pending_lookups.emplace(name, std::make_shared<Condition>());
+  const absl::Cleanup notify_waiters = [&] {
+    if (is_first) directory.pending_lookups.extract(name).mapped()->NotifyAll();
+  };
+  auto request = MakeEntryRequest<pb::LookupRequest>(caller, directory.id, name);
+  co_return co_await sessions_.GetSession(directory.id).Query(metadata_methods::kLookup, request);
+}
+
 // Lists the directory once its lookups have cost as much as a listing, so at worst it doubles them.
 Task<> NamespaceReader::PrefetchSiblings(const Credentials& caller, CachedInode& directory,
                                          uint32_t listable_entry_count) {
@@ -89,7 +100,18 @@ Task<> NamespaceReader::PrefetchSiblings(const Credentials& caller, CachedInode&
 Task<Result<std::optional<InodeId>>> NamespaceReader::LookupInCache(const Credentials& caller,
                                                                     CachedInode& directory,
                                                                     std::string_view name) {
-  const std::optional<InodeId> inode_id = cache_.TryUseEntry(directory, name);
+  std::optional<InodeId> inode_id = cache_.TryUseEntry(directory, name);
+  if (!inode_id) {
+    // The reply to an earlier call may be outdated, so only the grant that it brings is shared.
+    if (const auto pending = directory.pending_lookups.find(name);
+        pending != directory.pending_lookups.end()) {
+      const std::shared_ptr<Condition> finished = pending->second;
+      co_await finished->Wait();
+    }
+    if (directory.complete_grant || directory.entries.contains(name))
+      co_await sessions_.GetSession(directory.id).WaitForLease();
+    inode_id = cache_.TryUseEntry(directory, name);
+  }
   if (inode_id && caller.uid() != 0) {
     const auto attributes = co_await GetAttributes(directory.id, Freshness::kDirectoryPermissions);
     if (!attributes) co_return std::nullopt;
@@ -111,10 +133,12 @@ Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshne
     // Concurrent path walks share a call, so a slow shard gets fewer of them rather than more.
     const TimePoint start_time = context_.runtime.GetTime();
     permit.emplace(co_await inode.times_mutex.Acquire());
-    if (start_time < GetTimesExpiry(inode, start_time) &&
-        cache_.TryUseGrant(inode, inode.attributes_grant)) {
+    if (co_await TryUseCacheAfterRenewal(inode, Freshness::kDirectoryPermissions) &&
+        start_time < GetTimesExpiry(inode, start_time)) {
       co_return {};
     }
+  } else if (co_await TryUseCacheAfterRenewal(inode, freshness)) {
+    co_return {};
   }
   pb::GetInodeRequest request;
   if (freshness == Freshness::kWithMappedStores) request.set_extents_offset(kMaxFileSize);
@@ -129,9 +153,10 @@ Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& dire
   const auto refresh_partition =
       [&](const pb::DirectorySplit& split) -> Task<Result<DirectorySplits>> {
     CachedInode& partition = *partitions.emplace_back(cache_.GetInode(InodeId{split.partition()}));
+    bool is_cached = &partition == &directory;
+    if (!is_cached) is_cached = co_await TryUseCacheAfterRenewal(partition, freshness);
     const DirectorySplits& splits = cache_.splits().GetSplits(partition.id);
-    if (std::cmp_greater_equal(splits.size(), partition.attributes.split_count()) &&
-        (&partition == &directory || TryUseCache(partition, freshness))) {
+    if (std::cmp_greater_equal(splits.size(), partition.attributes.split_count()) && is_cached) {
       co_return splits;
     }
     CO_ASSIGN_OR_RETURN(const auto response, co_await FetchInode(partition, {}));
@@ -182,7 +207,7 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
     co_return response;
   }
   const InodeReference inode = cache_.GetInode(inode_id);
-  if (TryUseCache(*inode, Freshness::kDirectoryPermissions) &&
+  if (co_await TryUseCacheAfterRenewal(*inode, Freshness::kDirectoryPermissions) &&
       inode->attributes.xattr_count() == 0 && CheckAccess(caller, inode->attributes, R_OK)) {
     pb::GetXattrResponse response;
     ListAclNames(inode->attributes, response);
@@ -253,6 +278,13 @@ bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
   const bool are_times_acceptable =
       freshness == Freshness::kDirectoryPermissions || now < GetTimesExpiry(inode, now);
   return are_times_acceptable && cache_.TryUseGrant(inode, inode.attributes_grant);
+}
+
+Task<bool> NamespaceReader::TryUseCacheAfterRenewal(CachedInode& inode, Freshness freshness) {
+  if (TryUseCache(inode, freshness)) co_return true;
+  if (!inode.attributes_grant) co_return false;
+  co_await sessions_.GetSession(inode.id).WaitForLease();
+  co_return TryUseCache(inode, freshness);
 }
 
 Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,

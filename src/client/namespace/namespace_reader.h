@@ -31,6 +31,8 @@ class NamespaceReader {
 
   // Returns whether the cached state of `inode` may answer a query now.
   bool TryUseCache(CachedInode& inode, Freshness freshness);
+  // The same, but first waits for the renewal of a lapsed lease if `inode` has a grant.
+  Task<bool> TryUseCacheAfterRenewal(CachedInode& inode, Freshness freshness);
   // Sends `request` for `inode`. Its state may then answer the calling operation, even without a
   // grant, until that suspends.
   Task<Result<pb::InodeResponse>> FetchInode(CachedInode& inode, pb::GetInodeRequest request);
@@ -44,6 +46,9 @@ class NamespaceReader {
   Task<Status> RefreshInode(CachedInode& inode, Freshness freshness);
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
                                                      CachedInode& directory, std::string_view name);
+  Task<Result<Reply<pb::EntryResponse>>> LookupAtShard(const Credentials& caller,
+                                                       CachedInode& directory,
+                                                       std::string_view name);
   Task<> PrefetchSiblings(const Credentials& caller, CachedInode& directory,
                           uint32_t listable_entry_count);
 

@@ -9,6 +9,9 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kCallTimeout = 5s;
+// A repeated poll would queue behind the response that it replaces. See
+// journal/overload-collapse.md.
+constexpr Duration kPollTimeout = 30s;
 
 constexpr Duration kSlowCallInterval = 500ms;
 constexpr Duration kMaxCallDeferral = 5ms;
@@ -61,6 +64,12 @@ Task<> ShardSession::FlushDeferredCalls() {
 bool ShardSession::UseLease() {
   last_use_time_ = context_.runtime.GetTime();
   return last_use_time_ < lease_expiry_;
+}
+
+Task<> ShardSession::WaitForLease() {
+  const TimePoint deadline = lease_expiry_ + kPollTimeout;
+  while (session_id_ != 0 && !UseLease() && context_.runtime.GetTime() < deadline)
+    co_await context_.runtime.WaitUntil(lease_changed_, deadline);
 }
 
 void ShardSession::HandleMapChange() {
@@ -273,14 +282,16 @@ Task<> ShardSession::PollWhileNeeded() {
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (session_id_ != 0 && !should_close_ && !IsIdle()) {
     const TimePoint send_time = context_.runtime.GetTime();
-    // Above the time for which the shard holds a poll, and short enough to retry within the lease.
-    const Duration timeout = lease_duration_ * 2 / 5;
-    request.set_is_immediate(lease_expiry_ < send_time + timeout);
+    // Above the time for which the shard holds a poll, and short enough to repeat within the lease.
+    const Duration overdue_delay = lease_duration_ * 2 / 5;
+    TaskScope keepalives;
+    keepalives.Spawn(SendKeepalives(overdue_delay));
+    request.set_is_immediate(lease_expiry_ < send_time + overdue_delay);
     request.set_held_operation_count(context_.gate.CountLongHeldOperations());
     request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
     pb::PollSessionResponse response;
     if (!co_await CallWithQueuedReleases(metadata_methods::kPollSession, request,
-                                         *request.mutable_header(), response, timeout)) {
+                                         *request.mutable_header(), response, kPollTimeout)) {
       if (session_id_ != 0 && !should_close_) co_await WaitToRetry(backoff.TakeNextDelay());
       continue;
     }
@@ -299,9 +310,24 @@ Task<> ShardSession::PollWhileNeeded() {
   }
 }
 
+Task<> ShardSession::SendKeepalives(Duration interval) {
+  while (true) {
+    co_await context_.runtime.Sleep(interval);
+    if (session_id_ == 0) co_return;
+    context_.map_follower.Refresh();
+    pb::EmptyRequest request;
+    pb::EmptyResponse response;
+    // The short timeout starts a probe, which replaces a dead connection before an eviction.
+    std::ignore =
+        co_await CallInSession(metadata_methods::kReleaseGrants, request, *request.mutable_header(),
+                               response, {}, kSlowCallInterval);
+  }
+}
+
 void ShardSession::RenewLease(TimePoint send_time, uint64_t lease_ns) {
   lease_duration_ = Duration(lease_ns);
   lease_expiry_ = send_time + lease_duration_;
+  lease_changed_.NotifyAll();
 }
 
 Task<> ShardSession::SendReleases() {
@@ -343,6 +369,7 @@ void ShardSession::EndSession() {
   observer_.HandleSessionEnd(shard_id_);
   releases_.Clear();
   calls_.ClearTombstones();
+  lease_changed_.NotifyAll();
   server_calls_.CancelAll();
   state_changed_.NotifyAll();
 }

@@ -72,6 +72,9 @@ class ShardSession {
 
   // Returns whether the lease allows the use of cached state now. Keeps the session from idling.
   bool UseLease();
+  // Waits while the session exists and its lease has lapsed, but only for a bounded time after the
+  // lapse, because a shard may be too slow to ever deliver a valid lease.
+  Task<> WaitForLease();
   TimePoint lease_expiry() const { return lease_expiry_; }
   CallTracker& calls() { return calls_; }
   ReleaseQueue& releases() { return releases_; }
@@ -121,6 +124,8 @@ class ShardSession {
   Task<> RunLifecycle();
   Task<Status> Open();
   Task<> PollWhileNeeded();
+  // Shows the shard every `interval` that the instance is alive, while a poll is overdue.
+  Task<> SendKeepalives(Duration interval);
   void RenewLease(TimePoint send_time, uint64_t lease_ns);
   Task<> SendReleases();
   // Returns false if the shard may still have the session, under another session id.
@@ -149,6 +154,7 @@ class ShardSession {
   CallTracker calls_;
   ReleaseQueue releases_;
   Condition state_changed_;  // The session id or the server.
+  Condition lease_changed_;
   Condition request_answered_;
   Condition deferred_calls_;
   Timer slow_call_timer_;

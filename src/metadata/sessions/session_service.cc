@@ -113,7 +113,8 @@ Task<Status> SessionService::RenewLeaseIfDue(Session& session, uint64_t session_
 
 Task<Result<pb::EmptyResponse>> SessionService::ReleaseGrants(CallContext& call,
                                                               const pb::EmptyRequest& request) {
-  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
+  CO_ASSIGN_OR_RETURN(const SessionPointer session, executor_.AdmitRequest(call, request.header()));
+  session->was_server_overloaded |= call.is_server_overloaded;
   pb::EmptyResponse response;
   executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
   co_return response;
