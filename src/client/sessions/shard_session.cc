@@ -9,12 +9,17 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kCallTimeout = 5s;
+// A repeated poll would queue behind the response that it replaces. See
+// journal/overload-collapse.md.
+constexpr Duration kPollTimeout = 30s;
 
 constexpr Duration kSlowCallInterval = 500ms;
 constexpr Duration kMaxCallDeferral = 5ms;
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+// The rates of two hosts' clocks differ by at most 1 / kClockDriftDivisor.
+constexpr int64_t kClockDriftDivisor = 1000;
 
 bool ShouldRetry(const Status& status) {
   return !status &&
@@ -59,6 +64,12 @@ Task<> ShardSession::FlushDeferredCalls() {
 bool ShardSession::UseLease() {
   last_use_time_ = context_.runtime.GetTime();
   return last_use_time_ < lease_expiry_;
+}
+
+Task<> ShardSession::WaitForLease() {
+  const TimePoint deadline = lease_expiry_ + kPollTimeout;
+  while (session_id_ != 0 && !UseLease() && context_.runtime.GetTime() < deadline)
+    co_await context_.runtime.WaitUntil(lease_changed_, deadline);
 }
 
 void ShardSession::HandleMapChange() {
@@ -175,7 +186,31 @@ void ShardSession::FillRequestHeader(pb::RequestHeader& header) const {
   header.set_clock_ns(context_.clock.latest_ns());
 }
 
-void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header) {
+int64_t ShardSession::GetMinWallTimeNs(TimePoint time) const {
+  const int64_t elapsed_ns = (time - server_clock_.receive_time).count();
+  return server_clock_.wall_time_ns + elapsed_ns - std::abs(elapsed_ns) / kClockDriftDivisor;
+}
+
+bool ShardSession::HasClockReached(int64_t time_ns) const {
+  return time_ns <= server_clock_.clock_ns ||
+         time_ns < GetMinWallTimeNs(context_.runtime.GetTime());
+}
+
+Task<> ShardSession::AdvanceClock() {
+  context_.runtime.ReachTracePoint("client.shard_clock_advanced");
+  pb::EmptyRequest request;  // Its header carries the clock.
+  std::ignore = co_await Query(metadata_methods::kReleaseGrants, request);
+}
+
+void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoint send_time) {
+  server_clock_.clock_ns = std::max(server_clock_.clock_ns, header.clock_ns());
+  // Keeps the bound from the least delayed response, unless the server's clock was set back.
+  const TimePoint now = context_.runtime.GetTime();
+  if (header.wall_time_ns() > GetMinWallTimeNs(now) ||
+      header.wall_time_ns() < GetMinWallTimeNs(send_time)) {
+    server_clock_.wall_time_ns = header.wall_time_ns();
+    server_clock_.receive_time = now;
+  }
   context_.clock.ObserveTimestamp(header.clock_ns());
   if (header.has_map_update()) context_.map_follower.Apply(header.map_update());
 }
@@ -226,12 +261,13 @@ Task<Status> ShardSession::Open() {
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (true) {
     request.set_epoch(ToInteger(context_.map_follower.epoch()));
+    request.set_clock_ns(context_.clock.latest_ns());
     const TimePoint send_time = context_.runtime.GetTime();
     pb::OpenSessionResponse response;
     const Status status =
         co_await CallServer(metadata_methods::kOpenSession, request, response, kCallTimeout);
     if (status) {
-      ApplyResponseHeader(response.header());
+      ApplyResponseHeader(response.header(), send_time);
       session_id_ = response.session_id();
       RenewLease(send_time, response.lease_ns());
       observer_.HandleSessionStart(open_inodes);
@@ -246,19 +282,21 @@ Task<> ShardSession::PollWhileNeeded() {
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (session_id_ != 0 && !should_close_ && !IsIdle()) {
     const TimePoint send_time = context_.runtime.GetTime();
-    // Above the time for which the shard holds a poll, and short enough to retry within the lease.
-    const Duration timeout = lease_duration_ * 2 / 5;
-    request.set_is_immediate(lease_expiry_ < send_time + timeout);
+    // Above the time for which the shard holds a poll, and short enough to repeat within the lease.
+    const Duration overdue_delay = lease_duration_ * 2 / 5;
+    TaskScope keepalives;
+    keepalives.Spawn(SendKeepalives(overdue_delay));
+    request.set_is_immediate(lease_expiry_ < send_time + overdue_delay);
     request.set_held_operation_count(context_.gate.CountLongHeldOperations());
     request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
     pb::PollSessionResponse response;
     if (!co_await CallWithQueuedReleases(metadata_methods::kPollSession, request,
-                                         *request.mutable_header(), response, timeout)) {
+                                         *request.mutable_header(), response, kPollTimeout)) {
       if (session_id_ != 0 && !should_close_) co_await WaitToRetry(backoff.TakeNextDelay());
       continue;
     }
     backoff.Reset();
-    ApplyResponseHeader(response.header());
+    ApplyResponseHeader(response.header(), send_time);
     for (const pb::Revocation& revocation : response.revocations()) {
       if (revocation.check() != pb::Revocation::NONE) {
         observer_.HandleCheck(revocation);
@@ -272,9 +310,24 @@ Task<> ShardSession::PollWhileNeeded() {
   }
 }
 
+Task<> ShardSession::SendKeepalives(Duration interval) {
+  while (true) {
+    co_await context_.runtime.Sleep(interval);
+    if (session_id_ == 0) co_return;
+    context_.map_follower.Refresh();
+    pb::EmptyRequest request;
+    pb::EmptyResponse response;
+    // The short timeout starts a probe, which replaces a dead connection before an eviction.
+    std::ignore =
+        co_await CallInSession(metadata_methods::kReleaseGrants, request, *request.mutable_header(),
+                               response, {}, kSlowCallInterval);
+  }
+}
+
 void ShardSession::RenewLease(TimePoint send_time, uint64_t lease_ns) {
   lease_duration_ = Duration(lease_ns);
   lease_expiry_ = send_time + lease_duration_;
+  lease_changed_.NotifyAll();
 }
 
 Task<> ShardSession::SendReleases() {
@@ -312,9 +365,11 @@ Task<bool> ShardSession::TryClose() {
 void ShardSession::EndSession() {
   session_id_ = 0;
   lease_expiry_ = {};
+  server_clock_ = {.receive_time = context_.runtime.GetTime()};
   observer_.HandleSessionEnd(shard_id_);
   releases_.Clear();
   calls_.ClearTombstones();
+  lease_changed_.NotifyAll();
   server_calls_.CancelAll();
   state_changed_.NotifyAll();
 }

@@ -1,5 +1,6 @@
 #include "metadata/sessions/session_service.h"
 
+#include "metadata/sessions/client_clock.h"
 #include "protocol/metadata_methods.h"
 
 namespace epochfs {
@@ -48,6 +49,7 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
     co_return MakeError(ErrorCode::kWrongServer, "epoch={} precedes takeover_epoch={} of shard={}",
                         request.epoch(), shard_.takeover_epoch, shard_.shard_id);
   }
+  ObserveClientTimestamp(shard_, request.clock_ns());
   pb::OpenSessionResponse response;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const uint64_t session_id,
@@ -111,7 +113,8 @@ Task<Status> SessionService::RenewLeaseIfDue(Session& session, uint64_t session_
 
 Task<Result<pb::EmptyResponse>> SessionService::ReleaseGrants(CallContext& call,
                                                               const pb::EmptyRequest& request) {
-  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
+  CO_ASSIGN_OR_RETURN(const SessionPointer session, executor_.AdmitRequest(call, request.header()));
+  session->was_server_overloaded |= call.is_server_overloaded;
   pb::EmptyResponse response;
   executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
   co_return response;
