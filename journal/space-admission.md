@@ -84,4 +84,7 @@ of every node, all files were unlinked. No unlink failed, and the consumer then 
 - With a full node, a checkpoint that cannot commit, as in an outage of the map service, stops changes
   after 1/128 of the capacity has been journaled. Reads continue.
 - If lost nodes take the checkpoints' space away, leases still add to a journal that is not trimmed.
-  `status` reports `checkpoint_failed`, and deleting data or a consumer ends that state.
+  `status` reports `checkpoint_failed`. In one simulation, two of six full 16 MiB nodes failed before a takeover.
+  After 10 minutes, deleting the data and the consumer ended that state. After about 90, the journal had used up
+  its reserve, and listings, `rm` and `feed deregister` all failed. Restarting the two nodes or adding three
+  restored service. This is not fixed: it needs a shard lease that does not grow the journal.
