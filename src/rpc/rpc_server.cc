@@ -21,6 +21,7 @@ constexpr Duration kHandshakeTimeout = 30s;
 // A connection is not read while it exceeds either limit.
 constexpr size_t kMaxPendingRequestBytes = 256 * kMiB;
 constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
+constexpr Duration kResponsePermitTimeout = 1s;
 // The approximate memory of one running handler, charged on top of the request's size.
 constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
 // After starting queued requests for this long, the server polls for input and runs its timers.
@@ -73,6 +74,8 @@ struct Peer {
   size_t pending_request_bytes = 0;
   bool is_closed = false;
   FrameWriter writer;
+  uint64_t started_flush_count = 0;
+  uint64_t finished_flush_count = 0;
   Condition output_added;
   Condition load_decreased;
 };
@@ -168,7 +171,9 @@ class RpcServer::Impl {
     while (!peer.is_closed) {
       while (peer.writer.size() == 0) co_await peer.output_added.Wait();
       co_await runtime_.WaitForIdle();
+      ++peer.started_flush_count;
       peer.is_closed = !co_await peer.writer.Flush(connection);
+      ++peer.finished_flush_count;
       peer.load_decreased.NotifyAll();
     }
   }
@@ -291,6 +296,15 @@ class RpcServer::Impl {
     }
     peer->pending_request_bytes -= size;
     peer->load_decreased.NotifyAll();
+    if (context.response_permit && !context.is_cancelled) co_await WaitForNextFlush(*peer);
+  }
+
+  Task<> WaitForNextFlush(Peer& peer) {
+    const uint64_t flush_count = peer.started_flush_count + 1;
+    const TimePoint deadline = runtime_.GetDeadline(kResponsePermitTimeout);
+    while (peer.finished_flush_count < flush_count && !peer.is_closed) {
+      if (!co_await runtime_.WaitUntil(peer.load_decreased, deadline)) break;
+    }
   }
 
   Runtime& runtime_;

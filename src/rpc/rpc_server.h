@@ -12,6 +12,7 @@
 #include "rpc/method.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
+#include "runtime/sync.h"
 
 namespace epochfs {
 
@@ -21,6 +22,9 @@ struct CallContext {
   InstanceId instance_id{};  // Verified against its ticket; 0 for an anonymous caller.
   Bytes payload;
   BytesList response_payload;  // Set by the handler.
+  // Set by a handler that bounds the memory of its responses. It is held until the response is
+  // sent, but only briefly, so that a caller that stops reading cannot block the others.
+  Semaphore::Permit response_permit;
   // Becomes true when the caller times out, cancels the call or disconnects. No response is sent
   // then, so a handler that has waited can skip its remaining work.
   bool is_cancelled = false;

@@ -91,7 +91,8 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   const bool is_trusted = group_tracker_.IsReplicaComplete(key.group_id);
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   store_.defragmenter().ScheduleCheck(*segment);
-  const Semaphore::Permit permit = co_await read_buffer_.Acquire(request.length());
+  context.response_permit = co_await read_buffer_.Acquire(request.length());
+  if (context.is_cancelled) co_return MakeError(ErrorCode::kTimeout, "the read was cancelled");
   Result<BytesList> payload =
       co_await store_.reader().ReadPayload(*segment, request.segment_offset(), request.length());
   if (HasErrorCode(payload, ErrorCode::kNotFound)) {

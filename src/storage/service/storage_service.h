@@ -8,7 +8,7 @@ namespace epochfs {
 // Serves the methods of stream/storage_methods.h.
 class StorageService {
  public:
-  // Concurrent reads buffer at most `read_buffer_bytes`.
+  // Concurrent reads and their unsent responses buffer at most `read_buffer_bytes`.
   StorageService(Runtime& runtime, NodeEpoch& node_epoch, LocalStore& store,
                  AppendHandler& append_handler, GroupTracker& group_tracker,
                  uint64_t read_buffer_bytes)

@@ -20,6 +20,8 @@ constexpr Method<Number, Number> kSleep{{2, "Sleep", kAnyRole}};
 constexpr Method<Number, Number> kFail{{3, "Fail", Role::kServer | Role::kAdmin}};
 constexpr Method<Number, Number> kUnregistered{{4, "Unregistered", kAnyRole}};
 constexpr Method<Number, Number> kUrgentEcho{{5, "UrgentEcho", kAnyRole, Priority::kUrgent}};
+// Answers with 4 MiB, one response at a time.
+constexpr Method<Number, Number> kRead{{6, "Read", kAnyRole}};
 
 class RpcTest : public testing::Test {
  public:
@@ -36,6 +38,7 @@ class RpcTest : public testing::Test {
   }
 
   Task<> Serve(Runtime& runtime) {
+    Semaphore response_slots(1);
     RpcServer server(runtime, keyring_);
     rpc_server_ = &server;
     const auto echo = std::bind_front(&RpcTest::EchoRequest, this);
@@ -45,6 +48,13 @@ class RpcTest : public testing::Test {
       received_values_.push_back(request.value());
       co_await runtime.Sleep(request.value() * 1s);
       if (context.is_cancelled) cancelled_values_.push_back(request.value());
+      co_return request;
+    });
+    server.Register(kRead, [&](CallContext& context, Number& request) -> Task<Result<Number>> {
+      context.response_permit = co_await response_slots.Acquire();
+      co_await runtime.Sleep(100ms);
+      received_values_.push_back(request.value());
+      context.response_payload = {Bytes::FromString(std::string(4 * kMiB, 'x'))};
       co_return request;
     });
     server.Register(kFail, [](CallContext&, Number& request) -> Task<Result<Number>> {
@@ -102,6 +112,21 @@ TEST_F(RpcTest, EchoesPayloadsUpToTheFrameLimit) {
   }
   const Bytes oversized = MutableBytes(kMaxFrameSize + 1).Share();
   EXPECT_ERROR(RunCall(kEcho, 0, {.payload = {oversized}}), ErrorCode::kTooLarge);
+}
+
+TEST_F(RpcTest, UnsentResponseHoldsItsPermitUntilATimeout) {
+  simulator_.Run([&]() -> Task<> {
+    TaskScope calls;
+    for (int index = 0; index < 10; ++index) {
+      calls.Spawn([&]() -> Task<> { std::ignore = co_await Call(client_, kRead, 0); });
+    }
+    co_await driver_.Sleep(90ms);
+    network_.Isolate(server_);
+    co_await driver_.Sleep(1s);
+    EXPECT_EQ(received_values_.size(), 2) << "the first response fills the socket's buffer";
+    co_await driver_.Sleep(1s);
+    EXPECT_EQ(received_values_.size(), 3);
+  });
 }
 
 TEST_F(RpcTest, ConcurrentCallsStartInOrderOnOneConnection) {
