@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <cstdlib>
@@ -124,6 +125,8 @@ Result<KernelFeatures> ProbeKernel() {
   std::thread caller([&] {
     // If this thread kept the device open, its request would wait forever after a SIGKILL.
     close_range(state.device, state.device, CLOSE_RANGE_UNSHARE);
+    // ThreadSanitizer assumes one descriptor table, so this one must not reuse that number.
+    syscall(SYS_dup3, finished.get(), state.device, O_CLOEXEC);
     status = TestFile(path, state.features);
     eventfd_write(finished.get(), 1);
   });
