@@ -22,7 +22,7 @@ Task<bool> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attr
   co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
   request.mount().reported_attributes.Record(attributes);
   struct stat values = ToStat(attributes);
-  if (request.mount().directory_gate.IsShared(node.inode()))
+  if (request.mount().directory_gate.IsContended(node.inode()))
     values.st_blksize = kContendedDirectoryIoSize;
   co_return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
 }

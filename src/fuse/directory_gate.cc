@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -25,17 +24,9 @@ const Counter kAdmissionCount("epochfs_mount_gated_changes_total",
 
 bool DirectoryGate::IsContended(InodeId directory_id) const {
   const TimePoint now = runtime_.GetTime();
-  if (now >= contention_end_time_ || HasVariant(0x10)) return false;
+  if (now >= contention_end_time_) return false;
   const auto directory = directories_.Find(directory_id);
   return directory && now < (*directory)->contention_end_time;
-}
-
-bool DirectoryGate::IsShared(InodeId directory_id) const {
-  if (IsContended(directory_id)) return true;
-  if (!HasVariant(0x20)) return false;
-  const auto directory = directories_.Find(directory_id);
-  return directory && (*directory)->saturation_score > 1 &&
-         runtime_.GetTime() < (*directory)->handover_deadline + 50ms;
 }
 
 Task<DirectoryGate::Admission> DirectoryGate::WaitForAdmission(InodeId directory_id) {
@@ -98,8 +89,7 @@ void DirectoryGate::UpdateContention(Directory& directory, pid_t thread_id, Time
 }
 
 void DirectoryGate::AdmitWaiters(Directory& directory) {
-  for (; directory.admitted_count < (HasVariant(0x10000) ? 2 : kMaxAdmittedCount) &&
-         !directory.waiters.empty();
+  for (; directory.admitted_count < kMaxAdmittedCount && !directory.waiters.empty();
        directory.waiters.pop_front()) {
     ++directory.admitted_count;
     directory.waiters.front()->admission = directory.admission;

@@ -34,7 +34,6 @@ class DirectoryGate {
   explicit DirectoryGate(Runtime& runtime) : runtime_(runtime) {}
 
   bool IsContended(InodeId directory_id) const;
-  bool IsShared(InodeId directory_id) const;
   // FIFO. Requires IsContended.
   Task<Admission> WaitForAdmission(InodeId directory_id);
   // Call for each request that changes entries. It spent `queue_delay` in RequestQueue.

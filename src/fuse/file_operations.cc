@@ -2,7 +2,6 @@
 
 #include <climits>
 
-#include "base/variant.h"
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/read_buffer.h"
@@ -101,7 +100,6 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
 
 Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  if (HasVariant(0xc)) request.AllowThreadedReply();
   RecordClose(request.mount(), node, file, file_info->flags);
   co_return request.client().Close(file);
 }

@@ -49,7 +49,6 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
         started.error().message);
   }
   options.on_mounted();
-  mount.requests.Spawn(mount.session.reply_writers().WriteDeferredReplies(runtime));
   LOG(kInfo, "io_uring: advances_offset={} advances_direct_offset={} polls_before_call={}",
       features.io_uring.advances_offset, features.io_uring.advances_direct_offset,
       features.io_uring.polls_before_call);

@@ -40,7 +40,7 @@ struct MountState {
   std::string mount_point_name;  // The last component.
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
-                               [this](InodeId inode) { return directory_gate.IsShared(inode); }};
+                               [this](InodeId inode) { return directory_gate.IsContended(inode); }};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
   WorkerPool path_readers{runtime, /*max_thread_count=*/2};
   KernelSession session{dispatcher, *this};

@@ -2,7 +2,6 @@
 
 #include <cstdio>
 
-#include "base/variant.h"
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 
@@ -47,9 +46,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
   request.thread().trace.lookup_history = history;
-  if ((is_file || !attributes) &&
-      !(HasVariant(0x20) && mount.directory_gate.IsShared(parent.inode())))
-    request.AllowThreadedReply();
+  if (is_file || !attributes) request.AllowThreadedReply();
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 #include "fuse/kernel_session.h"
 #include "runtime/system/busy_waiter.h"
 
@@ -87,10 +86,6 @@ ReplyWriters::ReplyWriters()
 ReplyWriters::~ReplyWriters() = default;
 
 void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
-  if (HasVariant(0xc)) {
-    is_busy_ = true;
-    return;
-  }
   const bool is_late = now - window_start_time_ > kMaxWindowDuration;
   if (thread_id != 0 && std::exchange(last_thread_id_, thread_id) != thread_id)
     ++caller_change_count_;
@@ -101,34 +96,10 @@ void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
 }
 
 void ReplyWriters::QueueReply(int device, const BytesList& message) {
-  if (HasVariant(0xc)) {
-    OutputThread& thread = GetOutputThread<0>();
-    device_ = device;
-    deferred_replies_.push_back(message);
-    if (HasVariant(0x8) && thread.is_blocked && thread.pending_count == 0 &&
-        deferred_replies_.size() < 3) {
-      reply_deferred_.NotifyAll();
-      return;
-    }
-    for (BytesList& reply : deferred_replies_)
-      thread.AddJob([device, reply = std::move(reply)] { WriteReply(device, reply); });
-    kReplyCount.Increment(deferred_replies_.size());
-    deferred_replies_.clear();
-    return;
-  }
   if (ChooseWriter(device)->TryQueueReply(message)) {
     kReplyCount.Increment();
   } else {
     WriteReply(device, message);
-  }
-}
-
-Task<> ReplyWriters::WriteDeferredReplies(Runtime& runtime) {
-  while (true) {
-    while (deferred_replies_.empty()) co_await reply_deferred_.Wait();
-    co_await runtime.WaitForIdle();
-    for (const BytesList& reply : deferred_replies_) WriteReply(device_, reply);
-    deferred_replies_.clear();
   }
 }
 

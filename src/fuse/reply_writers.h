@@ -7,7 +7,6 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
-#include "runtime/runtime.h"
 
 namespace epochfs::fuse {
 
@@ -27,12 +26,7 @@ class ReplyWriters {
   // Writes `message` itself if every queue is full. `device` must outlive this object.
   void QueueReply(int device, const BytesList& message);
 
-  Task<> WriteDeferredReplies(Runtime& runtime);
-
  private:
-  int device_ = -1;
-  std::vector<BytesList> deferred_replies_;
-  Condition reply_deferred_;
   class Writer;
 
   Writer* ChooseWriter(int device);

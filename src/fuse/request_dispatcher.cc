@@ -6,7 +6,6 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "base/variant.h"
 #include "fuse/caller.h"
 
 namespace epochfs::fuse {
@@ -70,7 +69,6 @@ std::optional<uint32_t> GetThreadRank(const fuse_in_header& header) {
 
 Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
   session_ = session;
-  is_mount_process = true;
   const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_));
   fuse_buf buffer{};
   const absl::Cleanup free_buffer = [&] { std::free(buffer.mem); };
@@ -83,9 +81,8 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
                         watcher->WaitUntilReadable());
     }
     // Callers that are answered at once send their next requests, which then share the output.
-    for (int count = 0; count < (HasVariant(0x2) ? 8 : kMaxStartCountPerIteration); ++count) {
-      if (count == 0 || (HasVariant(0x20) && count % 2 == 0) || !queue_.has_ready_flow())
-        CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
+    for (int count = 0; count < kMaxStartCountPerIteration; ++count) {
+      if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
       if (fuse_session_exited(session_) != 0) co_return {};
       const TimePoint now = runtime_.GetTime();
       queue_.ExpireCosts(now);
@@ -93,13 +90,11 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
       if (!entry) break;
       queue_delay_ = now - entry->arrival_time;
       StartRequest(std::move(entry->message));
-      if (HasVariant(0x20) && entry->cost == 0 && last_reply_id_ != entry->request_id) break;
     }
   }
 }
 
 void RequestDispatcher::RecordReply(uint64_t request_id) {
-  last_reply_id_ = request_id;
   const bool had_ready_flow = queue_.has_ready_flow();
   queue_.FinishRequest(request_id);
   if (!had_ready_flow && queue_.has_ready_flow()) flow_became_ready_.NotifyAll();

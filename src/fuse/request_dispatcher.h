@@ -45,7 +45,6 @@ class RequestDispatcher {
   RequestQueue queue_;
   Condition flow_became_ready_;
   Bytes starting_message_;
-  uint64_t last_reply_id_ = 0;
   Duration queue_delay_{};
   GenerationalMap<pid_t, pid_t, 14'000> process_ids_;  // By thread. An outdated one is harmless.
 };

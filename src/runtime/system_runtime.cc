@@ -5,12 +5,9 @@
 
 #include <random>
 
-#include "base/text_file.h"
-#include "base/variant.h"
 #include "runtime/system/audit_trace.h"
 #include "runtime/system/busy_waiter.h"
 #include "runtime/system/crash_point.h"
-#include "runtime/system/load_poll_policy.h"
 #include "runtime/system/local_disk.h"
 #include "runtime/system/poller.h"
 #include "runtime/system/tcp_network.h"
@@ -49,7 +46,6 @@ class LinuxRuntime final : public SystemRuntime {
     scope.Spawn(std::move(task));
     for (auto deadline = RunUntilIdle(); !scope.empty(); deadline = RunUntilIdle()) {
       PollInput(deadline.value_or(TimePoint::max()));
-      work_start_time_ = GetTime();
     }
   }
 
@@ -81,7 +77,7 @@ class LinuxRuntime final : public SystemRuntime {
   }
 
   void BusyPollUntil(TimePoint deadline, bool can_share_core) override {
-    if (!is_busy_poll_enabled_ || HasVariant(0x100)) return;
+    if (!is_busy_poll_enabled_) return;
     busy_poll_deadline_ = deadline;
     busy_waiter_.set_can_share_core(can_share_core);
     file_write_workers_.PollAfterNextJob();
@@ -93,26 +89,7 @@ class LinuxRuntime final : public SystemRuntime {
 
  private:
   void PollInput(TimePoint deadline) {
-    if (const bool is_raised = HasVariant(is_mount_process ? 0x401 : 0x400);
-        std::exchange(is_raised_, is_raised) != is_raised)
-      setpriority(PRIO_PROCESS, 0, is_raised ? -15 : 0);
     TimePoint now = GetTime();
-    static const uint32_t kRoleMask = [] {
-      const std::string text = ReadTextFile("/proc/self/cmdline").value_or("");
-      return text.contains("mount")      ? 0x800
-             : text.contains("metadata") ? 0x1000
-             : text.contains("storage")  ? 0x2000
-                                         : 0;
-    }();
-    if (HasVariant(0x4000)) file_write_workers_.PollAfterNextJob();
-    load_poll_policy_.RecordWork(work_start_time_, now);
-    if (HasVariant(kRoleMask) || (HasVariant(0xc0000) && load_poll_policy_.should_poll())) {
-      for (const TimePoint end_time = std::min(deadline, now + 400us); now < end_time;
-           now = GetTime()) {
-        if (poller_.Poll(now, now)) return;
-        if (!HasVariant(0x20000)) std::this_thread::yield();
-      }
-    }
     if (const TimePoint end_time = std::min(deadline, busy_poll_deadline_); now < end_time) {
       if (busy_waiter_.WaitUntil([&] { return poller_.Poll(now, now); }, end_time - now)) return;
       now = GetTime();
@@ -121,10 +98,7 @@ class LinuxRuntime final : public SystemRuntime {
   }
 
   TimePoint busy_poll_deadline_;
-  bool is_raised_ = false;
   BusyWaiter busy_waiter_;
-  LoadPollPolicy load_poll_policy_;
-  TimePoint work_start_time_ = GetTime();
   bool is_busy_poll_enabled_ = IsBusyPollEnabled();
   Poller poller_;
   std::mt19937_64 generator_{std::hash<std::string>()(GetSecureRandomBytes(sizeof(uint64_t)))};

@@ -7,7 +7,6 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
-#include "base/variant.h"
 #include "stream/segment_appender.h"
 #include "stream/spare_segments.h"
 #include "stream/storage_methods.h"
@@ -274,7 +273,7 @@ class StreamWriter::Impl {
 
   // Returns nullopt unless the last segment has small records that wait for a straggler.
   std::optional<TimePoint> GetHedgeTime() const {
-    if (HasVariant(0x200) || !min_hedge_delay_ || segments_.empty()) return std::nullopt;
+    if (!min_hedge_delay_ || segments_.empty()) return std::nullopt;
     const SegmentAppender& appender = segments_.back().appender;
     if (appender.is_redundant() || !appender.has_pending_records() || !appender.status() ||
         appender.pending_bytes() > kMaxSmallTransferSize) {

@@ -9,7 +9,6 @@
 #include <system_error>
 #include <utility>
 
-#include "base/variant.h"
 #include "runtime/system/host_resolver.h"
 
 namespace epochfs {
@@ -92,34 +91,6 @@ class TcpConnection final : public Connection {
 
   Task<Status> Write(std::span<const Bytes> buffers) override {
     RestoreDelayedAcks();
-    if (is_mount_process && HasVariant(0xc0)) {
-      if (!shared_socket_) shared_socket_ = std::make_shared<FileDescriptor>(dup(socket_.get()));
-      if (shared_socket_.use_count() == 1)
-        thread_ = HasVariant(0x40) ? &GetOutputThread<0>() : &GetOutputThread<1>();
-    } else if (shared_socket_.use_count() <= 1) {
-      thread_ = nullptr;
-    }
-    if (thread_ != nullptr) {
-      thread_->AddJob(
-          [socket = shared_socket_, buffers = std::vector(buffers.begin(), buffers.end())] {
-            std::vector<iovec> vectors;
-            for (const Bytes& bytes : buffers)
-              vectors.push_back({const_cast<char*>(bytes.data()), bytes.size()});
-            for (std::span rest(vectors); !rest.empty();) {
-              const msghdr message{.msg_iov = rest.data(),
-                                   .msg_iovlen = std::min<size_t>(rest.size(), 256)};
-              ssize_t size = sendmsg(socket->get(), &message, MSG_NOSIGNAL);
-              if (size < 0 && errno != EAGAIN) return;
-              while (size > 0) {
-                const size_t step = std::min<size_t>(size, rest[0].iov_len);
-                size -= step;
-                rest[0] = {static_cast<char*>(rest[0].iov_base) + step, rest[0].iov_len - step};
-                if (rest[0].iov_len == 0) rest = rest.subspan(1);
-              }
-            }
-          });
-      co_return {};
-    }
     size_t sent_size = 0;  // Counted from the start of `buffers`.
     while (!buffers.empty()) {
       if (const ssize_t size = WriteSome(buffers, sent_size); size >= 0) {
@@ -159,8 +130,6 @@ class TcpConnection final : public Connection {
   }
 
   FileDescriptor socket_;
-  std::shared_ptr<FileDescriptor> shared_socket_;
-  OutputThread* thread_ = nullptr;
   Endpoint peer_;
   std::chrono::steady_clock::time_point last_write_time_;
   Poller::Watcher watcher_;
