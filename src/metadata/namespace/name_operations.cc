@@ -211,6 +211,10 @@ Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
   ASSIGN_OR_RETURN(const auto inode, ReadForRemoval(plan, caller, entry, request.is_directory()));
   RETURN_IF_ERROR(CheckExpectedInode(entry, request.expected_inode()));
   RETURN_IF_ERROR(PlanLinkDelta(plan, entry, inode, -1));
+  // The record has no attributes to classify if the inode is on another shard.
+  if (inode.attributes().link_count() == 1 && inode.attributes().allocated_bytes() > 0) {
+    plan.transaction().DeclareDataRemoval();
+  }
   plan.ChangeEntry(entry.partition(), entry.name, {});
   DescribeOperation(plan, entry.is_directory() ? pb::FeedRecord::RMDIR : pb::FeedRecord::UNLINK,
                     entry);

@@ -118,6 +118,20 @@ TEST_F(LockLimitTest, SessionLocksAtMost65536Files) {
   EXPECT_OK(SetLock(InodeId{3}, pb::FileLock::SHARED, 0));
 }
 
+void FillCheckpointReserve(StorageTestInstance& filler) {
+  std::vector<std::vector<pb::SegmentGrant>> grants(3);
+  std::ranges::generate(grants, [&] { return filler.RegisterSegments(1); });
+  filler.SetAllocationError(ErrorCode::kNoSpace);
+  for (uint64_t index = 0; const uint64_t size : {kMiB, 16 * kKiB, uint64_t{256}}) {
+    StreamWriter stream(filler.storage(), filler, StreamId{1 + index}, grants[index],
+                        {.segment_size = 64 * kMiB});
+    const Bytes data = Bytes::FromString(std::string(size, 'x'));
+    while (filler.Run(stream.Write(0, 0, data, pb::SPACE_CLASS_CHECKPOINT))) {
+    }
+    ++index;
+  }
+}
+
 TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
   Simulator simulator;
   SimulatedCluster cluster(simulator, {.shard_count = 1,
@@ -138,17 +152,7 @@ TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
   // A checkpoint in progress would free its predecessor's space after the filler has finished.
   simulator.RunFor(5s);
   StorageTestInstance filler(cluster, "filler");
-  std::vector<std::vector<pb::SegmentGrant>> grants(3);
-  std::ranges::generate(grants, [&] { return filler.RegisterSegments(1); });
-  filler.SetAllocationError(ErrorCode::kNoSpace);
-  for (uint64_t index = 0; const uint64_t size : {kMiB, 16 * kKiB, uint64_t{256}}) {
-    StreamWriter stream(filler.storage(), filler, StreamId{1 + index}, grants[index],
-                        {.segment_size = 64 * kMiB});
-    const Bytes data = Bytes::FromString(std::string(size, 'x'));
-    while (filler.Run(stream.Write(0, 0, data, pb::SPACE_CLASS_CHECKPOINT))) {
-    }
-    ++index;
-  }
+  FillCheckpointReserve(filler);
   for (int index = 0; index < kFileCount; ++index) {
     ASSERT_OK(simulator.Run(UnlinkPath(client, fmt::format("/{}", index))));
   }
@@ -163,6 +167,36 @@ TEST(ReserveTest, FailedCheckpointIsReportedWhileRemovalsContinue) {
   simulator.RunFor(30s);
   EXPECT_FALSE(has_failed_checkpoint());
   EXPECT_OK(simulator.Run(WriteFile(client, "/a", "x")));
+}
+
+TEST(ReserveTest, UnlinkOfAnotherShardsDataRunsAtTheJournalLimit) {
+  Simulator simulator;
+  SimulatedCluster cluster(simulator,
+                           {.storage_node_count = 3, .storage = {.quota_bytes = 64 * kMiB}});
+  Client& client = cluster.AddClient();
+  ShardId inode_shard = GetShard(kRootInodeId);
+  for (int index = 0; inode_shard == GetShard(kRootInodeId); ++index) {
+    const std::string directory = fmt::format("/directory-{}", index);
+    ASSERT_OK(simulator.Run(MakeDirectory(client, directory)));
+    ASSERT_OK(simulator.Run(WriteFile(client, directory + "/file", "content")));
+    ASSERT_OK(simulator.Run(RenamePath(client, directory + "/file", "/remote")));
+    inode_shard = GetShard(InodeId{simulator.Run(StatPath(client, "/remote")).value().inode()});
+  }
+  constexpr int kFileCount = 1000;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(simulator.Run(WriteFile(client, fmt::format("/{}", index), "")));
+  }
+  simulator.RunFor(5s);
+  StorageTestInstance filler(cluster, "filler");
+  FillCheckpointReserve(filler);
+  simulator.RunFor(5s);
+
+  Status status;
+  for (int index = 0; status && index < kFileCount; ++index) {
+    status = simulator.Run(UnlinkPath(client, fmt::format("/{}", index)));
+  }
+  EXPECT_ERROR(status, ErrorCode::kNoSpace);
+  EXPECT_OK(simulator.Run(UnlinkPath(client, "/remote")));
 }
 
 }  // namespace
