@@ -83,8 +83,32 @@ of every node, all files were unlinked. No unlink failed, and the consumer then 
   it counts four times, so a cluster that is over a fifth metadata can be flagged full for that time.
 - With a full node, a checkpoint that cannot commit, as in an outage of the map service, stops changes
   after 1/128 of the capacity has been journaled. Reads continue.
-- If lost nodes take the checkpoints' space away, leases still add to a journal that is not trimmed.
-  `status` reports `checkpoint_failed`. In one simulation, two of six full 16 MiB nodes failed before a takeover.
-  After 10 minutes, deleting the data and the consumer ended that state. After about 90, the journal had used up
-  its reserve, and listings, `rm` and `feed deregister` all failed. Restarting the two nodes or adding three
-  restored service. This is not fixed: it needs a shard lease that does not grow the journal.
+
+## A journal that is not trimmed
+
+Lost nodes can take the checkpoints' space away. In one simulation, two of six full 16 MiB nodes failed before
+a takeover. After about 90 minutes without a change, the journal had used up its reserve, and listings, `rm` and
+`feed deregister` all failed. Only restarting the two nodes or adding three restored service.
+
+The first guess was that the lease alone did this. A test that requires a constant journal end needed four fixes:
+
+| Writer in an idle shard | Now |
+| --- | --- |
+| An empty batch per lease renewal | A fence check, while checkpoints fail |
+| An empty batch after each checkpoint retry's seal | A retry seals only if the journal has grown |
+| The segment registrations of each refused archive attempt | While checkpoints fail, one attempt per epoch or change of the buffer |
+| An id allocated for each collection query of a storage node | The query reads the committed counter |
+
+With a read per second, the journal took about 240 batches in 2 minutes. The first three fixes left 30 to 34,
+and the last left none. The first three were not measured separately.
+
+A fence check is as strong as an append. Recovery makes at least one trusted replica of each unfinished segment
+adopt the blocklist, and the successor waits for a lease's duration from then. The check needs all three replicas
+of such a segment, which run the append's own blocklist and version checks. So if it succeeds, it was sent before
+the fence ended. If it fails, the shard sends an empty batch, which finds another group or ends the stream.
+
+A healthy shard keeps its empty batches. Checkpoints trim them, and they exercise the disks, so an idle
+journal leaves a hung disk before a change waits for it.
+
+Still unbounded while checkpoints fail: new sessions, file locks, feed acknowledgements, a consumer's clock
+barriers and the pages of `fsck`. Each needs durable state, and refusing a session would also refuse its `rm`.

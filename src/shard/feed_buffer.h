@@ -48,6 +48,9 @@ class FeedBuffer {
   uint64_t size_bytes() const { return size_bytes_; }
   uint64_t release_threshold() const { return release_threshold_; }
   bool is_archive_refused() const { return is_archive_refused_; }
+  // False while checkpoints fail.
+  bool is_journal_trimmable() const { return is_journal_trimmable_; }
+  void set_is_journal_trimmable(bool is_trimmable) { is_journal_trimmable_ = is_trimmable; }
   Condition& appended() { return appended_; }
   Condition& release_needed() { return release_needed_; }
   Condition& release_ended() { return release_ended_; }
@@ -61,6 +64,7 @@ class FeedBuffer {
   uint64_t requested_record_ = 0;
   uint64_t size_bytes_ = 0;
   uint64_t release_threshold_ = kMaxReleaseThreshold;
+  bool is_journal_trimmable_ = true;
   bool is_archive_refused_ = false;
   Condition appended_;
   Condition release_needed_;

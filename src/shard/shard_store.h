@@ -83,6 +83,8 @@ class Transaction {
   virtual void DeclareNew(Partition partition) = 0;
   // Returns a number in [2, 2^52) that no committed transaction of this shard has been given.
   virtual uint64_t AllocateId() = 0;
+  // Returns a number above each committed transaction's ids and not above any later one's. A read.
+  virtual uint64_t GetFirstUnissuedId() = 0;
   // Reserves space for the transaction and assigns the record number. Fails with kNoSpace or
   // kRetry as shard/store/admission_rules.h decides.
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;

@@ -62,6 +62,7 @@ class SegmentAppender {
   std::vector<NodeId> GetBlockingNodes() const;
 
   const pb::SegmentGrant& grant() const { return request_.grant(); }
+  const GroupMembers& replicas() const { return replicas_; }
   uint64_t length() const { return length_; }
   uint64_t record_count() const { return record_count_; }
   uint64_t max_sequence() const { return max_sequence_; }

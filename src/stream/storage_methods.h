@@ -35,6 +35,11 @@ inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request
 inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{
     {200, "Append", Role::kServer | Role::kAdmin | Role::kClient}};
 
+// Makes the blocklist and group version checks of kAppend, and stores nothing. Uses only the
+// request's grant, epoch and node_id.
+inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kCheckWriter{
+    {211, "CheckWriter", Role::kServer}};
+
 // Tells a waiting writer whether the node is busy or stalled.
 inline constexpr Method<pb::GetQueueProgressRequest, pb::GetQueueProgressResponse>
     kGetQueueProgress{{210, "GetQueueProgress", Role::kServer | Role::kAdmin | Role::kClient}};

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
+#include "runtime/for_each.h"
 #include "stream/segment_appender.h"
 #include "stream/spare_segments.h"
 #include "stream/storage_methods.h"
@@ -86,6 +87,26 @@ class StreamWriter::Impl {
     if (write.sequence > acknowledged_sequence_) co_return std::unexpected(status_.error());
     write.CoalesceExtents();
     co_return std::move(write);
+  }
+
+  // Recovery fences at least one replica of each segment that was not finished when it began.
+  Task<Status> CheckUnfenced(Duration timeout) {
+    if (segments_.empty() || !segments_.back().is_active()) {
+      co_return MakeError(ErrorCode::kUnavailable, "stream_id={} has no active segment",
+                          stream_id_);
+    }
+    const pb::SegmentGrant grant = segments_.back().appender.grant();
+    const GroupMembers replicas = segments_.back().appender.replicas();
+    const auto check_replica = [&](NodeId node_id) -> Task<Status> {
+      pb::AppendRequest request;
+      *request.mutable_grant() = grant;
+      request.set_epoch(ToInteger(storage_.GetEpoch()));
+      request.set_node_id(ToInteger(node_id));
+      CO_RETURN_IF_ERROR(
+          co_await storage_.CallNode(kCheckWriter, node_id, request, {.timeout = timeout}));
+      co_return {};
+    };
+    co_return co_await ForEachConcurrently(replicas, kReplicaCount, check_replica);
   }
 
   void SealSegment() {
@@ -488,6 +509,8 @@ Task<Result<StreamWrite>> StreamWriter::Write(uint64_t offset, int64_t mtime_ns,
                                               pb::SpaceClass space_class) {
   return impl_->Write(offset, mtime_ns, std::move(data), space_class);
 }
+
+Task<Status> StreamWriter::CheckUnfenced(Duration timeout) { return impl_->CheckUnfenced(timeout); }
 
 void StreamWriter::EnableHedging(Duration min_delay) { impl_->EnableHedging(min_delay); }
 

@@ -42,6 +42,11 @@ class StreamWriter {
   Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
                                   pb::SpaceClass space_class);
 
+  // Succeeds only if no recovery had fenced the stream when the task started, which is what an
+  // acknowledged write proves, but stores nothing. Asks all replicas of the active segment once,
+  // and fails without one. A failure does not end the stream.
+  Task<Status> CheckUnfenced(Duration timeout);
+
   // From now on, small records that wait for a straggler are also sent to a second segment, after
   // HedgePolicy's delay but at least `min_delay`. The first copy with three replicas counts, and
   // the stream continues in its segment.

@@ -133,6 +133,14 @@ Task<Status> FeedArchiver::ReleaseAcknowledgedRecords() {
 }
 
 Task<Status> FeedArchiver::ArchiveRecords() {
+  // Each attempt journals its segments, so idle retries would fill a journal that is not trimmed.
+  const FeedBuffer& buffer = shard_.feed_buffer;
+  const std::pair attempt(shard_.map().epoch(), buffer.size_bytes());
+  if (std::exchange(last_attempt_, attempt) == attempt && buffer.is_archive_refused() &&
+      !buffer.is_journal_trimmable()) {
+    co_return MakeError(ErrorCode::kNoSpace, "storage refused the archive at epoch={}",
+                        attempt.first);
+  }
   CO_ASSIGN_OR_RETURN(const pb::FeedArchiveRun run, co_await WriteRun());
   shard_.runtime.ReachTracePoint("feed.run_written");
   const uint64_t last_record = run.blocks().rbegin()->last_record();

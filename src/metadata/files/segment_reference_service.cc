@@ -25,7 +25,7 @@ SegmentReferenceService::FindUnreferencedSegments(
   }
   uint64_t first_unissued_id = 0;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
-    first_unissued_id = ToInteger(MakeSegmentId(shard_.shard_id, transaction.AllocateId()));
+    first_unissued_id = ToInteger(MakeSegmentId(shard_.shard_id, transaction.GetFirstUnissuedId()));
     return Status{};
   }));
 

@@ -83,7 +83,7 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
   changed_.NotifyAll();
   if (!write) co_return;
 
-  lease_expiry_time_ = send_time + kShardLeaseDuration;
+  ExtendLease(send_time);
   kJournalBytes.Increment(static_cast<double>(batch.size()));
   kBatchLatency.Observe(GetPendingDuration());
   manifest_.AddWrite(*write);
@@ -108,10 +108,42 @@ Condition::Awaiter JournalWriter::WaitForAcknowledgement(uint64_t offset) {
 
 bool JournalWriter::CheckLease() {
   const TimePoint now = runtime_.GetTime();
-  if (pending_batches_.empty() && now + kShardLeaseDuration / 2 > lease_expiry_time_) {
-    RequestWrite();
-  }
+  if (now + kShardLeaseDuration / 2 > lease_expiry_time_) StartLeaseRenewal();
   return now < lease_expiry_time_;
+}
+
+Task<> JournalWriter::WaitForLease() {
+  const TimePoint start_time = runtime_.GetTime();
+  while (lease_expiry_time_ <= start_time) {
+    StartLeaseRenewal();
+    co_await lease_extended_.Wait();
+  }
+}
+
+void JournalWriter::StartLeaseRenewal() {
+  if (!pending_batches_.empty() || !fence_check_.empty()) return;
+  if (is_trimmable_) {
+    RequestWrite();
+  } else {
+    fence_check_.Spawn(RenewLeaseByFenceCheck());
+  }
+}
+
+Task<> JournalWriter::RenewLeaseByFenceCheck() {
+  const TimePoint send_time = runtime_.GetTime();
+  const Status status = co_await stream_.CheckUnfenced(kShardLeaseDuration / 2);
+  if (status) {
+    ExtendLease(send_time);
+    runtime_.ReachTracePoint("shard.lease_renewed_without_batch");
+  } else {
+    LOG(kDebug, "the journal's fence check failed: {}", status.error().message);
+    RequestWrite();  // Moves the stream to a healthy group, or ends it if it is fenced.
+  }
+}
+
+void JournalWriter::ExtendLease(TimePoint send_time) {
+  lease_expiry_time_ = std::max(lease_expiry_time_, send_time + kShardLeaseDuration);
+  lease_extended_.NotifyAll();
 }
 
 Duration JournalWriter::GetPendingDuration() const {

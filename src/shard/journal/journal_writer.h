@@ -8,7 +8,8 @@
 
 namespace epochfs {
 
-// A writer may answer reads for this long after it sent a batch that was acknowledged.
+// A writer may answer reads for this long after it sent a batch or a fence check that all three
+// replicas accepted.
 inline constexpr Duration kShardLeaseDuration = 750ms;
 
 // Collects a shard's updates in the open batch, and appends batches to the journal with pipelining.
@@ -44,6 +45,10 @@ class JournalWriter {
 
   // Returns whether the lease is valid now, and starts its renewal once half of it has passed.
   bool CheckLease();
+  // Returns once the lease extends past the time at which the task started.
+  Task<> WaitForLease();
+  // While the journal cannot be trimmed, fence checks renew the lease instead of empty batches.
+  void set_is_trimmable(bool is_trimmable) { is_trimmable_ = is_trimmable; }
   // Returns the age of the oldest request that is not acknowledged.
   Duration GetPendingDuration() const;
 
@@ -64,6 +69,10 @@ class JournalWriter {
   bool is_write_requested() const { return pending_batches_.size() > sent_batch_count_; }
   bool ShouldSendBatch() const;
   Task<> WriteBatch(Listener& listener);
+  // Does nothing if a pending batch or fence check will extend the lease.
+  void StartLeaseRenewal();
+  Task<> RenewLeaseByFenceCheck();
+  void ExtendLease(TimePoint send_time);
 
   Runtime& runtime_;
   JournalManifest& manifest_;
@@ -76,7 +85,10 @@ class JournalWriter {
   uint64_t sealed_hedge_count_ = 0;  // At the last SealSegment.
   bool has_queued_batch_ = false;  // The open batch was requested before the last acknowledgement.
   TimePoint lease_expiry_time_ = TimePoint::min();
+  bool is_trimmable_ = true;
+  Condition lease_extended_;
   Condition changed_;
+  TaskScope fence_check_;
 };
 
 }  // namespace epochfs

@@ -34,6 +34,8 @@ Task<> Checkpointer::Run() {
     for (Backoff backoff(runtime_, 200ms, 10s);; co_await backoff.Wait()) {
       last_status_ = co_await WriteCheckpoint();
       shard_.space.HandleCheckpoint(last_status_, snapshot_sequence_, uploaded_bytes_);
+      shard_.journal.set_is_trimmable(last_status_.has_value());
+      shard_.feed_buffer.set_is_journal_trimmable(last_status_.has_value());
       if (last_status_) break;
       LOG(kWarning, "shard={} cannot write a checkpoint: {}", shard_.writer.shard_id,
           last_status_.error().message);
@@ -83,9 +85,12 @@ Task<bool> Checkpointer::FlushJournal() {
 Task<Status> Checkpointer::WriteCheckpoint() {
   JournalManifest& manifest = shard_.manifest;
   co_await runtime_.RunWithTimeout(ReleaseFeedRecords(), kReleaseTimeout);
-  // Trimming frees only the segments that the checkpoint covers completely.
-  shard_.journal.SealSegment();
-  co_await runtime_.RunWithTimeout(FlushJournal(), kSealTimeout);
+  // Trimming frees only the segments that the checkpoint covers completely. The retries of an idle
+  // shard reuse the first attempt's seal, so that they do not grow the journal.
+  if (last_status_ || manifest.last_sequence() != snapshot_sequence_) {
+    shard_.journal.SealSegment();
+    co_await runtime_.RunWithTimeout(FlushJournal(), kSealTimeout);
+  }
   snapshot_sequence_ = manifest.last_sequence();
   Result<pb::Checkpoint> upload = co_await UploadCheckpoint(
       shard_.writer, shard_.replica, last_upload_, shard_.space.ComputeCapacity(), uploaded_bytes_);

@@ -37,11 +37,12 @@ void CachedTransaction::Finish() {
     state_.last_write_offset = outcome_.required_offset =
         outcome_.is_deferred ? state_.journal.GetOpenBatchEnd() : state_.journal.RequestWrite();
     state_.cache.Commit(state_.last_write_offset);
+    state_.committed_id_count = state_.counters.allocated_id_count();
   } else {
     state_.cache.Rollback();
     state_.feed.Rollback(feed_savepoint_);
     batch_.Truncate(initial_batch_size_);
-    if (!state_.journal.CheckLease()) DependOn(state_.journal.RequestWrite());
+    outcome_.needs_lease = !state_.journal.CheckLease();
   }
   if (!status) return;
   for (auto& effect : effects_) effect();
@@ -106,6 +107,11 @@ uint64_t CachedTransaction::AllocateId() {
   const uint64_t count = state_.counters.allocated_id_count();
   state_.counters.set_allocated_id_count(count + 1);
   return kFirstId + count;
+}
+
+uint64_t CachedTransaction::GetFirstUnissuedId() {
+  DependOnEarlierWrites();
+  return kFirstId + state_.committed_id_count;
 }
 
 Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {

@@ -18,6 +18,7 @@ struct StoreState {
   PartitionCache cache;
   FeedJournal feed;
   pb::ShardCounters counters;
+  uint64_t committed_id_count = 0;   // The counter at the last commit. Failed bodies raise it too.
   uint64_t last_write_offset = 0;    // The journal offset after the last committed transaction.
   uint64_t peek_barrier_offset = 0;  // The same, for the last one that called AddPeekBarrier.
 };
@@ -36,6 +37,7 @@ struct TransactionOutcome {
   // Otherwise, `status` may be exposed once the journal has acknowledged this offset.
   uint64_t required_offset = 0;
   bool is_deferred = false;  // See Transaction::DeferWrites.
+  bool needs_lease = false;  // Nothing was written, and the lease had expired.
 };
 
 // One run of a transaction body. Its writes go directly to the cache and to the open batch, and are
@@ -54,6 +56,7 @@ class CachedTransaction final : private Transaction {
   void Delete(Partition partition, std::string_view key) override;
   void DeclareNew(Partition partition) override;
   uint64_t AllocateId() override;
+  uint64_t GetFirstUnissuedId() override;
   Status AddFeedRecord(pb::FeedRecord record) override;
   Status ReserveSpace() override { return ReserveSpace(ChangeKind::kRepeatable); }
   void DeclareDataRemoval() override { is_data_removal_ = true; }

@@ -36,6 +36,7 @@ Task<Status> JournaledStore::Load() {
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await database.Get(EncodeStoredKey(kStatePartition, kCountersKey)));
   CO_RETURN_IF_ERROR(ParseValue(value.value_or(""), state_.counters));
+  state_.committed_id_count = state_.counters.allocated_id_count();
   clock_.ObserveTimestamp(state_.counters.clock_ns());
   co_return co_await state_.feed.Load(database, state_.counters);
 }
@@ -50,6 +51,7 @@ Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> bod
     is_body_running_ = false;
     if (!HasErrorCode(outcome.status, ErrorCode::kRetry)) {
       pin.reset();
+      if (outcome.needs_lease) co_await state_.journal.WaitForLease();
       if (outcome.is_deferred) co_await runtime_.Sleep(kWriteDeferral);
       if (!state_.journal.IsAcknowledged(outcome.required_offset)) {
         co_await state_.journal.WaitForAcknowledgement(outcome.required_offset);
@@ -72,7 +74,10 @@ Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> bod
 
 Task<Result<std::vector<uint64_t>>> JournaledStore::ListOwners(Table table, uint64_t begin_owner,
                                                                size_t max_count) {
-  co_await state_.journal.WaitForAcknowledgement(state_.journal.RequestWrite());
+  CO_RETURN_IF_ERROR(co_await Execute([](Transaction& transaction) {
+    transaction.DependOnEarlierWrites();
+    return Status{};
+  }));
   CO_RETURN_IF_ERROR(co_await state_.replica.Flush());
   CO_ASSIGN_OR_RETURN(
       const std::vector<KeyValue> pairs,

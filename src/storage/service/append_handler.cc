@@ -87,6 +87,14 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   co_return pb::AppendResponse();
 }
 
+Task<Result<pb::AppendResponse>> AppendHandler::CheckWriter(CallContext& context,
+                                                            const pb::AppendRequest& request) {
+  const Epoch epoch{std::max(request.epoch(), request.grant().epoch())};
+  CO_RETURN_IF_ERROR(co_await node_epoch_.WaitForMap(epoch, runtime_.GetDeadline(kParkTimeout)));
+  CO_RETURN_IF_ERROR(CheckFence(context.instance_id, request));
+  co_return pb::AppendResponse();
+}
+
 Task<Result<pb::GetQueueProgressResponse>> AppendHandler::GetQueueProgress(
     CallContext& /*context*/, const pb::GetQueueProgressRequest& /*request*/) const {
   pb::GetQueueProgressResponse response;
@@ -146,25 +154,31 @@ Task<Result<AppendHandler::Admission>> AppendHandler::Admit(const CallContext& c
   }
 }
 
-// The order of the checks matters. A duplicate must not be acknowledged to a blocklisted writer or
-// at an old version, because catch-up may have copied it after recovery saw a shorter length.
-Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
-                                                         const pb::AppendRequest& request,
-                                                         const Record& record, Segment& segment) {
+Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& request) const {
   const ClusterMap& map = node_epoch_.map();
   if (map.IsBlocklisted(writer)) {
     runtime_.ReachTracePoint("storage.blocklisted_append_rejected");
     return MakeError(ErrorCode::kBlocklisted, "instance_id={} is blocklisted at epoch={}", writer,
                      map.epoch());
   }
-  const GroupId group_id = segment.key().group_id;
+  const GroupId group_id{request.grant().group_id()};
   const NodeId node_id{request.node_id()};
-  RETURN_IF_ERROR(node_epoch_.CheckRecipient(node_id, group_id, record.group_version));
+  RETURN_IF_ERROR(node_epoch_.CheckRecipient(node_id, group_id, request.grant().group_version()));
   if (!map.FindGroup(group_id)->HasMember(node_id)) {
     return MakeError(ErrorCode::kVersionMismatch, "node_id={} is not in group_id={} at epoch={}",
                      node_id, group_id, map.epoch());
   }
-  const PoolId pool_id = GetPool(group_id);
+  return {};
+}
+
+// The order of the checks matters. A duplicate must not be acknowledged to a blocklisted writer or
+// at an old version, because catch-up may have copied it after recovery saw a shorter length.
+Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
+                                                         const pb::AppendRequest& request,
+                                                         const Record& record, Segment& segment) {
+  RETURN_IF_ERROR(CheckFence(writer, request));
+  const ClusterMap& map = node_epoch_.map();
+  const PoolId pool_id = GetPool(segment.key().group_id);
   if (request.space_class() == pb::SPACE_CLASS_FILE_DATA && map.pool(pool_id).is_full() &&
       record.segment_offset >= segment.admitted_length()) {
     return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),

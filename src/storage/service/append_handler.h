@@ -14,7 +14,7 @@ namespace epochfs {
 // How long a request may wait for an epoch or for space before it fails with kUnavailable.
 inline constexpr Duration kParkTimeout = 4s;
 
-// Serves kAppend and kGetQueueProgress.
+// Serves kAppend, kCheckWriter and kGetQueueProgress.
 class AppendHandler {
  public:
   AppendHandler(Runtime& runtime, const Keyring& keyring, NodeEpoch& node_epoch, LocalStore& store,
@@ -27,6 +27,8 @@ class AppendHandler {
         repair_throttle_(repair_throttle) {}
 
   Task<Result<pb::AppendResponse>> Append(CallContext& context, const pb::AppendRequest& request);
+  Task<Result<pb::AppendResponse>> CheckWriter(CallContext& context,
+                                               const pb::AppendRequest& request);
   Task<Result<pb::GetQueueProgressResponse>> GetQueueProgress(
       CallContext& context, const pb::GetQueueProgressRequest& request) const;
 
@@ -39,6 +41,7 @@ class AppendHandler {
     Epoch epoch;
   };
 
+  Status CheckFence(InstanceId writer, const pb::AppendRequest& request) const;
   Result<Record> ValidateRequest(CallContext& context, const pb::AppendRequest& request) const;
   // Sets `queue_permit` for a large record of a file. The caller keeps it until the commit ends.
   Task<Result<Admission>> Admit(const CallContext& context, const pb::AppendRequest& request,

@@ -70,6 +70,7 @@ void StorageService::RegisterVersionedMethod(
 
 void StorageService::RegisterMethods(RpcServer& server) {
   server.Register(kAppend, std::bind_front(&AppendHandler::Append, &append_handler_));
+  server.Register(kCheckWriter, std::bind_front(&AppendHandler::CheckWriter, &append_handler_));
   server.Register(kGetQueueProgress,
                   std::bind_front(&AppendHandler::GetQueueProgress, &append_handler_));
   server.Register(kReadSegment, std::bind_front(&StorageService::ReadSegment, this));

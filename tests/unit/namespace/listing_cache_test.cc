@@ -77,6 +77,7 @@ class MapTransaction final : public Transaction {
   void AddPeekBarrier() override { abort(); }
   void DeclareNew(Partition) override { abort(); }
   uint64_t AllocateId() override { abort(); }
+  uint64_t GetFirstUnissuedId() override { abort(); }
   Status AddFeedRecord(pb::FeedRecord) override { abort(); }
   Status ReserveSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }

@@ -74,6 +74,23 @@ class StoppedConsumerTest : public testing::Test {
     EXPECT_ERROR(status, ErrorCode::kNoSpace);
   }
 
+  // Returns their count.
+  int CreateLargeSymlinks() {
+    int link_count = 0;
+    // The metadata pool is full while a checkpoint is replaced, and permanently at about 1500
+    // links.
+    for (int refusal_count = 0; link_count < 1500 && refusal_count < 60;) {
+      const std::string name = fmt::format("link-{}", link_count);
+      if (simulator.Run(client.MakeSymlink(GetSuperuser(), kRootInodeId, name, DrawText(4000)))) {
+        ++link_count;
+      } else {
+        ++refusal_count;
+        simulator.RunFor(1s);
+      }
+    }
+    return link_count;
+  }
+
   // The destinations are on random shards.
   void RenameUntilRefused() {
     TaskScope renamers;
@@ -183,17 +200,7 @@ TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
 // The namespace is larger than the reserves below the journal's, and a takeover uploads a second
 // copy of it.
 TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
-  int link_count = 0;
-  // The metadata pool is full while a checkpoint is replaced, and permanently at about 1500 links.
-  for (int refusal_count = 0; link_count < 1500 && refusal_count < 60;) {
-    const std::string name = fmt::format("link-{}", link_count);
-    if (simulator.Run(client.MakeSymlink(GetSuperuser(), kRootInodeId, name, DrawText(4000)))) {
-      ++link_count;
-    } else {
-      ++refusal_count;
-      simulator.RunFor(1s);
-    }
-  }
+  const int link_count = CreateLargeSymlinks();
   ASSERT_GE(link_count, 1400);
   FillDataPool();
   simulator.RunFor(1min);
@@ -204,6 +211,40 @@ TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
   }
   EXPECT_GT(simulator.GetTracePointCount("shard.checkpoint_committed"), checkpoint_count);
   ExpectReadFromNewClient();
+}
+
+// Two of the six full nodes fail before a takeover, so no checkpoint of the root's shard fits.
+TEST_F(StoppedConsumerTest, ReadsAndRetriesDoNotGrowAJournalWithoutCheckpoints) {
+  ASSERT_GE(CreateLargeSymlinks(), 1400);
+  FillDataPool();
+  RenameUntilRefused();
+  simulator.RunFor(1min);
+  cluster.nodes()[0]->Crash();
+  cluster.nodes()[1]->Crash();
+  RestartMetadataServers();
+  const auto read_for = [&](Duration duration) {
+    for (const Duration end = simulator.elapsed() + duration; simulator.elapsed() < end;) {
+      ASSERT_EQ(simulator.Run(ReadFile(client, "/kept")).value_or(""), "content");
+      simulator.RunFor(1s);
+    }
+  };
+  const auto get_journal_end = [&] {
+    return simulator.Run(cluster.GetShardImage(GetShard(kRootInodeId))).value().end_offset();
+  };
+  for (int round_count = 0;
+       std::ranges::count(GetStatus().problems(), pb::HealthProblem::CHECKPOINT_FAILED,
+                          &pb::HealthProblem::code) == 0;
+       ++round_count) {
+    ASSERT_LT(round_count, 90);
+    read_for(10s);
+  }
+  read_for(30s);
+  const uint64_t journal_end = get_journal_end();
+  read_for(2min);
+  EXPECT_EQ(get_journal_end(), journal_end);
+  ExpectReadFromNewClient();
+  for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
+  EXPECT_OK(simulator.Run(feed->DeregisterConsumer("stopped")));
 }
 
 }  // namespace

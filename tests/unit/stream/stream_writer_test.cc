@@ -65,6 +65,26 @@ TEST_F(StreamWriterTest, ContinuesAfterEveryGroupVersionChanges) {
   EXPECT_TRUE(IsReadable(write));
 }
 
+TEST_F(StreamWriterTest, FenceCheckNeedsEveryReplicaAtTheSegmentsVersion) {
+  EXPECT_ERROR(simulator.Run(writer.CheckUnfenced(1s)), ErrorCode::kUnavailable);
+  ASSERT_OK(Write(100));
+  for (SimulatedProcess* replica : GetReplicas()) {
+    replica->Pause();
+    EXPECT_FALSE(simulator.Run(writer.CheckUnfenced(100ms)));
+    replica->Resume();
+    EXPECT_OK(simulator.Run(writer.CheckUnfenced(1s)));
+  }
+  GetReplicas()[0]->Restart();
+  ASSERT_TRUE(cluster.RunUntilHealthy());
+  EXPECT_ERROR(simulator.Run(writer.CheckUnfenced(1s)), ErrorCode::kVersionMismatch);
+}
+
+TEST_F(StreamWriterTest, FenceCheckFailsAfterARecovery) {
+  ASSERT_OK(Write(100));
+  ASSERT_OK(Recover(EvictWriter()));
+  EXPECT_ERROR(simulator.Run(writer.CheckUnfenced(1s)), ErrorCode::kBlocklisted);
+}
+
 TEST_F(StreamWriterTest, AbortFailsPendingAndLaterWrites) {
   const WriteResult pending = StartWrite(100);
   writer.Abort({ErrorCode::kIo, "evicted"});
