@@ -100,7 +100,8 @@ The first guess was that the lease alone did this. A test that requires a consta
 | An id allocated for each collection query of a storage node | The query reads the committed counter |
 
 With a read per second, the journal took about 240 batches in 2 minutes. The first three fixes left 30 to 34,
-and the last left none. The first three were not measured separately.
+and the last left none, also in 200 minutes, after which `rm` and `feed deregister` succeeded. The first three
+were not measured separately.
 
 A fence check is as strong as an append. Recovery makes at least one trusted replica of each unfinished segment
 adopt the blocklist, and the successor waits for a lease's duration from then. The check needs all three replicas

@@ -202,8 +202,14 @@ TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
 TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
   const int link_count = CreateLargeSymlinks();
   ASSERT_GE(link_count, 1400);
-  FillDataPool();
-  simulator.RunFor(1min);
+  // Trimming can clear every full flag, and the removals below then make no checkpoint due.
+  const auto is_node_full = [](const auto& entry) { return entry.second.is_full(); };
+  for (int fill_count = 0;
+       fill_count == 0 || std::ranges::none_of(cluster.map().nodes(), is_node_full); ++fill_count) {
+    ASSERT_LT(fill_count, 5);
+    FillDataPool();
+    simulator.RunFor(1min);
+  }
   RestartMetadataServers();
   const uint64_t checkpoint_count = simulator.GetTracePointCount("shard.checkpoint_committed");
   for (int index = 0; index < link_count; ++index) {
