@@ -143,15 +143,7 @@ void ClusterSimulation::ExpectLiveness() {
   }
   // A cancelled call may still wait for a dead client's lease, and would change the snapshot.
   simulator_.RunFor(15s);
-  // A snapshot waits for the recovery of the files that dead clients were writing. Its requests can
-  // also cause splits, which change the versions that the next snapshot sees.
-  for (std::optional<uint64_t> split_count;;) {
-    Simulator::TracePointCounts counts = simulator_.trace_point_counts();
-    if (split_count == counts["split.begun"]) break;
-    split_count = counts["split.begun"];
-    fixture_.TakeSnapshot();
-    simulator_.RunFor(5s);
-  }
+  fixture_.TakeSnapshot();  // Waits for the recovery of the files that dead clients were writing.
 }
 
 void ClusterSimulation::ExpectSpaceReclamation() {

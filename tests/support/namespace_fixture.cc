@@ -87,6 +87,12 @@ std::string FormatSnapshot(const NamespaceSnapshot& snapshot) {
   return text;
 }
 
+size_t CountRecords(const ShardFeeds& feeds) {
+  size_t record_count = 0;
+  for (const auto& feed : feeds) record_count += feed.size();
+  return record_count;
+}
+
 }  // namespace
 
 NamespaceFixture::NamespaceFixture(const SimulatedClusterOptions& options,
@@ -187,7 +193,13 @@ FsckReport NamespaceFixture::RunFsck(InodeSource* source) {
 
 void NamespaceFixture::ExpectConsistency(const ShardFeeds& feeds) {
   EXPECT_EQ(RunFsck().problems, std::vector<std::string>());
-  const std::string expected = FormatSnapshot(TakeSnapshot());
+  // A snapshot's requests can cause a split, which a live consumer then adds to `feeds`.
+  std::string expected;
+  for (std::optional<size_t> record_count; record_count != CountRecords(feeds);) {
+    record_count = CountRecords(feeds);
+    expected = FormatSnapshot(TakeSnapshot());
+    simulator_.RunFor(1s);
+  }
   for (int count = 0; count < kInterleavingCount; ++count) {
     ASSERT_EQ(FormatSnapshot(ReplayFeeds(feeds, simulator_.random())), expected);
   }
