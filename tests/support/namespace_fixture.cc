@@ -198,7 +198,7 @@ void NamespaceFixture::ExpectConsistency(const ShardFeeds& feeds) {
   for (std::optional<size_t> record_count; record_count != CountRecords(feeds);) {
     record_count = CountRecords(feeds);
     expected = FormatSnapshot(TakeSnapshot());
-    simulator_.RunFor(1s);
+    simulator_.RunFor(10s);  // A restarted consumer may still wait for its predecessor's lease.
   }
   for (int count = 0; count < kInterleavingCount; ++count) {
     ASSERT_EQ(FormatSnapshot(ReplayFeeds(feeds, simulator_.random())), expected);
