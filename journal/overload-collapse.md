@@ -30,7 +30,7 @@ In the simulator, one client walks a path of three components. `OverloadTest` ha
 | 50 concurrent walks of a new client | 150 | At most 4 |
 
 The last row is the third change alone. The first two were not measured separately. The simulated link has no rate
-limit, so this shows the amplification, not the recovery of a cluster from the step.
+limit, so this shows the amplification, not the recovery of a cluster from the step. `lab-size-mounts.md` has that.
 
 ## Not changed
 
