@@ -349,6 +349,11 @@ Task<> FaultInjector::DelayClientMap() {
   co_await EvictRunningClient();  // Raises the barriers of the files that it was writing.
   co_await SleepRandomDuration();
   client.map_follower().SetSuspended(false);
+  // A real client cannot learn of a shard without the map in the same reply.
+  if (client.map_follower().map().shard_count() < cluster_.map().shard_count()) {
+    client.map_follower().Apply(
+        cluster_.follower().history().BuildUpdate(client.map_follower().epoch()));
+  }
 }
 
 // The server also misses the eviction of a client.
