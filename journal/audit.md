@@ -6,7 +6,7 @@ The checker (`promise-checker.md`) was written before most of the manual. An ind
 part in the product's code, listed every promise of the requirements and of `docs/`, and looked for the
 recorded history that checks each while nodes fail under load. Many had none. It extended the checker,
 searched for violations, and then repeated every run on the final code. A second audit did the same
-after the last changes to the mount.
+after the last changes to the mount. [The third](#the-third-audit) covers the changes after 0.1.0.
 
 ## The promises
 
@@ -179,7 +179,7 @@ ran the cases with a killed storage node alternately, on another idle 32-vCPU ma
 
 That shows no regression, but does not explain the 589 ms.
 
-## The latest audit
+## The second audit's final runs
 
 The fix of `status` changed the product, so every run was repeated once, on one build of 41ac9b0. All passed.
 The mount has changed since, for callers that it cannot inspect, and that change is not audited.
@@ -211,3 +211,88 @@ Not covered: torn writes on real disks, a reboot of the kernel, and histories on
 although several fixes depend on its internals. On separate machines the clocks were not skewed, and the history was on storage
 that kept its writes. Mappings are in no recorded history. The races, the comparison with ext4 and the run with
 skewed clocks used temporary scripts; `test_mount*.py` has the regression tests.
+
+## The third audit
+
+It covers what was added after 0.1.0: split directories, added shards, hedged writes, coherent mappings, quotas,
+keys per host and the mount's reply threads. The auditor had written none of that code. The promises above still
+hold as listed, and these are new:
+
+| Promise | Recorded history under faults |
+| --- | --- |
+| A split keeps the meaning of calls and listings, resumes after a crash, and keeps each name's records in order | A crash at each of seven steps; **new:** random faults, and power loss |
+| An added shard's feed reaches every consumer from record 1 | A crash at each of five steps; **new:** between random faults |
+| Writable mappings are coherent across clients and with system calls | **New:** counters that processes on several mounts store and load, through random faults and power loss |
+| A hedged write applies once and has three copies | Slow disks, packet loss, paused nodes and killed writers; **new:** power loss |
+| A slow, hung or failing disk, or packet loss, evicts nobody | Seven scenarios |
+| A revoked key's writes end, and its earlier ones stay | A revocation during the failover of each role |
+| A stopped consumer in a full pool stops neither reads nor deletions | Three stopped consumers with map churn |
+| A quota's usage is exact | **New:** equal to a walk after random faults, splits and added shards |
+| The indexer's tables equal the namespace | **New:** after the same history |
+
+These have only directed tests: a quota's limit and `EDQUOT`, ACLs, feed paths and `close_reason`, `SIGBUS` for a
+lost store, subdirectory mounts and io_uring.
+
+### The first pass
+
+It ran on f8c4b43 at a load average of 80 to 260. Of 100 long tests, 98 passed, with 1.36 million calls in 79
+histories. Of 1,500 simulator seeds, 1,497 passed.
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| `SEEK_END` returned 72,000 after another client's truncation to 18,000. No other call of the mount overlapped | See below | Fixed |
+| Two runs of `test_crash_in_split` made too few calls in 180 s | The load average was 250. Clients kept progressing | Limit unchanged; they take 54 s at a load of 55 |
+| Seeds 1035, 1395 and 1515: a directory's version was 2 higher in the feed | The test. Its last snapshot caused a split, which the live consumer saw | The snapshot is retaken if the feed grew |
+| ThreadSanitizer reported a race at the start of most mounts | The kernel probe's thread has its own descriptor table, which the sanitizer does not model | The probe keeps that number in use |
+| One of the eight deliberate defects no longer applied | The code had changed | Updated |
+| The new combined scenario got one `EXDEV` | The test. It set its quota during the recording, when the manual allows that error | It sets the quota first |
+
+The wrong `SEEK_END` was in the history of a run that had timed out, and which therefore had no verdict. Judge the
+history of every failed run.
+
+Once a second, a mount raises the kernel's cached size of each open file that has grown. If that notification is
+late and arrives during an `lseek`, it restores the size from before the truncation and makes the kernel ignore the
+reply. The history does not prove this cause, but a preloaded library that delays the notification gave the same wrong
+answer. The documented exception did not cover it, since no program used the file.
+
+- Not chosen: widen the exception. Any open file would then be subject to it.
+- Not possible: hold back the notification during an `lseek`. The kernel samples its version before the mount sees the request.
+- Chosen: if a notification has exceeded the current size, a worker calls `statx` on the caller's descriptor before the
+  reply. Unlike a notification, that lowers the cached size. It needs ptrace access; without that, the fault remains.
+
+The first correction of the simulation was wrong. It repeated a snapshot until one caused no split, but which requests
+reach a shard depends on the drawn client's cache, and seed 1515 still failed.
+
+With the two changes of the mount, its 236 tests passed under ASan and under TSan.
+
+### The final runs, on 5191612
+
+The first attempt ran 14 scenarios at once on 32 cores, beside builds, the simulation and the failure targets, at a
+load average of 250 to 370. That was a mistake. Four runs of `test_crash_in_split` timed out, without a violation in
+their histories, and the first five failure targets failed. It was stopped after 64 scenarios had passed. The same
+program and tests then ran on 8-vCPU machines, with two scenarios or one failure target on each at a time.
+
+| Run | Result |
+| --- | --- |
+| 114 long tests | 113 passed, with 1.48 million calls, 1.9 million feed records and 54 million trace events. The memory test with a million entries was stopped after 8 minutes |
+| `-k test_failure_targets` | 18 of 18 passed; `docs/guarantees.md` has the figures |
+| `scripts/check-defects.sh` | 8 of 8 detected |
+| Power loss on eleven machines, with buffered containers | 100,354 calls in four histories, 3,570 accesses to a mapped file and 3.3 million trace events; no violation; no error in the main job; `fsck` clean |
+| 9,879 of the simulator seeds 1 to 10,000 | **Four failed**; see below |
+
+Power was cut for each of three pairs of storage machines, for all metadata machines, and four times for all servers
+with one client machine, once during recovery. A control file on each server lost its unsynced writes. The root had a
+quota, directories split at 64 entries, and one storage machine had 30 ms of jitter. That gave 85 splits, 352 hedged
+appends by the three surviving recorded mounts, and 2,104 by the shards.
+
+| Seeds | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| 4863, 7671 | A call failed because an added shard "does not exist" | The fault that withholds a client's maps also discards those in replies, which no network can do. It ended before the client had fetched them | The fault now delivers that map at its end |
+| 6665 | After three crashes within 1.3 s, a consumer's acknowledgement got `EBUSY` | A dead predecessor's waiting request still takes the lease. No record is lost | **Open.** The seed passes if a cancelled request is dropped |
+| 5724 | `node remove` was refused although the drain had finished | Not proven: a replaced map leader probably answered from its old map | **Open.** The refusal changes nothing |
+
+Seed 3415 had failed before that run: the restarted consumer waited for its predecessor's lease, and so delivered a
+split's records after the comparison. The test now waits 10 s.
+
+Not repeated: power loss with direct I/O, skewed clocks on real processes, the concentrated calls and the races on
+one file. The sanitizers ran only on the first pass's code. The earlier limits on torn writes and kernels still apply.
