@@ -274,7 +274,7 @@ program and tests then ran on 8-vCPU machines, with two scenarios or one failure
 
 | Run | Result |
 | --- | --- |
-| 114 long tests | 113 passed, with 1.48 million calls, 1.9 million feed records and 54 million trace events. The memory test with a million entries was stopped after 8 minutes |
+| 114 long tests | All passed, with 1.48 million calls, 1.9 million feed records and 54 million trace events. Two had not finished when those machines were released, and ran on the 32-core one |
 | `-k test_failure_targets` | 18 of 18 passed; `docs/guarantees.md` has the figures |
 | `scripts/check-defects.sh` | 8 of 8 detected |
 | Power loss on eleven machines, with buffered containers | 100,354 calls in four histories, 3,570 accesses to a mapped file and 3.3 million trace events; no violation; no error in the main job; `fsck` clean |
