@@ -97,6 +97,8 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
       return MakeError(ErrorCode::kOutOfRange, "record={} is beyond last_record={} of shard={}",
                        request.through_record(), shard_.feed_buffer.last_record(), shard_.shard_id);
     }
+    // A crashed consumer's waiting request must not take the lease from its successor.
+    if (context.is_cancelled) return MakeError(ErrorCode::kUnavailable, "the call was cancelled");
     RETURN_IF_ERROR(ClaimCursor(transaction, cursor, request, context.instance_id, deadline));
     if (request.through_record() > cursor.acknowledged_record() ||
         request.index_id() != cursor.index_id()) {

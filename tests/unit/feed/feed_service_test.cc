@@ -139,6 +139,17 @@ TEST_F(FeedServiceTest, SecondInstanceCannotAcknowledgeWhileTheFirstReads) {
   EXPECT_OK(Acknowledge("indexer", 4));
 }
 
+TEST_F(FeedServiceTest, CancelledAcknowledgementsDoNotKeepTheLeaseFromASuccessor) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  ASSERT_OK(Acknowledge("indexer", 2));
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_FALSE(simulator.Run(simulator.driver().RunWithTimeout(
+        ConnectClient()->Acknowledge("indexer", kShard, 3), 100ms)));
+  }
+  EXPECT_OK(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)));
+}
+
 TEST_F(FeedServiceTest, SuccessorTakesOverAnIdleConsumerAndFencesItsPredecessor) {
   ASSERT_OK(Register("indexer"));
   ASSERT_OK(Produce(10));
