@@ -28,7 +28,6 @@ constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
 constexpr Duration kDispatchTimeSlice = 5ms;
 
 const Gauge kPeerCount("epochfs_rpc_incoming_connections", "Open connections from callers.");
-const Counter kRequestCount("epochfs_rpc_requests_total", "Requests received.");
 const Counter kDroppedRequestCount("epochfs_rpc_dropped_requests_total",
                                    "Queued requests dropped because their calls were cancelled.");
 const Counter kRejectedConnectionCount(
@@ -114,6 +113,8 @@ class RpcServer::Impl {
   struct RegisteredMethod {
     MethodInfo info;
     UntypedHandler handler;
+    Counter request_count{
+        "epochfs_rpc_requests_total", "Requests received.", {"method", std::string(info.name)}};
   };
 
   Task<> ServeConnection(std::unique_ptr<Connection> connection) {
@@ -197,9 +198,9 @@ class RpcServer::Impl {
   }
 
   void AcceptRequest(const std::shared_ptr<Peer>& peer, Frame request) {
-    kRequestCount.Increment();
     peer->pending_request_bytes += GetChargedSize(request);
     const auto method = methods_.find(request.header.method_id);
+    if (method != methods_.end()) method->second.request_count.Increment();
     if (method != methods_.end() && method->second.info.priority == Priority::kUrgent) {
       tasks_.Spawn(HandleRequest(peer, std::move(request)));
       return;
