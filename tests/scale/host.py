@@ -29,7 +29,7 @@ class Fault:
 class Host:
     """Runs the faults of its own nodes, and a part of the load if it is a client host.
 
-    The coordinator runs the checker and the administrative commands.
+    The coordinator runs the administrative commands and, by default, the checker.
     """
 
     def __init__(self, options: argparse.Namespace) -> None:
@@ -41,6 +41,9 @@ class Host:
         self.part_count = len(options.client_hosts)
         self.is_client = options.host in options.client_hosts
         self.is_coordinator = options.host == (options.coordinator or options.client_hosts[-1])
+        self.is_checker = (
+            options.host == options.checker_host if options.checker_host else self.is_coordinator
+        )
         self.run_name: str = options.output.name  # Also the directory in the file system.
         self.report: JsonObject = {}
         self.failures: list[str] = []

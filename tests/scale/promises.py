@@ -68,12 +68,12 @@ def record_histories(
 
 @contextmanager
 def check_promises(host: Host, is_single_history: bool) -> Iterator[None]:
-    """On the coordinator, record histories during the body and judge them.
+    """On the checker host, record histories during the body and judge them.
 
     Each new history and each feed acknowledgement starts a process, which registers an instance and
     fetches a map snapshot. With `is_single_history`, the checker starts none during the body.
     """
-    if not host.is_coordinator or host.options.no_checker:
+    if not host.is_checker or host.options.no_checker:
         yield
         return
     audit_directory = host.output_directory / "audit"

@@ -20,6 +20,7 @@ from scale.sampling import count_events, sum_metrics
 EVICTION_INTERVAL_S = 3
 EPOCHS_PER_MINUTE = 200
 MOUNT_FILES_PER_S = 4  # Of each mount beside the main job.
+BENCH_START_DELAY_S = 15  # Covers the time until all parts of `epochfs bench` have started.
 CONSUMER_NAMES = ("first", "second", "third")
 POPULATE_RECORD_TYPES = ("CREATE", "RENAME", "UNLINK")  # One of each for a file of --remove.
 CONSUMER_STATES = ("none", "stopped", "catching_up")
@@ -83,7 +84,7 @@ def run_main_job(host: Host) -> None:
         schedule += ["--seconds", options.warmup + options.seconds + 5]
         host.start_thread(host.run_clients, "evictions", "writers", *schedule)
     if not has_part:
-        host.sleep_until(options.warmup + options.seconds)
+        host.sleep_until(BENCH_START_DELAY_S + options.warmup + options.seconds)
         return
     load: list[Argument] = [*shlex.split(options.bench_options), "--epochs-per-minute"]
     load.append(0 if options.faults == "none" else EPOCHS_PER_MINUTE)
