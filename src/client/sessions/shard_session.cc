@@ -12,6 +12,8 @@ constexpr Duration kCallTimeout = 5s;
 // A repeated poll would queue behind the response that it replaces. See
 // journal/overload-collapse.md.
 constexpr Duration kPollTimeout = 30s;
+// Added to the time for which a shard holds a poll.
+constexpr Duration kPollReplyMargin = 200ms;
 
 constexpr Duration kSlowCallInterval = 500ms;
 constexpr Duration kMaxCallDeferral = 5ms;
@@ -284,8 +286,9 @@ Task<> ShardSession::PollWhileNeeded() {
     const TimePoint send_time = context_.runtime.GetTime();
     // Above the time for which the shard holds a poll, and short enough to repeat within the lease.
     const Duration overdue_delay = lease_duration_ * 2 / 5;
-    TaskScope keepalives;
-    keepalives.Spawn(SendKeepalives(overdue_delay));
+    TaskScope watchdogs;
+    watchdogs.Spawn(RefreshMapAfter(lease_duration_ / 4 + kPollReplyMargin));
+    watchdogs.Spawn(SendKeepalives(overdue_delay));
     request.set_is_immediate(lease_expiry_ < send_time + overdue_delay);
     request.set_held_operation_count(context_.gate.CountLongHeldOperations());
     request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
@@ -310,11 +313,17 @@ Task<> ShardSession::PollWhileNeeded() {
   }
 }
 
+Task<> ShardSession::RefreshMapAfter(Duration delay) {
+  while (true) {
+    co_await context_.runtime.Sleep(std::exchange(delay, kSlowCallInterval));
+    context_.map_follower.Refresh();
+  }
+}
+
 Task<> ShardSession::SendKeepalives(Duration interval) {
   while (true) {
     co_await context_.runtime.Sleep(interval);
     if (session_id_ == 0) co_return;
-    context_.map_follower.Refresh();
     pb::EmptyRequest request;
     pb::EmptyResponse response;
     // The short timeout starts a probe, which replaces a dead connection before an eviction.

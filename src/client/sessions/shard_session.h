@@ -124,6 +124,8 @@ class ShardSession {
   Task<> RunLifecycle();
   Task<Status> Open();
   Task<> PollWhileNeeded();
+  // Looks for a takeover once a poll is overdue, because the silent server may be the map relay.
+  Task<> RefreshMapAfter(Duration delay);
   // Shows the shard every `interval` that the instance is alive, while a poll is overdue.
   Task<> SendKeepalives(Duration interval);
   void RenewLease(TimePoint send_time, uint64_t lease_ns);

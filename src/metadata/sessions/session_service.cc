@@ -25,6 +25,12 @@ Status ConfirmRevocations(GrantHolder& holder, uint64_t received_count) {
   return {};
 }
 
+bool HasTakeoverAfter(const ClusterMap& map, Epoch epoch) {
+  return std::ranges::any_of(map.shards(), [epoch](const pb::ShardAssignment& assignment) {
+    return Epoch{assignment.takeover_epoch()} > epoch;
+  });
+}
+
 }  // namespace
 
 void SessionService::RegisterMethods(const ShardRoutes<SessionService>& routes) {
@@ -76,7 +82,8 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   grants.poll_wakeup.NotifyAll();
   // The client gets the epochs that follow the poll's arrival from its relay, not from each shard.
   pb::PollSessionResponse response;
-  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  const Epoch client_epoch{request.header().epoch()};
+  executor_.FillResponseHeader(client_epoch, *response.mutable_header());
   CO_RETURN_IF_ERROR(co_await RenewLeaseIfDue(*session, session_id));
 
   if (!request.is_immediate() && grants.revocations.empty() && poll_number == session->poll_count) {
@@ -94,6 +101,9 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
       if (response.revocations_size() == kMaxRevocationsPerPoll) break;
     }
   }
+  // The failed server may have been the client's relay, and its successor waits for the client.
+  if (HasTakeoverAfter(shard_.map(), client_epoch))
+    executor_.FillResponseHeader(client_epoch, *response.mutable_header());
   response.mutable_header()->set_clock_ns(shard_.clock.latest_ns());
   co_return response;
 }
