@@ -65,7 +65,8 @@ struct CachedInode : RecencyListEntry {
   InodeId directory_id = id;  // Differs for a partition of a split directory.
   HeldGrant complete_grant;
   HeldGrant times_grant;
-  Semaphore times_mutex{1};  // Held while a call refreshes the times.
+  Semaphore refresh_mutex{1};        // Held while a call refreshes the times or the splits.
+  uint32_t split_refresh_count = 0;  // The calls that have started to refresh the splits.
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
   // The first Lookup call in flight for each name, which owns the key and signals its own end.

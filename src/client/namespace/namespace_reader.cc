@@ -32,7 +32,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
     if (!inode_id) {
       const auto result = co_await LookupAtShard(caller, *directory, name);
       if (HasErrorCode(result, ErrorCode::kMoved)) {
-        std::ignore = co_await FetchInode(*directory, {});  // The next lookup repeats an error.
+        co_await RefreshSplits(*directory, name);
         directory = cache_.GetPartition(parent, name);
         continue;
       }
@@ -132,7 +132,7 @@ Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshne
   if (inode.is_directory() && freshness == Freshness::kRecentDirectoryTimes) {
     // Concurrent path walks share a call, so a slow shard gets fewer of them rather than more.
     const TimePoint start_time = context_.runtime.GetTime();
-    permit.emplace(co_await inode.times_mutex.Acquire());
+    permit.emplace(co_await inode.refresh_mutex.Acquire());
     if (co_await TryUseCacheAfterRenewal(inode, Freshness::kDirectoryPermissions) &&
         start_time < GetTimesExpiry(inode, start_time)) {
       co_return {};
@@ -295,6 +295,18 @@ Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,
   cache_.ApplyState(reply.message.state(), reply.stamp);
   co_await WaitUntilUsable(inode);
   co_return std::move(reply.message);
+}
+
+// A split refuses many requests at once, at a shard that is overloaded, so they share their calls.
+Task<> NamespaceReader::RefreshSplits(CachedInode& partition, std::string_view name) {
+  const uint32_t refresh_count = partition.split_refresh_count;
+  const Semaphore::Permit permit = co_await partition.refresh_mutex.Acquire();
+  if (partition.split_refresh_count != refresh_count ||
+      cache_.splits().FindPartition(partition.id, name) != partition.id) {
+    co_return;
+  }
+  ++partition.split_refresh_count;
+  std::ignore = co_await FetchInode(partition, {});
 }
 
 Task<pb::Attributes> NamespaceReader::WaitUntilUsable(CachedInode& inode) {

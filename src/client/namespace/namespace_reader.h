@@ -36,6 +36,8 @@ class NamespaceReader {
   // Sends `request` for `inode`. Its state may then answer the calling operation, even without a
   // grant, until that suspends.
   Task<Result<pb::InodeResponse>> FetchInode(CachedInode& inode, pb::GetInodeRequest request);
+  // Call after `partition` has refused `name` with kMoved. The repeated request reports any error.
+  Task<> RefreshSplits(CachedInode& partition, std::string_view name);
   // Returns the attributes of `inode`, which a reply to the calling operation has updated.
   Task<pb::Attributes> WaitUntilUsable(CachedInode& inode);
   // Returns the attributes of a split directory, whose own inode already has that `freshness`.

@@ -15,7 +15,7 @@ std::invoke_result_t<Sender, const EntryName&> NamespaceWriter::SendToPartition(
     auto result = co_await send(entry);
     if (!HasErrorCode(result, ErrorCode::kMoved)) co_return result;
     runtime_.ReachTracePoint("client.redirected");
-    std::ignore = co_await reader_.FetchInode(*entry.directory, {});  // `send` repeats an error.
+    co_await reader_.RefreshSplits(*entry.directory, entry.name);
   }
 }
 
@@ -75,7 +75,7 @@ Task<Status> NamespaceWriter::Rename(pb::RenameRequest request) {
     request.set_new_parent(ToInteger(destination.directory->id));
     const Status status = co_await SendRename(request, source, destination);
     if (HasErrorCode(status, ErrorCode::kMoved) && destination.directory != source.directory)
-      std::ignore = co_await reader_.FetchInode(*destination.directory, {});
+      co_await reader_.RefreshSplits(*destination.directory, destination.name);
     co_return status;
   };
   co_return co_await SendToPartition(request, send);
