@@ -67,7 +67,8 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool 
   request.mount().file_attributes.RecordUse(InodeId{node.id});
   const auto attributes = co_await ReadAttributes(request, node.inode());
   if (attributes) {
-    if (is_seek) co_await PrepareSeekReply(request, node, attributes->size());
+    co_await (is_seek ? PrepareSeekReply(request, node, attributes->size())
+                      : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));
     DirectoryCache& directory_cache = request.mount().directory_cache;
     Duration timeout = 0s;
     if (request.mount().directory_gate.IsContended(node.inode())) {

@@ -63,6 +63,7 @@ void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);
   state.min_size = std::min(state.min_size, size);
+  state.ensured_size = std::min(state.ensured_size, size);
   state.inflated_size.reset();
   ReleaseNode(node);
 }
@@ -129,6 +130,14 @@ Task<> KernelSizes::PrepareAttributesReply(KernelNode node, uint64_t size) {
     co_await FollowGrowth(node, size, /*should_drop_pages=*/true);
   }
   RecordSize(node, size);
+}
+
+// stat returns the size in the reply even if the kernel does not cache it.
+Task<> KernelSizes::PrepareStatReply(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || !state->sizes.possible.HasValueBelow(size)) co_return;
+  if (size > state->ensured_size) StartRaise(node, size, /*should_drop_pages=*/true);
+  co_await WaitForNotifications(node, kNotificationTimeout);
 }
 
 // The kernel may ignore the reply. A notification that changes nothing does not cause that.
@@ -231,6 +240,7 @@ void KernelSizes::StartRaise(KernelNode node, uint64_t size, bool should_drop_pa
   OpenNode& state = open_nodes_.at(node.id);
   state.sizes.possible.Add(size);
   state.raised_size = std::max(state.raised_size, size);
+  state.ensured_size = size;
   auto earlier_sent = std::exchange(state.notifications_sent, std::make_shared<Event>());
   notifications_.Spawn(
       SendRaise(node, size, should_drop_pages, std::move(earlier_sent), state.notifications_sent));

@@ -52,7 +52,9 @@ class KernelSizes {
 
   // Call before a reply to getattr or setattr. Includes RecordSize.
   Task<> PrepareAttributesReply(KernelNode node, uint64_t size);
-  // Call before that for the getattr of lseek, which then returns the cached size.
+  // Call before that for the getattr of stat, after which a program may map or copy `size` bytes.
+  Task<> PrepareStatReply(KernelNode node, uint64_t size);
+  // Call before it for the getattr of lseek, which then returns the cached size.
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
   // Returns whether a notification may have left the cached size above the file's `size`.
   bool MayBeRaisedBeyond(KernelNode node, uint64_t size);
@@ -86,8 +88,9 @@ class KernelSizes {
     uint32_t writer_count = 0;
     ReportedSizes sizes;
     uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
-    uint64_t raised_size = 0;               // The largest in a notification.
-    uint64_t decrease_count = 0;            // Of the replies with a size below that.
+    uint64_t raised_size = 0;     // The largest in a notification.
+    uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.
+    uint64_t decrease_count = 0;  // Of the replies with a size below raised_size.
     std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
     std::shared_ptr<Event> notifications_sent;  // Null before the first notification.

@@ -13,6 +13,7 @@ import pytest
 
 from harness import wait_until
 from harness.kernel import requires_shared_mappings
+from harness.system_calls import get_cached_size
 
 pytestmark = requires_shared_mappings
 
@@ -139,3 +140,22 @@ def test_store_that_follows_the_data_of_a_running_write_remains(
                 mapping[-1:] = b"s"
                 assert write.result() == size
                 assert os.pread(file.fileno(), 2, size - 2) == b"ws"
+
+
+def test_fstat_makes_a_new_page_usable_beside_other_calls(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    is_finished = threading.Event()
+
+    def repeat_fstat(descriptor: int) -> None:
+        while not is_finished.is_set():
+            os.fstat(descriptor)
+
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb") as reader:
+        with ThreadPoolExecutor(2) as executor, ExitStack() as cleanup:
+            cleanup.callback(is_finished.set)
+            for _ in range(2):
+                executor.submit(repeat_fstat, reader.fileno())
+            for _ in range(1000):
+                writer.write(bytes(mmap.PAGESIZE))
+                assert os.fstat(reader.fileno()).st_size == writer.tell()
+                assert get_cached_size(reader.fileno()) == writer.tell()

@@ -17,6 +17,9 @@ RENAME_EXCHANGE = 2
 RWF_NOAPPEND = 0x20
 AT_FDCWD = -100
 AT_SYMLINK_FOLLOW = 0x400
+AT_EMPTY_PATH = 0x1000
+AT_STATX_DONT_SYNC = 0x4000
+STATX_SIZE = 0x200
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 # Of linux/aio_abi.h: aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset.
 IOCB_STRUCT = struct.Struct("<12xiH2xIQQq16x")
@@ -46,6 +49,13 @@ def link_descriptor(descriptor: int, path: Path) -> None:
 
 def renameat2(source: Path, target: Path, flags: int) -> None:
     check_result(libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags))
+
+
+def get_cached_size(descriptor: int) -> int:
+    """Return the size that the kernel has cached, beyond which a page fault gives SIGBUS."""
+    statx = (ctypes.c_uint64 * 32)()
+    check_result(libc.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, statx))
+    return int(statx[5])  # stx_size
 
 
 def check_aio_result(result: int) -> int:
