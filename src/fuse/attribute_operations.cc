@@ -117,6 +117,7 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
                      : request.client().SetAttributes(request.caller(), node.inode(), changes));
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
+  request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());
   if (co_await ReplyWithAttributes(request, node, *attributes, 0s)) {
     kernel_sizes.RecordTruncation(node, attributes->size());
   }

@@ -19,7 +19,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.page_cache.RecordClose(file, flags);
 }
 
-// `entry` is set for a create. Without keep_cache, each open drops the pages of earlier mappings.
+// `entry` is set for a create.
 Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, int flags,
                      const fuse_entry_param* entry) {
   MountState& mount = request.mount();
@@ -30,6 +30,9 @@ Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, 
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
+  file_info.keep_cache =
+      mount.page_cache.MayHavePages(node.inode()) && mount.client.HasPageGrant(node.inode()) ? 1
+                                                                                             : 0;
   const bool is_delivered = request.Reply([&](fuse_req_t handle) {
     mount.session.AllowParallelWritesInNextReply();
     return entry != nullptr ? fuse_reply_create(handle, entry, &file_info)
@@ -100,39 +103,63 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
 
 Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  RecordClose(request.mount(), node, file, file_info->flags);
+  const int flags = file_info->flags;
+  PageCache& page_cache = request.mount().page_cache;
+  if (page_cache.has_watched_pages()) co_await page_cache.PrepareClose(file);
+  RecordClose(request.mount(), node, file, flags);
   co_return request.client().Close(file);
+}
+
+void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply) {
+  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
+  const IoVectors parts = ToIoVectors(data);
+  if (allows_threaded_reply) request.AllowThreadedReply(std::move(data));
+  request.Reply(fuse_reply_iov, parts.data(), parts.size());
+}
+
+Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
+                               size_t size) {
+  MountState& mount = request.mount();
+  CO_ASSIGN_OR_RETURN(BytesList data,
+                      co_await mount.page_cache.ReadPages(file, offset, size, request.thread_id()));
+  if (const size_t read_size = GetTotalSize(data); read_size < size)
+    mount.kernel_sizes.RecordShortPageRead(node, offset + read_size);
+  ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/false);
+  co_return {};
+}
+
+Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, int open_flags,
+                            uint64_t offset, size_t size) {
+  MountState& mount = request.mount();
+  PageCache& page_cache = mount.page_cache;
+  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
+                                                   {file, open_flags, /*is_write=*/false, offset}));
+  if (page_cache.has_watched_pages())
+    CO_RETURN_IF_ERROR(co_await page_cache.MergeLateStores(node.inode(), offset, size));
+  CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
+  if (GetTotalSize(data) == size)
+    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, offset + size));
+  if (!page_cache.MayHaveAnyWritableMapping()) {
+    ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/true);
+    co_return {};
+  }
+  co_return co_await FillReadBuffer(request, node.inode(), offset, data, [&] {
+    ReplyWithData(request, data, /*allows_threaded_reply=*/false);
+  });
 }
 
 Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t offset,
                       fuse_file_info* file_info) {
-  MountState& mount = request.mount();
   const FileHandle file{file_info->fh};
-  const bool is_page_read = file_info->lock_owner == 0;  // Only that has no owner.
-  if (is_page_read) {
-    CO_RETURN_IF_ERROR(
-        co_await mount.page_cache.AdmitRead(file, offset, size, request.thread_id()));
-    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, offset, size));
-  } else {
-    CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(
-        request, node.inode(), {file, file_info->flags, /*is_write=*/false, offset}));
-  }
-  CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
-  const uint64_t end_offset = offset + GetTotalSize(data);
-  const bool is_short = end_offset < offset + size;
-  if (is_page_read && is_short) mount.kernel_sizes.RecordShortPageRead(node, end_offset);
-  if (!is_page_read && !is_short) {
-    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, end_offset));
-  }
-  if (!is_page_read)
-    CO_RETURN_IF_ERROR(co_await FillReadBuffer(request, node.inode(), offset, data));
-  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
-  const IoVectors parts = ToIoVectors(data);
-  // FillReadBuffer covers only the writebacks before now.
-  if (!is_page_read && !mount.page_cache.MayHaveAnyWritableMapping())
-    request.AllowThreadedReply(std::move(data));
-  request.Reply(fuse_reply_iov, parts.data(), parts.size());
-  co_return {};
+  // Only a read into the page cache has no owner.
+  if (file_info->lock_owner == 0) return ReadIntoPageCache(request, node, file, offset, size);
+  return ReadIntoBuffer(request, node, file, file_info->flags, offset, size);
+}
+
+// Every reply to a write follows its durability, so only late stores can be left.
+Task<Status> SyncFile(Request& request, fuse_ino_t inode, int /*is_data_only*/,
+                      fuse_file_info* /*file_info*/) {
+  return request.mount().page_cache.MergeLateStores(InodeId{inode});
 }
 
 Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, int whence,
@@ -152,6 +179,7 @@ void BindFileOperations(fuse_lowlevel_ops& operations) {
   BindHandler<CreateFile>(operations.create, "create");
   BindHandler<CloseFile>(operations.release, "release");
   BindHandler<ReadFile>(operations.read, "read");
+  BindHandler<SyncFile>(operations.fsync, "fsync");
   BindHandler<SeekFile>(operations.lseek, "lseek");
 }
 

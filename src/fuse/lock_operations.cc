@@ -81,11 +81,15 @@ Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_inf
 
 // Closing any descriptor of a file removes the process's range locks on it. Client::Close
 // removes flock and F_OFD_SETLK locks.
-Task<Status> FlushFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+Task<Status> FlushFile(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
+  const uint64_t owner = file_info->lock_owner;
   request.AllowThreadedReply();
-  co_await RemoveLocks(request.client(), file, file_info->lock_owner, /*is_flock=*/false);
-  co_return {};
+  PageCache& page_cache = request.mount().page_cache;
+  Status status;
+  if (page_cache.has_watched_pages()) status = co_await page_cache.MergeLateStores(InodeId{inode});
+  co_await RemoveLocks(request.client(), file, owner, /*is_flock=*/false);
+  co_return status;
 }
 
 }  // namespace

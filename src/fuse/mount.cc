@@ -21,6 +21,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::BindWriteOperations(operations);
   fuse::BindLockOperations(operations);
   fuse::BindPollOperation(operations);
+  fuse::InterceptInternalRequests(operations);
 
   // Without default_permissions, nothing would check the search permission of a cached directory.
   std::vector<std::string>& fuse_options = options.fuse_options;

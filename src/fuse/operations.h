@@ -1,5 +1,5 @@
 // The request handlers. The kernel stops sending an operation that has none:
-//  - fsync and fsyncdir succeed, which is correct because every reply follows durability.
+//  - fsyncdir succeeds, which is correct because every reply follows durability.
 //  - readdirplus would save nothing, because the kernel may not cache a file's entry.
 #pragma once
 

@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 // An outage must not keep the mount from stopping.
 constexpr Duration kStopTimeout = 10s;
+// The open can wait for a lock whose holder waits for a writeback.
+constexpr Duration kInternalOpenTimeout = 3s;
+constexpr Duration kBulkWritebackInterval = 50ms;
+constexpr uint64_t kMaxMergeSize = kMiB;
 
 using ContentVersion = std::pair<uint64_t, int64_t>;  // With the mtime of uncommitted writes.
 
@@ -21,6 +25,16 @@ ContentVersion GetContentVersion(const pb::Attributes& attributes) {
 }
 
 bool IsReadable(int open_flags) { return (open_flags & O_ACCMODE) != O_WRONLY; }
+
+// Each takes a descriptor.
+size_t GetMaxReferenceCount() { return std::min<size_t>(sysconf(_SC_OPEN_MAX) / 8, 2048); }
+
+PageWatch::Limits GetWatchLimits() {
+  return {.max_record_size = PageReferences::kMaxSize,
+          .max_record_count = GetMaxReferenceCount(),
+          .max_filled_size = 16 * kMiB,
+          .max_unfilled_size = 64 * kMiB};
+}
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
 
@@ -33,18 +47,36 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   ~File() override { cache.files_.erase(inode); }
 
   // The handles of an evicted instance, which can write nothing back, precede all others.
+  FileHandle GetMappableHandle() const {
+    return mappable_handles.empty() ? FileHandle{} : *mappable_handles.rbegin();
+  }
   bool NeedsGrant() const {
-    return !mappable_handles.empty() && cache.client_.GetInodeId(*mappable_handles.rbegin());
+    return !mappable_handles.empty() && cache.client_.GetInodeId(GetMappableHandle());
   }
   bool IsGrantMissing() const override {
     return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
   Task<Status> AcquireGrant() override {
     if (cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
-    co_return co_await cache.client_.AcquirePageGrant(*mappable_handles.rbegin());
+    co_return co_await cache.client_.AcquirePageGrant(GetMappableHandle());
   }
+  // An invalidation waits for one durable write per dirty page, which could outlast the time limit
+  // of a revocation. A bulk writeback sends large writes concurrently.
   Task<> DropPages(PageSet pages) override {
-    return cache.dropper_.DropPages(inode, std::move(pages));
+    co_await WaitForInternalFile();
+    if (internal_file) {
+      co_await cache.dropper_.StartWriteback(internal_file, pages);
+      // Linux 6.12 would otherwise drop the pages before they are referenced.
+      co_await ReceiveQueuedRequests();
+      co_await running_references.Acquire(UINT32_MAX);
+    }
+    co_await RunUntil(cache.dropper_.DropPages(inode, pages), RepeatBulkWriteback(pages));
+  }
+  Task<> RepeatBulkWriteback(PageSet pages) {
+    while (true) {
+      co_await cache.runtime_.Sleep(kBulkWritebackInterval);
+      if (internal_file) co_await cache.dropper_.StartWriteback(internal_file, pages);
+    }
   }
   Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(inode); }
   Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(inode); }
@@ -52,6 +84,104 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   Task<> EvictFrom(uint64_t offset) {
     co_await gate.BeginChange(PageSet(GetPageRange(offset)));
     gate.EndChange();
+  }
+
+  void StartInternalOpen() {
+    if (internal_file || !NeedsGrant() || internal_open_deadline) return;
+    internal_open_deadline = cache.runtime_.GetDeadline(kInternalOpenTimeout);
+    cache.tasks_.Spawn([this, file = shared_from_this()]() -> Task<> {
+      const auto result = co_await cache.dropper_.OpenFile(inode);
+      internal_open_deadline.reset();
+      internal_open_ended.NotifyAll();
+      if (mappable_handles.empty()) co_return;
+      internal_file = result.value_or(nullptr);
+      if (result) co_return;
+      internal_open_deadline = TimePoint::min();
+      LOG(kWarning, "direct reads into mappings of inode={} are not protected: {}", inode,
+          result.error().message);
+    });
+  }
+  Task<> WaitForInternalFile() {
+    StartInternalOpen();
+    while (cache.runtime_.GetTime() < internal_open_deadline)
+      co_await cache.runtime_.WaitUntil(internal_open_ended, *internal_open_deadline);
+  }
+
+  // Runs between the arrival of the writeback of `data` and its reply.
+  Task<> WatchPages(uint64_t offset, Bytes data) {
+    constexpr size_t kPartSize = PageReferences::kMaxSize;
+    cache.watch_.RecordWriteback(inode, GetPageRange(offset, data.size()));
+    const auto running_permit = co_await running_references.Acquire();
+    co_await WaitForInternalFile();
+    const auto permit = co_await cache.reference_permits_.Acquire(data.size() / kPartSize + 1);
+    if (!internal_file) co_return;
+    auto parts = co_await cache.dropper_.ReferencePages(internal_file, offset, data.size());
+    for (size_t index = 0; index < parts.size(); ++index) {
+      const std::string_view content = data.view().substr(index * kPartSize, parts[index].size());
+      if (content.empty()) continue;
+      cache.watch_.AddPages(inode, offset + index * kPartSize, content,
+                            [part = std::move(parts[index])] { return part.ReadContent(); });
+    }
+    if (!cache.is_trimming_watch_) cache.tasks_.Spawn(cache.TrimWatch());
+  }
+
+  // Includes the merges in progress.
+  PageWatch::ChangedPages FindLateStores(PageRange range) {
+    PageWatch::ChangedPages pages = cache.watch_.FindLateStores(inode, range);
+    pages.dropped += merging_pages & range;
+    return pages;
+  }
+
+  // Skips the pages that the kernel has loaded again.
+  Task<Status> MergeDroppedPages(PageRange range) {
+    Status status = co_await gate.BeginMerge(range);
+    if (status) {
+      merging_pages += range;
+      status = co_await WriteLateStores(range, cache.watch_.TakeLateStores(inode, range));
+      merging_pages -= range;
+      gate.EndWriteback(range);
+    }
+    if (status) co_return {};
+    cache.watch_.RemovePages(inode, range);
+    co_return ReportLoss(range.lower(), status.error());
+  }
+
+  // Writes no page without a late store, because a writeback of such a page may start meanwhile.
+  Task<Status> WriteLateStores(PageRange range, std::vector<LateStore> stores) {
+    if (stores.empty()) co_return {};
+    CO_ASSIGN_OR_RETURN(
+        const BytesList data,
+        co_await cache.client_.Read(GetMappableHandle(), range.lower(), boost::icl::length(range)));
+    std::string content(Concatenate(data).view());
+    PageSet changed_pages;
+    for (const LateStore& store : stores) {
+      if (store.ApplyTo(content, range.lower())) changed_pages += GetPageRange(store.offset, 1);
+    }
+    const Bytes merged_data = Bytes::FromString(std::move(content));
+    for (const PageRange& pages : changed_pages) {
+      CO_RETURN_IF_ERROR(co_await cache.client_.WriteBackPages(
+          GetMappableHandle(), pages.lower(),
+          merged_data.Slice(pages.lower() - range.lower(), boost::icl::length(pages))));
+    }
+    co_return {};
+  }
+
+  Status RecordDrop(PageRange range) {
+    if (cache.watch_.RecordDrop(inode, range)) return {};
+    return ReportLoss(
+        range.lower(),
+        MakeError(ErrorCode::kIo, "a page was loaded again before a direct read into it ended")
+            .error());
+  }
+
+  // munmap and exit report no error, and many programs ignore that of close.
+  std::unexpected<Error> ReportLoss(uint64_t offset, const Error& error) {
+    if (!std::exchange(has_logged_loss, true)) {
+      LOG(kError, "sending SIGBUS for the lost stores at offset={} of inode={}: {}", offset, inode,
+          error.message);
+    }
+    for (const FileHandle handle : mappable_handles) cache.processes_.SendSignal(handle, SIGBUS);
+    return std::unexpected(error);
   }
 
   void SchedulePoll() {
@@ -66,6 +196,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
 
   // Costs no request while the client has a read grant.
   Task<> FollowChanges() {
+    std::ignore = co_await cache.MergeLateStores(inode);
     const Result<pb::Attributes> attributes = co_await cache.client_.GetAttributes(
         inode, gate.has_pages() ? Freshness::kWithMappedStores : Freshness::kExact);
     if (!attributes) co_return;  // The error concerns no caller.
@@ -81,6 +212,12 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   const InodeId inode;
   PageGate gate{cache.runtime_, *this};
   absl::btree_set<FileHandle> mappable_handles;  // Those with O_RDWR.
+  PageDropper::InternalFilePointer
+      internal_file;  // From the first page read until those are closed.
+  std::optional<TimePoint> internal_open_deadline;  // While the open runs, and after it failed.
+  Condition internal_open_ended;
+  Semaphore running_references{UINT32_MAX};
+  PageSet merging_pages;
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;
@@ -90,7 +227,16 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
 
 PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
                      KernelSizes& kernel_sizes)
-    : runtime_(runtime), client_(client), dropper_(dropper), kernel_sizes_(kernel_sizes) {
+    : runtime_(runtime),
+      client_(client),
+      dropper_(dropper),
+      kernel_sizes_(kernel_sizes),
+      watch_(GetWatchLimits(),
+             [this](InodeId inode, PageRange range) {
+               const FilePointer file = FindFile(inode);
+               return file && file->internal_file && file->internal_file->MayBeCached(range);
+             }),
+      reference_permits_(GetMaxReferenceCount()) {
   client_.SetPageReleaseHandler([this](InodeId inode) { return StartRelease(inode); });
 }
 
@@ -104,9 +250,20 @@ void PageCache::RecordOpen(InodeId inode, FileHandle handle, int open_flags) {
   open_files_[handle] = std::move(file);
 }
 
+Task<> PageCache::PrepareClose(FileHandle handle) {
+  const FilePointer file = open_files_.at(handle);
+  if (file->mappable_handles.size() != 1 || file->GetMappableHandle() != handle) co_return;
+  file->internal_file.reset();  // No writable mapping is left, so every change is a late store.
+  std::ignore = co_await MergeLateStores(file->inode);
+}
+
 void PageCache::RecordClose(FileHandle handle, int open_flags) {
   const FilePointer file = std::move(open_files_.extract(handle).mapped());
   if (file->mappable_handles.erase(handle) != 0) processes_.RecordClose(handle);
+  if (file->has_read_pages && file->mappable_handles.empty()) {
+    watch_.RemovePages(file->inode, GetPageRange(0));
+    file->internal_file.reset();
+  }
   if (IsReadable(open_flags)) --file->reader_count;
 }
 
@@ -115,46 +272,77 @@ bool PageCache::MayHavePages(InodeId inode) const {
   return file && file->has_read_pages;
 }
 
-Task<Status> PageCache::AdmitRead(FileHandle handle, uint64_t offset, uint64_t length,
-                                  pid_t thread_id) {
+Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t length) {
+  const FilePointer file = has_watched_pages() ? FindFile(inode) : nullptr;
+  Status status;
+  while (file && status) {
+    const PageWatch::ChangedPages pages = file->FindLateStores(GetPageRange(offset, length));
+    if (pages.dropped.empty() && pages.reloaded.empty()) break;
+    const auto record_failure = [&](const Status& result) {
+      if (!result) status = result;
+    };
+    if (!pages.reloaded.empty()) co_await file->gate.ReleasePages(pages.reloaded);
+    for (const PageRange& range : pages.reloaded) record_failure(file->RecordDrop(range));
+    const PageSet changed_pages = pages.dropped + pages.reloaded;
+    for (const PageRange& range : changed_pages) {
+      for (uint64_t start = range.lower(); start < range.upper(); start += kMaxMergeSize) {
+        record_failure(co_await file->MergeDroppedPages(
+            PageRange(start, std::min(start + kMaxMergeSize, range.upper()))));
+      }
+    }
+  }
+  co_return status;
+}
+
+Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
+                                             pid_t thread_id) {
   const FilePointer file = open_files_.at(handle);
+  const PageRange range = GetPageRange(offset, length);
   file->has_read_pages = true;
   if (file->mappable_handles.contains(handle)) processes_.RecordPageRead(handle, thread_id);
-  CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(GetPageRange(offset, length)));
+  file->StartInternalOpen();
+  std::ignore = file->RecordDrop(range);
+  CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
+  while (!file->FindLateStores(range).dropped.empty())
+    CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
+  // After a failed readahead, the kernel reads each page when it is used.
+  if (std::cmp_greater(length, getpagesize()) && watch_.ExpectsLateStore(file->inode, range)) {
+    co_return MakeError(ErrorCode::kWouldBlock, "a page near offset={} may be pinned", offset);
+  }
+  watch_.RecordLoad(file->inode, range);
   client_.RecordPageRead(file->inode, length);
   if (!file->page_version) {
     CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(file->inode));
     if (!file->page_version) file->page_version = GetContentVersion(attributes);
   }
-  co_return {};
+  CO_RETURN_IF_ERROR(
+      co_await kernel_sizes_.PreparePageRead(ToInteger(file->inode), offset, length));
+  CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(handle, offset, length));
+  if (file->NeedsGrant()) watch_.RecordContent(file->inode, offset, Concatenate(data).view());
+  co_return data;
 }
 
 PageCache::Guard PageCache::BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length) {
   const FilePointer file = open_files_.at(handle);
   const PageRange range = GetPageRange(offset, length);
-  ++writeback_count_;
   file->gate.BeginWriteback(range);
   return {nullptr, [file, range](void*) { file->gate.EndWriteback(range); }};
 }
 
 Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
   const FilePointer file = open_files_.at(handle);
+  std::ignore = co_await MergeLateStores(file->inode, offset);
   if (!file->mappable_handles.empty()) co_await file->EvictFrom(offset);
 }
 
-// munmap and exit report no error, and many programs ignore that of close.
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
+  TaskScope watch_task;
+  watch_task.Spawn(file->WatchPages(offset, data));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
+  co_await watch_task.Join();
   if (status) co_return {};
-  if (!std::exchange(file->has_logged_loss, true)) {
-    LOG(kError, "sending SIGBUS for the lost stores at offset={} of inode={}: {}", offset,
-        file->inode, status.error().message);
-  }
-  for (const FileHandle mappable_handle : file->mappable_handles) {
-    processes_.SendSignal(mappable_handle, SIGBUS);
-  }
-  co_return status;
+  co_return file->ReportLoss(offset, status.error());
 }
 
 Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_t offset,
@@ -166,6 +354,7 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
   const FilePointer file = entry->second;
   PageSet pages(GetPageRange(0));
   if (file->has_read_pages) {
+    CO_RETURN_IF_ERROR(co_await MergeLateStores(file->inode, offset, length));
     CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(file->inode));
     pages = PageSet(GetPageRange(offset, length)) + GetPageRange(attributes.size());
   }
@@ -174,12 +363,26 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
 }
 
 Task<> PageCache::Stop() {
-  is_stopped_ = true;
-  TaskScope releases;
+  const TimePoint deadline = runtime_.GetDeadline(kStopTimeout);
+  TaskScope writebacks;
   for (const auto& [inode, file] : files_) {
-    if (!file->mappable_handles.empty()) releases.Spawn(StartRelease(inode));
+    writebacks.Spawn([this, inode]() -> Task<> { std::ignore = co_await MergeLateStores(inode); });
   }
-  co_await RunUntil(releases.Join(), runtime_.Sleep(kStopTimeout));
+  co_await RunUntil(writebacks.Join(), runtime_.Sleep(kStopTimeout));
+  is_stopped_ = true;
+  for (const auto& [inode, file] : files_) {
+    if (!file->mappable_handles.empty()) writebacks.Spawn(StartRelease(inode));
+  }
+  co_await RunUntil(writebacks.Join(), runtime_.Sleep(deadline - runtime_.GetTime()));
+}
+
+Task<> PageCache::TrimWatch() {
+  is_trimming_watch_ = true;
+  while (const auto pages = watch_.RemoveExcessPages()) {
+    const auto [inode, range] = *pages;
+    std::ignore = co_await MergeLateStores(inode, range.lower(), boost::icl::length(range));
+  }
+  is_trimming_watch_ = false;
 }
 
 PageCache::FilePointer PageCache::FindFile(InodeId inode) const {

@@ -8,6 +8,7 @@
 #include "fuse/kernel_sizes.h"
 #include "fuse/mapping_processes.h"
 #include "fuse/page_dropper.h"
+#include "fuse/page_watch.h"
 
 namespace epochfs::fuse {
 
@@ -26,18 +27,27 @@ class PageCache {
   PageCache(const PageCache&) = delete;
   ~PageCache();
 
-  // RecordOpen precedes its reply, after which the kernel drops the file's pages.
+  // RecordOpen precedes its reply. Unless the file's pages are under a page grant, that reply must
+  // drop them.
   void RecordOpen(InodeId inode, FileHandle handle, int open_flags);
+  // If has_watched_pages(), this must directly precede RecordClose.
+  Task<> PrepareClose(FileHandle handle);
   void RecordClose(FileHandle handle, int open_flags);
   // Returns whether a page was read since the file was last closed by all.
   bool MayHavePages(InodeId inode) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
   bool MayHaveWritableMapping(pid_t thread_id) const { return processes_.HasThread(thread_id); }
   bool MayHaveAnyWritableMapping() const { return !processes_.empty(); }
-  uint64_t writeback_count() const { return writeback_count_; }
+
+  // See PageWatch. Call MergeLateStores before any use of a file's content. If it cannot keep a
+  // store, or a program may have missed one, it fails and sends SIGBUS.
+  bool has_watched_pages() const { return !watch_.empty(); }
+  Task<Status> MergeLateStores(InodeId inode, uint64_t offset = 0, uint64_t length = INT64_MAX);
+  PageWatch& watch() { return watch_; }
 
   // See PageGate. Call these three at the request's arrival. A failed read is SIGBUS for a mapping.
-  Task<Status> AdmitRead(FileHandle handle, uint64_t offset, uint64_t length, pid_t thread_id);
+  Task<Result<BytesList>> ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
+                                    pid_t thread_id);
   Guard BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length);
   Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
   // On failure, sends SIGBUS to the processes that may have lost a store.
@@ -56,14 +66,17 @@ class PageCache {
 
   FilePointer FindFile(InodeId inode) const;
   Task<> StartRelease(InodeId inode);
+  Task<> TrimWatch();
 
   Runtime& runtime_;
   Client& client_;
   PageDropper& dropper_;
   KernelSizes& kernel_sizes_;
   MappingProcesses processes_;
+  PageWatch watch_;
+  Semaphore reference_permits_;  // One for each PageReferences of the writebacks in progress.
+  bool is_trimming_watch_ = false;
   bool is_stopped_ = false;
-  uint64_t writeback_count_ = 0;
   // A file exists while it is open or an operation uses it.
   absl::flat_hash_map<InodeId, File*> files_;
   absl::flat_hash_map<FileHandle, FilePointer> open_files_;

@@ -1,57 +1,68 @@
 #include "fuse/page_dropper.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
-#include <memory>
+#include <atomic>
+
+#include "fuse/caller.h"
 
 namespace epochfs::fuse {
 namespace {
 
-constexpr Duration kBulkWritebackDelay = 50ms;
-
-// A failure only leaves the pages to the slower writeback of the notification.
-void SyncFileSystem(const std::string& mount_point) {
-  const int descriptor = open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return;
-  syncfs(descriptor);
-  close(descriptor);
-}
+constexpr Duration kWorkerCheckInterval = 20ms;
 
 }  // namespace
 
-Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {
-  auto invalidate_pages = [this, inode, pages = std::move(pages)] {
-    for (const PageRange& range : pages) {
-      session_.InvalidatePages(inode, range.lower(), range.upper() - range.lower());
-    }
+Task<Result<PageDropper::InternalFilePointer>> PageDropper::OpenFile(InodeId inode) {
+  // Closing the last file of a detached mount waits for the notifications in progress.
+  const std::shared_ptr<InternalFile> file(new InternalFile(), [this](InternalFile* unused_file) {
+    StartCall(workers_,
+              [owner = std::unique_ptr<InternalFile>(unused_file)]() mutable { owner.reset(); });
+  });
+  const auto status = std::make_shared<Status>();
+  co_await RunCall([this, inode, file, status] { *status = file->Open(mount_point_, inode); });
+  CO_RETURN_IF_ERROR(*status);
+  co_return file;
+}
+
+Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {
+  return RunCall(
+      [file = std::move(file), pages = std::move(pages)] { file->StartWriteback(pages); });
+}
+
+// Linux 6.12 can drop a page during its writeback. A new page at that offset stays locked until the
+// reply to the writeback, so a worker that waits for it is abandoned.
+Task<std::vector<PageReferences>> PageDropper::ReferencePages(InternalFilePointer file,
+                                                              uint64_t offset, size_t length) {
+  struct Job {
+    std::atomic<pid_t> thread_id = 0;  // While it runs.
+    std::vector<PageReferences> references;
   };
-  co_await RunUntil(SendNotification(std::move(invalidate_pages)), RepeatBulkWriteback());
+  const auto job = std::make_shared<Job>();
+  const auto ended = StartCall(reference_workers_, [file = std::move(file), offset, length, job] {
+    job->thread_id = gettid();
+    for (size_t index = 0; index < length; index += PageReferences::kMaxSize) {
+      job->references.push_back(
+          file->ReferencePages(offset + index, std::min(PageReferences::kMaxSize, length - index)));
+    }
+    job->thread_id = 0;
+  });
+  while (!co_await RunUntil(ended->Wait(), runtime_.Sleep(kWorkerCheckInterval))) {
+    if (IsInUninterruptibleSleep(job->thread_id) && job->thread_id != 0) co_return {};
+  }
+  co_return std::move(job->references);
+}
+
+Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {
+  return RunCall([this, inode, pages = std::move(pages)] {
+    for (const PageRange& range : pages)
+      session_.InvalidatePages(inode, range.lower(), boost::icl::length(range));
+  });
 }
 
 // Linux 6.12 locks the parent of this notification before it finds that it is no directory.
 Task<> PageDropper::WaitForInodeLock(InodeId inode) {
-  return SendNotification([this, inode] { session_.InvalidateEntry(ToInteger(inode), "lock"); });
-}
-
-Task<> PageDropper::SendNotification(std::move_only_function<void()> send) {
-  if (is_stopped_) co_return;
-  const auto sent = std::make_shared<Event>();
-  notifications_.Spawn([](Task<> notification, std::shared_ptr<Event> ended) -> Task<> {
-    co_await notification;
-    ended->Set();
-  }(workers_.RunOnWorker(std::move(send)), sent));
-  co_await sent->Wait();
-}
-
-// A notification waits for one durable write per dirty page, which could outlast the time limit of
-// a revocation. syncfs sends large writes concurrently.
-Task<> PageDropper::RepeatBulkWriteback() {
-  while (true) {
-    co_await runtime_.Sleep(kBulkWritebackDelay);
-    if (is_stopped_ || !bulk_writeback_.empty()) continue;
-    bulk_writeback_.Spawn(workers_.RunOnWorker([this] { SyncFileSystem(mount_point_); }));
-  }
+  return RunCall([this, inode] { session_.InvalidateEntry(ToInteger(inode), "lock"); });
 }
 
 Task<> PageDropper::ReceiveQueuedRequests(InodeId inode) {
@@ -67,8 +78,22 @@ void PageDropper::RecordBarrier() {
 
 Task<> PageDropper::Stop() {
   is_stopped_ = true;
-  co_await notifications_.Join();
-  co_await bulk_writeback_.Join();
+  co_await calls_.Join();
+}
+
+std::shared_ptr<Event> PageDropper::StartCall(WorkerPool& workers,
+                                              std::move_only_function<void()> call) {
+  auto ended = std::make_shared<Event>();
+  calls_.Spawn([this, &workers, call = std::move(call), ended]() mutable -> Task<> {
+    if (!is_stopped_) co_await workers.RunOnWorker(std::move(call));
+    ended->Set();
+  });
+  return ended;
+}
+
+Task<> PageDropper::RunCall(std::move_only_function<void()> call) {
+  const std::shared_ptr<Event> ended = StartCall(workers_, std::move(call));
+  co_await ended->Wait();
 }
 
 }  // namespace epochfs::fuse

@@ -1,22 +1,33 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
+#include <vector>
 
-#include "fuse/kernel_session.h"
-#include "fuse/page_gate.h"
+#include "fuse/internal_file.h"
 #include "runtime/system/worker_pool.h"
 
 namespace epochfs::fuse {
 
-// The kernel calls behind PageGate::Backend.
+// Runs the kernel calls of PageCache that block until other requests are answered.
 class PageDropper {
  public:
+  using InternalFilePointer = std::shared_ptr<const InternalFile>;
+
   PageDropper(SystemRuntime& runtime, const KernelSession& session)
       : runtime_(runtime), session_(session) {}
 
   void set_mount_point(std::string mount_point) { mount_point_ = std::move(mount_point); }
 
+  Task<Result<InternalFilePointer>> OpenFile(InodeId inode);
+  Task<> StartWriteback(InternalFilePointer file, PageSet pages);
+  // Call before the reply to the writeback of that range. Each element covers the next
+  // PageReferences::kMaxSize bytes, except for pages that the kernel has already dropped.
+  Task<std::vector<PageReferences>> ReferencePages(InternalFilePointer file, uint64_t offset,
+                                                   size_t length);
+
+  // See PageGate::Backend.
   Task<> DropPages(InodeId inode, PageSet pages);
   Task<> WaitForInodeLock(InodeId inode);
   Task<> ReceiveQueuedRequests(InodeId inode);
@@ -27,10 +38,9 @@ class PageDropper {
   Task<> Stop();
 
  private:
-  static constexpr size_t kMaxThreadCount = 64;
-
-  Task<> SendNotification(std::move_only_function<void()> send);
-  Task<> RepeatBulkWriteback();
+  // The call continues if its caller is cancelled. It is skipped after Stop.
+  std::shared_ptr<Event> StartCall(WorkerPool& workers, std::move_only_function<void()> call);
+  Task<> RunCall(std::move_only_function<void()> call);
 
   SystemRuntime& runtime_;
   const KernelSession& session_;
@@ -40,9 +50,10 @@ class PageDropper {
   uint64_t received_barrier_count_ = 0;
   Condition barrier_received_;
   // The runtime's workers can all be blocked on pages whose reads wait for these calls.
-  WorkerPool workers_{runtime_, kMaxThreadCount};
-  TaskScope notifications_;
-  TaskScope bulk_writeback_;
+  WorkerPool workers_{runtime_, /*max_thread_count=*/64};
+  // Those in turn can all be blocked on writebacks that wait for ReferencePages.
+  WorkerPool reference_workers_{runtime_, /*max_thread_count=*/8};
+  TaskScope calls_;
 };
 
 }  // namespace epochfs::fuse

@@ -26,6 +26,25 @@ PageRange GetPageRange(uint64_t offset, uint64_t length) {
 
 Task<Status> PageGate::AdmitRead(PageRange range) {
   cached_pages_ -= range;  // The kernel reads only pages that it lacks.
+  return AdmitAccess(range);
+}
+
+Task<Status> PageGate::BeginMerge(PageRange range) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await AdmitAccess(range));
+    if (!HasWriteback(PageSet(range))) break;
+    while (HasWriteback(PageSet(range))) co_await changed_.Wait();
+  }
+  BeginWriteback(range);
+  co_return {};
+}
+
+bool PageGate::HasWriteback(const PageSet& pages) const {
+  return std::ranges::any_of(
+      writebacks_, [&](const PageRange& range) { return boost::icl::intersects(pages, range); });
+}
+
+Task<Status> PageGate::AdmitAccess(PageRange range) {
   const uint64_t initial_stall_count = stall_count_;
   ++waiting_read_count_;
   const absl::Cleanup end_wait = [this] {
@@ -76,7 +95,7 @@ void PageGate::EndChange() {
   changed_.NotifyAll();
 }
 
-Task<> PageGate::ReleasePages() {
+Task<> PageGate::ReleasePages(PageSet pages) {
   ++release_count_;
   changed_.NotifyAll();
   // On an overloaded machine, a thread would otherwise lose each page before it runs again.
@@ -84,7 +103,7 @@ Task<> PageGate::ReleasePages() {
   if (delay > 0s) co_await runtime_.Sleep(delay);
   const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
   const TimePoint start_time = runtime_.GetTime();
-  co_await EvictPages(PageSet(GetPageRange(0)));
+  co_await EvictPages(pages);
   release_delay_ = std::min<Duration>(2 * (runtime_.GetTime() - start_time), kMaxReleaseDelay);
   --release_count_;
   changed_.NotifyAll();
@@ -125,12 +144,9 @@ Task<> PageGate::WaitForBlockedLockHolder() {
 // Linux 6.12 writes back a copy of a page, and drops the page without waiting for that request. It
 // queues a second writeback of the same page only at the reply to the first.
 Task<> PageGate::WaitForWritebacks() {
-  const auto is_evicted = [this](const PageRange& range) {
-    return boost::icl::intersects(evicted_pages_, range);
-  };
   has_new_writeback_ = true;
   while (has_new_writeback_) {
-    while (std::ranges::any_of(writebacks_, is_evicted)) co_await changed_.Wait();
+    while (HasWriteback(evicted_pages_)) co_await changed_.Wait();
     has_new_writeback_ = false;
     co_await backend_.ReceiveQueuedRequests();
   }

@@ -47,6 +47,9 @@ class PageGate {
 
   // Call at the arrival of a read into the page cache. The data must be read after this.
   Task<Status> AdmitRead(PageRange range);
+  // Starts a writeback by the mount itself, which reads the data first. Until EndWriteback, the
+  // grant lasts, and no change or other merge of `range` runs.
+  Task<Status> BeginMerge(PageRange range);
   // Enclose a writeback, from its arrival to its reply.
   void BeginWriteback(PageRange range);
   void EndWriteback(PageRange range);
@@ -54,10 +57,12 @@ class PageGate {
   // If pages may be dirty, the caller must be a request that holds the inode lock.
   Task<> BeginChange(PageSet pages);
   void EndChange();
-  // Evicts all pages. The grant must last until then, but already count as missing.
-  Task<> ReleasePages();
+  // Evicts `pages`. A grant that is ending must last until then, but already count as missing.
+  Task<> ReleasePages(PageSet pages = PageSet(GetPageRange(0)));
 
  private:
+  Task<Status> AdmitAccess(PageRange range);
+  bool HasWriteback(const PageSet& pages) const;
   Task<> EvictPages(const PageSet& pages);
   Task<> AdmitBlockingReads(Duration& delay);
   Task<> WaitForBlockedLockHolder();

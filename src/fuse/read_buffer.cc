@@ -35,7 +35,7 @@ std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
 }
 
 // This copy pins the page too, so it counts only once the data can be read back.
-Status StoreInPage(pid_t thread_id, char* address, std::string_view data) {
+bool StoreInPage(pid_t thread_id, char* address, std::string_view data) {
   std::string stored_data(data.size(), '\0');
   const iovec source{.iov_base = const_cast<char*>(data.data()), .iov_len = data.size()};
   const iovec stored{.iov_base = stored_data.data(), .iov_len = data.size()};
@@ -43,17 +43,16 @@ Status StoreInPage(pid_t thread_id, char* address, std::string_view data) {
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     if (process_vm_writev(thread_id, &source, 1, &remote, 1, 0) < 0 ||
         process_vm_readv(thread_id, &stored, 1, &remote, 1, 0) < 0) {
-      if (errno != EFAULT) return {};  // The thread has exited, or this process may not access it.
-      break;
+      return false;
     }
-    if (stored_data == data) return {};
+    if (stored_data == data) return true;
   }
-  return MakeError(ErrorCode::kIo, "cannot store to the read buffer of thread_id={}", thread_id);
+  return false;
 }
 
 // `skipped_size` is what the earlier requests of the same call have returned.
-Status StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_size,
-                      std::string_view data) {
+bool StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_size,
+                    std::string_view data) {
   const size_t page_size = getpagesize();
   for (const iovec& buffer : ReadBufferList(thread_id, call)) {
     size_t offset = std::min<uint64_t>(skipped_size, buffer.iov_len);
@@ -62,36 +61,49 @@ Status StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_
       char* address = static_cast<char*>(buffer.iov_base) + offset;
       const size_t size = std::min({buffer.iov_len - offset, data.size(),
                                     page_size - (std::bit_cast<uintptr_t>(address) % page_size)});
-      RETURN_IF_ERROR(StoreInPage(thread_id, address, data.substr(0, size)));
+      if (!StoreInPage(thread_id, address, data.substr(0, size))) return false;
       data.remove_prefix(size);
       offset += size;
     }
   }
-  return {};
+  return data.empty();
+}
+
+// Returns whether the buffer's current pages have all of `data`.
+Task<Result<bool>> StoreInCurrentPages(Request& request, InodeId inode, uint64_t offset,
+                                       Bytes data) {
+  const pid_t thread_id = request.thread_id();
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
+  if (call.type != SystemCall::Type::kSynchronous) co_return false;
+  const auto position = ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
+  if (!position) co_return false;
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  const uint64_t call_offset = uses_position ? *position : call.arguments[3];
+  if (offset < call_offset) co_return false;
+  co_return co_await ComputeOnWorker(request.mount().runtime, [=] {
+    return StoreInBuffers(thread_id, call, offset - call_offset, data.view());
+  });
 }
 
 }  // namespace
 
-Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset,
-                            const BytesList& data) {
-  const PageCache& page_cache = request.mount().page_cache;
-  const pid_t thread_id = request.thread_id();
-  const uint64_t writeback_count = page_cache.writeback_count();
-  if (std::exchange(request.thread().writeback_count, writeback_count) == writeback_count ||
-      data.empty() || !page_cache.MayHaveWritableMapping(thread_id)) {
-    co_return {};
+Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
+                            absl::FunctionRef<void()> reply) {
+  PageCache& page_cache = request.mount().page_cache;
+  PageWatch& watch = page_cache.watch();
+  const uint64_t old_version = std::exchange(request.thread().page_watch_version, watch.version());
+  bool is_stored = false;
+  if (old_version != watch.version() && page_cache.MayHaveWritableMapping(request.thread_id())) {
+    CO_ASSIGN_OR_RETURN(is_stored,
+                        co_await StoreInCurrentPages(request, inode, offset, Concatenate(data)));
   }
-  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
-  if (call.type != SystemCall::Type::kSynchronous) co_return {};
-  const auto position = ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
-  if (!position) co_return {};
-  const bool uses_position =
-      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
-  const uint64_t call_offset = uses_position ? *position : call.arguments[3];
-  if (offset < call_offset) co_return {};
-  co_return co_await ComputeOnWorker(request.mount().runtime, [=, bytes = Concatenate(data)] {
-    return StoreInBuffers(thread_id, call, offset - call_offset, {bytes.data(), bytes.size()});
-  });
+  if (is_stored) {
+    watch.IgnoreLateStores(old_version, reply);
+  } else {
+    reply();
+  }
+  co_return {};
 }
 
 }  // namespace epochfs::fuse

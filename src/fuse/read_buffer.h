@@ -4,13 +4,13 @@
 
 namespace epochfs::fuse {
 
-// Call before the reply to a read call, with the `data` at `offset` of `inode`.
+// Answers a read call by calling `reply`, which must send the `data` at `offset` of `inode` at
+// once.
 //
-// The kernel pins the pages of the caller's buffer before it sends the request. If the buffer is in
-// a shared mapping whose pages are dropped meanwhile, the reply fills pages that no longer belong
-// to their file. Pinning makes them dirty, so a writeback always precedes that. This function then
-// copies the data to the buffer's current pages, which requires ptrace access to the caller.
-Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset,
-                            const BytesList& data);
+// If the kernel has dropped the pages of the caller's buffer, the reply is a late store (see
+// PageWatch), which ends in SIGBUS if another thread has loaded such a page again. So where ptrace
+// access reveals the buffer, this function first stores the data to the buffer's current pages.
+Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
+                            absl::FunctionRef<void()> reply);
 
 }  // namespace epochfs::fuse

@@ -71,6 +71,11 @@ class Request {
   Timer signal_check_timer_;
 };
 
+inline LatencyHistogram MakeRequestHistogram(const char* operation_name) {
+  return LatencyHistogram("epochfs_mount_request_seconds",
+                          "Time to answer a request of the kernel.", {"operation", operation_name});
+}
+
 // Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.
 void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
                   absl::FunctionRef<Task<Status>(Request&)> handler);
@@ -89,9 +94,7 @@ Task<Status> CallHandler(Request& request, First first, Rest... rest) {
 // only until the handler first suspends, so it takes names as std::string and copies the others.
 template <auto Handler, typename... Arguments>
 void BindHandler(void (*&callback)(fuse_req_t, Arguments...), const char* operation_name) {
-  static const LatencyHistogram kLatency("epochfs_mount_request_seconds",
-                                         "Time to answer a request of the kernel.",
-                                         {"operation", operation_name});
+  static const LatencyHistogram kLatency = MakeRequestHistogram(operation_name);
   callback = [](fuse_req_t handle, Arguments... arguments) {
     StartRequest(handle, kLatency,
                  [&](Request& request) { return CallHandler<Handler>(request, arguments...); });

@@ -50,6 +50,8 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
   const FileHandle source{source_info->fh};
   const FileHandle target{target_info->fh};
   CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
+  CO_RETURN_IF_ERROR(co_await request.mount().page_cache.MergeLateStores(source_node.inode(),
+                                                                         source_offset, size));
   CO_ASSIGN_OR_RETURN(
       const BytesList data,
       co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));

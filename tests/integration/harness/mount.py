@@ -1,5 +1,6 @@
 """One FUSE client."""
 
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -31,6 +32,7 @@ class Mount:
 
     def pause(self) -> None:
         self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self) -> None:
         self.process.send_signal(signal.SIGCONT)

@@ -145,6 +145,26 @@ TEST_F(PageGateTest, ReleaseWaitsForWritebacksThatOutlastTheirPage) {
   });
 }
 
+TEST_F(PageGateTest, MergeFollowsTheWritebackOfItsPageAndDelaysARelease) {
+  simulator_.Run([&]() -> Task<> {
+    bool is_merging = false;
+    gate_.BeginWriteback(MakePages(0));
+    tasks_.Spawn(
+        [&]() -> Task<> { is_merging = (co_await gate_.BeginMerge(MakePages(0, 2))).has_value(); });
+    co_await Sleep(1s);
+    EXPECT_FALSE(is_merging);
+    gate_.EndWriteback(MakePages(0));
+    co_await Sleep(1s);
+    CO_ASSERT_TRUE(is_merging && has_grant_);
+    tasks_.Spawn(ReleaseGrant());
+    co_await Sleep(1s);
+    EXPECT_FALSE(is_released_);
+    gate_.EndWriteback(MakePages(0, 2));
+    co_await Sleep(1s);
+    EXPECT_TRUE(is_released_);
+  });
+}
+
 TEST_F(PageGateTest, ReleaseWaitsForAWritebackThatTheInodeLockDefers) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await ReadPages(MakePages(0)));

@@ -1,0 +1,163 @@
+#include "fuse/internal_file.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "fuse/request.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// For the mount's own threads, this prefix and an inode id name that file in the root directory.
+constexpr const char* kNamePrefix = ".epochfs-pages-";
+constexpr uint64_t kInternalHandle = UINT64_MAX;
+// Of Linux 6.5, on every architecture.
+constexpr int kCachestatCallNumber = 451;
+
+// A new size or mtime in a reply would drop the file's pages, so the kernel must ignore the reply.
+Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, InodeId inode) {
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(inode));
+  if (request.mount().session.InvalidateAttributes(ToInteger(inode))) co_return ToStat(attributes);
+  co_return MakeError(ErrorCode::kNotFound, "the kernel has forgotten inode={}", inode);
+}
+
+Task<Status> LookUpInode(Request& request, InodeId inode) {
+  request.mount().internal_threads.insert(request.thread_id());
+  fuse_entry_param entry{.ino = ToInteger(inode)};
+  CO_ASSIGN_OR_RETURN(entry.attr, co_await PrepareIgnoredAttributes(request, inode));
+  if (request.Reply(fuse_reply_entry, &entry)) request.mount().file_attributes.RecordLookup(inode);
+  co_return {};
+}
+
+Task<Status> ReplyWithAttributes(Request& request, InodeId inode) {
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await PrepareIgnoredAttributes(request, inode));
+  request.Reply(fuse_reply_attr, &attributes, /*attr_timeout=*/0.0);
+  co_return {};
+}
+
+void StartHandler(fuse_req_t handle, Task<Status> (*handler)(Request&, InodeId), InodeId inode) {
+  static const LatencyHistogram kLatency = MakeRequestHistogram("internal_open");
+  StartRequest(handle, kLatency, [&](Request& request) { return handler(request, inode); });
+}
+
+bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view name) {
+  uint64_t inode = 0;
+  if (!absl::ConsumePrefix(&name, kNamePrefix) || !absl::SimpleAtoi(name, &inode) ||
+      ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
+    return false;
+  }
+  StartHandler(handle, LookUpInode, InodeId{inode});
+  return true;
+}
+
+bool InterceptGetattr(fuse_req_t handle, KernelNode node, fuse_file_info* /*file_info*/) {
+  const MountState& mount = GetMountState(handle);
+  if (!mount.internal_threads.contains(fuse_req_ctx(handle)->pid) ||
+      node.id == mount.session.root().id) {
+    return false;
+  }
+  StartHandler(handle, ReplyWithAttributes, node.inode());
+  return true;
+}
+
+bool InterceptOpen(fuse_req_t handle, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+  if (!GetMountState(handle).internal_threads.contains(fuse_req_ctx(handle)->pid)) return false;
+  file_info->fh = kInternalHandle;
+  file_info->keep_cache = 1;
+  file_info->noflush = 1;
+  fuse_reply_open(handle, file_info);
+  return true;
+}
+
+bool InterceptRead(fuse_req_t handle, fuse_ino_t /*inode*/, size_t /*size*/, off_t /*offset*/,
+                   fuse_file_info* file_info) {
+  if (file_info->fh != kInternalHandle) return false;
+  fuse_reply_err(handle, ENODATA);
+  return true;
+}
+
+bool InterceptRelease(fuse_req_t handle, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+  if (file_info->fh != kInternalHandle) return false;
+  fuse_reply_err(handle, 0);
+  return true;
+}
+
+// Passes a request to `callback` only if `Interceptor` returns false.
+template <auto Interceptor, typename... Arguments>
+void AddInterceptor(void (*&callback)(fuse_req_t, Arguments...)) {
+  static const auto kNextCallback = callback;
+  callback = [](fuse_req_t handle, Arguments... arguments) {
+    if (!Interceptor(handle, arguments...)) kNextCallback(handle, arguments...);
+  };
+}
+
+}  // namespace
+
+// Unlike a pipe, a socket can be read without consuming it, and counts against no per-user limit.
+PageReferences::PageReferences(int descriptor, uint64_t offset, size_t length) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()) != 0)
+    return;
+  socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor sender(sockets[1]);
+  auto position = static_cast<off_t>(offset);
+  size_ = std::max<ssize_t>(sendfile(sender.get(), descriptor, &position, length), 0);
+}
+
+std::string PageReferences::ReadContent() const {
+  std::string content(size_, '\0');
+  const ssize_t read_size = recv(socket_.get(), content.data(), size_, MSG_PEEK);
+  CHECK(std::cmp_equal(read_size, size_), "read_size={} size={}", read_size, size_);
+  return content;
+}
+
+Status InternalFile::Open(const std::string& mount_point, InodeId inode) {
+  // A file in a clone of the mount does not make umount fail. Only root can create a clone.
+  FileDescriptor root(open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | O_CLOEXEC));
+  if (!root.is_valid()) root = FileDescriptor(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+  const std::string name = fmt::format("{}{}", kNamePrefix, ToInteger(inode));
+  const int descriptor = openat(root.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
+  if (descriptor < 0) return MakeSystemError(errno, fmt::format("open {}/{}", mount_point, name));
+  descriptor_ = FileDescriptor(descriptor);
+  posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+  return {};
+}
+
+bool InternalFile::MayBeCached(PageRange range) const {
+  // Unless this process counts as the owner, cachestat sends a request. O_NOATIME has that test
+  // too.
+  const int descriptor = descriptor_.get();
+  if (fcntl(descriptor, F_SETFL, 0) != 0 || fcntl(descriptor, F_SETFL, O_NOATIME) != 0) return true;
+  const std::array<uint64_t, 2> offset_and_length{range.lower(), boost::icl::length(range)};
+  std::array<uint64_t, 5> page_counts{};  // The first is that of the cached pages.
+  return syscall(kCachestatCallNumber, descriptor, &offset_and_length, &page_counts, 0) != 0 ||
+         page_counts[0] * getpagesize() == boost::icl::length(range);
+}
+
+// A failure only leaves the pages to the slower writeback of an invalidation.
+void InternalFile::StartWriteback(const PageSet& pages) const {
+  for (const PageRange& range : pages) {
+    sync_file_range(descriptor_.get(), static_cast<off_t>(range.lower()),
+                    static_cast<off_t>(boost::icl::length(range)), SYNC_FILE_RANGE_WRITE);
+  }
+}
+
+PageReferences InternalFile::ReferencePages(uint64_t offset, size_t length) const {
+  return {descriptor_.get(), offset, length};
+}
+
+void InterceptInternalRequests(fuse_lowlevel_ops& operations) {
+  AddInterceptor<InterceptLookup>(operations.lookup);
+  AddInterceptor<InterceptGetattr>(operations.getattr);
+  AddInterceptor<InterceptOpen>(operations.open);
+  AddInterceptor<InterceptRead>(operations.read);
+  AddInterceptor<InterceptRelease>(operations.release);
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "fuse/kernel_session.h"
+#include "fuse/page_gate.h"
+
+namespace epochfs::fuse {
+
+// References to pages of the kernel's page cache. They show every later store to those pages, also
+// after the kernel has dropped them from their file. The kernel cannot reclaim a referenced page.
+class PageReferences {
+ public:
+  // Fits the default send buffer of a socket.
+  static constexpr size_t kMaxSize = 128 * kKiB;
+
+  // References no page.
+  PageReferences() = default;
+  // References the longest prefix of the range that `descriptor` can read. May block on a page.
+  PageReferences(int descriptor, uint64_t offset, size_t length);
+
+  size_t size() const { return size_; }
+  std::string ReadContent() const;
+
+ private:
+  FileDescriptor socket_;  // The pages are in its receive queue.
+  size_t size_ = 0;
+};
+
+// The mount's own descriptor for one of its files. It reaches the file's cached pages, but cannot
+// load or change any. Neither opening nor closing it drops a page. Thread-safe once it is open.
+class InternalFile {
+ public:
+  // Blocks until the mount has answered. The kernel must have `inode`, which needs no name.
+  Status Open(const std::string& mount_point, InodeId inode);
+
+  // Returns false only if the kernel lacks a page in `range`. Does not block.
+  bool MayBeCached(PageRange range) const;
+  // These may block on a locked page.
+  void StartWriteback(const PageSet& pages) const;
+  PageReferences ReferencePages(uint64_t offset, size_t length) const;
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+// Makes `operations` answer the requests of InternalFile. Call after binding all other handlers.
+void InterceptInternalRequests(fuse_lowlevel_ops& operations);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,207 @@
+#include "fuse/page_watch.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace epochfs::fuse {
+namespace {
+
+using boost::icl::intersects;
+
+constexpr size_t kFingerprintCount = 1 << 20;
+constexpr size_t kFingerprintedSize = 64;
+
+}  // namespace
+
+bool LateStore::ApplyTo(std::string& content, uint64_t content_offset) const {
+  const uint64_t start_index = offset - content_offset;
+  bool has_changed = false;
+  for (size_t index = 0; index < new_content.size() && start_index + index < content.size();
+       ++index) {
+    char& byte = content[start_index + index];
+    if (byte != old_content[index] || byte == new_content[index]) continue;
+    byte = new_content[index];
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+void PageWatch::RecordContent(InodeId inode, uint64_t offset, std::string_view content) {
+  for (size_t index = 0; index < content.size(); index += getpagesize())
+    UpdateFingerprint(inode, offset + index, content.substr(index, getpagesize()));
+}
+
+void PageWatch::RecordWriteback(InodeId inode, PageRange range) {
+  ++version_;
+  RemovePagesIf(inode, range, [](const Page& page) { return !page.was_reloaded; });
+}
+
+void PageWatch::AddPages(InodeId inode, uint64_t offset, std::string_view content,
+                         ContentReader read_content) {
+  Record record{.inode = inode,
+                .range = GetPageRange(offset, content.size()),
+                .version = ++version_,
+                .read_content = std::move(read_content)};
+  for (size_t index = 0; index < content.size(); index += getpagesize()) {
+    Page page{.range = GetPageRange(offset + index, 1),
+              .content = std::string(content.substr(index, getpagesize()))};
+    page.is_unfilled = !UpdateFingerprint(inode, offset + index, page.content);
+    record.pages.push_back(std::move(page));
+  }
+  Queue& queue = queues_[std::ranges::any_of(record.pages, &Page::is_unfilled) ? 1 : 0];
+  record.queue = &queue;
+  queue.size += boost::icl::length(record.range);
+  index_[{inode, offset, version_}] = queue.records.insert(queue.records.end(), std::move(record));
+}
+
+void PageWatch::RecordTruncation(InodeId inode, uint64_t size) {
+  RemovePagesIf(inode, GetPageRange(size), [size](Page& page) {
+    if (page.range.lower() >= size) return true;
+    page.content = page.content.substr(0, size - page.range.lower());
+    return false;
+  });
+}
+
+bool PageWatch::RecordDrop(InodeId inode, PageRange range) {
+  const bool was_current = FindLateStores(inode, range).reloaded.empty();
+  VisitPages(inode, range, [](Page& page) { page.state = State::kDropped; });
+  return was_current;
+}
+
+void PageWatch::RecordLoad(InodeId inode, PageRange range) {
+  VisitPages(inode, range, [](Page& page) {
+    page.state = State::kReloaded;
+    page.was_reloaded = true;
+  });
+}
+
+bool PageWatch::ExpectsLateStore(InodeId inode, PageRange range) {
+  bool is_expected = false;
+  VisitPages(inode, range, [&](const Page& page) {
+    is_expected |= page.is_unfilled && page.state == State::kDropped;
+  });
+  return is_expected;
+}
+
+PageWatch::ChangedPages PageWatch::FindLateStores(InodeId inode, PageRange range) {
+  ChangedPages pages;
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    VisitChanges(*record, range, [&](const Page& page, std::string_view /*new_content*/) {
+      (page.state == State::kReloaded ? pages.reloaded : pages.dropped) += page.range;
+    });
+  }
+  return pages;
+}
+
+std::vector<LateStore> PageWatch::TakeLateStores(InodeId inode, PageRange range) {
+  std::vector<LateStore> stores;
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    VisitChanges(*record, range, [&](Page& page, std::string_view new_content) {
+      if (page.state != State::kDropped) return;
+      page.is_unfilled = false;
+      stores.push_back({.offset = page.range.lower(),
+                        .old_content = std::exchange(page.content, new_content),
+                        .new_content = std::string(new_content)});
+    });
+  }
+  return stores;
+}
+
+void PageWatch::IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()> store) {
+  const auto visit_changes = [&](ChangeVisitor visit) {
+    for (Queue& queue : queues_) {
+      for (auto record = queue.records.rbegin();
+           record != queue.records.rend() && record->version > old_version; ++record) {
+        VisitChanges(*record, record->range, visit);
+      }
+    }
+  };
+  absl::flat_hash_set<const Page*> changed_pages;
+  visit_changes([&](Page& page, std::string_view /*new_content*/) { changed_pages.insert(&page); });
+  store();
+  visit_changes([&](Page& page, std::string_view new_content) {
+    if (changed_pages.contains(&page)) return;
+    page.content = new_content;
+    page.is_unfilled = false;
+  });
+}
+
+std::optional<std::pair<InodeId, PageRange>> PageWatch::RemoveExcessPages() {
+  for (Queue& queue : queues_) {
+    while (queue.size > queue.max_size || queue.records.size() > limits_.max_record_count) {
+      Record& record = queue.records.front();
+      bool has_late_store = false;
+      VisitChanges(record, record.range, [&](Page&, std::string_view) { has_late_store = true; });
+      if (has_late_store) return std::pair(record.inode, record.range);
+      RemoveRecord(queue.records.begin());
+    }
+  }
+  return std::nullopt;
+}
+
+void PageWatch::RemovePages(InodeId inode, PageRange range) {
+  RemovePagesIf(inode, range, [](const Page&) { return true; });
+}
+
+bool PageWatch::UpdateFingerprint(InodeId inode, uint64_t offset, std::string_view content) {
+  fingerprints_.resize(kFingerprintCount);
+  content.remove_prefix(content.size() - std::min(content.size(), kFingerprintedSize));
+  const auto fingerprint = static_cast<uint32_t>(absl::HashOf(content));
+  const size_t index = (absl::HashOf(inode) + offset / getpagesize()) % kFingerprintCount;
+  return std::exchange(fingerprints_[index], fingerprint) != fingerprint;
+}
+
+std::vector<PageWatch::RecordIterator> PageWatch::FindRecords(InodeId inode,
+                                                              PageRange range) const {
+  std::vector<RecordIterator> records;
+  const uint64_t min_offset = range.lower() - std::min(range.lower(), limits_.max_record_size);
+  const auto end = index_.lower_bound({inode, range.upper(), 0});
+  for (auto entry = index_.lower_bound({inode, min_offset, 0}); entry != end; ++entry) {
+    if (intersects(entry->second->range, range)) records.push_back(entry->second);
+  }
+  return records;
+}
+
+void PageWatch::VisitPages(InodeId inode, PageRange range, absl::FunctionRef<void(Page&)> visit) {
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    for (Page& page : record->pages) {
+      if (intersects(page.range, range)) visit(page);
+    }
+  }
+}
+
+void PageWatch::VisitChanges(Record& record, PageRange range, ChangeVisitor visit) {
+  const bool is_fully_cached = std::ranges::count(record.pages, State::kCached, &Page::state) > 0 &&
+                               is_cached_(record.inode, record.range);
+  std::string content;
+  for (Page& page : record.pages) {
+    if (!intersects(page.range, range)) continue;
+    if (page.state == State::kCached && (is_fully_cached || is_cached_(record.inode, page.range)))
+      continue;
+    if (page.state == State::kCached) page.state = State::kDropped;
+    if (content.empty()) content = record.read_content();
+    const std::string_view new_content = std::string_view(content).substr(
+        page.range.lower() - record.range.lower(), page.content.size());
+    if (new_content != page.content) visit(page, new_content);
+  }
+}
+
+void PageWatch::RemovePagesIf(InodeId inode, PageRange range,
+                              absl::FunctionRef<bool(Page&)> predicate) {
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    std::erase_if(record->pages,
+                  [&](Page& page) { return intersects(page.range, range) && predicate(page); });
+    if (record->pages.empty()) RemoveRecord(record);
+  }
+}
+
+void PageWatch::RemoveRecord(RecordIterator record) {
+  index_.erase({record->inode, record->range.lower(), record->version});
+  record->queue->size -= boost::icl::length(record->range);
+  record->queue->records.erase(record);
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <functional>
+#include <list>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/ids.h"
+#include "fuse/page_gate.h"
+
+namespace epochfs::fuse {
+
+// A change of one page after the kernel dropped it from its file.
+struct LateStore {
+  // Copies the changed bytes to `content`, which starts at `content_offset` of the file. A byte
+  // that no longer has its old value was written after the drop, and stays. Returns whether
+  // `content` has changed.
+  bool ApplyTo(std::string& content, uint64_t content_offset) const;
+
+  uint64_t offset = 0;
+  std::string old_content;
+  std::string new_content;
+};
+
+// Finds late stores. It does no I/O itself. See journal/pinned-pages.md.
+//
+// Direct I/O pins the pages of its buffer and fills them later, even if the kernel has dropped them
+// meanwhile. Pinning makes a page dirty, so a writeback precedes that drop. This class therefore
+// keeps a reference to each page that was recently written back, with the content that was written.
+class PageWatch {
+ public:
+  struct Limits {
+    size_t max_record_size = 0;
+    size_t max_record_count = 0;  // For each of the two sizes below.
+    size_t max_filled_size = 0;
+    // A dirty page is unfilled if its last bytes did not change, as when a read has yet to fill it.
+    size_t max_unfilled_size = 0;
+  };
+  // Returns the current content of referenced pages.
+  using ContentReader = std::move_only_function<std::string() const>;
+  // Returns false only if the kernel lacks a page in the range.
+  using CacheProbe = std::function<bool(InodeId, PageRange)>;
+
+  PageWatch(Limits limits, CacheProbe is_cached)
+      : limits_(limits), is_cached_(std::move(is_cached)) {}
+
+  bool empty() const { return index_.empty(); }
+  // Increases with each call of RecordWriteback and AddPages.
+  uint64_t version() const { return version_; }
+
+  // Call with the reply to each page read of a writable file. `offset` is at a page boundary.
+  void RecordContent(InodeId inode, uint64_t offset, std::string_view content);
+  // Call these two before the reply to a writeback: the first with its range, and then the second
+  // with the `content` of each part that could be referenced.
+  void RecordWriteback(InodeId inode, PageRange range);
+  void AddPages(InodeId inode, uint64_t offset, std::string_view content,
+                ContentReader read_content);
+  // Call before the kernel learns of a truncation, because it then zeroes the rest of the last
+  // page.
+  void RecordTruncation(InodeId inode, uint64_t size);
+
+  // Call when the kernel has no page of `range`. Returns false if it had loaded one of them again
+  // before a late store, so that a program may have used the outdated content.
+  [[nodiscard]] bool RecordDrop(InodeId inode, PageRange range);
+  // Call before the data of a page read is fetched. `range` must have no late store.
+  void RecordLoad(InodeId inode, PageRange range);
+  // Returns whether `range` has a dropped, unfilled page.
+  bool ExpectsLateStore(InodeId inode, PageRange range);
+
+  struct ChangedPages {
+    PageSet dropped;
+    PageSet reloaded;  // These need RecordDrop before TakeLateStores returns them.
+  };
+  ChangedPages FindLateStores(InodeId inode, PageRange range);
+  // Returns each late store once.
+  std::vector<LateStore> TakeLateStores(InodeId inode, PageRange range);
+  // Ignores the late stores that `store` makes to the pages added after `old_version`.
+  void IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()> store);
+
+  // Removes the oldest pages beyond the limits. Stops at those with a late store, and returns them.
+  std::optional<std::pair<InodeId, PageRange>> RemoveExcessPages();
+  void RemovePages(InodeId inode, PageRange range);
+
+ private:
+  enum class State : uint8_t {
+    kCached,    // As far as is known, so any change is an ordinary store.
+    kDropped,   // The kernel has no page at this offset.
+    kReloaded,  // The kernel may have another page at this offset.
+  };
+  struct Page {
+    PageRange range;
+    std::string content;  // As of the writeback, or of the last late store that was taken.
+    State state = State::kCached;
+    bool is_unfilled = false;
+    bool was_reloaded = false;  // Otherwise a writeback at this offset is of this page.
+  };
+  struct Queue;
+  struct Record {
+    InodeId inode;
+    PageRange range;
+    uint64_t version = 0;
+    Queue* queue = nullptr;
+    ContentReader read_content;
+    std::vector<Page> pages;  // Those that are still watched.
+  };
+  struct Queue {
+    std::list<Record> records;  // The oldest is first.
+    size_t size = 0;
+    size_t max_size = 0;
+  };
+  using RecordIterator = std::list<Record>::iterator;
+  using ChangeVisitor = absl::FunctionRef<void(Page&, std::string_view new_content)>;
+
+  // Returns whether the fingerprint of the page's last bytes has changed.
+  bool UpdateFingerprint(InodeId inode, uint64_t offset, std::string_view content);
+  std::vector<RecordIterator> FindRecords(InodeId inode, PageRange range) const;
+  void VisitPages(InodeId inode, PageRange range, absl::FunctionRef<void(Page&)> visit);
+  // Visits the pages in `range` that have a late store.
+  void VisitChanges(Record& record, PageRange range, ChangeVisitor visit);
+  void RemovePagesIf(InodeId inode, PageRange range, absl::FunctionRef<bool(Page&)> predicate);
+  void RemoveRecord(RecordIterator record);
+
+  Limits limits_;
+  CacheProbe is_cached_;
+  uint64_t version_ = 0;
+  // The second has the records with an unfilled page.
+  std::array<Queue, 2> queues_{
+      {{.max_size = limits_.max_filled_size}, {.max_size = limits_.max_unfilled_size}}};
+  // The key is the inode, the offset and the version.
+  absl::btree_map<std::tuple<InodeId, uint64_t, uint64_t>, RecordIterator> index_;
+  // A direct-mapped table. A collision only puts a record in the other queue.
+  std::vector<uint32_t> fingerprints_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,221 @@
+"""A direct read into a shared mapping is kept, or ends in SIGBUS, if its pages are dropped."""
+
+import mmap
+import os
+import random
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+import pytest
+
+from harness import Cluster, Mount, wait_until
+from harness.kernel import requires_shared_mappings
+from harness.system_calls import IOCB_CMD_PREAD, run_aio
+
+pytestmark = requires_shared_mappings
+
+# The read covers only a part of its first and last pages.
+MARGIN = bytes(100)
+DATA = random.Random(1).randbytes(100 * mmap.PAGESIZE)
+CONTENT = MARGIN + DATA + MARGIN
+BUFFER_SLICE = slice(len(MARGIN), len(MARGIN + DATA))
+
+
+@dataclass
+class MappedFile:
+    path: Path
+    remote_path: Path  # The same file on another client.
+    file: BinaryIO
+    mapping: mmap.mmap
+    source_mount: Mount
+    signals: list[int]
+
+    def read_start(self) -> bytes:
+        return os.pread(self.file.fileno(), len(CONTENT), 0)
+
+    @contextmanager
+    def run_during_read(self) -> Iterator[None]:
+        """Run the block while a read of DATA has pinned the mapping's pages, but filled none."""
+        with ExitStack() as stack:
+            source = stack.enter_context(open(self.source_mount / "source", "rb", 0))
+            buffer = stack.enter_context(memoryview(self.mapping)[BUFFER_SLICE])
+            executor = stack.enter_context(ThreadPoolExecutor(1))
+            wait_channel = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
+            self.source_mount.pause()
+            try:
+                read_size = executor.submit(source.readinto, buffer)
+                wait_until(
+                    lambda: wait_channel.read_text() == "request_wait_answer",
+                    "the read waits for the paused mount",
+                )
+                yield
+            finally:
+                self.source_mount.resume()
+            assert read_size.result() == len(DATA)
+
+
+@pytest.fixture(scope="module")
+def source_mount(shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount]) -> Mount:
+    (shared_mounts[0] / "source").write_bytes(DATA)
+    return shared_cluster.mount()
+
+
+@pytest.fixture
+def target(mounted_directories: tuple[Path, Path], source_mount: Mount) -> Iterator[MappedFile]:
+    """A mapped file of zeros. The test must remove each SIGBUS that it expects from `signals`."""
+    path, remote_path = (directory / "file" for directory in mounted_directories)
+    signals: list[int] = []
+    old_handler = signal.signal(signal.SIGBUS, lambda number, frame: signals.append(number))
+    with open(path, "w+b", 0) as file:
+        file.truncate(len(CONTENT))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            yield MappedFile(path, remote_path, file, mapping, source_mount, signals)
+    signal.signal(signal.SIGBUS, old_handler or signal.SIG_DFL)
+    assert not signals
+
+
+def read_on_other_client(target: MappedFile) -> None:
+    target.remote_path.read_bytes()
+
+
+def map_again(target: MappedFile) -> None:
+    mmap.mmap(target.file.fileno(), 1).close()
+
+
+def sync_and_map_again(target: MappedFile) -> None:
+    """The pages are clean by then, so the mount gets no request when they are dropped."""
+    target.mapping.flush()
+    map_again(target)
+
+
+def sync_and_stat(target: MappedFile) -> None:
+    target.mapping.flush()
+    target.path.stat()
+
+
+def write_to_margin(target: MappedFile) -> None:
+    os.pwrite(target.file.fileno(), MARGIN, 0)
+
+
+def extend_file(target: MappedFile) -> None:
+    target.file.truncate(2 * len(CONTENT))
+
+
+def load_from_mapping(target: MappedFile) -> bytes:
+    return target.mapping[:]
+
+
+def sync_and_read_remotely(target: MappedFile) -> bytes:
+    target.mapping.flush()
+    return target.remote_path.read_bytes()[:len(CONTENT)]
+
+
+def close_and_read_remotely(target: MappedFile) -> bytes:
+    target.mapping.close()
+    target.file.close()
+    return target.remote_path.read_bytes()[:len(CONTENT)]
+
+
+@pytest.mark.parametrize(
+    "read_content",
+    [load_from_mapping, MappedFile.read_start, sync_and_read_remotely, close_and_read_remotely],
+)
+@pytest.mark.parametrize(
+    "drop_pages",
+    [
+        read_on_other_client,
+        map_again,
+        sync_and_map_again,
+        sync_and_stat,
+        write_to_margin,
+        extend_file,
+    ],
+)
+def test_read_into_dropped_pages_is_kept(
+    target: MappedFile,
+    drop_pages: Callable[[MappedFile], None],
+    read_content: Callable[[MappedFile], bytes],
+) -> None:
+    with target.run_during_read():
+        drop_pages(target)
+    assert read_content(target) == CONTENT
+
+
+def test_read_reaches_other_clients_without_any_further_call(target: MappedFile) -> None:
+    with target.run_during_read():
+        sync_and_map_again(target)
+    wait_until(lambda: target.remote_path.read_bytes() == CONTENT, "the data is visible")
+
+
+def test_read_into_an_unlinked_file_is_kept(target: MappedFile) -> None:
+    target.path.unlink()
+    with target.run_during_read():
+        map_again(target)
+    assert target.mapping[:] == CONTENT
+
+
+def test_write_of_another_client_to_a_pinned_page_is_kept(target: MappedFile) -> None:
+    remote_data = b"r" * 2 * len(MARGIN)
+    with target.run_during_read(), open(target.remote_path, "r+b", 0) as remote_file:
+        remote_file.write(remote_data)
+    assert sync_and_read_remotely(target) == remote_data + CONTENT[len(remote_data):]
+
+
+def test_read_does_not_undo_a_later_write_or_truncation(target: MappedFile) -> None:
+    with target.run_during_read():
+        map_again(target)
+    os.pwrite(target.file.fileno(), bytes(1000), 0)
+    target.file.truncate(10_000)
+    target.file.truncate(len(CONTENT))
+    expected = (bytes(1000) + CONTENT[1000:10_000]).ljust(len(CONTENT), b"\0")
+    assert close_and_read_remotely(target) == expected
+
+
+def test_truncation_discards_the_stores_since_the_last_writeback(target: MappedFile) -> None:
+    target.mapping[:] = bytes(len(CONTENT))
+    target.mapping.flush()
+    target.mapping[:] = CONTENT
+    target.file.truncate(1000)
+    target.file.truncate(len(CONTENT))
+    assert close_and_read_remotely(target) == CONTENT[:1000].ljust(len(CONTENT), b"\0")
+
+
+def test_read_is_kept_after_more_writeback_than_the_mount_watches(target: MappedFile) -> None:
+    size = 32 << 20
+    with open(target.path.with_name("other"), "w+b") as other_file:
+        other_file.truncate(size)
+        with mmap.mmap(other_file.fileno(), 0) as other_mapping, target.run_during_read():
+            map_again(target)
+            other_mapping[:] = b"x" * size
+            other_mapping.flush()
+    assert target.mapping[:] == CONTENT
+
+
+def test_page_that_is_loaded_again_during_the_read_gives_sigbus(target: MappedFile) -> None:
+    with target.run_during_read():
+        map_again(target)
+        target.mapping[:1] = b"s"
+    wait_until(lambda: target.signals, "the mount has sent SIGBUS")
+    assert sync_and_read_remotely(target) == b"s" + CONTENT[1:]
+    target.signals.clear()
+
+
+def test_aio_read_without_ptrace_access_is_kept(paths_without_ptrace: tuple[Path, Path]) -> None:
+    remote_path, path = paths_without_ptrace
+    content = random.Random(1).randbytes(16 << 20)
+    remote_path.with_name("source").write_bytes(content)
+    with open(path.with_name("source"), "rb") as source, open(path, "w+b") as file:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping, ThreadPoolExecutor(1) as executor:
+            read_size = executor.submit(run_aio, IOCB_CMD_PREAD, source.fileno(), mapping, 0, 0)
+            with open(remote_path, "rb", 0) as remote_file:
+                while not read_size.done():
+                    remote_file.read(1)
+    assert read_size.result() == len(content)
+    assert remote_path.read_bytes() == content

@@ -1,0 +1,121 @@
+#include "fuse/page_watch.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <memory>
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr InodeId kInode{1};
+const size_t kPageSize = getpagesize();
+const PageRange kAllPages = GetPageRange(0);
+
+class PageWatchTest : public testing::Test {
+ protected:
+  // Models the load of a page of '.' and its writeback as `value`. Returns the page's memory.
+  std::shared_ptr<std::string> WriteBackPage(uint64_t page_index, char value = '.') {
+    const uint64_t offset = page_index * kPageSize;
+    auto page = std::make_shared<std::string>(kPageSize, value);
+    watch_.RecordContent(kInode, offset, std::string(kPageSize, '.'));
+    watch_.RecordWriteback(kInode, GetPageRange(offset, kPageSize));
+    watch_.AddPages(kInode, offset, *page, [page] { return *page; });
+    return page;
+  }
+  std::string MergeInto(std::string content) {
+    for (const LateStore& store : watch_.TakeLateStores(kInode, kAllPages))
+      store.ApplyTo(content, /*content_offset=*/0);
+    return content;
+  }
+
+  bool is_cached_ = false;
+  PageWatch watch_{{.max_record_size = kPageSize,
+                    .max_record_count = 3,
+                    .max_filled_size = 2 * kPageSize,
+                    .max_unfilled_size = 100 * kPageSize},
+                   [this](InodeId, PageRange) { return is_cached_; }};
+};
+
+TEST_F(PageWatchTest, OnlyAChangeOfADroppedPageIsALateStore) {
+  is_cached_ = true;
+  WriteBackPage(0)->replace(1, 2, "ab");
+  EXPECT_EQ(MergeInto("...."), "....");
+  is_cached_ = false;
+  EXPECT_TRUE(watch_.FindLateStores(InodeId{2}, kAllPages).dropped.empty());
+  EXPECT_TRUE(watch_.FindLateStores(kInode, GetPageRange(kPageSize)).dropped.empty());
+  EXPECT_EQ(MergeInto("...."), ".ab.");
+  EXPECT_EQ(MergeInto("...."), "....");
+}
+
+TEST_F(PageWatchTest, MergeKeepsOtherWritesAndTheSize) {
+  WriteBackPage(0)->replace(1, 4, "abcd");
+  EXPECT_EQ(MergeInto("XY.."), "XYbc");
+}
+
+TEST_F(PageWatchTest, WritebackThatArrivesAfterTheDropIsNoLateStore) {
+  WriteBackPage(0)->front() = 'a';
+  EXPECT_FALSE(watch_.FindLateStores(kInode, kAllPages).dropped.empty());
+  watch_.RecordWriteback(kInode, kAllPages);
+  EXPECT_TRUE(watch_.empty());
+}
+
+TEST_F(PageWatchTest, PageStaysWatchedAfterTheWritebackOfItsSuccessor) {
+  const auto page = WriteBackPage(0);
+  watch_.RecordLoad(kInode, kAllPages);
+  WriteBackPage(0);
+  EXPECT_TRUE(watch_.RecordDrop(kInode, kAllPages));
+  page->front() = 'a';
+  EXPECT_EQ(MergeInto(".."), "a.");
+}
+
+TEST_F(PageWatchTest, LateStoreToAReloadedPageIsReportedAndThenMerged) {
+  const auto page = WriteBackPage(0);
+  watch_.RecordLoad(kInode, kAllPages);
+  page->front() = 'a';
+  EXPECT_EQ(MergeInto(".."), "..");
+  EXPECT_FALSE(watch_.RecordDrop(kInode, kAllPages));
+  EXPECT_EQ(MergeInto(".."), "a.");
+}
+
+TEST_F(PageWatchTest, TruncationDiscardsLateStoresBeyondTheSize) {
+  WriteBackPage(0)->replace(0, 3, "abc");
+  const auto second_page = WriteBackPage(1);
+  watch_.RecordTruncation(kInode, 2);
+  EXPECT_EQ(MergeInto("..."), "ab.");
+  EXPECT_EQ(second_page.use_count(), 1);
+}
+
+TEST_F(PageWatchTest, IgnoresOnlyTheGivenStores) {
+  const auto first_page = WriteBackPage(0);
+  WriteBackPage(1)->front() = 'a';
+  watch_.IgnoreLateStores(/*old_version=*/0, [&] { first_page->front() = 'b'; });
+  EXPECT_EQ(watch_.FindLateStores(kInode, kAllPages).dropped, PageSet(GetPageRange(kPageSize, 1)));
+}
+
+TEST_F(PageWatchTest, FilledPagesDoNotDisplaceAnUnfilledOne) {
+  const auto unfilled_page = WriteBackPage(0);
+  const auto filled_page = WriteBackPage(1, 'x');
+  WriteBackPage(2, 'x');
+  WriteBackPage(3, 'x');
+  EXPECT_FALSE(watch_.RemoveExcessPages());
+  EXPECT_EQ(filled_page.use_count(), 1);
+  EXPECT_TRUE(watch_.RecordDrop(kInode, kAllPages));
+  EXPECT_TRUE(watch_.ExpectsLateStore(kInode, kAllPages));
+  unfilled_page->front() = 'a';
+  EXPECT_EQ(MergeInto(".."), "a.");
+  EXPECT_FALSE(watch_.ExpectsLateStore(kInode, kAllPages));
+}
+
+TEST_F(PageWatchTest, ExcessPageStaysUntilItsLateStoreIsTaken) {
+  const auto page = WriteBackPage(0);
+  for (const uint64_t page_index : {1, 2, 3}) WriteBackPage(page_index);
+  page->front() = 'a';
+  EXPECT_EQ(watch_.RemoveExcessPages(), std::pair(kInode, GetPageRange(0, 1)));
+  EXPECT_EQ(MergeInto(".."), "a.");
+  EXPECT_FALSE(watch_.RemoveExcessPages());
+  EXPECT_EQ(page.use_count(), 1);
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
