@@ -289,7 +289,7 @@ appends by the three surviving recorded mounts, and 2,104 by the shards.
 | --- | --- | --- | --- |
 | 4863, 7671 | A call failed because an added shard "does not exist" | The fault that withholds a client's maps also discards those in replies, which no network can do. It ended before the client had fetched them | The fault now delivers that map at its end |
 | 6665 | After three crashes within 1.3 s, a consumer's acknowledgement got `EBUSY` | A dead predecessor's waiting request still takes the lease. No record is lost | Fixed after these runs: a cancelled request is dropped |
-| 5724 | `node remove` was refused although the drain had finished | Not proven: a replaced map leader probably answered from its old map | **Open.** The refusal changes nothing |
+| 5724 | `node remove` was refused although the drain had finished | A leader that was replaced 4 s earlier answered from epoch 18, while the cluster was at 46 | Fixed after these runs: see `map-service.md` |
 
 Seed 3415 had failed before that run: the restarted consumer waited for its predecessor's lease, and so delivered a
 split's records after the comparison. The test now waits 10 s.

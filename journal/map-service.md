@@ -59,3 +59,12 @@ The detector counts its own ticks instead of reading a clock, so its timeouts st
 that the leader itself suffers, with no threshold for what counts as a pause. A shard moves only to
 a server that has been heard for a second. Otherwise, after the leader's own partition heals, the
 first server to be heard would receive every shard.
+
+## Answers of a replaced leader
+
+At first each handler decided whether to commit before it answered. Six did so before an error, but the
+refusals of `node remove`, `shard add` and a server's start did not, and neither did the space usage. One
+simulation seed in 10,000 found it. The dispatcher now holds every reply until a batch that started after
+the request has committed, and every permanent error until one that started after the handler has.
+Heartbeats, map watches and two notifications opt out for their successes, which no later leader can
+make false. A leader's lease would save that commit, but safety would then depend on clocks.

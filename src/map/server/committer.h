@@ -50,6 +50,8 @@ class Committer {
   // was still the leader when the call started, which makes a read linearizable.
   Task<Status> Commit();
   Task<Result<pb::EpochResponse>> CommitAndGetEpoch();
+  uint64_t started_batch_count() const { return started_batch_count_; }
+  uint64_t committed_batch_count() const { return committed_batch_count_; }
 
  private:
   void Halt(std::string reason);

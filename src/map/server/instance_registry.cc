@@ -87,7 +87,6 @@ Task<Result<pb::EpochResponse>> InstanceRegistry::BlocklistInstances(
   const InstanceSet server_ids = ListServerInstances(state.map);
   for (const uint64_t id : request.instance_ids()) {
     if (id == 0 || id > state.counters.instance_id()) {
-      CO_RETURN_IF_ERROR(co_await committer_.Commit());  // A newer leader may have issued it.
       co_return MakeError(ErrorCode::kNotFound, "instance_id={} was never issued", id);
     }
     if (server_ids.Contains(InstanceId{id}) && !state.map.IsBlocklisted(InstanceId{id})) {

@@ -18,23 +18,21 @@ KeyService::KeyService(const Keyring& server_keyring, Committer& committer,
 
 Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& /*context*/,
                                                           const pb::CreateKeyRequest& request) {
-  const Result<KeyLabel> label = AddKey(request);
+  CO_ASSIGN_OR_RETURN(const KeyLabel label, AddKey(request));
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
-  CO_RETURN_IF_ERROR(label);
   pb::CreateKeyResponse response;
-  response.set_creation_epoch(ToInteger(label->creation_epoch));
-  response.set_key(server_keyring_.DeriveKeyring(*label).key());
+  response.set_creation_epoch(ToInteger(label.creation_epoch));
+  response.set_key(server_keyring_.DeriveKeyring(label).key());
   co_return response;
 }
 
 Task<Result<pb::EpochResponse>> KeyService::RevokeKey(const CallContext& context,
                                                       const pb::RevokeKeyRequest& request) {
-  const Result<pb::KeyInfo> key = MarkAsRevoked(*context.key, request);
+  CO_ASSIGN_OR_RETURN(const pb::KeyInfo key, MarkAsRevoked(*context.key, request));
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
-  CO_RETURN_IF_ERROR(key);
-  LOG(kInfo, "revoked key={} at the request of key={}", key->name(),
+  LOG(kInfo, "revoked key={} at the request of key={}", key.name(),
       context.key->label.GetDisplayName());
-  co_await registry_.EvictInstancesOfKey(key->fingerprint());
+  co_await registry_.EvictInstancesOfKey(key.fingerprint());
   co_return co_await committer_.CommitAndGetEpoch();
 }
 

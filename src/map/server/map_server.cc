@@ -27,6 +27,15 @@ std::vector<Address> ListOtherMapAddresses(const ServerOptions& options) {
   return addresses;
 }
 
+// How Route serves a method.
+struct RouteOptions {
+  bool is_served_when_halted = false;
+  // A successful response states nothing that a later leader could have made false.
+  bool is_success_valid_after_term = false;
+};
+constexpr RouteOptions kServedWhenHalted{.is_served_when_halted = true};
+constexpr RouteOptions kValidAfterTerm{.is_success_valid_after_term = true};
+
 // The services of one term of leadership. Each running handler shares its ownership.
 struct Term {
   Term(const RpcClient& rpc, Leadership leadership, const ServerOptions& server_options,
@@ -60,14 +69,14 @@ class MapServer::Impl {
     server_.Register(kProbeServer, std::bind_front(&Impl::ProbeServer, this));
     server_.Register(kGetServerVersion, std::bind_front(&Impl::GetServerVersion, this));
     server_.SetKeyPolicy(std::bind_front(&Impl::GetCurrentKeyState, this));
-    Route(kWatchMap, &Term::registry, &InstanceRegistry::WatchMap);
+    Route(kWatchMap, &Term::registry, &InstanceRegistry::WatchMap, kValidAfterTerm);
     Route(kRegisterInstance, &Term::registry, &InstanceRegistry::RegisterInstance);
-    Route(kEndInstance, &Term::registry, &InstanceRegistry::EndInstance);
+    Route(kEndInstance, &Term::registry, &InstanceRegistry::EndInstance, kValidAfterTerm);
     Route(kBlocklist, &Term::registry, &InstanceRegistry::BlocklistInstances);
     Route(kStartStorageNode, &Term::monitor, &ServerMonitor::HandleStorageStart);
     Route(kStartMetadataServer, &Term::monitor, &ServerMonitor::HandleMetadataStart);
-    Route(kHeartbeat, &Term::monitor, &ServerMonitor::HandleHeartbeat);
-    Route(kReportFailure, &Term::monitor, &ServerMonitor::HandleFailureReport);
+    Route(kHeartbeat, &Term::monitor, &ServerMonitor::HandleHeartbeat, kValidAfterTerm);
+    Route(kReportFailure, &Term::monitor, &ServerMonitor::HandleFailureReport, kValidAfterTerm);
     Route(kChangeNode, &Term::monitor, &ServerMonitor::ChangeNode);
     Route(kRegisterShardSegments, &Term::authority, &SegmentAuthority::RegisterSegments);
     Route(kReadManifest, &Term::authority, &SegmentAuthority::ReadManifest);
@@ -80,9 +89,8 @@ class MapServer::Impl {
     Route(kRevokeKey, &Term::keys, &KeyService::RevokeKey);
     Route(kListKeys, &Term::keys, &KeyService::ListKeys);
     Route(kGetBackupRecords, &Term::admin, &AdminService::GetBackup);
-    Route(kGetClusterStatus, &Term::admin, &AdminService::GetStatus,
-          /*is_served_when_halted=*/true);
-    Route(kRestoreState, &Term::admin, &AdminService::RestoreState, /*is_served_when_halted=*/true);
+    Route(kGetClusterStatus, &Term::admin, &AdminService::GetStatus, kServedWhenHalted);
+    Route(kRestoreState, &Term::admin, &AdminService::RestoreState, kServedWhenHalted);
   }
 
   Task<Status> Run() {
@@ -104,9 +112,11 @@ class MapServer::Impl {
 
  private:
   // Serves `method` with `handler`, a member function of the current term's `service`.
+  // A replaced leader has an old map, so a reply waits until a commit has confirmed the leadership
+  // since the request arrived. An error also waits for the uncommitted edits on which it may rest.
   template <typename Request, typename Response, typename Service, typename Handler>
   void Route(const Method<Request, Response>& method, Service Term::* service, Handler handler,
-             bool is_served_when_halted = false) {
+             RouteOptions options = {}) {
     server_.Register(
         method, [=, this](CallContext& context, Request& request) -> Task<Result<Response>> {
           const std::shared_ptr<Term> term = term_;
@@ -115,8 +125,16 @@ class MapServer::Impl {
                                 "{} is not the map leader (a leader needs a majority of etcd)",
                                 server_options_.name);
           }
-          if (!is_served_when_halted) CO_RETURN_IF_ERROR(term->committer.CheckNotHalted());
-          co_return co_await std::invoke(handler, *term.*service, context, request);
+          Committer& committer = term->committer;
+          if (!options.is_served_when_halted) CO_RETURN_IF_ERROR(committer.CheckNotHalted());
+          const uint64_t earlier_batch_count = committer.started_batch_count();
+          Result<Response> result = co_await std::invoke(handler, *term.*service, context, request);
+          const bool is_confirmed = options.is_success_valid_after_term ||
+                                    committer.committed_batch_count() > earlier_batch_count;
+          if (result ? !is_confirmed : !IsTransientError(result.error().code)) {
+            CO_RETURN_IF_ERROR(co_await committer.Commit());
+          }
+          co_return result;
         });
   }
 

@@ -26,7 +26,7 @@ Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegmen
     const CallContext& context, const pb::RegisterShardSegmentsRequest& request) {
   const ShardId shard_id{request.shard_id()};
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest* current, FindManifest(shard_id));
-  CO_RETURN_IF_ERROR(co_await CheckWriter(shard_id, context.instance_id));
+  CO_RETURN_IF_ERROR(CheckWriter(shard_id, context.instance_id));
   if (request.count() == 0 || request.count() > kMaxRegistrationCount) {
     co_return MakeError(ErrorCode::kInvalidArgument, "count={} is not between 1 and {}",
                         request.count(), kMaxRegistrationCount);
@@ -75,7 +75,7 @@ Task<Result<pb::SwapManifestResponse>> SegmentAuthority::SwapManifest(
     const CallContext& context, const pb::SwapManifestRequest& request) {
   const ShardId shard_id{request.shard_id()};
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest* current, FindManifest(shard_id));
-  CO_RETURN_IF_ERROR(co_await CheckWriter(shard_id, context.instance_id));
+  CO_RETURN_IF_ERROR(CheckWriter(shard_id, context.instance_id));
   if (request.body().size() > kMaxManifestBodySize) {
     co_return MakeError(ErrorCode::kTooLarge, "manifest body of {} bytes exceeds {} bytes",
                         request.body().size(), kMaxManifestBodySize);
@@ -135,18 +135,15 @@ Result<const pb::ShardManifest*> SegmentAuthority::FindManifest(ShardId shard_id
   return entry == state.manifests.end() ? &pb::ShardManifest::default_instance() : &entry->second;
 }
 
-// Does not suspend if it succeeds.
-Task<Status> SegmentAuthority::CheckWriter(ShardId shard_id, InstanceId instance_id) {
+Status SegmentAuthority::CheckWriter(ShardId shard_id, InstanceId instance_id) {
   const ClusterMap& map = committer_.state().map;
   if (instance_id != InstanceId{} && !map.IsBlocklisted(instance_id) &&
       instance_id == InstanceId{map.FindShard(shard_id)->writer_instance_id()}) {
-    co_return {};
+    return {};
   }
-  // The writer stops for good, so the reassignment that rejects it must be committed.
-  CO_RETURN_IF_ERROR(co_await committer_.Commit());
   runtime_.ReachTracePoint("map.fenced_writer_rejected");
-  co_return MakeError(ErrorCode::kBlocklisted, "instance_id={} is not the writer of shard={}",
-                      instance_id, shard_id);
+  return MakeError(ErrorCode::kBlocklisted, "instance_id={} is not the writer of shard={}",
+                   instance_id, shard_id);
 }
 
 }  // namespace epochfs

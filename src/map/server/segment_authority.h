@@ -22,7 +22,7 @@ class SegmentAuthority {
 
  private:
   Result<const pb::ShardManifest*> FindManifest(ShardId shard_id) const;
-  Task<Status> CheckWriter(ShardId shard_id, InstanceId instance_id);
+  Status CheckWriter(ShardId shard_id, InstanceId instance_id);
 
   Runtime& runtime_;
   const Keyring& keyring_;

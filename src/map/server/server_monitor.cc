@@ -127,8 +127,6 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
   CO_RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.epoch()}));
   const auto server = servers_.find(context.instance_id);
   if (server == servers_.end()) {
-    // The server exits on this reply, so it must not rest on stale or uncommitted state.
-    CO_RETURN_IF_ERROR(co_await committer_.Commit());
     co_return MakeError(ErrorCode::kBlocklisted,
                         "instance_id={} is no longer a server of the cluster", context.instance_id);
   }

@@ -124,5 +124,53 @@ TEST(LeadershipTest, RefusesToBlocklistServersAndUnknownInstances) {
       ErrorCode::kInvalidArgument);
 }
 
+// Each call waits in the socket of a paused leader while its successor changes the map.
+class ReplacedLeaderTest : public testing::Test {
+ protected:
+  ReplacedLeaderTest() {
+    cluster_.AddStorageNodes(5);
+    cluster_.AddMetadataServers(2);
+    EXPECT_TRUE(cluster_.WaitUntilHealthy());
+    cluster_.simulator.RunFor(1s);  // The fixture's map catches up.
+    leader_ = cluster_.service.leader();
+    leader_->Pause();
+  }
+
+  template <typename Request, typename Response>
+  void ExpectNoAnswer(const Method<Request, Response>& method, const Request& request = {}) {
+    TaskScope call;
+    call.Spawn([&]() -> Task<> {
+      const RpcClient rpc(cluster_.service.pool());
+      const Result<Response> response = co_await rpc.Call(
+          method, cluster_.service.MakeServerOptions(leader_->name()).address, request);
+      CO_ASSERT_TRUE(!response);
+      EXPECT_TRUE(IsTransientError(response.error().code)) << response.error().message;
+    });
+    cluster_.simulator.RunFor(10ms);
+    leader_->Resume();
+    cluster_.simulator.Run(call.Join());
+  }
+
+  FakeCluster cluster_;
+  SimulatedProcess* leader_ = nullptr;
+};
+
+TEST_F(ReplacedLeaderTest, DoesNotRefuseTheRemovalOfADrainedNode) {
+  ASSERT_OK(cluster_.ChangeNode("s1", pb::ChangeNodeRequest::DRAIN));
+  const NodeId node_id{cluster_.GetNode("s1").node_id()};
+  ASSERT_TRUE(cluster_.WaitForMap(
+      [&] { return cluster_.map().CountGroupsNeedingNode(node_id) == 0; }, 2min));
+  pb::ChangeNodeRequest request;
+  request.set_name("s1");
+  request.set_action(pb::ChangeNodeRequest::REMOVE);
+  ExpectNoAnswer(kChangeNode, request);
+  EXPECT_OK(cluster_.Call(kChangeNode, request));
+}
+
+TEST_F(ReplacedLeaderTest, DoesNotReportAnOldCapacity) {
+  cluster_.SetDataQuota(kMiB);
+  ExpectNoAnswer(kGetSpaceUsage);
+}
+
 }  // namespace
 }  // namespace epochfs
