@@ -49,6 +49,12 @@ the receiver, and `rmdir` compares the counts of moved and received entries.
 there, so `stat` and feed consumers add up the same values at any point of a split. The highest mtime
 would be wrong after `utimes`, and that of the highest ctime after `chmod`, hence `mtime_change_ns`.
 
+**Renames within the directory are left out of the sum.** A `stat` reads the partitions at different times, so
+it saw one half of a rename: 30 to 34 links instead of 32, under three renamers. Reading until two rounds agree
+doubles the calls and may never end. Counting every subdirectory in the first partition would serialize `mkdir`.
+Not counting such a rename at all would take the first partition's unsigned count below 2, and change what feed
+consumers add up. So each partition also records its share of these renames, which the client subtracts.
+
 **A `stat` advances the clocks of lagging shards.** At first, a change on such a shard got a time below
 the highest, and left the directory's times unchanged: 2 of 30 creations in a test. Adding a count of
 changes to the times would break `utimes`. Instead, a `stat` returns only once every partition's shard

@@ -15,7 +15,7 @@ rests on the code alone.
 | An entry moves between the calls of one listing page | Read: the receiver is asked after the giver, and waits for the batch |
 | `rmdir` or `chmod` overlaps a split or a batch | Read: preparing checks the counts of splits and of moved entries |
 | A pool fills with a batch in transit | Read: the receiver's commit is always admitted |
-| `stat` overlaps the rename of a subdirectory between partitions | Read: **the link count can be off by one** for each such rename. Not fixed |
+| `stat` overlaps the rename of a subdirectory between partitions | Read: **the link count can be off by one** for each such rename. Fixed later; see `directory-split.md` |
 | A change on a shard whose clock is behind | Read: **the directory's mtime can stay unchanged.** Not fixed |
 
 The receiver took a missing partition for a removed directory, and acknowledged the batch. But the

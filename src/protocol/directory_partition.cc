@@ -63,10 +63,14 @@ void AddPartitionAttributes(const pb::Attributes& partition, pb::Attributes& dir
     directory.set_mtime_change_ns(partition.mtime_change_ns());
     directory.set_mtime_ns(partition.mtime_ns());
   }
-  // A partial sum, or one that overlaps a rename, can be negative. The delta carries that part.
-  const int64_t subdirectory_count = int64_t{directory.link_count()} - 2 +
-                                     directory.subdirectory_delta() +
-                                     partition.subdirectory_delta();
+  // Renames within the directory do not count, because the states may include only one half of one.
+  const auto get_net_delta = [](const pb::Attributes& attributes) {
+    return attributes.subdirectory_delta() - attributes.renamed_subdirectory_delta();
+  };
+  // A partial sum can be negative. The delta carries that part.
+  const int64_t subdirectory_count =
+      int64_t{directory.link_count()} - 2 + get_net_delta(directory) + get_net_delta(partition);
+  directory.clear_renamed_subdirectory_delta();
   directory.set_link_count(2 + std::max<int64_t>(subdirectory_count, 0));
   directory.set_subdirectory_delta(std::min<int64_t>(subdirectory_count, 0));
 }

@@ -43,6 +43,11 @@ Result<pb::FeedRecord> Coordinator::ApplyPlan(Transaction& transaction, Revocati
   record.set_time_ns(context_.clock.GenerateTimestamp());
   if (attempt_) {
     if (attempt_->new_inode_id != InodeId{}) plan.SetNewInodeId(attempt_->new_inode_id);
+    // An older participant does not record its half, so neither may this shard.
+    if (SumRenamedSubdirectoryDeltas(plan.local_steps()) != -attempt_->renamed_subdirectory_delta) {
+      for (pb::EntryStep& step : *plan.local_steps().mutable_entries())
+        step.clear_renamed_subdirectory_delta();
+    }
     DecideCommit(transaction, record);
   }
   RETURN_IF_ERROR(steps_.Apply(transaction, plan.local_steps(), record, write_new_inode));
@@ -108,6 +113,7 @@ Task<Status> Coordinator::PrepareShard(const RevocationSet& revocations, ShardId
       const auto response,
       co_await CallPeerShard(context_, shard_id, kPrepare, std::move(prepare), kPrepareTimeout));
   vote.set_vote_id(response.vote_id());
+  attempt_->renamed_subdirectory_delta += response.renamed_subdirectory_delta();
   if (response.new_inode() != 0) attempt_->new_inode_id = InodeId{response.new_inode()};
   context_.clock.ObserveTimestamp(response.clock_ns());
   co_return {};

@@ -48,6 +48,7 @@ class Coordinator {
     OperationPlan::RemoteSteps steps;
     pb::CommitDecision decision;
     InodeId new_inode_id{};
+    int32_t renamed_subdirectory_delta = 0;  // The sum that the participants have confirmed.
   };
 
   // Succeeds once the plan is valid and nothing conflicts with it, on any shard.

@@ -251,8 +251,13 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
       plan.ChangeInode(source.inode_id(), 0, is_parent_change ? destination.parent() : InodeId{});
   FillLink(source, *step.mutable_removed_link());
   FillLink(destination, *step.mutable_added_link());
-  plan.ChangeEntry(source.partition(), source.name, {});
-  plan.ChangeEntry(destination.partition(), destination.name, source.target);
+  pb::EntryStep& removal = plan.ChangeEntry(source.partition(), source.name, {});
+  pb::EntryStep& addition =
+      plan.ChangeEntry(destination.partition(), destination.name, source.target);
+  if (source.is_directory() && !is_parent_change && source.partition() != destination.partition()) {
+    removal.set_renamed_subdirectory_delta(-1);
+    addition.set_renamed_subdirectory_delta(1);
+  }
   DescribeOperation(plan, pb::FeedRecord::RENAME, source);
   plan.record().set_new_parent(ToInteger(destination.parent()));
   if (destination.partition() != destination.parent())

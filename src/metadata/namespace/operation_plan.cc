@@ -63,14 +63,15 @@ Status OperationPlan::ReadPartitions(
   return {};
 }
 
-void OperationPlan::ChangeEntry(InodeId parent, std::string_view name,
-                                const pb::EntryTarget& target) {
+pb::EntryStep& OperationPlan::ChangeEntry(InodeId parent, std::string_view name,
+                                          const pb::EntryTarget& target) {
   auto& steps = *GetSteps(GetShard(parent)).mutable_entries();
   const auto step = std::ranges::find_if(steps, [&](const pb::EntryStep& candidate) {
     return InodeId{candidate.parent()} == parent && candidate.name() == name;
   });
   CHECK(step != steps.end(), "parent={} name={:?} was not read", parent, name);
   *step->mutable_replacement() = target;
+  return *step;
 }
 
 pb::InodeStep& OperationPlan::ChangeInode(InodeId inode_id, int32_t link_delta,

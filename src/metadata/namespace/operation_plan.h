@@ -35,7 +35,7 @@ class OperationPlan {
       absl::FunctionRef<Status(const pb::DirectorySplit&, const pb::StoredInode&)> visitor);
 
   // The entry or inode must have been read. An empty `target` removes the entry.
-  void ChangeEntry(InodeId parent, std::string_view name, const pb::EntryTarget& target);
+  pb::EntryStep& ChangeEntry(InodeId parent, std::string_view name, const pb::EntryTarget& target);
   pb::InodeStep& ChangeInode(InodeId inode_id, int32_t link_delta, InodeId new_parent = {});
   // Creates `inode` on `shard_id`, as the target of the local entry that was read last.
   void CreateInode(ShardId shard_id, pb::StoredInode inode);

@@ -71,6 +71,7 @@ Task<Result<pb::PrepareResponse>> Participant::Prepare(CallContext& /*call*/,
     ASSIGN_OR_RETURN(const auto prepared,
                      PrepareSteps(transaction, request.transaction(), revocations));
     response.set_vote_id(prepared.vote_id());
+    response.set_renamed_subdirectory_delta(SumRenamedSubdirectoryDeltas(prepared.steps()));
     response.set_new_inode(prepared.steps().new_inode().attributes().inode());
     return {};
   }));

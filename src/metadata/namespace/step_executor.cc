@@ -56,6 +56,12 @@ absl::InlinedVector<NamespaceLock, 8> ListLocks(const pb::ShardSteps& steps) {
   return locks;
 }
 
+int32_t SumRenamedSubdirectoryDeltas(const pb::ShardSteps& steps) {
+  int32_t sum = 0;
+  for (const pb::EntryStep& step : steps.entries()) sum += step.renamed_subdirectory_delta();
+  return sum;
+}
+
 Status StepExecutor::ResolveConflicts(Transaction& transaction, const pb::ShardSteps& steps,
                                       RevocationSet& revocations) {
   for (const NamespaceLock& lock : ListLocks(steps)) {
@@ -158,6 +164,9 @@ Status StepExecutor::ChangeEntries(Transaction& transaction, const pb::ShardStep
     }
     CountEntry(directories.back(), step.expected(), -1);
     CountEntry(directories.back(), step.replacement(), 1);
+    pb::Attributes& attributes = *directories.back().mutable_attributes();
+    attributes.set_renamed_subdirectory_delta(attributes.renamed_subdirectory_delta() +
+                                              step.renamed_subdirectory_delta());
     StoreEntry(transaction, parent, step.name(), step.replacement());
     listings_.RecordChange(transaction, parent, step.name(), step.expected(), step.replacement());
   }

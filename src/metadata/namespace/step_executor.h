@@ -13,6 +13,7 @@ class FileOperations;
 
 // Returns the locks that keep `steps` applicable. They refer to the names in `steps`.
 absl::InlinedVector<NamespaceLock, 8> ListLocks(const pb::ShardSteps& steps);
+int32_t SumRenamedSubdirectoryDeltas(const pb::ShardSteps& steps);
 
 // Executes one shard's steps, for a coordinator and for a participant alike.
 class StepExecutor {

@@ -360,5 +360,39 @@ TEST(DirectorySplitTest, LoadSplitsADirectoryOnlyAsFarAsThatHelps) {
   EXPECT_EQ(CountSplitsUnderLoad(/*client_count=*/6, /*name_count=*/2), 0);
 }
 
+TEST(DirectorySplitTest, RenamesOfSubdirectoriesNeverChangeTheLinkCount) {
+  for (const uint64_t seed : GetTestSeeds(3)) {
+    SplitFixture fixture(seed);
+    fixture.CompleteSplits();
+    const pb::Attributes directory = fixture.GetAttributes("/a");
+    Simulator& simulator = fixture.simulator();
+    Client& reader = *fixture.clients()[0];
+    // Spreads the calls of one stat over the duration of a rename.
+    simulator.network().SetLinkFaults(fixture.cluster().GetClientProcess(reader),
+                                      {.max_extra_latency = 20ms});
+    TaskScope renames;
+    for (const int index : {0, 4, 8}) {
+      renames.Spawn([&, index]() -> Task<> {
+        std::string path = GetPath(index);
+        for (int count = 0; count < 100; ++count) {
+          const std::string old_path = std::exchange(path, fmt::format("/a/{}-{}", index, count));
+          CO_ASSERT_OK(
+              co_await ExecuteOperation(fixture.DrawClient(), {}, RenamePath(old_path, path)));
+        }
+      });
+    }
+    std::set<uint32_t> link_counts;
+    while (!renames.empty()) {
+      ASSERT_OK_AND_ASSIGN(const auto attributes,
+                           simulator.Run(reader.GetAttributes(InodeId{directory.inode()})));
+      link_counts.insert(attributes.link_count());
+    }
+    EXPECT_THAT(link_counts, testing::ElementsAre(directory.link_count()));
+    fixture.ExpectSuccess({RenamePath("/a/0-99", "/a/4-99"), RenamePath("/a/8-99", "/b/moved")});
+    EXPECT_EQ(fixture.GetAttributes("/a").link_count(), directory.link_count() - 2);
+    fixture.ExpectConsistency();
+  }
+}
+
 }  // namespace
 }  // namespace epochfs
