@@ -111,5 +111,28 @@ the fence ended. If it fails, the shard sends an empty batch, which finds anothe
 A healthy shard keeps its empty batches. Checkpoints trim them, and they exercise the disks, so an idle
 journal leaves a hung disk before a change waits for it.
 
-Still unbounded while checkpoints fail: new sessions, file locks, feed acknowledgements, a consumer's clock
-barriers and the pages of `fsck`. Each needs durable state, and refusing a session would also refuse its `rm`.
+## Compacting the journal
+
+That left new sessions, file locks, feed acknowledgements, a consumer's clock barriers and the pages of `fsck`.
+Each needs durable state. In the same cluster, rounds of one session, 100 lock requests and one acknowledgement
+stopped the shard before they had journaled 6 MiB. Only the last option was built:
+
+| Option | Assessment |
+| --- | --- |
+| Refuse them at a second limit | Refusing a session also refuses its `rm` |
+| Slow them down | Only postpones the outage |
+| Keep them in memory while checkpoints fail | A failover would lose locks and acknowledgements |
+| Reuse the predecessor's table files | Helps only after a takeover, and only if the replica came from that checkpoint |
+| Append the current values, and drop the older batches | A replica inside the dropped range needs a tombstone for every session, without bound |
+| **Replace a range with one batch of its net effect** | These requests overwrite or delete their own keys, so the batch stays small |
+
+The range keeps its journal offsets, so replicas before and after it are not affected. A replica inside it is
+restored from the checkpoint, which is why the writer first waits for its standby. Each compaction extends the
+previous range, once the new batches are as large as its batch. If a range does not fit, the next starts later.
+
+With compaction the 6 MiB pass, through failovers and erased metadata disks. In 7 of 16 seeds a checkpoint
+fitted again before the end.
+
+The manifest has format 3 only while it lists a range, because an older server would read the range as zeros.
+Compaction needs the map service and some of the journal's reserve. Nothing slows these requests during an
+outage of the map service, so they can still exhaust the reserve of a full cluster then.

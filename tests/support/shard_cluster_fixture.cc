@@ -1,6 +1,7 @@
 #include "support/shard_cluster_fixture.h"
 
 #include "map/shard_call.h"
+#include "shard/journal/batch_format.h"
 #include "shard/server/shard_methods.h"
 
 namespace epochfs {
@@ -49,6 +50,7 @@ SimulatedProcess& ShardClusterFixture::GetServer(const pb::ShardAssignment::Serv
 Task<Result<pb::ShardImage>> ShardClusterFixture::GetShardImage(ShardId shard_id) {
   pb::FollowJournalRequest request;
   request.set_shard_id(ToInteger(shard_id));
+  request.set_format_version(kJournalFormatVersion);
   const RpcClient rpc(pool());
   co_return co_await CallShard(rpc, follower(), shard_id, kFollowJournal, request,
                                {.timeout = 3min});

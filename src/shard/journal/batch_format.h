@@ -11,7 +11,7 @@
 
 namespace epochfs {
 
-inline constexpr uint32_t kJournalFormatVersion = 2;
+inline constexpr uint32_t kJournalFormatVersion = 3;
 
 enum class UpdateType : uint8_t {
   kPut = 1,

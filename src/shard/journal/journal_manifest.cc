@@ -2,6 +2,7 @@
 
 #include "runtime/backoff.h"
 #include "shard/journal/batch_format.h"
+#include "shard/journal/journal_reader.h"
 #include "shard/keys.h"
 #include "stream/stream_recovery.h"
 
@@ -87,6 +88,7 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   journal_id_ = body.has_image() ? image.journal_id() : 1 + writer_.runtime().GetRandom(UINT64_MAX);
   end_offset_ = writes.empty() ? image.end_offset() : writes.back().end_offset();
   for (const pb::Extent& extent : image.extents()) extents_.Insert(extent);
+  compacted_ranges_ = image.compacted_ranges();
   for (const StreamWrite& write : writes) {
     for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
   }
@@ -106,11 +108,22 @@ void JournalManifest::AddFinishedSegments(const std::vector<SegmentId>& segment_
   finished_segment_ids_.insert(segment_ids.begin(), segment_ids.end());
 }
 
+void JournalManifest::AddCompactedRange(pb::CompactedRange range) {
+  extents_.Erase(range.begin_offset(), range.end_offset() - range.begin_offset());
+  compacted_ranges_.erase(std::ranges::lower_bound(compacted_ranges_, range.begin_offset(), {},
+                                                   &pb::CompactedRange::begin_offset),
+                          compacted_ranges_.end());
+  compacted_ranges_.Add(std::move(range));
+}
+
 Task<> JournalManifest::Commit(pb::Checkpoint checkpoint, uint64_t begin_offset) {
   CHECK(begin_offset <= checkpoint.journal_offset() && checkpoint.journal_offset() <= end_offset_);
   checkpoint_ = std::move(checkpoint);
   begin_offset_ = begin_offset;
   if (begin_offset > 0) extents_.Erase(0, begin_offset);
+  compacted_ranges_.erase(compacted_ranges_.begin(),
+                          std::ranges::upper_bound(compacted_ranges_, begin_offset, {},
+                                                   &pb::CompactedRange::end_offset));
   for (Backoff backoff(writer_.runtime(), 20ms, 1s);; co_await backoff.Wait()) {
     const Status status = co_await SwapManifest();
     if (status) co_return;
@@ -122,7 +135,8 @@ Task<> JournalManifest::Commit(pb::Checkpoint checkpoint, uint64_t begin_offset)
 pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) const {
   pb::ShardImage image;
   image.set_journal_id(journal_id_);
-  if (position.journal_id() == journal_id_ && position.offset() >= begin_offset_) {
+  if (position.journal_id() == journal_id_ && position.offset() >= begin_offset_ &&
+      !IsInsideCompactedRange(compacted_ranges_, position.offset())) {
     image.set_begin_offset(std::min(position.offset(), end_offset_));
   } else {
     *image.mutable_checkpoint() = checkpoint_;
@@ -137,16 +151,30 @@ pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) 
        extents_.FindRange(image.begin_offset(), end_offset_ - image.begin_offset())) {
     *image.add_extents() = std::move(extent);
   }
+  for (const pb::CompactedRange& range : compacted_ranges_) {
+    if (range.end_offset() > image.begin_offset()) *image.add_compacted_ranges() = range;
+  }
   return image;
+}
+
+uint64_t JournalManifest::GetCompactionSavings(uint64_t offset) const {
+  uint64_t saved_bytes = 0;
+  for (const pb::CompactedRange& range : compacted_ranges_) {
+    if (range.begin_offset() < offset) continue;
+    saved_bytes += range.end_offset() - range.begin_offset() - range.batch_size();
+  }
+  return saved_bytes;
 }
 
 std::vector<SegmentLocation> JournalManifest::FindUnreferencedSegments(
     const pb::ShardManifest& manifest, const pb::ShardImage& image) const {
   absl::flat_hash_set<uint64_t> referenced_ids;
-  for (const pb::Extent& extent : image.extents()) referenced_ids.insert(extent.segment_id());
-  for (const pb::Checkpoint::File& file : image.checkpoint().files()) {
-    for (const pb::Extent& extent : file.extents()) referenced_ids.insert(extent.segment_id());
-  }
+  const auto add_references = [&](const auto& message) {
+    for (const pb::Extent& extent : message.extents()) referenced_ids.insert(extent.segment_id());
+  };
+  add_references(image);
+  std::ranges::for_each(image.checkpoint().files(), add_references);
+  std::ranges::for_each(image.compacted_ranges(), add_references);
   std::vector<SegmentLocation> segments;
   for (const pb::RegisteredSegment& segment : manifest.segments()) {
     const SegmentId segment_id{segment.segment_id()};
@@ -162,8 +190,8 @@ std::vector<SegmentLocation> JournalManifest::FindUnreferencedSegments(
 Task<Status> JournalManifest::SwapManifest() {
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest manifest, co_await ReadManifest(writer_));
   pb::JournalManifest body;
-  body.set_format_version(kJournalFormatVersion);
   *body.mutable_image() = BuildImage();
+  body.set_format_version(GetRequiredFormatVersion(body.image()));
   body.set_writer_instance_id(ToInteger(writer_.instance_id()));
   body.set_committed_sequence(last_sequence_);
   body.set_writer_address(writer_.address);

@@ -48,12 +48,17 @@ class JournalManifest {
   void AddWrite(const StreamWrite& write);
   // Declares that stream recovery from last_sequence() does not need `segment_ids`.
   void AddFinishedSegments(const std::vector<SegmentId>& segment_ids);
+  // Replaces a part of the journal, and the ranges in it. No range may follow it. The next Commit
+  // makes that durable.
+  void AddCompactedRange(pb::CompactedRange range);
   // Commits `checkpoint` and trims the journal before `begin_offset` in one transaction, then
   // deletes the unreferenced segments. No checkpoint upload may be in progress.
   Task<> Commit(pb::Checkpoint checkpoint, uint64_t begin_offset);
 
   // Returns the part of the image that a replica at `position` needs.
   pb::ShardImage BuildImage(const pb::JournalPosition& position = {}) const;
+  // Returns by how many bytes compaction has shortened the journal from `offset` on.
+  uint64_t GetCompactionSavings(uint64_t offset) const;
 
   uint64_t journal_id() const { return journal_id_; }
   const pb::Checkpoint& checkpoint() const { return checkpoint_; }
@@ -77,6 +82,7 @@ class JournalManifest {
   uint64_t begin_offset_ = 0;
   uint64_t end_offset_ = 0;
   ExtentMap extents_;
+  google::protobuf::RepeatedPtrField<pb::CompactedRange> compacted_ranges_;
   uint64_t last_sequence_ = 0;
   absl::flat_hash_set<SegmentId> finished_segment_ids_;
   std::optional<TimePoint> recovery_start_time_;

@@ -1,11 +1,11 @@
 #include "shard/replica/checkpoint_download.h"
 
 #include "runtime/for_each.h"
+#include "shard/journal/journal_reader.h"
 
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kChunkSize = 4 * kMiB;
 constexpr size_t kConcurrentFileCount = 8;
 
 }  // namespace
@@ -61,16 +61,6 @@ Task<Status> CheckpointDownload::DownloadFile(const pb::Checkpoint::File& file) 
   complete_files_[file.name()] = file.SerializeAsString();
   storage_.runtime().ReachTracePoint("shard.checkpoint_file_downloaded");
   co_return {};
-}
-
-Task<Result<Bytes>> ReadImageChunk(StorageClient& storage,
-                                   const google::protobuf::RepeatedPtrField<pb::Extent>& extents,
-                                   uint64_t offset, uint64_t end_offset) {
-  const std::vector<pb::Extent> extent_list(extents.begin(), extents.end());
-  Result<Bytes> chunk =
-      co_await storage.ReadRange(extent_list, offset, std::min(end_offset - offset, kChunkSize));
-  if (!chunk) chunk.error().code = ErrorCode::kUnavailable;
-  co_return chunk;
 }
 
 }  // namespace epochfs

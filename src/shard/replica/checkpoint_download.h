@@ -38,10 +38,4 @@ class CheckpointDownload {
   std::optional<uint64_t> journal_offset_;
 };
 
-// Reads the first few MiB of [offset, end_offset) of the journal or of a checkpoint file. Fails
-// with kUnavailable, normally because the image that named `extents` is outdated.
-Task<Result<Bytes>> ReadImageChunk(StorageClient& storage,
-                                   const google::protobuf::RepeatedPtrField<pb::Extent>& extents,
-                                   uint64_t offset, uint64_t end_offset);
-
 }  // namespace epochfs

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "shard/journal/batch_format.h"
+#include "shard/journal/journal_reader.h"
 #include "shard/keys.h"
 #include "shard/replica/update_coalescing.h"
 
@@ -160,6 +161,11 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
     CO_RETURN_IF_ERROR(co_await RemoveFiles());
     CO_RETURN_IF_ERROR(co_await OpenDatabase());
   }
+  if (IsInsideCompactedRange(image.compacted_ranges(), position_.offset())) {
+    runtime_.ReachTracePoint("shard.replica_inside_compacted_range");
+    CO_RETURN_IF_ERROR(co_await RemoveDatabase());
+    CO_RETURN_IF_ERROR(co_await OpenDatabase());
+  }
   position_.set_journal_id(image.journal_id());
   if (position_.offset() < image.begin_offset()) {
     if (download_.journal_offset() < image.begin_offset()) {
@@ -179,19 +185,14 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
 }
 
 Task<Status> LocalReplica::ReplayJournal(const pb::ShardImage& image) {
-  Bytes unparsed;
-  for (uint64_t offset = position_.offset(); offset < image.end_offset();) {
-    CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await ReadImageChunk(storage_, image.extents(),
-                                                                   offset, image.end_offset()));
-    offset += chunk.size();
-    // The copy also keeps the write buffer from pinning a much larger receive buffer.
-    unparsed = Concatenate({unparsed, chunk});
-    while (std::optional<Bytes> batch = ConsumeBatch(unparsed)) AppendBatch(*std::move(batch));
+  while (position_.offset() < image.end_offset()) {
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t offset,
+        co_await ReadJournalBatches(storage_, image, position_.offset(), write_buffer_));
+    position_.set_offset(offset);
     if (CountFullBuffers() > 0) CO_RETURN_IF_ERROR(co_await WriteBuffer());
   }
-  if (unparsed.empty()) co_return {};
-  co_return MakeError(ErrorCode::kCorrupt, "the journal has no complete batch at offset={}",
-                      position_.offset());
+  co_return {};
 }
 
 Task<Status> LocalReplica::WriteBuffer() {

@@ -32,7 +32,8 @@ class LocalReplica {
   // The remaining methods require an open replica.
 
   // Replays `image`, or else only downloads its checkpoint if the replica is before its
-  // begin_offset; the next call installs that. Fails with kUnavailable if `image` is outdated.
+  // begin_offset or inside a compacted range; the next call installs that. Fails with kUnavailable
+  // if `image` is outdated.
   Task<Status> CatchUp(pb::ShardImage image);
   // Adds the batch at position().
   void AppendBatch(Bytes batch);

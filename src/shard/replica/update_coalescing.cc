@@ -18,7 +18,7 @@ struct NetUpdate {
   bool was_absent;  // Before the first batch.
 };
 
-Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batches) {
+Result<std::deque<NetUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batches) {
   std::deque<NetUpdate> net_updates;
   absl::flat_hash_map<absl::string_view, NetUpdate*> net_updates_by_key;
   size_t total_size = 0;
@@ -34,14 +34,31 @@ Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batch
       net_update->last_update = update;
     }));
   }
+  std::erase_if(net_updates, [](const NetUpdate& update) {
+    return update.was_absent && update.last_update.type == UpdateType::kDelete;
+  });
+  return net_updates;
+}
 
+Result<Bytes> BuildNetBatch(const std::vector<Bytes>& batches) {
+  ASSIGN_OR_RETURN(const auto net_updates, ComputeNetUpdates(batches));
+  BatchBuilder builder;
+  for (const auto& [update, was_absent] : net_updates) {
+    const UpdateType put_type = was_absent ? UpdateType::kInsert : UpdateType::kPut;
+    builder.AddUpdate(update.type == UpdateType::kDelete ? update.type : put_type,
+                      {static_cast<Table>(update.key.front()), GetOwner(update.key)},
+                      GetKeyInPartition(update.key), update.value);
+  }
+  return builder.TakeBatch();
+}
+
+Result<std::vector<KeyUpdate>> BuildKeyUpdates(const std::vector<Bytes>& batches) {
+  ASSIGN_OR_RETURN(const auto net_updates, ComputeNetUpdates(batches));
   std::vector<KeyUpdate> updates;
   updates.reserve(net_updates.size() + 1);  // The caller adds the journal position.
   for (const auto& [update, was_absent] : net_updates) {
-    const bool is_deleted = update.type == UpdateType::kDelete;
-    if (is_deleted && was_absent) continue;
     updates.push_back({.key = std::string(update.key)});
-    if (!is_deleted) updates.back().value.emplace(update.value);
+    if (update.type != UpdateType::kDelete) updates.back().value.emplace(update.value);
   }
   // The key-value store inserts ascending keys without a search.
   std::ranges::sort(updates, {}, &KeyUpdate::key);
@@ -52,7 +69,12 @@ Result<std::vector<KeyUpdate>> ComputeNetUpdates(const std::vector<Bytes>& batch
 
 Task<Result<std::vector<KeyUpdate>>> CoalesceUpdates(Runtime& runtime, std::vector<Bytes> batches) {
   return ComputeOnWorker(runtime,
-                         [batches = std::move(batches)] { return ComputeNetUpdates(batches); });
+                         [batches = std::move(batches)] { return BuildKeyUpdates(batches); });
+}
+
+Task<Result<Bytes>> CoalesceBatches(Runtime& runtime, std::vector<Bytes> batches) {
+  return ComputeOnWorker(runtime,
+                         [batches = std::move(batches)] { return BuildNetBatch(batches); });
 }
 
 }  // namespace epochfs

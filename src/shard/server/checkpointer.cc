@@ -31,7 +31,8 @@ Checkpointer::Checkpointer(const Dependencies& dependencies, uint64_t max_interv
 Task<> Checkpointer::Run() {
   while (true) {
     co_await WaitUntilDue();
-    for (Backoff backoff(runtime_, 200ms, 10s);; co_await backoff.Wait()) {
+    JournalCompactor compactor(shard_.writer, shard_.manifest, shard_.space, shard_.standby);
+    for (Backoff backoff(runtime_, 200ms, 10s);;) {
       last_status_ = co_await WriteCheckpoint();
       shard_.space.HandleCheckpoint(last_status_, snapshot_sequence_, uploaded_bytes_);
       shard_.journal.set_is_trimmable(last_status_.has_value());
@@ -39,6 +40,7 @@ Task<> Checkpointer::Run() {
       if (last_status_) break;
       LOG(kWarning, "shard={} cannot write a checkpoint: {}", shard_.writer.shard_id,
           last_status_.error().message);
+      co_await CompactJournalUntil(runtime_.GetDeadline(backoff.TakeNextDelay()), compactor);
     }
   }
 }
@@ -82,15 +84,29 @@ Task<bool> Checkpointer::FlushJournal() {
   co_return true;
 }
 
+Task<> Checkpointer::SealJournal() {
+  shard_.journal.SealSegment();
+  co_await runtime_.RunWithTimeout(FlushJournal(), kSealTimeout);
+}
+
+Task<> Checkpointer::CompactJournalUntil(TimePoint deadline, JournalCompactor& compactor) {
+  while (runtime_.GetTime() < deadline) {
+    if (compactor.IsDue()) {
+      co_await SealJournal();
+      shard_.journal.ReportFinishedSegments();
+      co_await compactor.CompactJournal();
+    } else {
+      co_await runtime_.WaitUntil(shard_.manifest.write_added(), deadline);
+    }
+  }
+}
+
 Task<Status> Checkpointer::WriteCheckpoint() {
   JournalManifest& manifest = shard_.manifest;
   co_await runtime_.RunWithTimeout(ReleaseFeedRecords(), kReleaseTimeout);
   // Trimming frees only the segments that the checkpoint covers completely. The retries of an idle
   // shard reuse the first attempt's seal, so that they do not grow the journal.
-  if (last_status_ || manifest.last_sequence() != snapshot_sequence_) {
-    shard_.journal.SealSegment();
-    co_await runtime_.RunWithTimeout(FlushJournal(), kSealTimeout);
-  }
+  if (last_status_ || manifest.last_sequence() != snapshot_sequence_) co_await SealJournal();
   snapshot_sequence_ = manifest.last_sequence();
   Result<pb::Checkpoint> upload = co_await UploadCheckpoint(
       shard_.writer, shard_.replica, last_upload_, shard_.space.ComputeCapacity(), uploaded_bytes_);

@@ -4,7 +4,7 @@
 #include "shard/feed_buffer.h"
 #include "shard/journal/journal_writer.h"
 #include "shard/replica/local_replica.h"
-#include "shard/server/standby_tracker.h"
+#include "shard/server/journal_compactor.h"
 #include "shard/store/space_budget.h"
 
 namespace epochfs {
@@ -31,7 +31,9 @@ class Checkpointer {
   Task<> WaitUntilDue();
   Task<bool> ReleaseFeedRecords();
   Task<bool> FlushJournal();
+  Task<> SealJournal();
   Task<Status> WriteCheckpoint();
+  Task<> CompactJournalUntil(TimePoint deadline, JournalCompactor& compactor);
 
   Dependencies shard_;
   Runtime& runtime_;

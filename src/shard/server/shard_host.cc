@@ -4,6 +4,7 @@
 
 #include "map/shard_call.h"
 #include "runtime/wait_for_first.h"
+#include "shard/journal/journal_reader.h"
 #include "shard/server/shard_methods.h"
 
 namespace epochfs {
@@ -90,6 +91,7 @@ Task<Status> ShardHost::RunStandby() {
   CO_RETURN_IF_ERROR(co_await replica_.RemoveSnapshot());
   pb::FollowJournalRequest request;
   request.set_shard_id(ToInteger(shard_id_));
+  request.set_format_version(kJournalFormatVersion);
   for (;; co_await server_.runtime.Sleep(kStandbyPollInterval)) {
     *request.mutable_position() = replica_.position();
     CO_ASSIGN_OR_RETURN(
@@ -124,7 +126,12 @@ Task<Result<pb::ShardImage>> ShardHost::FollowJournal(const pb::FollowJournalReq
   if (activation_ == nullptr || !activation_->is_serving()) {
     co_return ShardRouter::MakeInactiveError(shard_id_);
   }
-  co_return co_await activation_->FollowJournal(request.position());
+  CO_ASSIGN_OR_RETURN(pb::ShardImage image,
+                      co_await activation_->FollowJournal(request.position()));
+  const uint32_t required_version = GetRequiredFormatVersion(image);
+  if (required_version <= std::max(request.format_version(), 2U)) co_return image;
+  co_return MakeError(ErrorCode::kUnsupported, "the journal of shard={} has format_version={}",
+                      shard_id_, required_version);
 }
 
 Task<Result<pb::ConfirmWriterStoppedResponse>> ShardHost::ConfirmWriterStopped(

@@ -57,8 +57,12 @@ Task<> SpaceBudget::WaitForSpace(Admission admission, FeedBuffer& feed_buffer) {
 }
 
 bool SpaceBudget::IsCheckpointDue() {
+  return GetJournalBytes(manifest_.end_offset()) >= GetJournalQuota();
+}
+
+uint64_t SpaceBudget::GetJournalQuota() {
   UpdateLimits();
-  return GetJournalBytes(manifest_.end_offset()) >= journal_quota_bytes_;
+  return journal_quota_bytes_;
 }
 
 void SpaceBudget::HandleCheckpoint(const Status& status, uint64_t sequence,
@@ -70,7 +74,7 @@ void SpaceBudget::HandleCheckpoint(const Status& status, uint64_t sequence,
       free_share_bytes == 0 ? 0 : GetJournalBytes(manifest_.end_offset()) + free_share_bytes;
   if (status) {
     checkpoint_offset_ = manifest_.checkpoint().journal_offset();
-    checkpoint_sequence_ = sequence;
+    freed_batch_count_ = sequence;
   }
   checkpoint_ended_.NotifyAll();
 }
@@ -85,8 +89,8 @@ void SpaceBudget::UpdateLimits() {
 }
 
 uint64_t SpaceBudget::GetJournalBytes(uint64_t journal_offset) const {
-  return journal_offset - checkpoint_offset_ +
-         ((manifest_.last_sequence() - checkpoint_sequence_) * kBatchOverheadBytes);
+  return journal_offset - checkpoint_offset_ - manifest_.GetCompactionSavings(checkpoint_offset_) +
+         ((manifest_.last_sequence() - freed_batch_count_) * kBatchOverheadBytes);
 }
 
 }  // namespace epochfs

@@ -34,10 +34,15 @@ class SpaceBudget {
   // Call after each attempt. A committed checkpoint covers the journal writes through `sequence`.
   // A refused one has freed its `uploaded_bytes` again, which removals of names may then use.
   void HandleCheckpoint(const Status& status, uint64_t sequence, uint64_t uploaded_bytes);
+  // Call after a compaction that has replaced `batch_count` of this writer's batches.
+  void HandleCompaction(uint64_t batch_count) { freed_batch_count_ += batch_count; }
+
+  // Returns the storage that the journal takes from the last checkpoint to `journal_offset`.
+  uint64_t GetJournalBytes(uint64_t journal_offset) const;
+  uint64_t GetJournalQuota();
 
  private:
   void UpdateLimits();
-  uint64_t GetJournalBytes(uint64_t journal_offset) const;
 
   Runtime& runtime_;
   const ClusterMap& map_;
@@ -46,7 +51,7 @@ class SpaceBudget {
   uint64_t journal_quota_bytes_ = 0;
   uint64_t feed_limit_bytes_ = 0;
   uint64_t checkpoint_offset_;
-  uint64_t checkpoint_sequence_ = 0;
+  uint64_t freed_batch_count_ = 0;
   bool is_checkpoint_refused_ = false;
   uint64_t removal_limit_bytes_ = 0;  // The journal's limit after a partial upload, or 0.
   Condition checkpoint_ended_;

@@ -53,5 +53,24 @@ TEST(UpdateCoalescingTest, OmitsOnlyKeysThatWereAbsentBeforeAndAfter) {
   EXPECT_EQ(values, (Values{{"kept", "5"}, {"overwritten", {}}, {"recreated", {}}}));
 }
 
+TEST(UpdateCoalescingTest, CoalescedBatchMarksOnlyInitiallyAbsentKeysAsInserted) {
+  using enum UpdateType;
+  BatchBuilder builder;
+  for (const char* key : {"temporary", "new"}) builder.AddUpdate(kInsert, kPartition, key, "1");
+  for (const char* key : {"temporary", "recreated", "deleted"})
+    builder.AddUpdate(kDelete, kPartition, key);
+  const Bytes first_batch = builder.TakeBatch();
+  builder.AddUpdate(kInsert, kPartition, "recreated", "2");
+  builder.AddUpdate(kPut, kPartition, "new", "3");
+  Simulator simulator;
+  ASSERT_OK_AND_ASSIGN(
+      const Bytes batch,
+      simulator.Run(CoalesceBatches(simulator.driver(), {first_batch, builder.TakeBatch()})));
+  builder.AddUpdate(kInsert, kPartition, "new", "3");
+  builder.AddUpdate(kPut, kPartition, "recreated", "2");
+  builder.AddUpdate(kDelete, kPartition, "deleted");
+  EXPECT_EQ(batch.view(), builder.TakeBatch().view());
+}
+
 }  // namespace
 }  // namespace epochfs

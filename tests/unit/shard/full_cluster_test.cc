@@ -220,37 +220,100 @@ TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
 }
 
 // Two of the six full nodes fail before a takeover, so no checkpoint of the root's shard fits.
-TEST_F(StoppedConsumerTest, ReadsAndRetriesDoNotGrowAJournalWithoutCheckpoints) {
-  ASSERT_GE(CreateLargeSymlinks(), 1400);
-  FillDataPool();
-  RenameUntilRefused();
-  simulator.RunFor(1min);
-  cluster.nodes()[0]->Crash();
-  cluster.nodes()[1]->Crash();
-  RestartMetadataServers();
-  const auto read_for = [&](Duration duration) {
+class RefusedCheckpointTest : public StoppedConsumerTest {
+ protected:
+  void SetUp() override {
+    ASSERT_GE(CreateLargeSymlinks(), 1400);
+    FillDataPool();
+    RenameUntilRefused();
+    simulator.RunFor(1min);
+    cluster.nodes()[0]->Crash();
+    cluster.nodes()[1]->Crash();
+    RestartMetadataServers();
+    for (int round_count = 0; !IsCheckpointFailing(); ++round_count) {
+      ASSERT_LT(round_count, 90);
+      ReadFor(10s);
+    }
+  }
+
+  bool IsCheckpointFailing() {
+    return std::ranges::count(GetStatus().problems(), pb::HealthProblem::CHECKPOINT_FAILED,
+                              &pb::HealthProblem::code) > 0;
+  }
+
+  void ReadFor(Duration duration) {
     for (const Duration end = simulator.elapsed() + duration; simulator.elapsed() < end;) {
       ASSERT_EQ(simulator.Run(ReadFile(client, "/kept")).value_or(""), "content");
       simulator.RunFor(1s);
     }
-  };
-  const auto get_journal_end = [&] {
-    return simulator.Run(cluster.GetShardImage(GetShard(kRootInodeId))).value().end_offset();
-  };
-  for (int round_count = 0;
-       std::ranges::count(GetStatus().problems(), pb::HealthProblem::CHECKPOINT_FAILED,
-                          &pb::HealthProblem::code) == 0;
-       ++round_count) {
-    ASSERT_LT(round_count, 90);
-    read_for(10s);
   }
-  read_for(30s);
-  const uint64_t journal_end = get_journal_end();
-  read_for(2min);
-  EXPECT_EQ(get_journal_end(), journal_end);
-  ExpectReadFromNewClient();
-  for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
-  EXPECT_OK(simulator.Run(feed->DeregisterConsumer("stopped")));
+
+  pb::ShardImage GetImage() {
+    return simulator.Run(cluster.GetShardImage(GetShard(kRootInodeId))).value();
+  }
+
+  // A standby misses several compactions and then takes over. Later, every server loses its disk.
+  void InjectFault(uint64_t step) {
+    const ShardId shard_id = GetShard(kRootInodeId);
+    SimulatedProcess& server = cluster.GetActiveServer(shard_id);
+    if (step == 20) simulator.network().Partition(server, cluster.GetStandbyServer(shard_id));
+    if (step == 40) simulator.network().Heal();
+    if (step == 50) server.CrashAtTracePoint("shard.compacted_range_written");
+    if (step == 80) RestartMetadataServers();
+  }
+
+  void ExpectReadAndDeletion() {
+    ExpectReadFromNewClient();
+    for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
+    EXPECT_OK(simulator.Run(feed->DeregisterConsumer("stopped")));
+  }
+};
+
+TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
+  ReadFor(30s);
+  const uint64_t journal_end = GetImage().end_offset();
+  ReadFor(2min);
+  EXPECT_EQ(GetImage().end_offset(), journal_end);
+  ExpectReadAndDeletion();
+}
+
+TEST_F(RefusedCheckpointTest, SessionsLocksAndAcknowledgementsDoNotExhaustTheReserve) {
+  const pb::FileLock lock = MakeWholeFileLock(pb::FileLock::EXCLUSIVE, 1, /*is_flock=*/true);
+  const pb::FileLock unlock = MakeWholeFileLock(pb::FileLock::UNLOCK, 1, /*is_flock=*/true);
+  const pb::FileLock held_lock = MakeWholeFileLock(pb::FileLock::SHARED, 2, /*is_flock=*/false);
+  const FileHandle locked_file = simulator.Run(OpenFileHandle(client, "/kept", O_RDONLY)).value();
+  ASSERT_OK(simulator.Run(client.SetLock(locked_file, held_lock)));
+  // Each round has a new session, 100 lock requests and an acknowledgement.
+  uint64_t round_count = 0;
+  const auto run_round = [&](Client& locker) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(locker, "/kept", O_RDONLY));
+    for (int index = 0; index < 100; ++index) {
+      CO_RETURN_IF_ERROR(co_await locker.SetLock(file, index % 2 == 0 ? lock : unlock));
+    }
+    CO_ASSIGN_OR_RETURN(const auto conflict,
+                        co_await locker.TestLock(file, MakeWholeFileLock(pb::FileLock::EXCLUSIVE, 3,
+                                                                         /*is_flock=*/false)));
+    EXPECT_TRUE(conflict);
+    co_await locker.Stop();
+    co_return co_await feed->Acknowledge("stopped", GetShard(kRootInodeId), ++round_count);
+  };
+  // The journal grows by more than all reserves of the four nodes.
+  for (const uint64_t end_offset = GetImage().end_offset() + 6 * kMiB;
+       GetImage().end_offset() < end_offset;) {
+    Client& locker = cluster.AddClient();
+    const auto status = simulator.Run(simulator.driver().RunWithTimeout(run_round(locker), 2min));
+    ASSERT_TRUE(status) << "the shard stopped at round_count=" << round_count;
+    ASSERT_OK(*status);
+    cluster.CrashClient(locker);
+    InjectFault(round_count % 100);
+  }
+  EXPECT_GT(simulator.GetTracePointCount("shard.compacted_range_written"), 10);
+  EXPECT_GT(simulator.GetTracePointCount("shard.replica_inside_compacted_range"), 0);
+
+  RestartMetadataServers();
+  FeedConsumer consumer(*feed, "stopped", GetShard(kRootInodeId));
+  EXPECT_EQ(simulator.Run(consumer.ReadBatch(0s)).value().records.at(0)->record(), round_count + 1);
+  ExpectReadAndDeletion();
 }
 
 }  // namespace
