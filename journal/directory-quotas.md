@@ -36,6 +36,11 @@ It counted 101,000 inodes in 0.46 s. Renames between quotas give `EXDEV`, becaus
   It now starts with its first reservation.
 - Charging mapped pages only at writeback left the excess to the kernel's dirty limit. Page reads now count against the
   reservation, up to the file's holes. Stores to a sparse 64 MiB file end within 1 MiB of a 16 MiB limit.
+- A mapping reserved only 4 KiB at first, but loaded 256 KiB and a readahead. 400 mapped files stored 50 MiB under a
+  limit of 16 MiB, and the program succeeded. The shard now holds back a margin of 512 KiB, or the file's holes if those
+  are fewer. Seven files still passed the limit, because the reservation of a new stream had spared them the request.
+  Files that are filled end within 5% below the limit; large sparse ones get `SIGBUS` early by the margin of each.
+  Reserving each page read exactly would avoid that, but needs a change in every mount.
 - A second counting pass started from the root again, so a renamed directory could hide a file that the first pass had
   missed. Revisiting the known directories was not enough: a failover of the authority lost that list, and a test counted
   400 of 401 inodes. A repeated or resumed pass now finds the assigned directories by scanning every shard's inode table.

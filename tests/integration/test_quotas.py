@@ -155,6 +155,30 @@ def test_stores_to_a_sparse_file_end_at_the_limit(
     assert 15 * MIB <= get_quota(shared_cluster, first)["used_bytes"] <= 17 * MIB
 
 
+@requires_shared_mappings
+@pytest.mark.parametrize("file_size", [MIB // 8, 4 * MIB])
+def test_stores_to_many_mappings_do_not_exceed_the_limit(
+    shared_cluster: Cluster, mounted_directories: Directories, file_size: int
+) -> None:
+    first, second = mounted_directories
+    shared_cluster.run("quota", "set", first.name, "--bytes", "16MiB")
+    program = (
+        "import mmap, os\n"
+        "mappings = []\n"
+        "for index in range(400):\n"
+        "    descriptor = os.open(str(index), os.O_CREAT | os.O_RDWR)\n"
+        f"    os.ftruncate(descriptor, {file_size})\n"
+        "    mappings.append(mmap.mmap(descriptor, 0))\n"
+        "    mappings[-1].write(b'x' * (128 << 10))"
+    )
+    process = subprocess.run([sys.executable, "-c", program], cwd=second)
+    assert_usage_matches_walk(shared_cluster, first)
+    # A file reserves more than its stores only if it has more holes.
+    min_used_bytes = 0.95 * 16 * MIB if file_size == MIB // 8 else MIB
+    assert min_used_bytes <= get_quota(shared_cluster, first)["used_bytes"] <= 16 * MIB
+    assert process.returncode == -signal.SIGBUS
+
+
 @pytest.mark.parametrize(
     "arguments, expected_message",
     [

@@ -82,8 +82,7 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
     RETURN_IF_ERROR(StreamTable::InheritWrites(transaction, context.instance_id(), inode_id,
                                                StreamId{response.stream().stream_id()}));
     if (request.is_page_stream())
-      RETURN_IF_ERROR(
-          streams_.MarkPageStream(transaction, StreamId{response.stream().stream_id()}));
+      RETURN_IF_ERROR(streams_.MarkPageStream(transaction, attributes, *response.mutable_stream()));
     if (ClearPrivilegeBits(context.credentials(), attributes)) {
       attributes.set_ctime_ns(shard_.clock.GenerateTimestamp());
       InodeTable::Store(transaction, inode);
@@ -174,8 +173,10 @@ Task<Result<pb::ReserveQuotaResponse>> FileService::ReserveQuota(
     ASSIGN_OR_RETURN(HeldGrant * grant, GetWriteGrant(context, InodeId{request.inode()},
                                                       StreamId{request.stream_id()}));
     grant->is_writer_stalled = grant->is_revoked;
+    ASSIGN_OR_RETURN(const auto inode,
+                     inodes_.Load(transaction, InodeId{request.inode()}, LockMode::kNone));
     ASSIGN_OR_RETURN(const int64_t reserved_bytes,
-                     streams_.ReserveQuota(transaction, request, admission));
+                     streams_.ReserveQuota(transaction, request, inode.attributes(), admission));
     response.set_reserved_bytes(reserved_bytes);
     return {};
   };

@@ -16,6 +16,13 @@ namespace {
 constexpr Partition kStreamPartition{Table::kStream};
 constexpr size_t kMaxRegisteredSegmentCount = 16384;
 constexpr int64_t kInitialReservedBytes = 256 * kKiB;  // A small file needs no further request.
+// A mount loads up to 256 KiB and one readahead of pages beyond its reservation, and cannot refuse
+// the stores to them.
+constexpr int64_t kPageMarginBytes = 512 * kKiB;
+
+int64_t GetHoleBytes(const pb::Attributes& file) {
+  return static_cast<int64_t>(file.size() - file.allocated_bytes());
+}
 
 void StoreStream(Transaction& transaction, const pb::StoredStream& stream) {
   PutMessage(transaction, kStreamPartition, EncodeKey(stream.stream_id()), stream);
@@ -200,8 +207,12 @@ void StreamTable::OpenStream(Transaction& transaction, GrantHolder& holder,
   });
 }
 
-Status StreamTable::MarkPageStream(Transaction& transaction, StreamId stream_id) {
-  ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, stream_id));
+Status StreamTable::MarkPageStream(Transaction& transaction, const pb::Attributes& file,
+                                   pb::StreamGrant& grant) {
+  ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, StreamId{grant.stream_id()}));
+  // The initial reservation has no margin, so the client must ask for one.
+  if (grant.has_reserved_bytes() && stream.reserved_bytes() < GetHoleBytes(file))
+    grant.set_reserved_bytes(0);
   stream.set_is_page_stream(true);
   StoreStream(transaction, stream);
   transaction.OnCommit([this, stream] { CopyPageFlagToGrant(stream, capabilities_); });
@@ -262,7 +273,7 @@ pb::SegmentGrant StreamTable::RegisterSegment(pb::StoredStream& stream, SegmentL
 
 Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
                                           const pb::ReserveQuotaRequest& request,
-                                          QuotaAdmission& admission) {
+                                          const pb::Attributes& file, QuotaAdmission& admission) {
   ASSIGN_OR_RETURN(pb::StoredStream stream, LoadStream(transaction, StreamId{request.stream_id()}));
   if (stream.quota_id() == 0 ||
       std::max(request.min_bytes(), request.preferred_bytes()) > kMaxFileSize) {
@@ -271,15 +282,20 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
                      stream.stream_id(), stream.quota_id(), request.min_bytes(),
                      request.preferred_bytes());
   }
-  const auto min_bytes = static_cast<int64_t>(request.min_bytes());
+  auto min_bytes = static_cast<int64_t>(request.min_bytes());
+  const int64_t margin_bytes =
+      stream.is_page_stream()
+          ? std::clamp<int64_t>(GetHoleBytes(file) - min_bytes, 0, kPageMarginBytes)
+          : 0;
+  min_bytes += margin_bytes;
   if (min_bytes > stream.reserved_bytes()) {
     RETURN_IF_ERROR(admission.CheckAllowance(
         transaction, stream.quota_id(), min_bytes - stream.reserved_bytes(), /*file_count=*/0));
   }
   allowances_.ReserveBytes(transaction, stream, min_bytes,
-                           static_cast<int64_t>(request.preferred_bytes()));
+                           static_cast<int64_t>(request.preferred_bytes()) + margin_bytes);
   StoreStream(transaction, stream);
-  return stream.reserved_bytes();
+  return stream.reserved_bytes() - margin_bytes;
 }
 
 Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,

@@ -40,7 +40,8 @@ class StreamTable {
   void OpenStream(Transaction& transaction, GrantHolder& holder, pb::Capability capability,
                   uint64_t affinity_seed, pb::StoredInode& inode, pb::StreamGrant& grant);
   // Call after OpenStream, in its transaction.
-  Status MarkPageStream(Transaction& transaction, StreamId stream_id);
+  Status MarkPageStream(Transaction& transaction, const pb::Attributes& file,
+                        pb::StreamGrant& grant);
   // Makes a new stream report the close of its file, if UnclosedFiles has that.
   static Status InheritWrites(Transaction& transaction, InstanceId instance_id, InodeId inode_id,
                               StreamId stream_id);
@@ -50,9 +51,10 @@ class StreamTable {
   Status AddSegments(Transaction& transaction, pb::StoredStream& stream,
                      std::span<const ReplicaGroup* const> groups, InstanceId writer_id,
                      SegmentGrants& grants);
-  // Replaces the reservation of the stream that `request` names, and returns its size.
+  // Replaces the reservation of the stream that `request` names, and returns the part that its
+  // client may use.
   Result<int64_t> ReserveQuota(Transaction& transaction, const pb::ReserveQuotaRequest& request,
-                               QuotaAdmission& admission);
+                               const pb::Attributes& file, QuotaAdmission& admission);
   // Validates and applies `commit`, and stores `inode`. Adds a feed record if it has extents, or if
   // it is the last close after a write, which `close_reason` then describes.
   Status CommitStream(Transaction& transaction, const pb::CommitStreamRequest& commit,
