@@ -50,7 +50,7 @@ def test_status_of_a_healthy_cluster(shared_cluster: Cluster) -> None:
         ("pool set-quota data 0", "`none` removes"),
         ("pool set-quota data many", "many"),
         ("pool set-quota other 1G", "other"),
-        ("pool set-quota metadata 1G", "only the pools data and feed"),
+        ("pool set-quota metadata 1G", "metadata not in {data,feed}"),
         ("client evict 999999", "never issued"),
         ("node drain unknown", "no storage node named unknown"),
         ("node remove storage-0", "epochfs node drain storage-0"),

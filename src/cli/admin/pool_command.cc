@@ -40,12 +40,10 @@ void AddPoolCommand(Command root) {
   Command pool = root.AddCommand("pool", "Configure the storage pools", kExample);
   Command set_quota = pool.AddCommand("set-quota", "Limit a pool's size", kExample);
   QuotaArguments& arguments = SetAdminHandler(set_quota, RunSetQuota);
-  std::vector<std::string> pool_names;
-  pool_names.reserve(kPoolCount);
-  for (const PoolId pool_id : kAllPools) pool_names.emplace_back(GetPoolName(pool_id));
   set_quota.AddOption("POOL", &arguments.pool_name, "File data is in the pool `data`")
       .SetRequired()
-      .SetChoices(pool_names);
+      .SetChoices(
+          {std::string(GetPoolName(PoolId::kData)), std::string(GetPoolName(PoolId::kFeed))});
   set_quota.AddOption("SIZE", &arguments.size, "Logical bytes, or `none`").SetRequired();
 }
 

@@ -107,5 +107,12 @@ TEST(SpaceUsageTest, AvailableBytesNeedThreeFailureDomains) {
   EXPECT_EQ(cluster.Call(kGetSpaceUsage).value().available_bytes(), 5 * kGiB);
 }
 
+TEST(PoolQuotaTest, MetadataPoolCannotHaveOne) {
+  pb::SetPoolQuotaRequest request;
+  request.set_pool_id(ToInteger(PoolId::kMetadata));
+  request.set_quota_bytes(kGiB);
+  EXPECT_ERROR(FakeCluster().Call(kSetPoolQuota, request), ErrorCode::kInvalidArgument);
+}
+
 }  // namespace
 }  // namespace epochfs
