@@ -122,7 +122,7 @@ int epochfs_ftruncate(epochfs_client* client, int64_t file, uint64_t size);
 // Returns the byte count, which is below `length` only at the end of the file.
 int64_t epochfs_read(epochfs_client* client, int64_t file, void* buffer, size_t length,
                      uint64_t offset);
-// Durably writes all of `data` or, on ENOSPC, none of it. Returns the offset of its first byte.
+// Durably writes all of `data` or, on ENOSPC or EDQUOT, none of it. Returns its first offset.
 int64_t epochfs_write(epochfs_client* client, int64_t file, const void* data, size_t length,
                       uint64_t offset);
 

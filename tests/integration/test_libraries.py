@@ -58,6 +58,18 @@ def test_c_example_prints_content_and_record(shared_cluster: Cluster, tmp_path: 
     assert "example.txt" in [json.loads(line).get("name") for line in lines[1:]]
 
 
+def test_c_program_uses_acls_a_quota_and_feed_selection(
+    shared_cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    client.mkdir("/limited")
+    shared_cluster.run("quota", "set", "/limited", "--bytes", 1000, "--files", 1)
+    output = run_c_program("tests/integration/sharing_calls.c", shared_cluster, tmp_path)
+    records = [json.loads(line) for line in output.splitlines()]
+    assert {record["path"] for record in records} == {"/limited/file"}
+    events = [record.get("close_reason", record["type"]) for record in records]
+    assert [event for event in events if event != "write"] == ["create", "closed"]
+
+
 def test_disconnect_waits_for_asynchronous_writes(
     shared_cluster: Cluster, client: Client, tmp_path: Path
 ) -> None:
