@@ -6,13 +6,14 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <climits>
 #include <filesystem>
 #include <span>
 
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "runtime/compute_on_worker.h"
+#include "runtime/system/async_writer.h"
+#include "runtime/system/io_vectors.h"
 #include "runtime/system/rocksdb_store.h"
 
 namespace epochfs {
@@ -21,6 +22,11 @@ namespace {
 constexpr mode_t kFileMode = 0600;
 // A read up to this size is served on the event loop if the page cache has all of it.
 constexpr size_t kMaxInlineReadSize = 256 * kKiB;
+// AsyncWriter may wait for the file system's journal, so a slow or hung disk must not use it. A
+// file uses it for kAsyncWritePeriod after each synced write that took at most
+// kMaxFastWriteLatency.
+constexpr Duration kMaxFastWriteLatency = 4ms;
+constexpr Duration kAsyncWritePeriod = 250ms;
 
 // The blocking operations on one file. Pending worker functions share it.
 struct BlockingFile {
@@ -40,14 +46,10 @@ struct BlockingFile {
 
   Status Write(uint64_t offset, BytesList data, int flags) const {
     for (std::span<Bytes> unwritten = data; !unwritten.empty();) {
-      absl::InlinedVector<iovec, 4> vectors;
-      for (const Bytes& bytes : unwritten.first(std::min<size_t>(unwritten.size(), IOV_MAX))) {
-        vectors.push_back({.iov_base = const_cast<char*>(bytes.data()), .iov_len = bytes.size()});
-      }
+      const IoVectors vectors = MakeIoVectors(unwritten);
       const ssize_t result =
           pwritev2(descriptor.get(), vectors.data(), vectors.size(), offset, flags);
-      if (result < 0)
-        return MakeSystemError(errno, fmt::format("write {} at offset={}", path, offset));
+      if (result < 0) return MakeWriteError(errno, offset);
       offset += result;
       size_t size = result;
       for (; !unwritten.empty() && size >= unwritten[0].size(); unwritten = unwritten.subspan(1)) {
@@ -56,6 +58,10 @@ struct BlockingFile {
       if (size > 0) unwritten[0] = unwritten[0].Slice(size);
     }
     return {};
+  }
+
+  Status MakeWriteError(int error_number, uint64_t offset) const {
+    return MakeSystemError(error_number, fmt::format("write {} at offset={}", path, offset));
   }
 
   Status Sync() const {
@@ -72,6 +78,8 @@ struct BlockingFile {
   std::string path;
   FileDescriptor descriptor;
   bool is_direct;
+  bool supports_async_writes = false;
+  uint64_t initial_size = 0;
 };
 
 Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions options) {
@@ -82,18 +90,22 @@ Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions o
   }
   if (!descriptor.is_valid()) return MakeSystemError(errno, "open " + path);
   if (options.should_create) RETURN_IF_ERROR(SyncParentDirectory(path));
-  return BlockingFile{
+  BlockingFile file{
       .path = path, .descriptor = std::move(descriptor), .is_direct = options.is_direct};
+  file.supports_async_writes = file.is_direct && AsyncWriter::SupportsFile(file.descriptor.get());
+  ASSIGN_OR_RETURN(file.initial_size, file.GetSize());
+  return file;
 }
 
 class LocalFile final : public DiskFile {
  public:
   LocalFile(Runtime& runtime, LatencyMonitor& monitor, WorkerPool& read_workers,
-            WorkerPool& write_workers, BlockingFile file)
+            WorkerPool& write_workers, AsyncWriter& async_writer, BlockingFile file)
       : runtime_(runtime),
         monitor_(monitor),
         read_workers_(read_workers),
         write_workers_(write_workers),
+        async_writer_(async_writer),
         file_(std::make_shared<const BlockingFile>(std::move(file))) {}
 
   Task<Result<Bytes>> Read(uint64_t offset, size_t length) override {
@@ -113,8 +125,7 @@ class LocalFile final : public DiskFile {
   }
 
   Task<Status> WriteAndSync(uint64_t offset, BytesList data) override {
-    return RunMeasured(write_workers_, std::bind_front(&BlockingFile::Write, file_, offset,
-                                                       std::move(data), RWF_DSYNC));
+    return monitor_.MeasureOperation(runtime_, RunSyncedWrite(offset, std::move(data)));
   }
 
   Task<Status> Sync() override {
@@ -132,6 +143,27 @@ class LocalFile final : public DiskFile {
   }
 
  private:
+  Task<Status> RunSyncedWrite(uint64_t offset, BytesList data) {
+    const TimePoint start_time = runtime_.GetTime();
+    const uint64_t end_offset = offset + GetTotalSize(data);
+    std::optional<int> error_number;
+    if (start_time < async_write_deadline_ && end_offset <= known_size_) {
+      error_number = co_await async_writer_.TryWriteAndSync(file_->descriptor.get(), offset, data);
+    }
+    if (!error_number) {
+      CO_RETURN_IF_ERROR(co_await ComputeOnWorker(
+          write_workers_,
+          std::bind_front(&BlockingFile::Write, file_, offset, std::move(data), RWF_DSYNC)));
+    } else if (*error_number != 0) {
+      co_return file_->MakeWriteError(*error_number, offset);
+    }
+    known_size_ = std::max(known_size_, end_offset);
+    const bool is_fast = runtime_.GetTime() - start_time <= kMaxFastWriteLatency;
+    async_write_deadline_ =
+        is_fast && file_->supports_async_writes ? start_time + kAsyncWritePeriod : TimePoint::min();
+    co_return {};
+  }
+
   template <typename Function>
   Task<std::invoke_result_t<Function>> RunMeasured(WorkerPool& workers, Function function) {
     return monitor_.MeasureOperation(runtime_, ComputeOnWorker(workers, std::move(function)));
@@ -141,12 +173,15 @@ class LocalFile final : public DiskFile {
   LatencyMonitor& monitor_;
   WorkerPool& read_workers_;
   WorkerPool& write_workers_;
+  AsyncWriter& async_writer_;
   std::shared_ptr<const BlockingFile> file_;
+  uint64_t known_size_ = file_->initial_size;  // At most the file's size.
+  TimePoint async_write_deadline_ = TimePoint::min();
 };
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(Runtime& runtime, WorkerPool& workers, WorkerPool& file_write_workers)
+  LocalDisk(SystemRuntime& runtime, WorkerPool& workers, WorkerPool& file_write_workers)
       : runtime_(runtime), workers_(workers), file_write_workers_(file_write_workers) {}
 
   Task<Result<std::unique_ptr<DiskFile>>> OpenFile(std::string path,
@@ -155,7 +190,7 @@ class LocalDisk final : public Disk {
         BlockingFile file,
         co_await ComputeOnWorker(workers_, std::bind_front(OpenBlockingFile, path, options)));
     co_return std::make_unique<LocalFile>(runtime_, monitor(), workers_, file_write_workers_,
-                                          std::move(file));
+                                          async_writer_, std::move(file));
   }
 
   Task<Result<std::string>> ReadFile(std::string path) override {
@@ -212,14 +247,15 @@ class LocalDisk final : public Disk {
   }
 
  private:
-  Runtime& runtime_;
+  SystemRuntime& runtime_;
   WorkerPool& workers_;
   WorkerPool& file_write_workers_;
+  AsyncWriter async_writer_{runtime_};
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> CreateLocalDisk(Runtime& runtime, WorkerPool& workers,
+std::unique_ptr<Disk> CreateLocalDisk(SystemRuntime& runtime, WorkerPool& workers,
                                       WorkerPool& file_write_workers) {
   return std::make_unique<LocalDisk>(runtime, workers, file_write_workers);
 }

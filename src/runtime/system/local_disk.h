@@ -8,8 +8,9 @@
 namespace epochfs {
 
 // Writes and syncs of a DiskFile run on `file_write_workers`, so that a commit never queues behind
-// reads or key-value store operations, which run on `workers`.
-std::unique_ptr<Disk> CreateLocalDisk(Runtime& runtime, WorkerPool& workers,
+// reads or key-value store operations, which run on `workers`. The frequent synced overwrites of
+// a direct file on a fast disk use AsyncWriter instead.
+std::unique_ptr<Disk> CreateLocalDisk(SystemRuntime& runtime, WorkerPool& workers,
                                       WorkerPool& file_write_workers);
 
 }  // namespace epochfs

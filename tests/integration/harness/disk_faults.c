@@ -6,13 +6,16 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/aio_abi.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -22,7 +25,7 @@ struct DiskFault {
   int64_t is_hung, fails_reads, fails_writes, fails_syncs;
 };
 
-enum { kHangPollIntervalUs = 10000 };
+enum { kHangPollIntervalUs = 10000, kMaxSyscallArgumentCount = 6 };
 
 static const struct DiskFault kNoFault;
 static const volatile struct DiskFault* fault = &kNoFault;
@@ -103,3 +106,31 @@ INTERCEPT(ssize_t, pwritev64v2,
           InjectVectorWriteFault(vectors, count, flags))
 INTERCEPT(int, fdatasync, (int descriptor), (descriptor), InjectSyncFault())
 INTERCEPT(int, fsync, (int descriptor), (descriptor), InjectSyncFault())
+
+static bool DelaysWrites(void) {
+  return fault->write_delay_ms || fault->max_jitter_ms || fault->bytes_per_s || fault->is_hung;
+}
+
+// Linux AIO has no libc functions. A slow disk refuses a submission, as a congested device does
+// with RWF_NOWAIT, so that pwritev2 delays the write. A failing disk reports EIO as its completion.
+long syscall(long number, ...) {
+  static __typeof__(syscall)* _Atomic next_function;
+  if (next_function == NULL) next_function = dlsym(RTLD_NEXT, "syscall");
+  if (number == SYS_io_submit && DelaysWrites()) {
+    errno = EAGAIN;
+    return -1;
+  }
+  long arguments[kMaxSyscallArgumentCount];
+  va_list list;
+  va_start(list, number);
+  for (int index = 0; index < kMaxSyscallArgumentCount; ++index)
+    arguments[index] = va_arg(list, long);
+  va_end(list);
+  const long result = next_function(number, arguments[0], arguments[1], arguments[2], arguments[3],
+                                    arguments[4], arguments[5]);
+  if (number == SYS_io_getevents && (fault->fails_writes || fault->fails_syncs)) {
+    for (long index = 0; index < result; ++index)
+      ((struct io_event*)arguments[3])[index].res = -EIO;
+  }
+  return result;
+}
