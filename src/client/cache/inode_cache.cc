@@ -120,7 +120,10 @@ void InodeCache::ApplyListing(const pb::ReadDirectoryResponse& listing, CallStam
 // A missing name is a change only for a client that has seen it exist. Otherwise, each create in a
 // busy directory would fetch its attributes.
 void InodeCache::ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
-                                       const pb::EntryResponse& lookup, TimePoint now) {
+                                       const Reply<pb::EntryResponse>& reply, TimePoint now) {
+  const pb::EntryResponse& lookup = reply.message;
+  if (lookup.directory_version() == directory.attributes.version())
+    directory.attributes_time = std::max(directory.attributes_time, reply.stamp.start_time);
   if (lookup.entry().inode() == 0 && !revoked_entries_.Extract(HashEntry(directory, name))) return;
   // An entry's change sets its inode's ctime, and a state comes from the directory's own shard.
   const bool is_entry_older =

@@ -39,9 +39,10 @@ class InodeCache {
   void ApplyEntry(CachedInode& directory, std::string_view name, const pb::DirectoryEntry& entry,
                   CallStamp stamp);
   void ApplyListing(const pb::ReadDirectoryResponse& listing, CallStamp stamp);
-  // Keeps the times of `directory` from lagging a change of `name` that `lookup` shows.
+  // Renews the times of `directory` if `reply` shows it unchanged, and otherwise keeps them from
+  // lagging a change of `name`.
   void ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
-                             const pb::EntryResponse& lookup, TimePoint now);
+                             const Reply<pb::EntryResponse>& reply, TimePoint now);
   // For this client's own mutation, which has locked `name`. An empty `entry` removes the name.
   void ApplyEntryChange(CachedInode& directory, const std::string& name,
                         const pb::DirectoryEntry& entry, CallStamp stamp);

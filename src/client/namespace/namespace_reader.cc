@@ -40,7 +40,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
       const Reply<pb::EntryResponse>& reply = *result;
       const pb::DirectoryEntry& entry = reply.message.entry();
       cache_.ApplyEntry(*directory, name, entry, reply.stamp);
-      cache_.ApplyDirectoryVersion(*directory, name, reply.message, context_.runtime.GetTime());
+      cache_.ApplyDirectoryVersion(*directory, name, reply, context_.runtime.GetTime());
       if (entry.has_state()) {
         const InodeReference inode = cache_.ApplyState(entry.state(), reply.stamp);
         pb::Attributes attributes = co_await WaitUntilUsable(*inode);

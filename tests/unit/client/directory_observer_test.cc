@@ -102,5 +102,23 @@ TEST_F(DirectoryObserverTest, LookupOfAnUnchangedNameKeepsTheLease) {
   });
 }
 
+TEST_F(DirectoryObserverTest, LookupRenewsOnlyTheTimesOfAnUnchangedDirectory) {
+  // An empty directory has CAPABILITY_COMPLETE.
+  ASSERT_OK(simulator_.Run(WriteFile(first_, "old/earlier", "content")));
+  simulator_.RunFor(2 * kDirectoryCacheTimeout);
+  simulator_.Run(ExpectCurrentTimes());
+  simulator_.RunFor(2 * kDirectoryCacheTimeout);
+  EXPECT_EQ(second_.CountTimesRefreshCalls(directory_), 1U);
+  EXPECT_ERROR(simulator_.Run(second_.Lookup(GetSuperuser(), directory_, "first")),
+               ErrorCode::kNotFound);
+  EXPECT_EQ(second_.CountTimesRefreshCalls(directory_), 0U);
+
+  ASSERT_OK(simulator_.Run(WriteFile(first_, "old/file", "content")));
+  simulator_.RunFor(2 * kDirectoryCacheTimeout);
+  EXPECT_ERROR(simulator_.Run(second_.Lookup(GetSuperuser(), directory_, "second")),
+               ErrorCode::kNotFound);
+  EXPECT_EQ(second_.CountTimesRefreshCalls(directory_), 1U);
+}
+
 }  // namespace
 }  // namespace epochfs
