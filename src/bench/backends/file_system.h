@@ -22,7 +22,7 @@ class File {
  public:
   virtual ~File() = default;
   virtual Task<Status> Write(uint64_t offset, Bytes data) = 0;
-  // The result has no bytes only at the end of the file.
+  // The result has no bytes only at the end of the file. It may change at this thread's next Read.
   virtual Task<Result<BytesList>> Read(uint64_t offset, size_t length) = 0;
   virtual Task<Status> Sync() = 0;
   virtual Task<Status> Close() = 0;

@@ -36,7 +36,9 @@ class PosixFile final : public File {
   }
 
   Task<Result<BytesList>> Read(uint64_t offset, size_t length) override {
-    const MutableBytes buffer(length);
+    // Freeing a large buffer unmaps it, which interrupts every core that runs a calling thread.
+    thread_local MutableBytes buffer;
+    if (buffer.size() < length) buffer = MutableBytes(length);
     const ssize_t read_size = pread(descriptor_.get(), buffer.data(), length, offset);
     CO_RETURN_IF_ERROR(CheckCall(read_size, "read", path_));
     co_return BytesList{buffer.Share().Slice(0, read_size)};
