@@ -1,23 +1,33 @@
 #include "runtime/system/busy_waiter.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <thread>
+#include <utility>
 
 namespace epochfs {
 namespace {
 
-constexpr Duration kCheckInterval = 4ms;
-constexpr Duration kSuspensionTime = 100ms;
+constexpr Duration kCheckInterval = 50ms;  // /proc/uptime has a resolution of 10 ms.
+constexpr Duration kSuspensionTime = 200ms;
 
-bool HasCoreForEveryRunnableThread() {
-  std::ifstream file("/proc/loadavg");
-  std::string load_average;
-  int runnable_count = 0;
-  cpu_set_t cores;
-  return (file >> load_average >> load_average >> load_average >> runnable_count) &&
-         sched_getaffinity(0, sizeof(cores), &cores) == 0 && runnable_count <= CPU_COUNT(&cores);
+// Returns the sum over all cores. The number of runnable threads would be a worse measure: since
+// Linux 6.12 it includes threads that have recently blocked.
+double ReadIdleSeconds() {
+  double uptime_seconds = 0;
+  double idle_seconds = 0;
+  std::ifstream("/proc/uptime") >> uptime_seconds >> idle_seconds;
+  return idle_seconds;
+}
+
+// Returns the number of cores that this thread's affinity mask excludes.
+int CountExcludedCores() {
+  static const int kCoreCount = static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return kCoreCount - CPU_COUNT(&cores);
 }
 
 }  // namespace
@@ -33,11 +43,13 @@ bool BusyWaiter::WaitUntil(absl::FunctionRef<bool()> is_ready, Duration timeout)
 
 bool BusyWaiter::CanPoll(Clock::time_point now) {
   if (can_share_core_) return true;
-  if (now >= next_check_time_) {
-    has_spare_cores_ = HasCoreForEveryRunnableThread();
-    next_check_time_ = now + (has_spare_cores_ ? kCheckInterval : kSuspensionTime);
+  if (now - check_time_ >= (has_spare_core_ ? kCheckInterval : kSuspensionTime)) {
+    const double previous_idle_seconds = std::exchange(idle_seconds_, ReadIdleSeconds());
+    const double idle_core_count =
+        (idle_seconds_ - previous_idle_seconds) / ToSeconds(now - std::exchange(check_time_, now));
+    has_spare_core_ = idle_core_count - CountExcludedCores() >= 1;
   }
-  return has_spare_cores_;
+  return has_spare_core_;
 }
 
 }  // namespace epochfs

@@ -8,8 +8,8 @@
 
 namespace epochfs {
 
-// Lets one thread wait without blocking, by default only while the machine has a core for every
-// runnable thread. Otherwise polling is slower than blocking (journal/commit-latency.md).
+// Lets one thread wait without blocking, by default only while the machine has an idle core on
+// average. Otherwise polling is slower than blocking (journal/commit-latency.md).
 class BusyWaiter {
  public:
   // Calls `is_ready` for up to `timeout`, and returns true as soon as it does.
@@ -22,8 +22,9 @@ class BusyWaiter {
   bool CanPoll(Clock::time_point now);
 
   bool can_share_core_ = false;
-  bool has_spare_cores_ = false;
-  Clock::time_point next_check_time_;
+  bool has_spare_core_ = false;
+  Clock::time_point check_time_;
+  double idle_seconds_ = 0;  // Of the machine, at check_time_.
 };
 
 }  // namespace epochfs

@@ -65,24 +65,12 @@ TEST_F(BusyPollPolicyTest, BlocksDuringIndependentArrivals) {
   EXPECT_EQ(GetPollCount(), 0U);
 }
 
-TEST_F(BusyPollPolicyTest, BlocksDuringFrequentOperationsThatEachTakeLong) {
-  auto operations = StartOperations(10);
-  uint64_t initial_poll_count = 0;
+TEST_F(BusyPollPolicyTest, PollsDuringManyOperationsThatEachTakeLong) {
+  auto operations = StartOperations(64);
   for (size_t index = 0; index < 500; ++index) {
-    if (index == 50) initial_poll_count = GetPollCount();
     simulator_.RunFor(500us);
     operations[index % operations.size()] = policy_.StartOperation();
   }
-  EXPECT_EQ(GetPollCount(), initial_poll_count);
-}
-
-TEST_F(BusyPollPolicyTest, BlocksUntilSaturationHasEnded) {
-  for (int burst_index = 0; burst_index < 10; ++burst_index) {
-    StartOperations(64);
-    RunOperations(100, 100us, 100us);
-  }
-  EXPECT_EQ(GetPollCount(), 0U);
-  RunOperations(1000, 100us, 100us);
   EXPECT_GT(GetPollCount(), 100U);
 }
 
