@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
 // The C library sizes the buffer of readdir by st_blksize, and each read takes the lock.
 constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
+// An unlink in the root directory can hold its lock while it waits for the lock that lseek holds.
+constexpr Duration kRootLockTimeout = 1s;
 
 // Returns false if the kernel no longer waits.
 Task<bool> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attributes& attributes,
@@ -59,8 +61,14 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
   co_await kernel_sizes.PrepareSeekReply(node, size);
   if (!kernel_sizes.MayBeRaisedBeyond(node, size)) co_return;
   const Result<SystemCall> call = co_await ReadSystemCall(request, node.inode());
-  if (call && call->number == SYS_lseek)
-    co_await kernel_sizes.RefreshSize(request.thread_id(), static_cast<int>(call->arguments[0]));
+  if (call && call->number == SYS_lseek) {
+    co_await kernel_sizes.RefreshSize(
+        fmt::format("/proc/{}/fd/{}", request.thread_id(), static_cast<int>(call->arguments[0])),
+        kWorkerDeadlockTimeout);
+  } else if (call && call->number == SystemCall().number) {
+    co_await kernel_sizes.RefreshSize(GetInodePath(request.mount().mount_point, node.inode()),
+                                      kRootLockTimeout);
+  }
 }
 
 Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {

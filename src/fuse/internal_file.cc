@@ -9,13 +9,14 @@
 
 #include <array>
 
-#include "fuse/request.h"
+#include "fuse/entry_replies.h"
 
 namespace epochfs::fuse {
 namespace {
 
-// For the mount's own threads, this prefix and an inode id name that file in the root directory.
-constexpr const char* kNamePrefix = ".epochfs-pages-";
+// For the mount's own threads, either prefix and an inode id name that file in the root directory.
+constexpr const char* kInternalFilePrefix = ".epochfs-pages-";
+constexpr const char* kInodePathPrefix = ".epochfs-inode-";
 constexpr uint64_t kInternalHandle = UINT64_MAX;
 // Of Linux 6.5, on every architecture.
 constexpr int kCachestatCallNumber = 451;
@@ -27,7 +28,14 @@ Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, InodeId ino
   co_return MakeError(ErrorCode::kNotFound, "the kernel has forgotten inode={}", inode);
 }
 
-Task<Status> LookUpInode(Request& request, InodeId inode) {
+Task<Status> LookUpInodePath(Request& request, InodeId inode) {
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(inode));
+  request.mount().reported_attributes.Record(attributes);
+  SendFileEntry(request, {.ino = ToInteger(inode), .attr = ToStat(attributes)});
+  co_return {};
+}
+
+Task<Status> LookUpInternalFile(Request& request, InodeId inode) {
   request.mount().internal_threads.insert(request.thread_id());
   fuse_entry_param entry{.ino = ToInteger(inode)};
   CO_ASSIGN_OR_RETURN(entry.attr, co_await PrepareIgnoredAttributes(request, inode));
@@ -48,11 +56,12 @@ void StartHandler(fuse_req_t handle, Task<Status> (*handler)(Request&, InodeId),
 
 bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view name) {
   uint64_t inode = 0;
-  if (!absl::ConsumePrefix(&name, kNamePrefix) || !absl::SimpleAtoi(name, &inode) ||
-      ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
+  const bool is_internal_file = absl::ConsumePrefix(&name, kInternalFilePrefix);
+  if (!(is_internal_file || absl::ConsumePrefix(&name, kInodePathPrefix)) ||
+      !absl::SimpleAtoi(name, &inode) || ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
     return false;
   }
-  StartHandler(handle, LookUpInode, InodeId{inode});
+  StartHandler(handle, is_internal_file ? LookUpInternalFile : LookUpInodePath, InodeId{inode});
   return true;
 }
 
@@ -121,7 +130,7 @@ Status InternalFile::Open(const std::string& mount_point, InodeId inode) {
   // A file in a clone of the mount does not make umount fail. Only root can create a clone.
   FileDescriptor root(open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | O_CLOEXEC));
   if (!root.is_valid()) root = FileDescriptor(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
-  const std::string name = fmt::format("{}{}", kNamePrefix, ToInteger(inode));
+  const std::string name = fmt::format("{}{}", kInternalFilePrefix, ToInteger(inode));
   const int descriptor = openat(root.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
   if (descriptor < 0) return MakeSystemError(errno, fmt::format("open {}/{}", mount_point, name));
   descriptor_ = FileDescriptor(descriptor);
@@ -150,6 +159,10 @@ void InternalFile::StartWriteback(const PageSet& pages) const {
 
 PageReferences InternalFile::ReferencePages(uint64_t offset, size_t length) const {
   return {descriptor_.get(), offset, length};
+}
+
+std::string GetInodePath(const std::string& mount_point, InodeId inode) {
+  return fmt::format("{}/{}{}", mount_point, kInodePathPrefix, ToInteger(inode));
 }
 
 void InterceptInternalRequests(fuse_lowlevel_ops& operations) {

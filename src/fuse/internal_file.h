@@ -45,7 +45,11 @@ class InternalFile {
   FileDescriptor descriptor_;
 };
 
-// Makes `operations` answer the requests of InternalFile. Call after binding all other handlers.
+// Returns a path of the regular file `inode` that only this process can resolve.
+std::string GetInodePath(const std::string& mount_point, InodeId inode);
+
+// Makes `operations` answer the requests of InternalFile and for GetInodePath. Call after binding
+// all other handlers.
 void InterceptInternalRequests(fuse_lowlevel_ops& operations);
 
 }  // namespace epochfs::fuse

@@ -154,9 +154,9 @@ bool KernelSizes::MayBeRaisedBeyond(KernelNode node, uint64_t size) {
   return state != nullptr && state->raised_size > size;
 }
 
-Task<> KernelSizes::RefreshSize(pid_t thread_id, int descriptor) {
+Task<> KernelSizes::RefreshSize(std::string path, Duration timeout) {
   if (is_stopped_) co_return;
-  auto read_size = [path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor)] {
+  auto read_size = [path = std::move(path)] {
     struct statx attributes{};
     // A failure leaves the cached size to the reply that follows.
     statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &attributes);
@@ -166,7 +166,7 @@ Task<> KernelSizes::RefreshSize(pid_t thread_id, int descriptor) {
     co_await runtime_.RunOnWorker(read_size);
     refreshed->Set();
   });
-  co_await RunUntil(refreshed->Wait(), runtime_.Sleep(kWorkerDeadlockTimeout));
+  co_await RunUntil(refreshed->Wait(), runtime_.Sleep(timeout));
 }
 
 // The cached last page has zeros after the old size.

@@ -58,8 +58,8 @@ class KernelSizes {
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
   // Returns whether a notification may have left the cached size above the file's `size`.
   bool MayBeRaisedBeyond(KernelNode node, uint64_t size);
-  // Makes the kernel fetch the size through `descriptor` of `thread_id`, which can also lower it.
-  Task<> RefreshSize(pid_t thread_id, int descriptor);
+  // Makes the kernel fetch the size through `path`, which can also lower it.
+  Task<> RefreshSize(std::string path, Duration timeout);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.

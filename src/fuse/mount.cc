@@ -37,7 +37,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::MountState mount(runtime, client);
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
   mount.mount_point_name = std::filesystem::path(options.mount_point).filename();
-  mount.page_dropper.set_mount_point(options.mount_point);
+  mount.mount_point = options.mount_point;
   // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.
   CO_ASSIGN_OR_RETURN(
       const fuse::KernelNode root,

@@ -37,6 +37,7 @@ struct MountState {
 
   SystemRuntime& runtime;
   Client& client;
+  std::string mount_point;
   std::string mount_point_name;  // The last component.
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
@@ -55,7 +56,7 @@ struct MountState {
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
-  PageDropper page_dropper{runtime, session};
+  PageDropper page_dropper{runtime, session, mount_point};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
   absl::flat_hash_set<pid_t> internal_threads;  // Those that have opened an InternalFile.
   TimePoint next_refusal_warning_time;

@@ -15,10 +15,8 @@ class PageDropper {
  public:
   using InternalFilePointer = std::shared_ptr<const InternalFile>;
 
-  PageDropper(SystemRuntime& runtime, const KernelSession& session)
-      : runtime_(runtime), session_(session) {}
-
-  void set_mount_point(std::string mount_point) { mount_point_ = std::move(mount_point); }
+  PageDropper(SystemRuntime& runtime, const KernelSession& session, const std::string& mount_point)
+      : runtime_(runtime), session_(session), mount_point_(mount_point) {}
 
   Task<Result<InternalFilePointer>> OpenFile(InodeId inode);
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
@@ -44,7 +42,7 @@ class PageDropper {
 
   SystemRuntime& runtime_;
   const KernelSession& session_;
-  std::string mount_point_;
+  const std::string& mount_point_;
   bool is_stopped_ = false;
   uint64_t queued_barrier_count_ = 0;
   uint64_t received_barrier_count_ = 0;

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD_DIRECTORY, Cluster, DiskFaultInjector, Mount
+from harness.mount import WITHOUT_PTRACE
 
 CORES_PER_WORKER = 4  # A default cluster has 18 processes.
 MAX_WORKER_COUNT = 8
@@ -127,5 +128,5 @@ def paths_without_ptrace(
     """One file's path on an ordinary mount, and on a mount without ptrace access."""
     if os.geteuid() != 0:
         pytest.skip("dropping a capability requires root")
-    mount = shared_cluster.mount(command_prefix=["setpriv", "--bounding-set=-sys_ptrace"])
+    mount = shared_cluster.mount(command_prefix=WITHOUT_PTRACE)
     return mounted_directories[0] / "file", mount / mounted_directories[0].name / "file"

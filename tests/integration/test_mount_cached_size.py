@@ -13,6 +13,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.kernel import KERNEL_VERSION
+from harness.mount import WITHOUT_PTRACE
 from harness.system_calls import RWF_NOAPPEND, read_with_aio
 
 Directories = tuple[Path, Path]
@@ -111,14 +112,16 @@ def test_seek_to_the_end_includes_appends_while_other_threads_call_stat(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")
+@pytest.mark.parametrize("command_prefix", [(), WITHOUT_PTRACE], ids=["ptrace", "no_ptrace"])
 def test_seek_to_the_end_is_exact_after_a_late_size_notification(
-    cluster: Cluster, tmp_path: Path
+    cluster: Cluster, tmp_path: Path, command_prefix: tuple[str, ...]
 ) -> None:
     library_path, marker_path = tmp_path / "delayed_notification.so", tmp_path / "marker"
     source_path = Path(__file__).with_name("delayed_notification.c")
     subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
     environment = {"LD_PRELOAD": str(library_path), "DELAY_MARKER_PATH": str(marker_path)}
-    first, second = cluster.mount(), cluster.mount(environment=environment)
+    first = cluster.mount()
+    second = cluster.mount(environment=environment, command_prefix=command_prefix)
     with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
         with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
             stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")

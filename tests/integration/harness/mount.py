@@ -8,6 +8,9 @@ from pathlib import Path
 from harness.program import DeferredCommand
 from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
+# A command prefix.
+WITHOUT_PTRACE = ("setpriv", "--bounding-set=-sys_ptrace")
+
 
 class Mount:
     """An `epochfs mount` process and its mount point `path`. Cluster.mount creates it."""
