@@ -20,6 +20,7 @@ share_options=trans=virtio,cache=loose,msize=512000
 mount_directory tmpfs tmpfs / mode=755
 mount_directory proc proc /proc
 mount_directory sysfs sysfs /sys
+mount_directory fusectl fusectl /sys/fs/fuse/connections
 mount_directory devtmpfs devtmpfs /dev
 mount_directory tmpfs tmpfs /dev/shm
 mount_directory ext4 /guest/dev/vda /tmp noinit_itable
@@ -33,6 +34,7 @@ mkdir /guest/run
 ln -s usr/bin usr/sbin usr/lib usr/lib64 /guest
 ln -s /proc/self/fd /guest/dev/fd
 
+ulimit -Hn 524288 # As under systemd.
 export PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 HOME=/tmp TERM=dumb EPOCHFS_SMALL_CLUSTERS=1
 exec /busybox switch_root /guest /bin/bash -c \
   "uname -sr; $(/busybox cat /command); echo \$? >/dev/ttyS1; busybox poweroff -f"

@@ -120,11 +120,12 @@ void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply)
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
-  CO_ASSIGN_OR_RETURN(BytesList data,
-                      co_await mount.page_cache.ReadPages(file, offset, size, request.thread_id()));
+  CO_ASSIGN_OR_RETURN(const BytesList data,
+                      co_await mount.page_cache.ReadPages(file, offset, size, request.thread()));
   if (const size_t read_size = GetTotalSize(data); read_size < size)
     mount.kernel_sizes.RecordShortPageRead(node, offset + read_size);
-  ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/false);
+  ReplyWithData(request, data, /*allows_threaded_reply=*/false);
+  mount.page_cache.RecordLoadedPages(node.inode(), offset, data);
   co_return {};
 }
 

@@ -84,9 +84,11 @@ bool InterceptOpen(fuse_req_t handle, fuse_ino_t /*inode*/, fuse_file_info* file
   return true;
 }
 
-bool InterceptRead(fuse_req_t handle, fuse_ino_t /*inode*/, size_t /*size*/, off_t /*offset*/,
+bool InterceptRead(fuse_req_t handle, fuse_ino_t inode, size_t size, off_t offset,
                    fuse_file_info* file_info) {
   if (file_info->fh != kInternalHandle) return false;
+  // This read leaves pages without content, which MayBeCached would count.
+  GetMountState(handle).page_cache.RecordMissingPages(InodeId{inode}, offset, size);
   fuse_reply_err(handle, ENODATA);
   return true;
 }

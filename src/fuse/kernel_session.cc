@@ -189,6 +189,19 @@ bool KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) 
   return result == 0 || result == -ENOENT;
 }
 
+// Linux 6.12 locks the parent of this notification before it fails with ENOTDIR, which libfuse
+// would print.
+void KernelSession::WaitForInodeLock(InodeId file) const {
+  struct {
+    fuse_out_header header;
+    fuse_notify_inval_entry_out entry;
+    std::array<char, 8> name;
+  } message{.header = {.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_ENTRY},
+            .entry = {.parent = ToInteger(file), .namelen = sizeof(message.name) - 1},
+            .name = {"unnamed"}};
+  std::ignore = write(fuse_session_fd(session_.get()), &message, sizeof(message));
+}
+
 bool KernelSession::ExpireEntry(KernelNode parent, const std::string& name) const {
   // Such a kernel would ignore the flag, and detach the entry from the processes that are in it.
   if (!supports_entry_expiry_) return false;

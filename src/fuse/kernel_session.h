@@ -75,6 +75,8 @@ class KernelSession {
   // on an error.
   bool RaiseSize(KernelNode node, uint64_t size) const;
   bool InvalidateEntry(KernelNode parent, const std::string& name) const;
+  // Returns once the lock of a regular file has been free.
+  void WaitForInodeLock(InodeId file) const;
   // Makes the next use of the entry send a lookup. Returns false if the kernel cannot do that.
   bool ExpireEntry(KernelNode parent, const std::string& name) const;
 

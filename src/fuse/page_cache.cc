@@ -7,6 +7,8 @@
 #include <csignal>
 #include <optional>
 
+#include "fuse/caller.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr Duration kStopTimeout = 10s;
 // The open can wait for a lock whose holder waits for a writeback.
 constexpr Duration kInternalOpenTimeout = 3s;
 constexpr Duration kBulkWritebackInterval = 50ms;
+constexpr Duration kMinThreadPollInterval = 10us;
+constexpr Duration kMaxThreadPollInterval = 200ms;
 constexpr uint64_t kMaxMergeSize = kMiB;
 
 using ContentVersion = std::pair<uint64_t, int64_t>;  // With the mtime of uncommitted writes.
@@ -32,6 +36,7 @@ size_t GetMaxReferenceCount() { return std::min<size_t>(sysconf(_SC_OPEN_MAX) / 
 PageWatch::Limits GetWatchLimits() {
   return {.max_record_size = PageReferences::kMaxSize,
           .max_record_count = GetMaxReferenceCount(),
+          .max_loaded_size = 32 * kMiB,
           .max_filled_size = 16 * kMiB,
           .max_unfilled_size = 64 * kMiB};
 }
@@ -53,6 +58,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   bool NeedsGrant() const {
     return !mappable_handles.empty() && cache.client_.GetInodeId(GetMappableHandle());
   }
+  bool NeedsWatch() const { return cache.supports_shared_mappings_ && NeedsGrant(); }
   bool IsGrantMissing() const override {
     return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
@@ -81,13 +87,21 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(inode); }
   Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(inode); }
 
+  Task<> ReceiveRequestsOfThread(pid_t thread_id) {
+    for (Duration delay = kMinThreadPollInterval;
+         delay < kMaxThreadPollInterval && !IsBlockedOrExited(thread_id); delay *= 2) {
+      co_await cache.runtime_.Sleep(delay);
+    }
+    co_await ReceiveQueuedRequests();
+  }
+
   Task<> EvictFrom(uint64_t offset) {
     co_await gate.BeginChange(PageSet(GetPageRange(offset)));
     gate.EndChange();
   }
 
   void StartInternalOpen() {
-    if (internal_file || !NeedsGrant() || internal_open_deadline) return;
+    if (internal_file || !NeedsWatch() || internal_open_deadline) return;
     internal_open_deadline = cache.runtime_.GetDeadline(kInternalOpenTimeout);
     cache.tasks_.Spawn([this, file = shared_from_this()]() -> Task<> {
       const auto result = co_await cache.dropper_.OpenFile(inode);
@@ -107,22 +121,26 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
       co_await cache.runtime_.WaitUntil(internal_open_ended, *internal_open_deadline);
   }
 
-  // Runs between the arrival of the writeback of `data` and its reply.
-  Task<> WatchPages(uint64_t offset, Bytes data) {
-    constexpr size_t kPartSize = PageReferences::kMaxSize;
-    cache.watch_.RecordWriteback(inode, GetPageRange(offset, data.size()));
-    const auto running_permit = co_await running_references.Acquire();
-    co_await WaitForInternalFile();
-    const auto permit = co_await cache.reference_permits_.Acquire(data.size() / kPartSize + 1);
-    if (!internal_file) co_return;
-    auto parts = co_await cache.dropper_.ReferencePages(internal_file, offset, data.size());
-    for (size_t index = 0; index < parts.size(); ++index) {
-      const std::string_view content = data.view().substr(index * kPartSize, parts[index].size());
-      if (content.empty()) continue;
-      cache.watch_.AddPages(inode, offset + index * kPartSize, content,
-                            [part = std::move(parts[index])] { return part.ReadContent(); });
+  // `add_pages` is PageWatch's function for a load or for a writeback.
+  Task<> WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset, Bytes data) {
+    std::vector<PageWatch::RecordKey> keys;
+    for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize) {
+      keys.push_back(std::invoke(add_pages, cache.watch_, inode, offset + index,
+                                 data.view().substr(index, PageReferences::kMaxSize)));
     }
     if (!cache.is_trimming_watch_) cache.tasks_.Spawn(cache.TrimWatch());
+    const auto running_permit = co_await running_references.Acquire();
+    co_await WaitForInternalFile();
+    const auto permit = co_await cache.reference_permits_.Acquire(keys.size());
+    std::vector<PageReferences> parts;
+    if (internal_file)
+      parts = co_await cache.dropper_.ReferencePages(internal_file, offset, data.size());
+    parts.resize(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const size_t size = parts[index].size();
+      cache.watch_.AttachReferences(
+          keys[index], size, [part = std::move(parts[index])] { return part.ReadContent(); });
+    }
   }
 
   // Includes the merges in progress.
@@ -295,18 +313,26 @@ Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t
 }
 
 Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
-                                             pid_t thread_id) {
+                                             ThreadRecord& thread) {
   const FilePointer file = open_files_.at(handle);
   const PageRange range = GetPageRange(offset, length);
   file->has_read_pages = true;
-  if (file->mappable_handles.contains(handle)) processes_.RecordPageRead(handle, thread_id);
+  if (file->mappable_handles.contains(handle))
+    processes_.RecordPageRead(handle, thread.thread_id());
   file->StartInternalOpen();
   std::ignore = file->RecordDrop(range);
+  // Any other read is of one page, and its thread waits for it.
+  const auto is_readahead = [&, read_count = ++thread.page_read_count] {
+    return std::cmp_greater(length, getpagesize()) ||
+           (thread.thread_id() != 0 && thread.page_read_count != read_count);
+  };
+  if (!is_readahead() && thread.thread_id() != 0 && watch_.ExpectsLateStore(file->inode, range))
+    co_await file->ReceiveRequestsOfThread(thread.thread_id());
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
   while (!file->FindLateStores(range).dropped.empty())
     CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
   // After a failed readahead, the kernel reads each page when it is used.
-  if (std::cmp_greater(length, getpagesize()) && watch_.ExpectsLateStore(file->inode, range)) {
+  if (is_readahead() && watch_.ExpectsLateStore(file->inode, range)) {
     co_return MakeError(ErrorCode::kWouldBlock, "a page near offset={} may be pinned", offset);
   }
   watch_.RecordLoad(file->inode, range);
@@ -317,9 +343,20 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   }
   CO_RETURN_IF_ERROR(
       co_await kernel_sizes_.PreparePageRead(ToInteger(file->inode), offset, length));
-  CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(handle, offset, length));
-  if (file->NeedsGrant()) watch_.RecordContent(file->inode, offset, Concatenate(data).view());
-  co_return data;
+  co_return co_await client_.Read(handle, offset, length);
+}
+
+void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data) {
+  const FilePointer file = FindFile(inode);
+  if (!file || !file->NeedsWatch()) return;
+  tasks_.Spawn([file, offset, content = Concatenate(data)] {
+    return file->WatchPages(&PageWatch::AddLoadedPages, offset, content);
+  });
+}
+
+void PageCache::RecordMissingPages(InodeId inode, uint64_t offset, uint64_t length) {
+  if (const FilePointer file = FindFile(inode))
+    std::ignore = file->RecordDrop(GetPageRange(offset, length));
 }
 
 PageCache::Guard PageCache::BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length) {
@@ -338,7 +375,7 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
   TaskScope watch_task;
-  watch_task.Spawn(file->WatchPages(offset, data));
+  watch_task.Spawn(file->WatchPages(&PageWatch::AddWrittenPages, offset, data));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
   co_await watch_task.Join();
   if (status) co_return {};

@@ -9,6 +9,7 @@
 #include "fuse/mapping_processes.h"
 #include "fuse/page_dropper.h"
 #include "fuse/page_watch.h"
+#include "fuse/thread_record.h"
 
 namespace epochfs::fuse {
 
@@ -26,6 +27,8 @@ class PageCache {
   PageCache(Runtime& runtime, Client& client, PageDropper& dropper, KernelSizes& kernel_sizes);
   PageCache(const PageCache&) = delete;
   ~PageCache();
+
+  void set_supports_shared_mappings(bool value) { supports_shared_mappings_ = value; }
 
   // RecordOpen precedes its reply. Unless the file's pages are under a page grant, that reply must
   // drop them.
@@ -47,9 +50,12 @@ class PageCache {
 
   // See PageGate. Call these three at the request's arrival. A failed read is SIGBUS for a mapping.
   Task<Result<BytesList>> ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
-                                    pid_t thread_id);
+                                    ThreadRecord& thread);
   Guard BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length);
   Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
+  // Call after the reply with the result of ReadPages.
+  void RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data);
+  void RecordMissingPages(InodeId inode, uint64_t offset, uint64_t length);
   // On failure, sends SIGBUS to the processes that may have lost a store.
   Task<Status> WriteBack(FileHandle handle, uint64_t offset, Bytes data);
   // For a write, which may turn out to be an append, or a hole. Not for a truncation, during which
@@ -75,6 +81,7 @@ class PageCache {
   MappingProcesses processes_;
   PageWatch watch_;
   Semaphore reference_permits_;  // One for each PageReferences of the writebacks in progress.
+  bool supports_shared_mappings_ = false;
   bool is_trimming_watch_ = false;
   bool is_stopped_ = false;
   // A file exists while it is open or an operation uses it.

@@ -60,9 +60,8 @@ Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {
   });
 }
 
-// Linux 6.12 locks the parent of this notification before it finds that it is no directory.
 Task<> PageDropper::WaitForInodeLock(InodeId inode) {
-  return RunCall([this, inode] { session_.InvalidateEntry(ToInteger(inode), "lock"); });
+  return RunCall([this, inode] { session_.WaitForInodeLock(inode); });
 }
 
 Task<> PageDropper::ReceiveQueuedRequests(InodeId inode) {

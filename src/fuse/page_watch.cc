@@ -29,32 +29,55 @@ bool LateStore::ApplyTo(std::string& content, uint64_t content_offset) const {
   return has_changed;
 }
 
-void PageWatch::RecordContent(InodeId inode, uint64_t offset, std::string_view content) {
-  for (size_t index = 0; index < content.size(); index += getpagesize())
-    UpdateFingerprint(inode, offset + index, content.substr(index, getpagesize()));
-}
-
-void PageWatch::RecordWriteback(InodeId inode, PageRange range) {
-  ++version_;
-  RemovePagesIf(inode, range, [](const Page& page) { return !page.was_reloaded; });
-}
-
-void PageWatch::AddPages(InodeId inode, uint64_t offset, std::string_view content,
-                         ContentReader read_content) {
-  Record record{.inode = inode,
-                .range = GetPageRange(offset, content.size()),
-                .version = ++version_,
-                .read_content = std::move(read_content)};
+PageWatch::RecordKey PageWatch::AddLoadedPages(InodeId inode, uint64_t offset,
+                                               std::string_view content) {
+  std::vector<Page> pages;
   for (size_t index = 0; index < content.size(); index += getpagesize()) {
-    Page page{.range = GetPageRange(offset + index, 1),
-              .content = std::string(content.substr(index, getpagesize()))};
-    page.is_unfilled = !UpdateFingerprint(inode, offset + index, page.content);
-    record.pages.push_back(std::move(page));
+    UpdateFingerprint(inode, offset + index, content.substr(index, getpagesize()));
+    pages.push_back({.range = GetPageRange(offset + index, 1)});
   }
-  Queue& queue = queues_[std::ranges::any_of(record.pages, &Page::is_unfilled) ? 1 : 0];
-  record.queue = &queue;
-  queue.size += boost::icl::length(record.range);
-  index_[{inode, offset, version_}] = queue.records.insert(queue.records.end(), std::move(record));
+  return AddRecord(inode, std::move(pages), loaded_queue_);
+}
+
+PageWatch::RecordKey PageWatch::AddWrittenPages(InodeId inode, uint64_t offset,
+                                                std::string_view content) {
+  std::vector<Page> pages;
+  for (size_t index = 0; index < content.size(); index += getpagesize()) {
+    const std::string_view page_content = content.substr(index, getpagesize());
+    pages.push_back({.range = GetPageRange(offset + index, 1),
+                     .content = std::string(page_content),
+                     .is_unfilled = !UpdateFingerprint(inode, offset + index, page_content)});
+  }
+  ++version_;
+  // The earlier references to these pages serve until the new ones are attached.
+  const PageRange range = GetPageRange(offset, content.size());
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    for (Page& page : record->pages) {
+      if (page.was_reloaded || !intersects(page.range, range)) continue;
+      const Page& written_page = pages[(page.range.lower() - offset) / getpagesize()];
+      page.content = written_page.content;
+      page.is_unfilled = written_page.is_unfilled;
+      record->version = version_;
+    }
+  }
+  Queue& queue = std::ranges::any_of(pages, &Page::is_unfilled) ? unfilled_queue_ : filled_queue_;
+  return AddRecord(inode, std::move(pages), queue);
+}
+
+void PageWatch::AttachReferences(const RecordKey& key, size_t size, ContentReader read_content) {
+  const auto [inode, offset, number] = key;
+  const PageRange range = GetPageRange(offset, size);
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    if (record->number < number)
+      RemovePagesIf(record, range, [](const Page& page) { return !page.was_reloaded; });
+  }
+  const auto entry = index_.find(key);
+  if (entry == index_.end()) return;
+  entry->second->read_content = std::move(read_content);
+  // After a load, the reference may be to the new page.
+  RemovePagesIf(entry->second, entry->second->range, [&](const Page& page) {
+    return page.was_reloaded || !intersects(page.range, range);
+  });
 }
 
 void PageWatch::RecordTruncation(InodeId inode, uint64_t size) {
@@ -72,9 +95,10 @@ bool PageWatch::RecordDrop(InodeId inode, PageRange range) {
 }
 
 void PageWatch::RecordLoad(InodeId inode, PageRange range) {
-  VisitPages(inode, range, [](Page& page) {
+  RemovePagesIf(inode, range, [](Page& page) {
     page.state = State::kReloaded;
     page.was_reloaded = true;
+    return page.content.empty();
   });
 }
 
@@ -112,11 +136,8 @@ std::vector<LateStore> PageWatch::TakeLateStores(InodeId inode, PageRange range)
 
 void PageWatch::IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()> store) {
   const auto visit_changes = [&](ChangeVisitor visit) {
-    for (Queue& queue : queues_) {
-      for (auto record = queue.records.rbegin();
-           record != queue.records.rend() && record->version > old_version; ++record) {
-        VisitChanges(*record, record->range, visit);
-      }
+    for (const auto& [key, record] : index_) {
+      if (record->version > old_version) VisitChanges(*record, record->range, visit);
     }
   };
   absl::flat_hash_set<const Page*> changed_pages;
@@ -130,13 +151,18 @@ void PageWatch::IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()>
 }
 
 std::optional<std::pair<InodeId, PageRange>> PageWatch::RemoveExcessPages() {
-  for (Queue& queue : queues_) {
+  for (Queue& queue :
+       {std::ref(loaded_queue_), std::ref(filled_queue_), std::ref(unfilled_queue_)}) {
     while (queue.size > queue.max_size || queue.records.size() > limits_.max_record_count) {
       Record& record = queue.records.front();
       bool has_late_store = false;
       VisitChanges(record, record.range, [&](Page&, std::string_view) { has_late_store = true; });
       if (has_late_store) return std::pair(record.inode, record.range);
-      RemoveRecord(queue.records.begin());
+      if (&queue != &unfilled_queue_ && std::ranges::any_of(record.pages, &Page::is_unfilled)) {
+        MoveRecord(queue.records.begin(), unfilled_queue_);
+      } else {
+        RemoveRecord(queue.records.begin());
+      }
     }
   }
   return std::nullopt;
@@ -152,6 +178,19 @@ bool PageWatch::UpdateFingerprint(InodeId inode, uint64_t offset, std::string_vi
   const auto fingerprint = static_cast<uint32_t>(absl::HashOf(content));
   const size_t index = (absl::HashOf(inode) + offset / getpagesize()) % kFingerprintCount;
   return std::exchange(fingerprints_[index], fingerprint) != fingerprint;
+}
+
+PageWatch::RecordKey PageWatch::AddRecord(InodeId inode, std::vector<Page> pages, Queue& queue) {
+  const PageRange range = boost::icl::hull(pages.front().range, pages.back().range);
+  const RecordKey key(inode, range.lower(), ++record_count_);
+  queue.size += boost::icl::length(range);
+  index_[key] = queue.records.insert(queue.records.end(), {.inode = inode,
+                                                           .range = range,
+                                                           .number = record_count_,
+                                                           .version = version_,
+                                                           .queue = &queue,
+                                                           .pages = std::move(pages)});
+  return key;
 }
 
 std::vector<PageWatch::RecordIterator> PageWatch::FindRecords(InodeId inode,
@@ -174,32 +213,45 @@ void PageWatch::VisitPages(InodeId inode, PageRange range, absl::FunctionRef<voi
 }
 
 void PageWatch::VisitChanges(Record& record, PageRange range, ChangeVisitor visit) {
-  const bool is_fully_cached = std::ranges::count(record.pages, State::kCached, &Page::state) > 0 &&
-                               is_cached_(record.inode, record.range);
+  if (!record.read_content) return;
+  std::optional<bool> is_fully_cached;
   std::string content;
   for (Page& page : record.pages) {
-    if (!intersects(page.range, range)) continue;
-    if (page.state == State::kCached && (is_fully_cached || is_cached_(record.inode, page.range)))
-      continue;
-    if (page.state == State::kCached) page.state = State::kDropped;
+    if (page.content.empty() || !intersects(page.range, range)) continue;
+    if (page.state == State::kCached) {
+      if (!is_fully_cached) is_fully_cached = is_cached_(record.inode, record.range);
+      if (*is_fully_cached || is_cached_(record.inode, page.range)) continue;
+      page.state = State::kDropped;
+    }
     if (content.empty()) content = record.read_content();
+    // It is shorter if the file has grown since the page was referenced.
     const std::string_view new_content = std::string_view(content).substr(
         page.range.lower() - record.range.lower(), page.content.size());
-    if (new_content != page.content) visit(page, new_content);
+    if (!page.content.starts_with(new_content)) visit(page, new_content);
   }
 }
 
 void PageWatch::RemovePagesIf(InodeId inode, PageRange range,
                               absl::FunctionRef<bool(Page&)> predicate) {
-  for (const RecordIterator record : FindRecords(inode, range)) {
-    std::erase_if(record->pages,
-                  [&](Page& page) { return intersects(page.range, range) && predicate(page); });
-    if (record->pages.empty()) RemoveRecord(record);
-  }
+  for (const RecordIterator record : FindRecords(inode, range))
+    RemovePagesIf(record, range, predicate);
+}
+
+void PageWatch::RemovePagesIf(RecordIterator record, PageRange range,
+                              absl::FunctionRef<bool(Page&)> predicate) {
+  std::erase_if(record->pages,
+                [&](Page& page) { return intersects(page.range, range) && predicate(page); });
+  if (record->pages.empty()) RemoveRecord(record);
+}
+
+void PageWatch::MoveRecord(RecordIterator record, Queue& queue) {
+  record->queue->size -= boost::icl::length(record->range);
+  queue.size += boost::icl::length(record->range);
+  queue.records.splice(queue.records.end(), std::exchange(record->queue, &queue)->records, record);
 }
 
 void PageWatch::RemoveRecord(RecordIterator record) {
-  index_.erase({record->inode, record->range.lower(), record->version});
+  index_.erase({record->inode, record->range.lower(), record->number});
   record->queue->size -= boost::icl::length(record->range);
   record->queue->records.erase(record);
 }

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <array>
 #include <functional>
 #include <list>
 #include <optional>
@@ -33,11 +32,13 @@ struct LateStore {
 // Direct I/O pins the pages of its buffer and fills them later, even if the kernel has dropped them
 // meanwhile. Pinning makes a page dirty, so a writeback precedes that drop. This class therefore
 // keeps a reference to each page that was recently written back, with the content that was written.
+// Linux 6.12 can drop a page before its writeback arrives, so recently loaded pages have one too.
 class PageWatch {
  public:
   struct Limits {
     size_t max_record_size = 0;
-    size_t max_record_count = 0;  // For each of the two sizes below.
+    size_t max_record_count = 0;  // For each of the three sizes below.
+    size_t max_loaded_size = 0;
     size_t max_filled_size = 0;
     // A dirty page is unfilled if its last bytes did not change, as when a read has yet to fill it.
     size_t max_unfilled_size = 0;
@@ -46,21 +47,22 @@ class PageWatch {
   using ContentReader = std::move_only_function<std::string() const>;
   // Returns false only if the kernel lacks a page in the range.
   using CacheProbe = std::function<bool(InodeId, PageRange)>;
+  // The inode, the offset, and a number that increases with each record.
+  using RecordKey = std::tuple<InodeId, uint64_t, uint64_t>;
 
   PageWatch(Limits limits, CacheProbe is_cached)
       : limits_(limits), is_cached_(std::move(is_cached)) {}
 
   bool empty() const { return index_.empty(); }
-  // Increases with each call of RecordWriteback and AddPages.
+  // Increases with each call of AddWrittenPages.
   uint64_t version() const { return version_; }
 
-  // Call with the reply to each page read of a writable file. `offset` is at a page boundary.
-  void RecordContent(InodeId inode, uint64_t offset, std::string_view content);
-  // Call these two before the reply to a writeback: the first with its range, and then the second
-  // with the `content` of each part that could be referenced.
-  void RecordWriteback(InodeId inode, PageRange range);
-  void AddPages(InodeId inode, uint64_t offset, std::string_view content,
-                ContentReader read_content);
+  // Call the first after the reply to a page read of a writable file, and the second at the arrival
+  // of a writeback. `offset` is at a page boundary. Pass the result to AttachReferences.
+  RecordKey AddLoadedPages(InodeId inode, uint64_t offset, std::string_view content);
+  RecordKey AddWrittenPages(InodeId inode, uint64_t offset, std::string_view content);
+  // The first `size` bytes of those pages were referenced at any time since then.
+  void AttachReferences(const RecordKey& key, size_t size, ContentReader read_content);
   // Call before the kernel learns of a truncation, because it then zeroes the rest of the last
   // page.
   void RecordTruncation(InodeId inode, uint64_t size);
@@ -95,7 +97,8 @@ class PageWatch {
   };
   struct Page {
     PageRange range;
-    std::string content;  // As of the writeback, or of the last late store that was taken.
+    // As of the last writeback or late store that was taken. Empty before the first writeback.
+    std::string content;
     State state = State::kCached;
     bool is_unfilled = false;
     bool was_reloaded = false;  // Otherwise a writeback at this offset is of this page.
@@ -104,10 +107,11 @@ class PageWatch {
   struct Record {
     InodeId inode;
     PageRange range;
-    uint64_t version = 0;
+    uint64_t number = 0;
+    uint64_t version = 0;  // Of the last writeback of any of its pages.
     Queue* queue = nullptr;
-    ContentReader read_content;
-    std::vector<Page> pages;  // Those that are still watched.
+    ContentReader read_content;  // Null before AttachReferences.
+    std::vector<Page> pages;     // Those that are still watched.
   };
   struct Queue {
     std::list<Record> records;  // The oldest is first.
@@ -119,22 +123,26 @@ class PageWatch {
 
   // Returns whether the fingerprint of the page's last bytes has changed.
   bool UpdateFingerprint(InodeId inode, uint64_t offset, std::string_view content);
+  RecordKey AddRecord(InodeId inode, std::vector<Page> pages, Queue& queue);
   std::vector<RecordIterator> FindRecords(InodeId inode, PageRange range) const;
   void VisitPages(InodeId inode, PageRange range, absl::FunctionRef<void(Page&)> visit);
   // Visits the pages in `range` that have a late store.
   void VisitChanges(Record& record, PageRange range, ChangeVisitor visit);
   void RemovePagesIf(InodeId inode, PageRange range, absl::FunctionRef<bool(Page&)> predicate);
+  void RemovePagesIf(RecordIterator record, PageRange range,
+                     absl::FunctionRef<bool(Page&)> predicate);
+  static void MoveRecord(RecordIterator record, Queue& queue);
   void RemoveRecord(RecordIterator record);
 
   Limits limits_;
   CacheProbe is_cached_;
   uint64_t version_ = 0;
-  // The second has the records with an unfilled page.
-  std::array<Queue, 2> queues_{
-      {{.max_size = limits_.max_filled_size}, {.max_size = limits_.max_unfilled_size}}};
-  // The key is the inode, the offset and the version.
-  absl::btree_map<std::tuple<InodeId, uint64_t, uint64_t>, RecordIterator> index_;
-  // A direct-mapped table. A collision only puts a record in the other queue.
+  uint64_t record_count_ = 0;
+  Queue loaded_queue_{.max_size = limits_.max_loaded_size};
+  Queue filled_queue_{.max_size = limits_.max_filled_size};
+  Queue unfilled_queue_{.max_size = limits_.max_unfilled_size};  // Each has an unfilled page.
+  absl::btree_map<RecordKey, RecordIterator> index_;
+  // A direct-mapped table. A collision only puts a record in the wrong queue.
   std::vector<uint32_t> fingerprints_;
 };
 

@@ -50,6 +50,7 @@ class ThreadRecord {
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::optional<bool> is_observable;                // Whether /proc shows the thread to the mount.
   uint64_t page_watch_version = 0;                  // At the last read.
+  uint64_t page_read_count = 0;
 
  private:
   pid_t thread_id_;

@@ -14,14 +14,21 @@ const PageRange kAllPages = GetPageRange(0);
 
 class PageWatchTest : public testing::Test {
  protected:
-  // Models the load of a page of '.' and its writeback as `value`. Returns the page's memory.
-  std::shared_ptr<std::string> WriteBackPage(uint64_t page_index, char value = '.') {
-    const uint64_t offset = page_index * kPageSize;
-    auto page = std::make_shared<std::string>(kPageSize, value);
-    watch_.RecordContent(kInode, offset, std::string(kPageSize, '.'));
-    watch_.RecordWriteback(kInode, GetPageRange(offset, kPageSize));
-    watch_.AddPages(kInode, offset, *page, [page] { return *page; });
+  // Returns the memory of a new page of '.'.
+  std::shared_ptr<std::string> LoadPage(uint64_t page_index) {
+    auto page = std::make_shared<std::string>(kPageSize, '.');
+    AttachPage(watch_.AddLoadedPages(kInode, page_index * kPageSize, *page), page);
     return page;
+  }
+  // The same for a page that is then filled with `value` and written back.
+  std::shared_ptr<std::string> WriteBackPage(uint64_t page_index, char value = '.') {
+    auto page = LoadPage(page_index);
+    page->assign(kPageSize, value);
+    AttachPage(watch_.AddWrittenPages(kInode, page_index * kPageSize, *page), page);
+    return page;
+  }
+  void AttachPage(const PageWatch::RecordKey& key, const std::shared_ptr<std::string>& page) {
+    watch_.AttachReferences(key, page->size(), [page] { return *page; });
   }
   std::string MergeInto(std::string content) {
     for (const LateStore& store : watch_.TakeLateStores(kInode, kAllPages))
@@ -32,6 +39,7 @@ class PageWatchTest : public testing::Test {
   bool is_cached_ = false;
   PageWatch watch_{{.max_record_size = kPageSize,
                     .max_record_count = 3,
+                    .max_loaded_size = kPageSize,
                     .max_filled_size = 2 * kPageSize,
                     .max_unfilled_size = 100 * kPageSize},
                    [this](InodeId, PageRange) { return is_cached_; }};
@@ -53,10 +61,21 @@ TEST_F(PageWatchTest, MergeKeepsOtherWritesAndTheSize) {
   EXPECT_EQ(MergeInto("XY.."), "XYbc");
 }
 
-TEST_F(PageWatchTest, WritebackThatArrivesAfterTheDropIsNoLateStore) {
-  WriteBackPage(0)->front() = 'a';
-  EXPECT_FALSE(watch_.FindLateStores(kInode, kAllPages).dropped.empty());
-  watch_.RecordWriteback(kInode, kAllPages);
+TEST_F(PageWatchTest, WritebackThatArrivesAfterTheDropUsesTheEarlierReference) {
+  const auto page = LoadPage(0);
+  for (const char value : {'a', 'b'}) {
+    page->front() = value;
+    watch_.AttachReferences(watch_.AddWrittenPages(kInode, 0, *page), /*size=*/0, nullptr);
+    EXPECT_TRUE(watch_.FindLateStores(kInode, kAllPages).dropped.empty());
+  }
+  page->at(1) = 'c';
+  EXPECT_EQ(MergeInto("b.."), "bc.");
+}
+
+TEST_F(PageWatchTest, ReferenceThatMayBeToALaterPageIsDiscarded) {
+  const auto key = watch_.AddWrittenPages(kInode, 0, "a");
+  watch_.RecordLoad(kInode, kAllPages);
+  AttachPage(key, std::make_shared<std::string>("b"));
   EXPECT_TRUE(watch_.empty());
 }
 
