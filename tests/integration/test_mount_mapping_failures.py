@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -30,6 +30,16 @@ os.write(1, b"stored\\n")
 sys.stdin.read()
 mapping.close()
 os._exit(0)
+"""
+SYNC_SCRIPT = """
+import mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR)
+os.ftruncate(descriptor, 1)
+mapping = mmap.mmap(descriptor, 0)
+print(mapping[0], flush=True)
+sys.stdin.read()
+mapping[0] = 1
+mapping.flush()
 """
 
 
@@ -67,27 +77,40 @@ def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
                 assert mapping[:] == b"x" * FILE_SIZE
 
 
-def test_mount_that_is_killed_during_a_page_invalidation_exits(cluster: Cluster) -> None:
-    first, second = cluster.mount(), cluster.mount()
+def has_blocked_thread(process_id: int) -> bool:
+    """Return whether a thread waits for a page, a writeback or an inode lock."""
+    functions = ("folio_wait", "fuse_wait", "fuse_set_nowrite", "fuse_reverse_inval_entry")
+    paths = Path(f"/proc/{process_id}/task").glob("*/wchan")
+    return any(path.read_text().startswith(functions) for path in paths)
 
-    def is_invalidating() -> bool:
-        paths = Path(f"/proc/{first.process.pid}/task").glob("*/wchan")
-        return any(path.read_text().startswith(("folio_wait", "fuse_wait")) for path in paths)
 
-    names = cluster.list_node_names("storage")
-    (second / "file").touch()  # A new session would need the storage nodes.
-    with run_mapper(first / "file", expected_exit_code=0):
-        cluster.pause_nodes(*names)  # The invalidation then waits for a writeback.
-        with subprocess.Popen(["cat", second / "file"], stdout=subprocess.DEVNULL):
-            try:
-                wait_until(is_invalidating, "a thread of the mount waits for a page")
-                first.process.kill()
-                wait_until(lambda: first.process.poll() is not None, "the mount has exited")
-            finally:
-                if first.process.poll() is None:
-                    subprocess.run(["umount", "--force", "--no-canonicalize", first.path])
-                second.kill()
-                cluster.resume_nodes(*names)
+@pytest.mark.parametrize("kills_watchdog", [False, True], ids=["alone", "with_watchdog"])
+def test_mount_that_is_killed_during_a_page_invalidation_exits(
+    cluster: Cluster, kills_watchdog: bool
+) -> None:
+    if kills_watchdog and os.geteuid() != 0:
+        pytest.skip("umount --force requires root")
+    mount = cluster.mount()
+    process_id, names = mount.process.pid, cluster.list_node_names("storage")
+    unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
+    with ExitStack() as stack:
+        stack.callback(cluster.resume_nodes, *names)
+        command = [sys.executable, "-c", SYNC_SCRIPT, str(mount / "file")]
+        mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        stack.enter_context(mapper)
+        stack.callback(lambda: subprocess.run(unmount_command))
+        assert mapper.stdin is not None and mapper.stdout is not None and mapper.stdout.readline()
+        cluster.pause_nodes(*names)
+        mapper.stdin.close()
+        wait_until(lambda: has_blocked_thread(mapper.pid), "msync waits for a writeback")
+        mount.process.terminate()  # The mount then invalidates its pages.
+        wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for msync")
+        if kills_watchdog:
+            os.kill(int(subprocess.check_output(["pgrep", "-P", str(process_id)])), signal.SIGKILL)
+        mount.process.kill()
+        if kills_watchdog:
+            subprocess.run(unmount_command)
+        wait_until(lambda: mount.process.poll() is not None, "the mount has exited")
 
 
 def test_stat_after_a_failover_keeps_the_pages(cluster: Cluster) -> None:
