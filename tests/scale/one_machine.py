@@ -18,13 +18,15 @@ from scale.sampling import MachineUsage
 
 MAIN_JOB_OPTIONS = ("--warmup", "12", "--interval", "10")
 OTHER_CASE_OPTIONS = ("--seconds", "10", "--max-bytes", "10GiB")
+PHASES = ("write", "read")
 RATE_KEYS = {"appends": "operations_per_s", "streams": "mib_per_s"}
 
 
 def format_report(name: str, report: JsonObject) -> str:
     rate_key = RATE_KEYS.get(name, "files_per_s")
-    fields = [f"{phase}={report[phase][rate_key]:.0f}" for phase in ("write", "read")]
-    fields += [f"{key}={report[key]:.1f}" for key in ("p50_ms", "p99_ms", "max_ms")]
+    fields = [f"{phase}={report[phase][rate_key]:.0f}" for phase in PHASES]
+    fields += [f"{key}={report[key]:.1f}" for key in ("p50_ms", "p99_ms")]
+    fields += [f"{phase}_max_ms={report[phase]['max_ms']:.0f}" for phase in PHASES]
     if intervals := report.get("intervals"):
         fields[1] = f"worst_rate={min(row['files_per_s'] for row in intervals):.0f}"
         fields.append(f"worst_p99_ms={max(row['p99_ms'] for row in intervals):.1f}")
