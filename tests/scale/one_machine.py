@@ -62,7 +62,9 @@ def run_on_new_cluster(options: argparse.Namespace, cases: Sequence[str]) -> lis
         closing(Cluster(Path(directory) / "cluster")) as cluster,
     ):
         cluster.start_all(*shlex.split(options.cluster_options))
-        mounts = [cluster.mount() for _ in range(options.mount_count)]
+        # As with `mount --detach`, each mount gets its own session, and so its own autogroup.
+        # Otherwise it would share one scheduler weight with all threads of the load generator.
+        mounts = [cluster.mount(command_prefix=["setsid"]) for _ in range(options.mount_count)]
         if options.setup_command:
             environment = os.environ | {"EPOCHFS_CONFIG": str(cluster.config_path)}
             root = mounts[0].path if mounts else None
