@@ -4,7 +4,7 @@ namespace epochfs::fuse {
 namespace {
 
 // A call to a shard takes as much CPU time as this many getattr requests.
-constexpr uint32_t kReplyCountPerCall = 32;
+constexpr uint32_t kReplyCountPerCall = 3;
 
 }  // namespace
 
