@@ -49,6 +49,7 @@ class StorageService {
   AppendHandler& append_handler_;
   GroupTracker& group_tracker_;
   Semaphore read_buffer_;
+  BusyPollPolicy read_poll_policy_{runtime_};
 };
 
 }  // namespace epochfs
