@@ -64,6 +64,7 @@ class CapabilityTable {
   void ResetHolder(GrantHolder& holder);
   // The sessions share the grants that fit budget_bytes.
   void SetHolderCount(size_t holder_count);
+  size_t holder_grant_limit() const { return holder_grant_limit_; }
 
   // Record audit events. The methods above that build a Grant or apply a Release call them.
   void ReportGrant(const GrantHolder& holder, InodeId inode_id, Epoch barrier_epoch);

@@ -15,8 +15,12 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxCompleteDirectorySize = 8192;
-constexpr size_t kPageSizeWithStates = 512;
 constexpr size_t kMaxSmallDirectorySize = 32;
+
+// Each state needs a grant, and a client may read many directories at once.
+size_t GetPageSizeWithStates(const CapabilityTable& capabilities) {
+  return std::clamp<size_t>(capabilities.holder_grant_limit() / 16, 512, 2048);
+}
 
 }  // namespace
 
@@ -32,7 +36,7 @@ Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context
   RETURN_IF_ERROR(inodes_.CheckHoldsName(transaction, *searchable, name));
   RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, {parent, name}));
   ASSIGN_OR_RETURN(const pb::EntryTarget target, FindEntry(transaction, parent, name));
-  if (searchable->entry_count() <= kPageSizeWithStates &&
+  if (searchable->entry_count() <= GetPageSizeWithStates(capabilities_) &&
       !BelongsToSplitDirectory(searchable->attributes()) &&
       !capabilities_.contention().IsContended(parent))
     response.set_listable_entry_count(searchable->entry_count());
@@ -62,7 +66,8 @@ Status DirectoryReader::ReadPage(Transaction& transaction, RequestContext& conte
   const bool has_states =
       (request.should_include_states() || entry_count <= kMaxSmallDirectorySize) &&
       CheckAccess(context.credentials(), directory.attributes(), X_OK);
-  const size_t page_size = has_states ? kPageSizeWithStates : kMaxCompleteDirectorySize;
+  const size_t page_size =
+      has_states ? GetPageSizeWithStates(capabilities_) : kMaxCompleteDirectorySize;
 
   GrantHolder& holder = context.session.grants;
   pb::InodeState& state = *response.mutable_directory();

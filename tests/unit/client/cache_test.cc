@@ -119,6 +119,18 @@ TEST_F(CacheTest, RepeatedLookupsInADirectoryPrefetchTheRest) {
   });
 }
 
+TEST_F(CacheTest, ShardWithFewSessionsAllowsAPrefetchOfMoreThan512Entries) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const InodeId directory, co_await MakeDirectory(first_, "task"));
+    for (int index = 0; index < 600; ++index)
+      CO_ASSERT_OK(co_await first_.MakeNode({}, directory, std::to_string(index), S_IFREG));
+    for (int index = 0; index < 600; ++index) {
+      EXPECT_EQ(co_await IsAnsweredLocally(StatPath(second_, fmt::format("task/{}", index))),
+                index >= 40);
+    }
+  });
+}
+
 TEST_F(CacheTest, PartitionedClientStopsAnsweringBeforeAnotherClientWrites) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await WriteFile(first_, "file", "old"));
