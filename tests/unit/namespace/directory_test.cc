@@ -14,7 +14,7 @@ INSTANTIATE_TEST_SUITE_P(ShouldPrefetch, DirectoryListingTest, testing::Bool());
 
 TEST_P(DirectoryListingTest, ReturnsEachUnchangedEntryOnceWhileTheDirectoryChanges) {
   const bool should_prefetch = GetParam();
-  const int entry_count = should_prefetch ? 2000 : 20000;
+  const int entry_count = should_prefetch ? 8000 : 20000;
   NamespaceFixture fixture(/*shard_count=*/1);
   const InodeId directory = fixture.GetInodeId("/a");
   Client& writer = *fixture.clients()[0];
