@@ -32,7 +32,9 @@ ids would leave three replicas for a moment in every cold start.
 
 A cluster that has lost two members must still start, so the wait for all ends 60 s after a majority
 has answered. A start without a quorum and with a member down takes that much longer. Two old disks
-together with a member that is later than that still halt the map service, without loss.
+together with a member that is later than that still halt the map service, without loss
+(`test_outdated_etcd_majority_halts_until_a_restore`). No rule can avoid that: even four members cannot tell
+whether the fifth has a commit that two of them have forgotten, and waiting for it would survive no lost member.
 
 The first version took 122 s instead: the first member stopped answering while it executed etcd, which
 restarted the wait of the other two. A majority now counts for 10 s after its last answer.

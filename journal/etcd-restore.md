@@ -14,8 +14,8 @@ out of date after the next checkpoint, because the segments that it names are th
    restore takes the highest version of each record. Manifests stay opaque, and a backup file is
    merely one more source of the same records.
 
-The cost is one file replacement on five nodes for each such commit; evictions and pool flags do not
-pay it. The wait is limited to 0.5 s, because the map service must work while storage does not. A
+The cost is one file replacement on five nodes for each such commit.
+The wait is limited to 0.5 s, because the map service must work while storage does not. A
 change is lost only if etcd and every mirror that received it are lost together.
 
 ## Two defects in the detection
@@ -26,3 +26,21 @@ change is lost only if etcd and every mirror that received it are lost together.
 - A restarted storage node used to wait in silence for a map service that was behind it. An empty
   etcd starts a new history, whose epochs could overtake the node's. The node now reports its epoch,
   which halts the service until the restore.
+
+## Mirroring every epoch
+
+At first, evictions, pool quotas and registrations were not mirrored, and only the epoch that servers persist every
+few seconds revealed their loss. A test stopped the cluster just after `pool set-quota`, and started three etcd members
+that all lacked that commit. Nothing halted, and the quota was gone. A lost registration would reuse an instance id.
+
+Each epoch now mirrors the map, and each registration advances one manifest's version. A separate small record would
+write fewer bytes, but older storage nodes reject an unknown key. Mirroring without the wait would leave a window.
+On an idle local cluster on disk, with old and new map servers alternately:
+
+| Mean, ms | Before | After |
+| --- | --- | --- |
+| Connect and disconnect a library client | 6.2, 6.1, 9.9 | 13.3, 13.8, 12.9 |
+| `pool set-quota`, the whole command | 32.7, 32.6, 32.2 | 40.8, 41.8, 37.4 |
+
+The cost with a large map or saturated disks was not measured. Versions are only counters, so a leader that runs
+while every storage node is down can still overtake a loss of a few epochs. Closing that needs a term id in each record.

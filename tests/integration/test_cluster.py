@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from epochfs import Client
 from harness import Cluster, create_etcd_tls_context, fetch_url, wait_until
 
 
@@ -14,6 +15,12 @@ def read_etcd_member_ids(cluster: Cluster, queried_name: str) -> dict[str, str]:
     url = f"https://{cluster.get_node(queried_name).address}/v3/cluster/member/list"
     response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
     return {member.get("name"): member["ID"] for member in json.loads(response)["members"]}
+
+
+def assert_quota_and_file_are_kept(cluster: Cluster) -> None:
+    quotas = {pool["name"]: pool["quota_bytes"] for pool in cluster.get_status()["pools"]}
+    assert quotas["data"] == 2**30
+    assert (cluster.mount() / "file").read_text() == "content"
 
 
 def test_default_cluster_runs_one_process_per_node(shared_cluster: Cluster) -> None:
@@ -108,7 +115,7 @@ def test_erased_etcd_members_rejoin_under_new_ids(cluster: Cluster) -> None:
     assert quotas["data"] == 2**30
 
 
-def test_outdated_etcd_majority_waits_for_the_newest_log(cluster: Cluster) -> None:
+def stop_with_three_outdated_etcd_members(cluster: Cluster) -> None:
     """etcd-2 misses a commit, and etcd-0 and etcd-1 lose it with their disks."""
     directories = [cluster.get_node(name).data_directory for name in ("etcd-0", "etcd-1")]
     cluster.run("status", "--wait")
@@ -119,11 +126,16 @@ def test_outdated_etcd_majority_waits_for_the_newest_log(cluster: Cluster) -> No
     cluster.run("status", "--wait")
     cluster.kill_nodes("etcd-2")
     cluster.run("pool", "set-quota", "data", "1GiB")
+    with Client(cluster.config_path) as client, client.open("file", "w") as file:
+        file.write("content")
     cluster.stop_all()
     for directory in directories:
         shutil.rmtree(directory)
         Path(f"{directory}.old").rename(directory)
 
+
+def test_outdated_etcd_majority_waits_for_the_newest_log(cluster: Cluster) -> None:
+    stop_with_three_outdated_etcd_members(cluster)
     cluster.start_nodes("etcd-0", "etcd-1", "etcd-2", "map-0")
     assert cluster.run("status", check=False).returncode == 1, "a map leader was elected"
     cluster.start_all()
@@ -131,8 +143,7 @@ def test_outdated_etcd_majority_waits_for_the_newest_log(cluster: Cluster) -> No
     cluster.kill_nodes("etcd-3", "etcd-4")
     cluster.restart_nodes(*cluster.list_node_names("map"))
     cluster.run("cluster", "wait", cluster.directory)
-    quotas = {pool["name"]: pool["quota_bytes"] for pool in cluster.get_status()["pools"]}
-    assert quotas["data"] == 2**30
+    assert_quota_and_file_are_kept(cluster)
 
 
 @pytest.mark.long_scenario
@@ -144,6 +155,24 @@ def test_etcd_majority_starts_without_members_that_never_return(cluster: Cluster
         lambda: cluster.run("pool", "set-quota", "data", "1GiB", check=False).returncode == 0,
         "the map service commits",
     )
+
+
+@pytest.mark.long_scenario
+def test_outdated_etcd_majority_halts_until_a_restore(cluster: Cluster) -> None:
+    stop_with_three_outdated_etcd_members(cluster)
+    cluster.start_nodes(*set(cluster.list_node_names()) - {"etcd-3", "etcd-4"})
+    wait_until(
+        lambda: "etcd_state_lost" in cluster.run("status", "--json", check=False).stdout,
+        "the map service has halted",
+    )
+    assert "map restore" in cluster.run("info", "file", check=False).stderr
+    cluster.start_nodes("etcd-3", "etcd-4")
+    cluster.run("map", "restore")
+    cluster.stop_all()
+    cluster.start_all()
+    assert_quota_and_file_are_kept(cluster)
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
 
 
 def test_added_storage_node_joins(cluster: Cluster) -> None:

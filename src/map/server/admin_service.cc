@@ -138,7 +138,6 @@ Task<Result<pb::AddShardsResponse>> AdminService::AddShards(const CallContext& /
       editor.EditShard(shard_id).set_creation_request_id(request.request_id());
       committer_.EditManifest(shard_id);
     }
-    committer_.RefreshMapBackup();  // A restored map must have every shard that holds inodes.
     rpc_.runtime().ReachTracePoint("shard_addition.requested");
   }
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
@@ -148,7 +147,6 @@ Task<Result<pb::AddShardsResponse>> AdminService::AddShards(const CallContext& /
 
 Task<Result<pb::BackupRecords>> AdminService::GetBackup(
     const CallContext& /*context*/, const pb::GetBackupRecordsRequest& /*request*/) {
-  committer_.RefreshMapBackup();
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   co_return committer_.backup().ToMessage();
 }

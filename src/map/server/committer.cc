@@ -23,11 +23,6 @@ StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet
   return batch;
 }
 
-// True if a restore without `delta` could look for data on the wrong nodes.
-bool ChangesTopology(const pb::MapDelta& delta) {
-  return delta.has_groups() || !delta.nodes().empty() || !delta.removed_node_ids().empty();
-}
-
 }  // namespace
 
 Committer::Committer(const RpcClient& rpc, Leadership leadership)
@@ -73,6 +68,12 @@ pb::ShardManifest& Committer::EditManifest(ShardId shard_id) {
 uint64_t Committer::AllocateSegmentCounter() {
   state_.counters.set_segment_counter(state_.counters.segment_counter() + 1);
   return state_.counters.segment_counter();
+}
+
+InstanceId Committer::AllocateInstanceId() {
+  // An id needs no epoch, but the mirrors detect its loss only if a record's version advances.
+  EditManifest(ShardId{0});
+  return editor_.AllocateInstanceId();
 }
 
 Status Committer::CheckNotHalted() const {
@@ -130,7 +131,7 @@ Task<Result<pb::EpochResponse>> Committer::CommitAndGetEpoch() {
 Task<Status> Committer::WriteBatch() {
   std::optional<pb::MapDelta> delta;
   if (editor_.has_edits()) delta = editor_.TakeDelta();
-  if (delta && ChangesTopology(*delta)) changed_keys_.insert(kMapServiceAuthority);
+  if (delta) changed_keys_.insert(kMapServiceAuthority);
   const BackupRecordSet changed_records = EncodeBackup(state_, std::exchange(changed_keys_, {}));
   StateStore::Batch batch = BuildBatch(state_, changed_records);
   if (delta) {

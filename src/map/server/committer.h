@@ -26,7 +26,7 @@ class Committer {
   MapHistory& history() { return history_; }
   const ClusterMap& committed_map() const { return history_.map(); }
   Condition& keys_changed() { return keys_changed_; }
-  // The committed manifests, and the committed map as of its latest change of nodes or groups.
+  // The committed manifests and map.
   const BackupRecordSet& backup() const { return mirror_writer_.records(); }
 
   // The uncommitted state.
@@ -34,13 +34,12 @@ class Committer {
   MapEditor& editor() { return editor_; }
   pb::ShardManifest& EditManifest(ShardId shard_id);
   uint64_t AllocateSegmentCounter();
+  InstanceId AllocateInstanceId();
 
   // Fails once etcd is known to have lost state, until a restore.
   Status CheckNotHalted() const;
   // Halts the service and fails if a server has seen `epoch` but etcd has not.
   Status CheckNotBehind(Epoch epoch);
-  // Makes the next batch bring the map in backup() up to date.
-  void RefreshMapBackup() { changed_keys_.insert(kMapServiceAuthority); }
   // Makes the next batch store `state` instead of the current state, and end the term.
   void ReplaceState(MapServiceState state);
 

@@ -56,7 +56,7 @@ Task<Result<pb::RegisterInstanceResponse>> InstanceRegistry::RegisterInstance(
   if (relays.empty() && (context.role == Role::kClient || context.role == Role::kConsumer)) {
     co_return MakeError(ErrorCode::kUnavailable, "no metadata server is up");
   }
-  const InstanceId instance_id = committer_.editor().AllocateInstanceId();
+  const InstanceId instance_id = committer_.AllocateInstanceId();
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   kRegistrationCount.Increment();
   pb::RegisterInstanceResponse response;

@@ -106,7 +106,6 @@ Result<KeyLabel> KeyService::AddKey(const pb::CreateKeyRequest& request) {
                      kMaxKeyCount);
   }
   editor.PutKey(DescribeKey(label));
-  committer_.RefreshMapBackup();
   return label;
 }
 
@@ -134,7 +133,6 @@ Result<pb::KeyInfo> KeyService::MarkAsRevoked(const KeyIdentity& caller_key,
   if (key.revocation_epoch() == 0) {
     key.set_revocation_epoch(editor.next_epoch());
     editor.PutKey(key);
-    committer_.RefreshMapBackup();
   }
   return key;
 }

@@ -90,6 +90,8 @@ TEST_F(SegmentAuthorityTest, LargeManifestsOfOneBatchAreSplitIntoTransactions) {
 
 class RestoreTest : public SegmentAuthorityTest {
  protected:
+  static constexpr std::array kServerNames = {"m1", "s1", "s2", "s3", "s4", "s5", "s6"};
+
   void ReplaceEtcdContents(SimulatedEtcd::Contents contents) {
     service.etcd().contents() = std::move(contents);
     simulator.RunFor(15s);
@@ -101,7 +103,7 @@ class RestoreTest : public SegmentAuthorityTest {
     ASSERT_OK_AND_ASSIGN(const auto response,
                          simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
     EXPECT_GT(Epoch{response.epoch()}, old_epoch);
-    for (const char* name : {"m1", "s1", "s2", "s3", "s4", "s5", "s6"}) GetProcess(name).Restart();
+    for (const char* name : kServerNames) GetProcess(name).Restart();
     ASSERT_TRUE(WaitUntilHealthy());
     simulator.Run(service.follower().WaitForEpoch(Epoch{response.epoch()}));
     EXPECT_TRUE(map().IsBlocklisted(writer_.instance_id));
@@ -138,6 +140,25 @@ TEST_F(RestoreTest, RollbackOfEtcdWithinOneEpochIsDetected) {
   request.add_storage_addresses("s2:7000");
   RestoreAndRestart(request);
   EXPECT_EQ(Call(kReadManifest).value().body(), "after the copy");
+}
+
+TEST_F(RestoreTest, LostEpochIsDetectedAndRestoredAlthoughNoServerRemembersIt) {
+  const SimulatedEtcd::Contents old_contents = service.etcd().contents();
+  SetDataQuota(kGiB);
+  for (const char* name : kServerNames) GetProcess(name).Restart();
+  ReplaceEtcdContents(old_contents);
+  pb::RestoreRequest request;
+  request.add_storage_addresses("s1:7000");
+  request.add_storage_addresses("s2:7000");
+  RestoreAndRestart(request);
+  EXPECT_EQ(map().pool(PoolId::kData).quota_bytes(), kGiB);
+}
+
+TEST_F(RestoreTest, LostRegistrationIsDetectedBeforeItsIdIsReused) {
+  const SimulatedEtcd::Contents old_contents = service.etcd().contents();
+  ASSERT_OK(Call(kRegisterInstance));
+  ReplaceEtcdContents(old_contents);
+  EXPECT_ERROR(Call(kRegisterInstance), ErrorCode::kUnavailable);
 }
 
 TEST_F(RestoreTest, DamagedBackupIsRefused) {
