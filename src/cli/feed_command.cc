@@ -166,7 +166,9 @@ void AddReadCommand(Command feed) {
   const Option shard = read.AddOption("--shard", &arguments.shard_id, "Read only this shard");
   read.AddOption("--from", &arguments.record, "The first record to print").SetDependentOn(shard);
   read.AddFlag("--paths", &arguments.should_add_paths, "Add path and new_path, as of each change");
-  read.AddOption("--under", &arguments.subtree, "Print only this subtree's records, with paths");
+  read.AddOption(
+      "--under", &arguments.subtree,
+      "Print only this subtree's records, with paths. Relative to the root of the file system");
   read.AddOption("--type", &arguments.type_names, "Print only these types, comma-separated")
       .SetOneArgumentPerUse();
   read.AddFlag("--cursors", &arguments.should_print_cursors,

@@ -130,6 +130,13 @@ Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArgume
                         "PATH={:?}, relative to the root of the file system: {}", arguments.path,
                         directory ? "not a directory" : directory.error().message);
   }
+  // In a mount's subdirectory, the user would expect "." to limit only that.
+  if (InodeId{directory->inode()} == kRootInodeId && arguments.path.starts_with('.')) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "PATH={:?} is not relative to the working directory; to limit the whole "
+                        "file system, pass `/`",
+                        arguments.path);
+  }
   request.set_quota_id(directory->inode());
   CO_RETURN_IF_ERROR(co_await CallAuthority(connection, client, kSetQuota, request));
   while (true) {
