@@ -41,6 +41,8 @@ It counted 101,000 inodes in 0.46 s. Renames between quotas give `EXDEV`, becaus
   are fewer. Seven files still passed the limit, because the reservation of a new stream had spared them the request.
   Files that are filled end within 5% below the limit; large sparse ones get `SIGBUS` early by the margin of each.
   Reserving each page read exactly would avoid that, but needs a change in every mount.
+- Each writeback consumed the reservation, and also let the mount load more pages. So after 80 flushes of the same 64 KiB,
+  a tree with a limit of 8 MiB took 11 MiB. Both sides now count only the holes that are filled.
 - A second counting pass started from the root again, so a renamed directory could hide a file that the first pass had
   missed. Revisiting the known directories was not enough: a failover of the authority lost that list, and a test counted
   400 of 401 inodes. A repeated or resumed pass now finds the assigned directories by scanning every shard's inode table.

@@ -179,12 +179,39 @@ def test_stores_to_many_mappings_do_not_exceed_the_limit(
     assert process.returncode == -signal.SIGBUS
 
 
+@requires_shared_mappings
+@pytest.mark.parametrize("loaded_bytes", [0, 3 * MIB])
+def test_rewriting_mapped_pages_does_not_extend_the_limit(
+    shared_cluster: Cluster, mounted_directories: Directories, loaded_bytes: int
+) -> None:
+    first, second = mounted_directories
+    shared_cluster.run("quota", "set", first.name, "--bytes", "8MiB")
+    (first / "file").touch()
+    os.truncate(first / "file", 4 * MIB)
+    program = (
+        "import mmap, os\n"
+        "mapping = mmap.mmap(os.open('file', os.O_RDWR), 0)\n"
+        f"mapping.read({loaded_bytes})\n"
+        "for _ in range(80):\n"
+        "    mapping[:65536] = os.urandom(65536)\n"
+        "    mapping.flush()\n"
+        "os.system('cat /dev/zero > other')\n"
+        "mapping[::4096] = b'x' * 1024"
+    )
+    process = subprocess.run([sys.executable, "-c", program], cwd=second)
+    assert_usage_matches_walk(shared_cluster, first)
+    assert get_quota(shared_cluster, first)["used_bytes"] <= 8 * MIB
+    has_all_stores = (first / "file").read_bytes()[::4096] == b"x" * 1024
+    assert process.returncode == (0 if has_all_stores else -signal.SIGBUS)
+
+
 @pytest.mark.parametrize(
     "arguments, expected_message",
     [
         (["/"], "--bytes or --files"),
         (["/", "--files", "many"], "many"),
         (["/", "--files", str(1 << 63)], "2^62"),
+        ([".", "--bytes", "1MiB"], "whole file system"),
         (["absent", "--bytes", "1MiB"], "absent"),
     ],
 )

@@ -37,7 +37,7 @@ FileStream::FileStream(InstanceContext& context, ShardSession& session, InodeCac
       release_pages_(release_pages),
       writer_(context.storage, *this, id_, {grant.segments().begin(), grant.segments().end()}) {
   writer_.EnableHedging();
-  if (grant.has_reserved_bytes()) reserved_bytes_ = grant.reserved_bytes();
+  if (grant.has_reserved_bytes()) fillable_bytes_ = reserved_bytes_ = grant.reserved_bytes();
 }
 
 FileStream::Use FileStream::AcquireUse() {
@@ -58,13 +58,14 @@ std::optional<uint64_t> FileStream::GetAppendOffset() const {
 
 bool FileStream::AcceptsPages() const {
   return accepts_pages_ && used_bytes_ > 0 &&
-         std::min(page_read_bytes_, hole_bytes_) <=
-             std::max(used_bytes_ + reserved_bytes_, kMinPageReadBytes);
+         std::min(page_read_bytes_, hole_bytes_) <= std::max(fillable_bytes_, kMinPageReadBytes);
 }
 
-Task<Status> FileStream::RenewReservation(uint64_t min_bytes) {
+Task<Status> FileStream::RenewReservation(uint64_t min_bytes, uint64_t min_fillable_bytes) {
   while (use_count_ > 1) co_await use_ended_.Wait();
   co_await CommitAcknowledgedWrites(/*should_close=*/false);
+  const uint64_t filled_bytes = hole_bytes_ - std::min(hole_bytes_, GetHoleBytes());
+  min_bytes = std::max(min_bytes + filled_bytes, min_fillable_bytes) - filled_bytes;
   const uint64_t expected_bytes =
       kReservationGrowthFactor * (used_bytes_ + min_bytes) + (is_page_stream() ? hole_bytes_ : 0);
   pb::ReserveQuotaRequest request;
@@ -75,13 +76,14 @@ Task<Status> FileStream::RenewReservation(uint64_t min_bytes) {
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await session_.Mutate(metadata_methods::kReserveQuota, request));
   reserved_bytes_ = reply.message.reserved_bytes();
+  fillable_bytes_ = filled_bytes + reserved_bytes_;
   if (used_bytes_ == 0) open_time_ = context_.runtime.GetTime();
   co_return {};
 }
 
 Task<Status> FileStream::ReserveMorePages() {
-  const uint64_t covered_bytes = std::min(page_read_bytes_ + kMinPageReadBytes, hole_bytes_);
-  return RenewReservation(covered_bytes - std::min(used_bytes_, covered_bytes));
+  return RenewReservation(/*min_bytes=*/0,
+                          std::min(page_read_bytes_ + kMinPageReadBytes, hole_bytes_));
 }
 
 Task<Status> FileStream::UseReservation(uint64_t length) {

@@ -65,7 +65,10 @@ class FileStream final : private SegmentAllocator {
  private:
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
-  Task<Status> RenewReservation(uint64_t min_bytes);
+  Task<Status> RenewReservation(uint64_t min_bytes, uint64_t min_fillable_bytes = 0);
+  uint64_t GetHoleBytes() const {
+    return inode_->attributes.size() - inode_->attributes.allocated_bytes();
+  }
   Task<> ReleasePages();
   void ScheduleCommit();
   Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append,
@@ -87,7 +90,8 @@ class FileStream final : private SegmentAllocator {
   uint64_t reserved_bytes_ = UINT64_MAX;  // Unlimited for a file without a quota.
   uint64_t used_bytes_ = 0;               // The sum of the lengths that UseReservation has taken.
   uint64_t page_read_bytes_ = 0;
-  const uint64_t hole_bytes_ = inode_->attributes.size() - inode_->attributes.allocated_bytes();
+  const uint64_t hole_bytes_ = GetHoleBytes();
+  uint64_t fillable_bytes_ = UINT64_MAX;  // The part of hole_bytes_ that is filled or reserved.
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
   bool is_close_requested_ = false;

@@ -88,10 +88,13 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
 }
 
 void ConsumeReservation(Transaction& transaction, const pb::CommitStreamRequest& commit,
-                        pb::StoredStream& stream) {
+                        int64_t added_bytes, pb::StoredStream& stream) {
   int64_t reserved_bytes = stream.reserved_bytes();
   for (const pb::Extent& extent : commit.extents())
     reserved_bytes -= std::min(reserved_bytes, static_cast<int64_t>(extent.length()));
+  // An overwrite must not consume what the holes in loaded pages still need.
+  if (stream.is_page_stream())
+    reserved_bytes = std::max<int64_t>(stream.reserved_bytes() - added_bytes, 0);
   ChargeReservation(transaction, stream, reserved_bytes);
   stream.set_reserved_bytes(reserved_bytes);
 }
@@ -287,7 +290,10 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
       stream.is_page_stream()
           ? std::clamp<int64_t>(GetHoleBytes(file) - min_bytes, 0, kPageMarginBytes)
           : 0;
-  min_bytes += margin_bytes;
+  // Loaded pages may rely on the current reservation.
+  if (stream.is_page_stream())
+    min_bytes =
+        std::max(min_bytes + margin_bytes, std::min(stream.reserved_bytes(), GetHoleBytes(file)));
   if (min_bytes > stream.reserved_bytes()) {
     RETURN_IF_ERROR(admission.CheckAllowance(
         transaction, stream.quota_id(), min_bytes - stream.reserved_bytes(), /*file_count=*/0));
@@ -304,6 +310,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   const bool has_writes = !commit.extents().empty();
   if (has_writes) stream.set_has_writes(true);
   const bool is_file_closed = stream.has_writes() && commit.is_last_close();
+  const uint64_t old_allocated_bytes = inode.attributes().allocated_bytes();
   ContentEditor editor(transaction, deletions_, inode);
   if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_.clock, inode, editor));
   if (commit.should_close()) {
@@ -314,7 +321,9 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
                                 std::span(unused_ids.data(), unused_ids.size())));
   } else {
     stream.set_committed_sequence(std::max(stream.committed_sequence(), commit.through_sequence()));
-    ConsumeReservation(transaction, commit, stream);
+    const auto added_bytes =
+        static_cast<int64_t>(inode.attributes().allocated_bytes() - old_allocated_bytes);
+    ConsumeReservation(transaction, commit, added_bytes, stream);
     RETURN_IF_ERROR(DeregisterFinishedSegments(commit, stream, editor.segments()));
     StoreStream(transaction, stream);
   }
