@@ -30,12 +30,10 @@ ContentVersion GetContentVersion(const pb::Attributes& attributes) {
 
 bool IsReadable(int open_flags) { return (open_flags & O_ACCMODE) != O_WRONLY; }
 
-// Each takes a descriptor.
-size_t GetMaxReferenceCount() { return std::min<size_t>(sysconf(_SC_OPEN_MAX) / 8, 2048); }
-
+// Each record takes a descriptor.
 PageWatch::Limits GetWatchLimits() {
   return {.max_record_size = PageReferences::kMaxSize,
-          .max_record_count = GetMaxReferenceCount(),
+          .max_record_count = std::min<size_t>(sysconf(_SC_OPEN_MAX) / 8, 2048),
           .max_loaded_size = 32 * kMiB,
           .max_filled_size = 16 * kMiB,
           .max_unfilled_size = 64 * kMiB};
@@ -131,7 +129,6 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     if (!cache.is_trimming_watch_) cache.tasks_.Spawn(cache.TrimWatch());
     const auto running_permit = co_await running_references.Acquire();
     co_await WaitForInternalFile();
-    const auto permit = co_await cache.reference_permits_.Acquire(keys.size());
     std::vector<PageReferences> parts;
     if (internal_file)
       parts = co_await cache.dropper_.ReferencePages(internal_file, offset, data.size());
@@ -249,12 +246,10 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
       client_(client),
       dropper_(dropper),
       kernel_sizes_(kernel_sizes),
-      watch_(GetWatchLimits(),
-             [this](InodeId inode, PageRange range) {
-               const FilePointer file = FindFile(inode);
-               return file && file->internal_file && file->internal_file->MayBeCached(range);
-             }),
-      reference_permits_(GetMaxReferenceCount()) {
+      watch_(GetWatchLimits(), [this](InodeId inode, PageRange range) {
+        const FilePointer file = FindFile(inode);
+        return file && file->internal_file && file->internal_file->MayBeCached(range);
+      }) {
   client_.SetPageReleaseHandler([this](InodeId inode) { return StartRelease(inode); });
 }
 

@@ -80,7 +80,6 @@ class PageCache {
   KernelSizes& kernel_sizes_;
   MappingProcesses processes_;
   PageWatch watch_;
-  Semaphore reference_permits_;  // One for each PageReferences of the writebacks in progress.
   bool supports_shared_mappings_ = false;
   bool is_trimming_watch_ = false;
   bool is_stopped_ = false;

@@ -10,6 +10,8 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kWorkerCheckInterval = 20ms;
+// For the case that abandoned workers fill the pool.
+constexpr Duration kReferenceTimeout = 2s;
 
 }  // namespace
 
@@ -30,14 +32,16 @@ Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {
       [file = std::move(file), pages = std::move(pages)] { file->StartWriteback(pages); });
 }
 
-// Linux 6.12 can drop a page during its writeback. A new page at that offset stays locked until the
-// reply to the writeback, so a worker that waits for it is abandoned.
+// If a page was dropped meanwhile, a new one at its offset can stay locked until the caller goes
+// on. So a worker that waits for a page is abandoned.
 Task<std::vector<PageReferences>> PageDropper::ReferencePages(InternalFilePointer file,
                                                               uint64_t offset, size_t length) {
   struct Job {
     std::atomic<pid_t> thread_id = 0;  // While it runs.
     std::vector<PageReferences> references;
   };
+  const Semaphore::Permit permit = co_await reference_permits_.Acquire();
+  const TimePoint deadline = runtime_.GetDeadline(kReferenceTimeout);
   const auto job = std::make_shared<Job>();
   const auto ended = StartCall(reference_workers_, [file = std::move(file), offset, length, job] {
     job->thread_id = gettid();
@@ -48,6 +52,7 @@ Task<std::vector<PageReferences>> PageDropper::ReferencePages(InternalFilePointe
     job->thread_id = 0;
   });
   while (!co_await RunUntil(ended->Wait(), runtime_.Sleep(kWorkerCheckInterval))) {
+    if (runtime_.GetTime() > deadline) co_return {};
     if (IsInUninterruptibleSleep(job->thread_id) && job->thread_id != 0) co_return {};
   }
   co_return std::move(job->references);

@@ -50,7 +50,8 @@ class PageDropper {
   // The runtime's workers can all be blocked on pages whose reads wait for these calls.
   WorkerPool workers_{runtime_, /*max_thread_count=*/64};
   // Those in turn can all be blocked on writebacks that wait for ReferencePages.
-  WorkerPool reference_workers_{runtime_, /*max_thread_count=*/8};
+  WorkerPool reference_workers_{runtime_, /*max_thread_count=*/256};
+  Semaphore reference_permits_{8};  // An abandoned worker has none.
   TaskScope calls_;
 };
 
