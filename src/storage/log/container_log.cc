@@ -17,12 +17,10 @@ constexpr size_t kMaxBatchSize = 2 * kMiB;
 constexpr size_t kMaxDeletionContainerSize = 512 * kKiB;
 // Until the marker follows it, a damaged last commit cannot be told from a torn one.
 constexpr Duration kMarkerDelay = 1s;
-// A log is busy with small commits after this many in a row, within this time.
-constexpr size_t kMaxSmallBatchSize = 16 * kKiB;
-constexpr uint32_t kSmallExtensionCount = 32;
-constexpr Duration kSmallExtensionWindow = 2s;
 // A file of zeros is sized to last this long, so zeros cost about as much as the log itself.
 constexpr Duration kPreparedFileDuration = 30s;
+// A log reserves its next file this long before it reaches the end of the current one.
+constexpr Duration kReservationLeadTime = 2s;
 constexpr std::array<char, kDiskBlockSize> kPadding{};
 
 const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
@@ -82,13 +80,9 @@ void ContainerLog::OpenBatch() {
                            .last_abandoned_id = last_abandoned_id_};
     std::memcpy(&header.nonce, runtime_.GetSecureRandomBytes(sizeof(header.nonce)).data(),
                 sizeof(header.nonce));
-    // The other logs would occupy a whole file with a few entries. They recycle only after the
-    // disk has refused a write, because an overwrite needs no new blocks.
-    const bool should_recycle =
-        IsLatencyCritical(kind_) || HoldsFileData(kind_) || last_abandoned_id_ != ContainerId{};
+    const bool should_recycle = RecyclesFiles(kind_) || last_abandoned_id_ != ContainerId{};
     container_ = &containers_.Create(header, should_recycle);
     last_id_ = header.id;
-    small_extension_count_ = 0;
     offset_ = 0;
     entry_count_ = 0;
     page_size_used_ = page_size_batched_ = page_.size();
@@ -196,6 +190,8 @@ bool ContainerLog::CanStartWrite() const {
 
 Task<> ContainerLog::WriteBatch(Batch& batch) {
   batch.is_extension = batch.offset >= batch.container->allocated_size;
+  if (batch.is_extension && kind_ == LogKind::kJournal)
+    runtime_.ReachTracePoint("storage.journal_file_extended");
   const TimePoint start_time = runtime_.GetTime();
   batch.status =
       co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
@@ -205,28 +201,16 @@ Task<> ContainerLog::WriteBatch(Batch& batch) {
   kWrittenBytes.Increment(batch.size);
 }
 
-// A small commit takes about twice as long if it extends its file. So a log that is busy with such
-// commits moves to a file of zeros. Large commits never do: it would halve their bandwidth.
 void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch) {
-  if (!IsLatencyCritical(kind_) || synced_batch.container != container_ ||
-      !synced_batch.is_extension || synced_batch.size > kMaxSmallBatchSize) {
-    small_extension_count_ = 0;
+  const std::optional<uint64_t> bytes_per_second =
+      small_commit_detector_.RecordCommit(synced_batch.size, runtime_.GetTime());
+  if (!bytes_per_second || synced_batch.container != container_ ||
+      offset_ + (*bytes_per_second * (kReservationLeadTime / 1s)) < container_->allocated_size) {
     return;
   }
-  if (small_extension_count_ == 0) {
-    first_small_extension_time_ = runtime_.GetTime();
-    first_small_extension_offset_ = synced_batch.offset;
-  }
-  if (++small_extension_count_ < kSmallExtensionCount) return;
-  small_extension_count_ = 0;
-  const Duration elapsed = runtime_.GetTime() - first_small_extension_time_;
-  if (elapsed > kSmallExtensionWindow) return;
-  if (containers_.CanRecycle()) {
-    Seal(container_->header.id);
-  } else {
-    containers_.PrepareFreeFile(uint64_t{synced_batch.offset - first_small_extension_offset_} *
-                                (kPreparedFileDuration / std::max<Duration>(elapsed, 1ms)));
-  }
+  const bool has_free_file = containers_.ReserveFreeFile(
+      kind_, RoundUpToBlock(*bytes_per_second * (kPreparedFileDuration / 1s)));
+  if (has_free_file && synced_batch.is_extension) Seal(container_->header.id);
 }
 
 void ContainerLog::FinishBatch(const Status& status) {

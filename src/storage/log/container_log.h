@@ -7,6 +7,7 @@
 
 #include "storage/log/container_set.h"
 #include "storage/log/range_cache.h"
+#include "storage/log/small_commit_detector.h"
 
 namespace epochfs {
 
@@ -84,9 +85,7 @@ class ContainerLog {
   Container* container_ = nullptr;  // The open container.
   uint32_t offset_ = 0;             // Of the next byte in container_.
   uint32_t entry_count_ = 0;
-  uint32_t small_extension_count_ = 0;
-  TimePoint first_small_extension_time_;
-  uint32_t first_small_extension_offset_ = 0;
+  SmallCommitDetector small_commit_detector_{kind_};
   ContainerId last_id_{};
   ContainerId last_abandoned_id_{};
 

@@ -78,12 +78,13 @@ void ContainerSet::AddSealedContainer(const ContainerHeader& header, uint64_t fi
 Container& ContainerSet::Create(const ContainerHeader& header, bool should_recycle) {
   Container& container = containers_[header.id];
   container.header = header;
-  if (should_recycle && CanRecycle()) {
-    container.file_number = free_files_.back().file_number;
-    container.allocated_size = free_files_.back().allocated_size;
-    Extend(container, free_files_.back().size);
-    free_bytes_ -= free_files_.back().size;
-    free_files_.pop_back();
+  const auto file = should_recycle ? FindRecyclableFile(header.log) : free_files_.end();
+  if (file != free_files_.end()) {
+    container.file_number = file->file_number;
+    container.allocated_size = file->allocated_size;
+    Extend(container, file->size);
+    free_bytes_ -= file->size;
+    free_files_.erase(file);
     runtime_.ReachTracePoint("storage.container_recycled");
   } else {
     container.file_number = next_file_number_++;
@@ -91,18 +92,32 @@ Container& ContainerSet::Create(const ContainerHeader& header, bool should_recyc
   return container;
 }
 
-bool ContainerSet::CanRecycle() const {
-  return !free_files_.empty() && free_files_.back().release_time != TimePoint::min() &&
-         occupied_bytes_ + reserved_bytes_ + free_files_.back().size <=
-             options_.recycling_limit_bytes;
+std::deque<ContainerSet::FreeFile>::iterator ContainerSet::FindRecyclableFile(LogKind log) {
+  auto file = std::ranges::find(free_files_, std::optional(log), &FreeFile::reserving_log);
+  if (file == free_files_.end()) {
+    const auto newest = std::find_if(
+        free_files_.rbegin(), free_files_.rend(),
+        [&](const FreeFile& candidate) { return !candidate.reserving_log || !RecyclesFiles(log); });
+    if (newest == free_files_.rend()) return free_files_.end();
+    file = std::prev(newest.base());
+  }
+  const bool is_recyclable =
+      file->release_time != TimePoint::min() &&
+      occupied_bytes_ + reserved_bytes_ + file->size <= options_.recycling_limit_bytes;
+  return is_recyclable ? file : free_files_.end();
 }
 
-void ContainerSet::PrepareFreeFile(uint64_t size) {
+bool ContainerSet::ReserveFreeFile(LogKind log, uint64_t size) {
+  if (const auto file = FindRecyclableFile(log); file != free_files_.end()) {
+    file->reserving_log = log;
+    return true;
+  }
   if (preparation_.empty())
-    preparation_.Spawn(RunFilePreparation(std::min(size, container_size())));
+    preparation_.Spawn(RunFilePreparation(log, std::min(size, container_size())));
+  return false;
 }
 
-Task<> ContainerSet::RunFilePreparation(uint64_t size) {
+Task<> ContainerSet::RunFilePreparation(LogKind log, uint64_t size) {
   // A write that needs the file's space waits for the mutex, and then removes the file.
   const Semaphore::Permit permit = co_await removal_mutex_.Acquire();
   if (occupied_bytes_ + reserved_bytes_ + free_bytes_ + size > options_.recycling_limit_bytes) {
@@ -114,6 +129,7 @@ Task<> ContainerSet::RunFilePreparation(uint64_t size) {
   free_bytes_ -= size;
   AddFreeFile(file_number, size, size,
               /*is_recyclable=*/status.has_value());
+  if (status) free_files_.back().reserving_log = log;
   runtime_.ReachTracePoint("storage.file_prepared");
 }
 
@@ -151,9 +167,9 @@ void ContainerSet::AddFreeFile(uint64_t file_number, uint64_t size, uint64_t all
                                bool is_recyclable) {
   free_bytes_ += size;
   if (is_recyclable) {
-    free_files_.push_back({file_number, size, allocated_size, runtime_.GetTime()});
+    free_files_.push_back({file_number, size, allocated_size, runtime_.GetTime(), std::nullopt});
   } else {
-    free_files_.push_front({file_number, size, allocated_size, TimePoint::min()});
+    free_files_.push_front({file_number, size, allocated_size, TimePoint::min(), std::nullopt});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -17,6 +18,10 @@ constexpr uint64_t RoundDownToBlock(uint64_t offset) { return offset - (offset %
 constexpr uint64_t RoundUpToBlock(uint64_t offset) {
   return RoundDownToBlock(offset + kDiskBlockSize - 1);
 }
+
+// The other logs would occupy a whole file with a few entries. They recycle only after the disk has
+// refused a write, because an overwrite needs no new blocks.
+constexpr bool RecyclesFiles(LogKind log) { return IsLatencyCritical(log) || HoldsFileData(log); }
 
 struct Container {
   ContainerHeader header;
@@ -69,10 +74,11 @@ class ContainerSet {
 
   // The reference is valid until Release. The file is created by the first Write.
   Container& Create(const ContainerHeader& header, bool should_recycle);
-  bool CanRecycle() const;
-  // Adds a free file of zeros in the background, unless one is in progress or space is short.
-  // `size` is a multiple of kDiskBlockSize; the file has at most container_size().
-  void PrepareFreeFile(uint64_t size);
+  // Keeps a free file for the next container of `log`: only a log without RecyclesFiles may take
+  // it. If there is none, returns false and adds one of zeros in the background, unless that is in
+  // progress or space is short. `size` is a multiple of kDiskBlockSize, and is limited to
+  // container_size().
+  bool ReserveFreeFile(LogKind log, uint64_t size);
   // Accounts for entries that are queued up to `end_offset`.
   void Extend(Container& container, uint64_t end_offset);
   // Keeps the container's file from being recycled.
@@ -105,13 +111,17 @@ class ContainerSet {
     uint64_t size;
     uint64_t allocated_size;  // Less than size after a failed write.
     TimePoint release_time;   // TimePoint::min() if the file must not be recycled.
+    std::optional<LogKind> reserving_log;
   };
 
   Task<Result<bool>> LoadFile(uint64_t file_number);
   void AddSealedContainer(const ContainerHeader& header, uint64_t file_number, uint64_t size);
   Task<Result<Bytes>> ReadFile(uint64_t file_number, uint64_t offset, size_t length);
   Task<Result<Bytes>> ReadBlockOrZeros(DiskFile& file, uint64_t file_number, uint64_t offset);
-  Task<> RunFilePreparation(uint64_t size);
+  // Prefers the file that `log` has reserved, and then the newest. Returns the end if there is
+  // none.
+  std::deque<FreeFile>::iterator FindRecyclableFile(LogKind log);
+  Task<> RunFilePreparation(LogKind log, uint64_t size);
   Task<Status> FillWithZeros(uint64_t file_number, uint64_t size);
   void AddFreeFile(uint64_t file_number, uint64_t size, uint64_t allocated_size,
                    bool is_recyclable);

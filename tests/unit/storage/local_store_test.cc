@@ -151,11 +151,29 @@ TEST(LargeStoreTest, DeletionLogDoesNotGrowToTheContainerSize) {
 TEST_F(LocalStoreTest, FillsFilesWithZerosOnlyForSmallCommits) {
   RunInStore([&]() -> Task<> {
     for (uint64_t index = 0; index < 200; ++index)
-      CO_ASSERT_OK(co_await Append(1, index * 20'000, 20'000));
+      CO_ASSERT_OK(co_await Append(1, index * 50'000, 50'000));
     EXPECT_EQ(simulator().GetTracePointCount("storage.file_prepared"), 0U);
     for (uint64_t index = 0; index < 200; ++index) CO_ASSERT_OK(co_await Append(2, index, 1));
     EXPECT_GT(simulator().GetTracePointCount("storage.file_prepared"), 0U);
     EXPECT_GT(simulator().GetTracePointCount("storage.container_recycled"), 0U);
+  });
+}
+
+TEST_F(LocalStoreTest, BusyJournalOverwritesZerosBesideGrowingFileData) {
+  RunInStore([&]() -> Task<> {
+    uint64_t initial_extension_count = 0;
+    for (uint64_t index = 0; index < 2000; ++index) {
+      if (index == 200) {
+        initial_extension_count = simulator().GetTracePointCount("storage.journal_file_extended");
+      }
+      CO_ASSERT_OK(co_await Append(1, index, 1, pb::SPACE_CLASS_JOURNAL, LogKind::kJournal));
+      if (index % 16 == 0) CO_ASSERT_OK(co_await Append(2 + index, 0, 200 * kKiB));
+    }
+    EXPECT_GT(initial_extension_count, 0U);
+    // The journal fills 16 containers. Only the commit that seals one may extend it.
+    EXPECT_LE(simulator().GetTracePointCount("storage.journal_file_extended"),
+              initial_extension_count + 16);
+    EXPECT_LE(simulator().GetTracePointCount("storage.file_prepared"), 17U);
   });
 }
 
