@@ -16,5 +16,5 @@ list_files '*.py' | xargs -0 /usr/bin/python3 -m mypy
 
 scripts/build.sh epochfs_proto # clang-tidy needs the generated headers.
 list_files '*.cc' | xargs -0 -n 1 -P "$(nproc)" \
-  clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+  clang-tidy-22 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
 echo "Lint passed."
