@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "fuse/caller.h"
+#include "fuse/watched_file.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -15,8 +16,6 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 // An outage must not keep the mount from stopping.
 constexpr Duration kStopTimeout = 10s;
-// The open can wait for a lock whose holder waits for a writeback.
-constexpr Duration kInternalOpenTimeout = 3s;
 constexpr Duration kBulkWritebackInterval = 50ms;
 constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
@@ -67,19 +66,13 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   // An invalidation waits for one durable write per dirty page, which could outlast the time limit
   // of a revocation. A bulk writeback sends large writes concurrently.
   Task<> DropPages(PageSet pages) override {
-    co_await WaitForInternalFile();
-    if (internal_file) {
-      co_await cache.dropper_.StartWriteback(internal_file, pages);
-      // Linux 6.12 would otherwise drop the pages before they are referenced.
-      co_await ReceiveQueuedRequests();
-      co_await running_references.Acquire(UINT32_MAX);
-    }
+    co_await watched_file.StartWriteback(pages);
     co_await RunUntil(cache.dropper_.DropPages(inode, pages), RepeatBulkWriteback(pages));
   }
   Task<> RepeatBulkWriteback(PageSet pages) {
     while (true) {
       co_await cache.runtime_.Sleep(kBulkWritebackInterval);
-      if (internal_file) co_await cache.dropper_.StartWriteback(internal_file, pages);
+      co_await watched_file.StartWriteback(pages);
     }
   }
   Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(inode); }
@@ -98,105 +91,32 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     gate.EndChange();
   }
 
-  void StartInternalOpen() {
-    if (internal_file || !NeedsWatch() || internal_open_deadline) return;
-    internal_open_deadline = cache.runtime_.GetDeadline(kInternalOpenTimeout);
-    cache.tasks_.Spawn([this, file = shared_from_this()]() -> Task<> {
-      const auto result = co_await cache.dropper_.OpenFile(inode);
-      internal_open_deadline.reset();
-      internal_open_ended.NotifyAll();
-      if (mappable_handles.empty()) co_return;
-      internal_file = result.value_or(nullptr);
-      if (result) co_return;
-      internal_open_deadline = TimePoint::min();
-      LOG(kWarning, "direct reads into mappings of inode={} are not protected: {}", inode,
-          result.error().message);
-    });
-  }
-  Task<> WaitForInternalFile() {
-    StartInternalOpen();
-    while (cache.runtime_.GetTime() < internal_open_deadline)
-      co_await cache.runtime_.WaitUntil(internal_open_ended, *internal_open_deadline);
-  }
-
-  // `add_pages` is PageWatch's function for a load or for a writeback.
   Task<> WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset, Bytes data) {
-    std::vector<PageWatch::RecordKey> keys;
-    for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize) {
-      keys.push_back(std::invoke(add_pages, cache.watch_, inode, offset + index,
-                                 data.view().substr(index, PageReferences::kMaxSize)));
-    }
+    if (NeedsWatch()) watched_file.StartOpen();
+    co_await watched_file.WatchPages(add_pages, offset, std::move(data));
     if (!cache.is_trimming_watch_) cache.tasks_.Spawn(cache.TrimWatch());
-    const auto running_permit = co_await running_references.Acquire();
-    co_await WaitForInternalFile();
-    std::vector<PageReferences> parts;
-    if (internal_file)
-      parts = co_await cache.dropper_.ReferencePages(internal_file, offset, data.size());
-    parts.resize(keys.size());
-    for (size_t index = 0; index < keys.size(); ++index) {
-      const size_t size = parts[index].size();
-      cache.watch_.AttachReferences(
-          keys[index], size, [part = std::move(parts[index])] { return part.ReadContent(); });
-    }
   }
 
-  // Includes the merges in progress.
-  PageWatch::ChangedPages FindLateStores(PageRange range) {
-    PageWatch::ChangedPages pages = cache.watch_.FindLateStores(inode, range);
-    pages.dropped += merging_pages & range;
-    return pages;
-  }
-
-  // Skips the pages that the kernel has loaded again.
   Task<Status> MergeDroppedPages(PageRange range) {
-    Status status = co_await gate.BeginMerge(range);
-    if (status) {
-      merging_pages += range;
-      status = co_await WriteLateStores(range, cache.watch_.TakeLateStores(inode, range));
-      merging_pages -= range;
-      gate.EndWriteback(range);
-    }
-    if (status) co_return {};
-    cache.watch_.RemovePages(inode, range);
-    co_return ReportLoss(range.lower(), status.error());
-  }
-
-  // Writes no page without a late store, because a writeback of such a page may start meanwhile.
-  Task<Status> WriteLateStores(PageRange range, std::vector<LateStore> stores) {
-    if (stores.empty()) co_return {};
-    CO_ASSIGN_OR_RETURN(
-        const BytesList data,
-        co_await cache.client_.Read(GetMappableHandle(), range.lower(), boost::icl::length(range)));
-    std::string content(Concatenate(data).view());
-    PageSet changed_pages;
-    for (const LateStore& store : stores) {
-      if (store.ApplyTo(content, range.lower())) changed_pages += GetPageRange(store.offset, 1);
-    }
-    const Bytes merged_data = Bytes::FromString(std::move(content));
-    for (const PageRange& pages : changed_pages) {
-      CO_RETURN_IF_ERROR(co_await cache.client_.WriteBackPages(
-          GetMappableHandle(), pages.lower(),
-          merged_data.Slice(pages.lower() - range.lower(), boost::icl::length(pages))));
-    }
-    co_return {};
+    co_return SignalFailure(range.lower(), co_await watched_file.MergeLateStores(range));
   }
 
   Status RecordDrop(PageRange range) {
     if (cache.watch_.RecordDrop(inode, range)) return {};
-    return ReportLoss(
+    return SignalFailure(
         range.lower(),
-        MakeError(ErrorCode::kIo, "a page was loaded again before a direct read into it ended")
-            .error());
+        MakeError(ErrorCode::kIo, "a page was loaded again before a direct read into it ended"));
   }
 
   // munmap and exit report no error, and many programs ignore that of close.
-  std::unexpected<Error> ReportLoss(uint64_t offset, const Error& error) {
+  Status SignalFailure(uint64_t offset, Status status) {
+    if (status) return {};
     if (!std::exchange(has_logged_loss, true)) {
       LOG(kError, "sending SIGBUS for the lost stores at offset={} of inode={}: {}", offset, inode,
-          error.message);
+          status.error().message);
     }
     for (const FileHandle handle : mappable_handles) cache.processes_.SendSignal(handle, SIGBUS);
-    return std::unexpected(error);
+    return status;
   }
 
   void SchedulePoll() {
@@ -227,12 +147,13 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   const InodeId inode;
   PageGate gate{cache.runtime_, *this};
   absl::btree_set<FileHandle> mappable_handles;  // Those with O_RDWR.
-  PageDropper::InternalFilePointer
-      internal_file;  // From the first page read until those are closed.
-  std::optional<TimePoint> internal_open_deadline;  // While the open runs, and after it failed.
-  Condition internal_open_ended;
-  Semaphore running_references{UINT32_MAX};
-  PageSet merging_pages;
+  WatchedFile watched_file{{.runtime = cache.runtime_,
+                            .client = cache.client_,
+                            .dropper = cache.dropper_,
+                            .watch = cache.watch_,
+                            .gate = gate,
+                            .inode = inode,
+                            .get_writable_handle = [this] { return GetMappableHandle(); }}};
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;
@@ -248,7 +169,7 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
       kernel_sizes_(kernel_sizes),
       watch_(GetWatchLimits(), [this](InodeId inode, PageRange range) {
         const FilePointer file = FindFile(inode);
-        return file && file->internal_file && file->internal_file->MayBeCached(range);
+        return file && file->watched_file.MayBeCached(range);
       }) {
   client_.SetPageReleaseHandler([this](InodeId inode) { return StartRelease(inode); });
 }
@@ -266,7 +187,7 @@ void PageCache::RecordOpen(InodeId inode, FileHandle handle, int open_flags) {
 Task<> PageCache::PrepareClose(FileHandle handle) {
   const FilePointer file = open_files_.at(handle);
   if (file->mappable_handles.size() != 1 || file->GetMappableHandle() != handle) co_return;
-  file->internal_file.reset();  // No writable mapping is left, so every change is a late store.
+  file->watched_file.Close();  // No writable mapping is left, so every change is a late store.
   std::ignore = co_await MergeLateStores(file->inode);
 }
 
@@ -275,7 +196,7 @@ void PageCache::RecordClose(FileHandle handle, int open_flags) {
   if (file->mappable_handles.erase(handle) != 0) processes_.RecordClose(handle);
   if (file->has_read_pages && file->mappable_handles.empty()) {
     watch_.RemovePages(file->inode, GetPageRange(0));
-    file->internal_file.reset();
+    file->watched_file.Close();
   }
   if (IsReadable(open_flags)) --file->reader_count;
 }
@@ -289,7 +210,8 @@ Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t
   const FilePointer file = has_watched_pages() ? FindFile(inode) : nullptr;
   Status status;
   while (file && status) {
-    const PageWatch::ChangedPages pages = file->FindLateStores(GetPageRange(offset, length));
+    const PageWatch::ChangedPages pages =
+        file->watched_file.FindLateStores(GetPageRange(offset, length));
     if (pages.dropped.empty() && pages.reloaded.empty()) break;
     const auto record_failure = [&](const Status& result) {
       if (!result) status = result;
@@ -314,7 +236,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   file->has_read_pages = true;
   if (file->mappable_handles.contains(handle))
     processes_.RecordPageRead(handle, thread.thread_id());
-  file->StartInternalOpen();
+  if (file->NeedsWatch()) file->watched_file.StartOpen();
   std::ignore = file->RecordDrop(range);
   // Any other read is of one page, and its thread waits for it.
   const auto is_readahead = [&, read_count = ++thread.page_read_count] {
@@ -324,7 +246,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   if (!is_readahead() && thread.thread_id() != 0 && watch_.ExpectsLateStore(file->inode, range))
     co_await file->ReceiveRequestsOfThread(thread.thread_id());
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
-  while (!file->FindLateStores(range).dropped.empty())
+  while (!file->watched_file.FindLateStores(range).dropped.empty())
     CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
   // After a failed readahead, the kernel reads each page when it is used.
   if (is_readahead() && watch_.ExpectsLateStore(file->inode, range)) {
@@ -373,8 +295,7 @@ Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data
   watch_task.Spawn(file->WatchPages(&PageWatch::AddWrittenPages, offset, data));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
   co_await watch_task.Join();
-  if (status) co_return {};
-  co_return file->ReportLoss(offset, status.error());
+  co_return file->SignalFailure(offset, status);
 }
 
 Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_t offset,

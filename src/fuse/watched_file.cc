@@ -1,0 +1,101 @@
+#include "fuse/watched_file.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The open can wait for a lock whose holder waits for a writeback.
+constexpr Duration kOpenTimeout = 3s;
+
+}  // namespace
+
+void WatchedFile::StartOpen() {
+  if (open_deadline_) return;
+  open_deadline_ = context_.runtime.GetDeadline(kOpenTimeout);
+  open_task_.Spawn([this]() -> Task<> {
+    const auto file = co_await context_.dropper.OpenFile(context_.inode);
+    file_ = file.value_or(nullptr);
+    if (file) co_return;
+    LOG(kWarning, "direct reads into mappings of inode={} are not protected: {}", context_.inode,
+        file.error().message);
+  });
+}
+
+void WatchedFile::Close() {
+  open_task_.Cancel();
+  open_deadline_.reset();
+  file_.reset();
+}
+
+Task<> WatchedFile::StartWriteback(PageSet pages) {
+  co_await WaitUntilOpen();
+  if (!file_) co_return;
+  co_await context_.dropper.StartWriteback(file_, std::move(pages));
+  co_await context_.dropper.ReceiveQueuedRequests(context_.inode);
+  co_await running_references_.Acquire(UINT32_MAX);
+}
+
+Task<> WatchedFile::WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset,
+                               Bytes data) {
+  std::vector<PageWatch::RecordKey> keys;
+  for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize) {
+    keys.push_back(std::invoke(add_pages, context_.watch, context_.inode, offset + index,
+                               data.view().substr(index, PageReferences::kMaxSize)));
+  }
+  const Semaphore::Permit permit = co_await running_references_.Acquire();
+  co_await WaitUntilOpen();
+  std::vector<PageReferences> parts;
+  if (file_) parts = co_await context_.dropper.ReferencePages(file_, offset, data.size());
+  parts.resize(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const size_t size = parts[index].size();
+    context_.watch.AttachReferences(
+        keys[index], size, [part = std::move(parts[index])] { return part.ReadContent(); });
+  }
+}
+
+PageWatch::ChangedPages WatchedFile::FindLateStores(PageRange range) {
+  PageWatch::ChangedPages pages = context_.watch.FindLateStores(context_.inode, range);
+  pages.dropped += merging_pages_ & range;
+  return pages;
+}
+
+Task<Status> WatchedFile::MergeLateStores(PageRange range) {
+  Status status = co_await context_.gate.BeginMerge(range);
+  if (status) {
+    merging_pages_ += range;
+    status = co_await WriteLateStores(range, context_.watch.TakeLateStores(context_.inode, range));
+    merging_pages_ -= range;
+    context_.gate.EndWriteback(range);
+  }
+  if (!status) context_.watch.RemovePages(context_.inode, range);
+  co_return status;
+}
+
+Task<> WatchedFile::WaitUntilOpen() {
+  if (!open_deadline_ || open_task_.empty()) co_return;
+  Runtime& runtime = context_.runtime;
+  co_await RunUntil(open_task_.Join(), runtime.Sleep(*open_deadline_ - runtime.GetTime()));
+}
+
+// Writes no page without a late store, because a writeback of such a page may start meanwhile.
+Task<Status> WatchedFile::WriteLateStores(PageRange range, std::vector<LateStore> stores) const {
+  if (stores.empty()) co_return {};
+  Client& client = context_.client;
+  CO_ASSIGN_OR_RETURN(const BytesList data,
+                      co_await client.Read(context_.get_writable_handle(), range.lower(),
+                                           boost::icl::length(range)));
+  std::string content(Concatenate(data).view());
+  PageSet changed_pages;
+  for (const LateStore& store : stores) {
+    if (store.ApplyTo(content, range.lower())) changed_pages += GetPageRange(store.offset, 1);
+  }
+  const Bytes merged_data = Bytes::FromString(std::move(content));
+  for (const PageRange& pages : changed_pages) {
+    CO_RETURN_IF_ERROR(co_await client.WriteBackPages(
+        context_.get_writable_handle(), pages.lower(),
+        merged_data.Slice(pages.lower() - range.lower(), boost::icl::length(pages))));
+  }
+  co_return {};
+}
+
+}  // namespace epochfs::fuse
