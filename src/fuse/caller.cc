@@ -116,8 +116,6 @@ bool IsSleepingOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "S
 
 bool IsBlockedOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "SZDTtI"); }
 
-bool IsInUninterruptibleSleep(pid_t thread_id) { return HasStateOrExited(thread_id, "D"); }
-
 pid_t ReadProcessId(pid_t thread_id) {
   constexpr std::string_view kField = "\nTgid:";
   const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");

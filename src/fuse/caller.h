@@ -33,7 +33,6 @@ bool HasFatalSignalPending(pid_t thread_id);
 bool IsSleepingOrExited(pid_t thread_id);
 // The same, but also true for a thread that is stopped or in an uninterruptible sleep.
 bool IsBlockedOrExited(pid_t thread_id);
-bool IsInUninterruptibleSleep(pid_t thread_id);
 
 // Returns 0 for a thread that this process cannot see.
 pid_t ReadProcessId(pid_t thread_id);

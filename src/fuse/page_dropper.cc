@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "fuse/caller.h"
+#include "base/text_file.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -12,6 +12,12 @@ namespace {
 constexpr Duration kWorkerCheckInterval = 20ms;
 // For the case that abandoned workers fill the pool.
 constexpr Duration kReferenceTimeout = 2s;
+
+bool IsWaitingForPage(pid_t thread_id) {
+  const std::string function =
+      ReadTextFile(fmt::format("/proc/self/task/{}/wchan", thread_id)).value_or("");
+  return function.starts_with("folio_") || function.starts_with("fuse_");
+}
 
 }  // namespace
 
@@ -34,26 +40,23 @@ Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {
 
 // If a page was dropped meanwhile, a new one at its offset can stay locked until the caller goes
 // on. So a worker that waits for a page is abandoned.
-Task<std::vector<PageReferences>> PageDropper::ReferencePages(InternalFilePointer file,
-                                                              uint64_t offset, size_t length) {
+Task<PageReferences> PageDropper::ReferencePages(InternalFilePointer file, uint64_t offset,
+                                                 size_t length) {
   struct Job {
     std::atomic<pid_t> thread_id = 0;  // While it runs.
-    std::vector<PageReferences> references;
+    PageReferences references;
   };
   const Semaphore::Permit permit = co_await reference_permits_.Acquire();
   const TimePoint deadline = runtime_.GetDeadline(kReferenceTimeout);
   const auto job = std::make_shared<Job>();
   const auto ended = StartCall(reference_workers_, [file = std::move(file), offset, length, job] {
     job->thread_id = gettid();
-    for (size_t index = 0; index < length; index += PageReferences::kMaxSize) {
-      job->references.push_back(
-          file->ReferencePages(offset + index, std::min(PageReferences::kMaxSize, length - index)));
-    }
+    job->references = file->ReferencePages(offset, length);
     job->thread_id = 0;
   });
   while (!co_await RunUntil(ended->Wait(), runtime_.Sleep(kWorkerCheckInterval))) {
     if (runtime_.GetTime() > deadline) co_return {};
-    if (IsInUninterruptibleSleep(job->thread_id) && job->thread_id != 0) co_return {};
+    if (IsWaitingForPage(job->thread_id) && job->thread_id != 0) co_return {};
   }
   co_return std::move(job->references);
 }

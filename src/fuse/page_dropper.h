@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "fuse/internal_file.h"
 #include "runtime/system/worker_pool.h"
@@ -20,10 +19,8 @@ class PageDropper {
 
   Task<Result<InternalFilePointer>> OpenFile(InodeId inode);
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
-  // Call before the reply to the writeback of that range. Each element covers the next
-  // PageReferences::kMaxSize bytes, except for pages that the kernel has already dropped.
-  Task<std::vector<PageReferences>> ReferencePages(InternalFilePointer file, uint64_t offset,
-                                                   size_t length);
+  // The result ends before the first page that the kernel has already dropped.
+  Task<PageReferences> ReferencePages(InternalFilePointer file, uint64_t offset, size_t length);
 
   // See PageGate::Backend.
   Task<> DropPages(InodeId inode, PageSet pages);

@@ -36,21 +36,24 @@ Task<> WatchedFile::StartWriteback(PageSet pages) {
 
 Task<> WatchedFile::WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset,
                                Bytes data) {
-  std::vector<PageWatch::RecordKey> keys;
+  TaskScope parts;
   for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize) {
-    keys.push_back(std::invoke(add_pages, context_.watch, context_.inode, offset + index,
-                               data.view().substr(index, PageReferences::kMaxSize)));
+    const std::string_view content = data.view().substr(index, PageReferences::kMaxSize);
+    const PageWatch::RecordKey key =
+        std::invoke(add_pages, context_.watch, context_.inode, offset + index, content);
+    parts.Spawn(AttachReferences(key, offset + index, content.size()));
   }
+  co_await parts.Join();
+}
+
+Task<> WatchedFile::AttachReferences(PageWatch::RecordKey key, uint64_t offset, size_t length) {
   const Semaphore::Permit permit = co_await running_references_.Acquire();
   co_await WaitUntilOpen();
-  std::vector<PageReferences> parts;
-  if (file_) parts = co_await context_.dropper.ReferencePages(file_, offset, data.size());
-  parts.resize(keys.size());
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const size_t size = parts[index].size();
-    context_.watch.AttachReferences(
-        keys[index], size, [part = std::move(parts[index])] { return part.ReadContent(); });
-  }
+  PageReferences references;
+  if (file_) references = co_await context_.dropper.ReferencePages(file_, offset, length);
+  const size_t size = references.size();
+  context_.watch.AttachReferences(
+      key, size, [references = std::move(references)] { return references.ReadContent(); });
 }
 
 PageWatch::ChangedPages WatchedFile::FindLateStores(PageRange range) {

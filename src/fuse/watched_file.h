@@ -43,6 +43,7 @@ class WatchedFile {
 
  private:
   Task<> WaitUntilOpen();
+  Task<> AttachReferences(PageWatch::RecordKey key, uint64_t offset, size_t length);
   Task<Status> WriteLateStores(PageRange range, std::vector<LateStore> stores) const;
 
   Context context_;

@@ -24,6 +24,7 @@ pytestmark = requires_shared_mappings
 MARGIN = bytes(100)
 DATA = random.Random(1).randbytes(100 * mmap.PAGESIZE)
 CONTENT = MARGIN + DATA + MARGIN
+MAX_RANGE_COUNT = 128
 BUFFER_SLICE = slice(len(MARGIN), len(MARGIN + DATA))
 
 
@@ -66,10 +67,19 @@ def source_mount(shared_cluster: Cluster, shared_mounts: tuple[Mount, Mount]) ->
     return shared_cluster.mount()
 
 
+@pytest.fixture(scope="module")
+def target_mount(shared_cluster: Cluster) -> Mount:
+    """A mount that watches MAX_RANGE_COUNT ranges of each kind."""
+    return shared_cluster.mount(command_prefix=["prlimit", f"--nofile={8 * MAX_RANGE_COUNT}"])
+
+
 @pytest.fixture
-def target(mounted_directories: tuple[Path, Path], source_mount: Mount) -> Iterator[MappedFile]:
+def target(
+    mounted_directories: tuple[Path, Path], source_mount: Mount, target_mount: Mount
+) -> Iterator[MappedFile]:
     """A mapped file of zeros. The test must remove each SIGBUS that it expects from `signals`."""
-    path, remote_path = (directory / "file" for directory in mounted_directories)
+    remote_path = mounted_directories[0] / "file"
+    path = target_mount / remote_path.parent.name / "file"
     signals: list[int] = []
     old_handler = signal.signal(signal.SIGBUS, lambda number, frame: signals.append(number))
     with open(path, "w+b", 0) as file:
@@ -187,12 +197,12 @@ def test_truncation_discards_the_stores_since_the_last_writeback(target: MappedF
 
 
 def test_read_is_kept_after_more_writeback_than_the_mount_watches(target: MappedFile) -> None:
-    size = 32 << 20
+    store_count, stride = 2 * MAX_RANGE_COUNT, 2 * mmap.PAGESIZE
     with open(target.path.with_name("other"), "w+b") as other_file:
-        other_file.truncate(size)
+        other_file.truncate(store_count * stride)
         with mmap.mmap(other_file.fileno(), 0) as other_mapping, target.run_during_read():
             map_again(target)
-            other_mapping[:] = b"x" * size
+            other_mapping[stride - 1::stride] = b"x" * store_count
             other_mapping.flush()
     assert target.mapping[:] == CONTENT
 
