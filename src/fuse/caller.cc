@@ -1,5 +1,6 @@
 #include "fuse/caller.h"
 
+#include <fcntl.h>
 #include <linux/capability.h>
 #include <sched.h>
 
@@ -98,6 +99,20 @@ Credentials CredentialCache::GetCredentials(fuse_req_t request, TimePoint now) {
   credentials.set_gid(caller.gid);
   credentials.set_umask(caller.umask);
   return credentials;
+}
+
+std::string SystemCallFiles::ReadText(pid_t thread_id) {
+  std::array<char, 256> buffer;
+  std::shared_ptr<FileDescriptor> file = files_.Find(thread_id).value_or(nullptr);
+  const auto read_file = [&] { return pread(file->get(), buffer.data(), buffer.size(), 0); };
+  ssize_t size = file ? read_file() : -1;
+  if (size < 0) {  // A file stays bound to its thread when another one reuses the id.
+    file = std::make_shared<FileDescriptor>(
+        open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+    files_.Store(thread_id, file);
+    size = read_file();
+  }
+  return size < 0 ? "" : std::string(buffer.data(), size);
 }
 
 bool HasFatalSignalPending(pid_t thread_id) {

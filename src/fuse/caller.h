@@ -6,6 +6,8 @@
 #include <optional>
 #include <tuple>
 
+#include "base/file_descriptor.h"
+#include "base/generational_map.h"
 #include "client/client_types.h"
 #include "fuse/kernel_session.h"
 
@@ -23,6 +25,16 @@ class CredentialCache {
  private:
   absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, Credentials> credentials_by_caller_;
   TimePoint expiry_time_;
+};
+
+// Keeps /proc/TID/syscall open for the recent threads, because opening costs more than reading.
+class SystemCallFiles {
+ public:
+  // Returns an empty string without ptrace access to the thread.
+  std::string ReadText(pid_t thread_id);
+
+ private:
+  GenerationalMap<pid_t, std::shared_ptr<FileDescriptor>, 200> files_;
 };
 
 // Returns whether the thread will exit as soon as its request is answered.

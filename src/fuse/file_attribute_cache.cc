@@ -15,21 +15,26 @@ size_t HashAttributes(const pb::Attributes& attributes) {
 
 }  // namespace
 
-Task<bool> FileAttributeCache::PrepareReply(const pb::Attributes& attributes, bool is_granted) {
+Task<bool> FileAttributeCache::PrepareReply(const pb::Attributes& attributes, bool is_granted,
+                                            pid_t thread_id,
+                                            absl::FunctionRef<bool()> is_stat_or_open) {
   const InodeId inode{attributes.inode()};
   File& file = files_[inode];
   const size_t attributes_hash = HashAttributes(attributes);
   const size_t previous_hash = std::exchange(file.attributes_hash, attributes_hash);
   const bool is_different = previous_hash != 0 && previous_hash != attributes_hash;
   file.has_changed |= is_different && file.was_cacheable;
+  file.is_used |= file.creating_thread == thread_id;
   // The kernel marks attributes valid before it stores them, so a reply with a timeout must not
   // change them. A file with several names may also be changed through its other node id.
-  if (is_granted && file.is_used && !is_different && !file.has_changed && file.open_count == 0 &&
-      attributes.link_count() == 1) {
+  const bool is_stable = is_granted && !is_different && !file.has_changed && file.open_count == 0 &&
+                         attributes.link_count() == 1;
+  if (is_stable && file.lookup_count == 0 && is_stat_or_open()) file.creating_thread = thread_id;
+  if (is_stable && (file.is_used || file.creating_thread == thread_id)) {
     file.was_cacheable = file.is_cached = true;
     co_return true;
   }
-  if (file.has_changed) {
+  if (file.has_changed || !file.is_used) {
     while (!TryInvalidate(inode)) co_await runtime_.Sleep(kInvalidationRetryDelay);
   }
   co_return false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "fuse/kernel_session.h"
 #include "proto/inode.pb.h"
@@ -14,6 +15,8 @@ namespace epochfs::fuse {
 //    makes the kernel ignore an older reply whose thread has not run yet.
 //  - A call by descriptor finds nothing cached, because an open invalidates the attributes.
 // An O_PATH descriptor or a bind mount of a file sends neither, and relies on InvalidateAttributes.
+// That misses an inode that a delayed thread has yet to create, so the reply that creates it has a
+// timeout only if its call makes no such reference.
 class FileAttributeCache {
  public:
   // The kernel rounds this up to its clock tick, which lasts for the rest of the call.
@@ -24,7 +27,9 @@ class FileAttributeCache {
 
   // Call before each reply to a lookup that has the file's inode id as its node id. Returns whether
   // the reply may have kTimeout, which requires `is_granted`. The task then has not suspended.
-  Task<bool> PrepareReply(const pb::Attributes& attributes, bool is_granted);
+  // `is_stat_or_open` inspects the call of `thread_id`.
+  Task<bool> PrepareReply(const pb::Attributes& attributes, bool is_granted, pid_t thread_id,
+                          absl::FunctionRef<bool()> is_stat_or_open);
   // Call before the client's grant on `inode` ends.
   void InvalidateAttributes(InodeId inode);
 
@@ -33,8 +38,7 @@ class FileAttributeCache {
   void ForgetLookups(InodeId inode, uint64_t lookup_count);
   void RecordOpen(InodeId inode);
   void RecordClose(InodeId inode);
-  // Call with a request for `inode`, which proves that the kernel has created it. Before that, an
-  // invalidation would miss the reply that a delayed thread has yet to apply.
+  // Call with a request for `inode`, which proves that the kernel has created it.
   void RecordUse(InodeId inode);
 
  private:
@@ -42,10 +46,11 @@ class FileAttributeCache {
     uint64_t lookup_count = 0;
     size_t attributes_hash = 0;  // Of the last reply; 0 before the first.
     uint32_t open_count = 0;
-    bool is_used = false;        // See RecordUse.
-    bool was_cacheable = false;  // Any reply had a timeout.
-    bool is_cached = false;      // A reply had a timeout since the last invalidation.
-    bool has_changed = false;    // The attributes changed after was_cacheable was set.
+    std::optional<pid_t> creating_thread;  // Set if the first reply had a timeout.
+    bool is_used = false;                  // See RecordUse.
+    bool was_cacheable = false;            // Any reply had a timeout.
+    bool is_cached = false;                // A reply had a timeout since the last invalidation.
+    bool has_changed = false;              // The attributes changed after was_cacheable was set.
   };
 
   // Returns false if the kernel has yet to create the inode from an earlier reply.

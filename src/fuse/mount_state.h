@@ -47,6 +47,7 @@ struct MountState {
   KernelSession session{dispatcher, *this};
   BusyPollPolicy busy_poll_policy{runtime};
   CredentialCache credential_cache;
+  SystemCallFiles system_call_files;
   ReportedAttributes reported_attributes;
   FileAttributeCache file_attributes{runtime, session};
   KernelAcls kernel_acls{session};

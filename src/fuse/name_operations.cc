@@ -4,6 +4,7 @@
 
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
+#include "fuse/path_calls.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -50,9 +51,13 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;
+  const auto is_stat_or_open = [&] {
+    return IsStatOrOpen(TryReadSystemCall(request, InodeId{node_id}).value_or(SystemCall()));
+  };
   if (S_ISREG(attributes->mode()) && entry.ino == attributes->inode() &&
       co_await mount.file_attributes.PrepareReply(*attributes,
-                                                  mount.client.HasReadGrant(*attributes))) {
+                                                  mount.client.HasReadGrant(*attributes),
+                                                  request.thread_id(), is_stat_or_open)) {
     entry.attr_timeout = ToSeconds(FileAttributeCache::kTimeout);
   }
   SendFileEntry(request, entry);

@@ -71,6 +71,13 @@ bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path
 
 }  // namespace
 
+bool IsStatOrOpen(const SystemCall& call) {
+  const PathCall* path_call = FindPathCall(call);
+  if (path_call == nullptr) return call.number == SYS_newfstatat || call.number == SYS_statx;
+  return path_call->effect == Effect::kOpen &&
+         (call.arguments[path_call->path_index + 1] & O_PATH) == 0;
+}
+
 bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
 
 Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {

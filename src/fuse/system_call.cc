@@ -57,16 +57,20 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
 
 }  // namespace
 
+std::optional<SystemCall> TryReadSystemCall(Request& request, InodeId inode) {
+  const std::string text = request.mount().system_call_files.ReadText(request.thread_id());
+  if (text.starts_with("running")) return std::nullopt;
+  return ParseSystemCall(text, request.thread_id(), inode);
+}
+
 Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode) {
-  const pid_t thread_id = request.thread_id();
-  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
   for (Duration delay = kMinSleepPollInterval;
        delay < kMaxSleepPollInterval && !request.is_answered(); delay *= 2) {
-    const std::string text = ReadTextFile(path).value_or("");
-    if (!text.starts_with("running")) co_return ParseSystemCall(text, thread_id, inode);
-    co_await request.mount().runtime.Sleep(delay);  // The thread has yet to block.
+    if (const std::optional<SystemCall> call = TryReadSystemCall(request, inode)) co_return *call;
+    co_await request.mount().runtime.Sleep(delay);
   }
-  co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request", thread_id);
+  co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request",
+                      request.thread_id());
 }
 
 std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor, InodeId inode) {

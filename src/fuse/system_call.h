@@ -28,6 +28,8 @@ struct SystemCall {
 
 // The type is relative to the content of `inode`. Fails if the caller is killed meanwhile.
 Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode);
+// The same, but returns nullopt instead of waiting for a thread that has yet to block.
+std::optional<SystemCall> TryReadSystemCall(Request& request, InodeId inode);
 
 // Returns nullopt unless `descriptor` of `thread_id` refers to `inode`. Thread-safe.
 std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor, InodeId inode);

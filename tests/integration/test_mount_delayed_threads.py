@@ -37,12 +37,29 @@ def occupy_core(core: int) -> Iterator[None]:
             process.kill()
 
 
+def open_path(name: str, dir_fd: int) -> int:
+    return os.open(name, os.O_PATH, dir_fd=dir_fd)
+
+
+def open_for_reading(name: str, dir_fd: int) -> int:
+    return os.open(name, os.O_RDONLY, dir_fd=dir_fd)
+
+
+def stat_and_open_path(name: str, dir_fd: int) -> int:
+    os.stat(name, dir_fd=dir_fd)
+    return open_path(name, dir_fd)
+
+
 def run_with_delayed_lookup(
-    mount: Mount, path: Path, change: Callable[[], object], check: Callable[[int], None]
+    mount: Mount,
+    path: Path,
+    change: Callable[[], object],
+    check: Callable[[int], None],
+    open_file: Callable[..., int] = open_path,
 ) -> None:
     """Run `change` between the reply to a lookup of `path` and the wakeup of its thread.
 
-    That thread then calls `check` with an O_PATH descriptor of `path`.
+    That thread then calls `check` with the descriptor of `path` from `open_file`.
     """
     core = max(os.sched_getaffinity(0))
     is_changed = Event()
@@ -50,7 +67,7 @@ def run_with_delayed_lookup(
     def open_and_check() -> None:
         os.sched_setaffinity(0, {core})
         try:
-            descriptor = os.open(path.name, os.O_PATH, dir_fd=parent)
+            descriptor = open_file(path.name, dir_fd=parent)
         except FileNotFoundError:
             pytest.skip(f"the lookup took more than {REQUEST_DURATION_S=}")
         try:
@@ -106,11 +123,13 @@ def test_delayed_lookup_does_not_restore_a_renamed_directory(
     assert os.listdir(first / "new") == []
 
 
+@pytest.mark.parametrize("open_file", [open_path, open_for_reading, stat_and_open_path])
 @pytest.mark.parametrize("create", [os.mkdir, os.mknod])
 def test_delayed_lookup_does_not_restore_a_mode(
     shared_mounts: tuple[Mount, Mount],
     mounted_directories: tuple[Path, Path],
     create: Callable[[Path], None],
+    open_file: Callable[..., int],
 ) -> None:
     def check_mode(descriptor: int) -> None:
         assert os.fstat(descriptor).st_mode & 0o777 == 0o510
@@ -118,5 +137,9 @@ def test_delayed_lookup_does_not_restore_a_mode(
     first, second = mounted_directories
     create(first / "name")
     run_with_delayed_lookup(
-        shared_mounts[1], second / "name", lambda: (first / "name").chmod(0o510), check_mode
+        shared_mounts[1],
+        second / "name",
+        lambda: (first / "name").chmod(0o510),
+        check_mode,
+        open_file,
     )
