@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "fuse/variant.h"
 
 namespace epochfs::fuse {
 
