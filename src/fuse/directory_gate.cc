@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/metrics.h"
-#include "fuse/variant.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -25,7 +24,7 @@ const Counter kAdmissionCount("epochfs_mount_gated_changes_total",
 
 bool DirectoryGate::IsContended(InodeId directory_id) const {
   const TimePoint now = runtime_.GetTime();
-  if (HasVariant(16) || now >= contention_end_time_) return false;
+  if (now >= contention_end_time_) return false;
   const auto directory = directories_.Find(directory_id);
   return directory && now < (*directory)->contention_end_time;
 }
@@ -90,7 +89,7 @@ void DirectoryGate::UpdateContention(Directory& directory, pid_t thread_id, Time
 }
 
 void DirectoryGate::AdmitWaiters(Directory& directory) {
-  for (; directory.admitted_count < (HasVariant(256) ? 4 : kMaxAdmittedCount) && !directory.waiters.empty();
+  for (; directory.admitted_count < kMaxAdmittedCount && !directory.waiters.empty();
        directory.waiters.pop_front()) {
     ++directory.admitted_count;
     directory.waiters.front()->admission = directory.admission;

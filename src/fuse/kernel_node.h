@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "fuse/variant.h"
 
 namespace epochfs::fuse {
 

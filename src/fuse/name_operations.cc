@@ -40,7 +40,6 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
          !co_await TryRetainFile(mount, InodeId{attributes->inode()})) {
     attributes = co_await look_up();
   }
-  if (attributes && name == "shared") shared_inode = attributes->inode();
   // A deleted directory is empty.
   if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
   LookupHistory& history = request.lookup_history();
@@ -60,7 +59,6 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
                                                   mount.client.HasReadGrant(*attributes),
                                                   request.thread_id(), is_stat_or_open)) {
     entry.attr_timeout = ToSeconds(FileAttributeCache::kTimeout);
-    if (HasVariant(4) && !name.ends_with(".tmp")) entry.attr_timeout = entry.entry_timeout = 0.05;
   }
   SendFileEntry(request, entry);
   co_return {};

@@ -83,10 +83,6 @@ bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nu
 Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {
   MountState& mount = request.mount();
   const PathCall* path_call = FindPathCall(call);
-  if (HasVariant(32) && call.number == SYS_newfstatat) {
-    const auto path = ReadPath(request.thread_id(), call.arguments[1]);
-    if (MayBeInDirectory(mount, path, directory)) std::ignore = co_await mount.client.Lookup(request.caller(), directory, path.filename().native(), Freshness::kDirectoryPermissions);
-  }
   if (path_call == nullptr) co_return;
   const bool is_creation = path_call->effect == Effect::kCreate ||
                            (path_call->effect == Effect::kOpen &&

@@ -90,7 +90,7 @@ void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
   if (thread_id != 0 && std::exchange(last_thread_id_, thread_id) != thread_id)
     ++caller_change_count_;
   if (!is_late && caller_change_count_ < kWindowChangeCount) return;
-  is_busy_ = !is_late || HasVariant(8);
+  is_busy_ = !is_late;
   window_start_time_ = now;
   caller_change_count_ = 0;
 }
@@ -109,7 +109,7 @@ ReplyWriters::Writer* ReplyWriters::ChooseWriter(int device) {
     if (writer->is_polling()) return writer.get();
   }
   for (const auto& writer : writers_) {
-    if (writer->pending_count() < (HasVariant(8) ? 12 : kMaxBacklogCount)) return writer.get();
+    if (writer->pending_count() < kMaxBacklogCount) return writer.get();
   }
   if (writers_.size() < max_writer_count_)
     return writers_.emplace_back(std::make_unique<Writer>(device)).get();

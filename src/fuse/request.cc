@@ -8,7 +8,7 @@ constexpr Duration kSignalCheckInterval = 100ms;
 Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
                     absl::FunctionRef<Task<Status>(Request&)> handler) {
   Request request(handle);
-  const auto operation = HasVariant(64) ? BusyPollPolicy::Operation() : request.mount().busy_poll_policy.StartOperation();
+  const auto operation = request.mount().busy_poll_policy.StartOperation();
   Runtime& runtime = request.mount().runtime;
   const TimePoint start_time = runtime.GetTime();
   request.mount().session.reply_writers().RecordRequest(request.thread_id(), start_time);
@@ -29,7 +29,6 @@ Request::Request(fuse_req_t handle)
     : handle_(handle),
       mount_(GetMountState(handle)),
       caller_(mount_.credential_cache.GetCredentials(handle, mount_.runtime.GetTime())) {
-  if (HasVariant(128)) AllowThreadedReply();
   fuse_req_interrupt_func(handle, HandleInterrupt, this);
 }
 

@@ -32,7 +32,7 @@ class Request {
   template <typename Function, typename... Arguments>
   bool Reply(Function function, Arguments... arguments) {
     if (handle_ == nullptr) return false;
-    if (!is_shared_ && !HasVariant(2048) && threaded_reply_data_ && mount_.session.reply_writers().is_busy())
+    if (threaded_reply_data_ && mount_.session.reply_writers().is_busy())
       mount_.session.AllowThreadedNextReply(*std::move(threaded_reply_data_));
     return function(std::exchange(handle_, nullptr), arguments...) == 0;
   }
@@ -62,7 +62,6 @@ class Request {
 
   fuse_req_t handle_;  // Null once the request is answered.
   MountState& mount_;
-  bool is_shared_ = mount_.dispatcher.is_shared;
   Credentials caller_;
   std::shared_ptr<ThreadRecord> thread_ = mount_.threads.GetRecord(fuse_req_ctx(handle_)->pid);
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(KernelClock::now());
@@ -96,9 +95,8 @@ Task<Status> CallHandler(Request& request, First first, Rest... rest) {
 template <auto Handler, typename... Arguments>
 void BindHandler(void (*&callback)(fuse_req_t, Arguments...), const char* operation_name) {
   static const LatencyHistogram kLatency = MakeRequestHistogram(operation_name);
-  static const LatencyHistogram kShared("epochfs_mount_shared_seconds", "Shared.", {"operation", operation_name});
   callback = [](fuse_req_t handle, Arguments... arguments) {
-    StartRequest(handle, GetMountState(handle).dispatcher.is_shared ? kShared : kLatency,
+    StartRequest(handle, kLatency,
                  [&](Request& request) { return CallHandler<Handler>(request, arguments...); });
   };
 }

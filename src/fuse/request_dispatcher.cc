@@ -81,12 +81,9 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
                         watcher->WaitUntilReadable());
     }
     // Callers that are answered at once send their next requests, which then share the output.
-    for (int count = 0; count < (HasVariant(2) ? 6 : HasVariant(512) ? 12 : kMaxStartCountPerIteration); ++count) {
-      if (count == 0 || (HasVariant(1) && count % 2 == 0) || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
+    for (int count = 0; count < kMaxStartCountPerIteration; ++count) {
+      if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
       if (fuse_session_exited(session_) != 0) co_return {};
-      bool should_flush = false;
-      for (; !urgent.empty(); urgent.pop_front()) { StartRequest(std::move(urgent.front())); should_flush |= last_reply_id != last_start_id; }
-      if (should_flush) break;
       const TimePoint now = runtime_.GetTime();
       queue_.ExpireCosts(now);
       std::optional<RequestQueue::Entry> entry = queue_.StartNextRequest(now);
@@ -98,7 +95,6 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
 }
 
 void RequestDispatcher::RecordReply(uint64_t request_id) {
-  last_reply_id = request_id;
   const bool had_ready_flow = queue_.has_ready_flow();
   queue_.FinishRequest(request_id);
   if (!had_ready_flow && queue_.has_ready_flow()) flow_became_ready_.NotifyAll();
@@ -130,7 +126,6 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
     StartRequest(std::move(message));
     return;
   }
-  if (HasVariant(1) && header.nodeid == shared_inode) { urgent.push_back(std::move(message)); return; }
   // No process id has the high bit.
   const bool is_contended = is_contended_(KernelNode(header.nodeid).inode());
   queue_.AddRequest(is_contended ? ~header.nodeid : GetProcessId(static_cast<pid_t>(header.pid)),
@@ -143,8 +138,6 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
 
 void RequestDispatcher::StartRequest(Bytes message) {
   const fuse_buf buffer{.size = message.size(), .mem = const_cast<char*>(message.data())};
-  is_shared = ReadStruct<fuse_in_header>(message, 0).nodeid == shared_inode;
-  last_start_id = ReadStruct<fuse_in_header>(message, 0).unique;
   starting_message_ = std::move(message);
   fuse_session_process_buf(session_, &buffer);
   starting_message_ = {};

@@ -33,9 +33,6 @@ class RequestDispatcher {
   // How long the last queued request waited.
   Duration queue_delay() const { return queue_delay_; }
 
-  bool is_shared = false;
-  uint64_t last_reply_id = 0, last_start_id = 0;
-  std::deque<Bytes> urgent;
  private:
   Status ReceiveRequests(fuse_buf& buffer);
   void RouteRequest(Bytes message, TimePoint now);

@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "fuse/variant.h"
 #include "runtime/system/audit_trace.h"
 #include "runtime/system/busy_waiter.h"
 #include "runtime/system/crash_point.h"
@@ -78,10 +77,10 @@ class LinuxRuntime final : public SystemRuntime {
   }
 
   void BusyPollUntil(TimePoint deadline, bool can_share_core) override {
-    if (fuse::HasVariant(4096) || !is_busy_poll_enabled_) return;
+    if (!is_busy_poll_enabled_) return;
     busy_poll_deadline_ = deadline;
-    busy_waiter_.set_can_share_core(fuse::HasVariant(16384) || can_share_core);
-    if (!fuse::HasVariant(8192)) file_write_workers_.PollAfterNextJob();
+    busy_waiter_.set_can_share_core(can_share_core);
+    file_write_workers_.PollAfterNextJob();
   }
   Network& network() override { return *network_; }
   Disk& disk() override { return *disk_; }

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
-#include "fuse/variant.h"
 
 #include "bench/workloads/directory_tree.h"
 #include "bench/workloads/file_operations.h"
@@ -39,10 +37,6 @@ Task<Status> PipelineTask::Produce(FileSystem& file_system, TimePoint arrival_ti
                                           options_.should_fsync));
     if (is_small) {
       small_file_latencies_.push_back(Clock::now() - create_time + std::exchange(start_delay, {}));
-      static auto* counts = static_cast<std::atomic<uint64_t>*>(mmap(nullptr, 64, PROT_READ | PROT_WRITE, MAP_SHARED, open(getenv("EPOCHFS_VARIANT"), O_RDWR), 0));
-      if (small_file_latencies_.back() > 25ms) ++counts[1];
-      if (small_file_latencies_.back() > 50ms) ++counts[2];
-      counts[plan_.parent_index ? 3 : 4] += small_file_latencies_.back() / 1us;
     }
     CO_RETURN_IF_ERROR(
         co_await file_system.Rename(temporary_path, GetFilePath(NameKind::kFinalFile, index)));
