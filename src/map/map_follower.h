@@ -44,6 +44,7 @@ class MapFollower {
   // The reference stays valid; the content may change at every suspension.
   const ClusterMap& map() const { return history_.map(); }
   MapHistory& history() { return history_; }
+  const Address& poll_source() const { return poll_source_; }
 
   // Waits until epoch() >= `epoch`. While any task waits, one shared fetch tries the other sources,
   // so a paused or lagging source delays it only briefly.

@@ -1,12 +1,16 @@
 // The methods that clients call on metadata shards. proto/metadata.proto has their contracts.
 #pragma once
 
+#include "base/units.h"
 #include "proto/metadata.pb.h"
 #include "rpc/method.h"
 
 namespace epochfs::metadata_methods {
 
 inline constexpr Role kCallers = Role::kClient | Role::kAdmin;
+
+// See pb::PollSessionRequest::is_passive.
+inline constexpr Duration kPassivePollDuration = 2min;
 
 // Sessions.
 inline constexpr Method<pb::OpenSessionRequest, pb::OpenSessionResponse> kOpenSession{

@@ -145,8 +145,8 @@ TEST_F(AuthorizationTest, OnlyAServerCallsServerMethods) {
     ExpectRoleIsRefused(
         caller->CallMapService(kStartStorageNode), caller->CallMapService(kStartMetadataServer),
         caller->CallMapService(kReportFailure), caller->CallMapService(kSwapManifest),
-        caller->CallRootShard(kPrepare), caller->CallNode(kDeleteSegments, node_id_),
-        caller->CallNode(kPutBackupRecords, node_id_));
+        caller->CallRootShard(kPrepare), caller->CallRootShard(kRenewLeases),
+        caller->CallNode(kDeleteSegments, node_id_), caller->CallNode(kPutBackupRecords, node_id_));
   }
 }
 

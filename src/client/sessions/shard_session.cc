@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/sessions/shard_sessions.h"
 #include "protocol/limits.h"
 #include "runtime/backoff.h"
 
@@ -47,8 +48,9 @@ void EncodeRelease(const GrantRelease& release, Epoch last_seen_epoch, pb::Relea
 
 }  // namespace
 
-ShardSession::ShardSession(InstanceContext& context, ShardId shard_id, SessionObserver& observer)
-    : context_(context), shard_id_(shard_id), observer_(observer) {
+ShardSession::ShardSession(InstanceContext& context, ShardSessions& sessions, ShardId shard_id,
+                           SessionObserver& observer)
+    : context_(context), sessions_(sessions), shard_id_(shard_id), observer_(observer) {
   HandleMapChange();
 }
 
@@ -65,13 +67,35 @@ Task<> ShardSession::FlushDeferredCalls() {
 
 bool ShardSession::UseLease() {
   last_use_time_ = context_.runtime.GetTime();
-  return last_use_time_ < lease_expiry_;
+  return last_use_time_ < lease_.expiry();
 }
 
 Task<> ShardSession::WaitForLease() {
-  const TimePoint deadline = lease_expiry_ + kPollTimeout;
+  const TimePoint deadline = lease_.expiry() + kPollTimeout;
   while (session_id_ != 0 && !UseLease() && context_.runtime.GetTime() < deadline)
-    co_await context_.runtime.WaitUntil(lease_changed_, deadline);
+    co_await lease_.WaitForChange(deadline);
+}
+
+// The map relay comes last, so that the home session can announce its failure.
+std::optional<std::pair<bool, uint64_t>> ShardSession::GetHomeRank() const {
+  if (session_id_ == 0) return std::nullopt;
+  const MapFollower& follower = context_.map_follower;
+  return std::pair(
+      follower.map().FindShard(shard_id_)->active().address() == follower.poll_source(),
+      random_rank_);
+}
+
+void ShardSession::AddRenewal(pb::PollSessionRequest& poll) {
+  if (session_id_ == 0 || !CanBePassive() || !lease_.TryStartForwardedRenewal()) return;
+  pb::LeaseRenewal& renewal = *poll.add_renewals();
+  renewal.set_shard(ToInteger(shard_id_));
+  renewal.set_session_id(session_id_);
+  renewal.set_send_time_ns(context_.runtime.GetTime().time_since_epoch().count());
+}
+
+void ShardSession::ApplyRenewal(const pb::LeaseRenewal& renewal) {
+  if (renewal.session_id() == session_id_)
+    lease_.Renew(TimePoint(Duration(renewal.send_time_ns())), Duration(renewal.lease_ns()));
 }
 
 void ShardSession::HandleMapChange() {
@@ -271,7 +295,7 @@ Task<Status> ShardSession::Open() {
     if (status) {
       ApplyResponseHeader(response.header(), send_time);
       session_id_ = response.session_id();
-      RenewLease(send_time, response.lease_ns());
+      lease_.Renew(send_time, Duration(response.lease_ns()));
       observer_.HandleSessionStart(open_inodes);
     }
     if (!ShouldRetry(status)) co_return status;
@@ -284,17 +308,10 @@ Task<> ShardSession::PollWhileNeeded() {
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (session_id_ != 0 && !should_close_ && !IsIdle()) {
     const TimePoint send_time = context_.runtime.GetTime();
-    // Above the time for which the shard holds a poll, and short enough to repeat within the lease.
-    const Duration overdue_delay = lease_duration_ * 2 / 5;
-    TaskScope watchdogs;
-    watchdogs.Spawn(RefreshMapAfter(lease_duration_ / 4 + kPollReplyMargin));
-    watchdogs.Spawn(SendKeepalives(overdue_delay));
-    request.set_is_immediate(lease_expiry_ < send_time + overdue_delay);
-    request.set_held_operation_count(context_.gate.CountLongHeldOperations());
-    request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
     pb::PollSessionResponse response;
-    if (!co_await CallWithQueuedReleases(metadata_methods::kPollSession, request,
-                                         *request.mutable_header(), response, kPollTimeout)) {
+    const std::optional<Status> status = co_await SendPoll(request, response);
+    if (!status) continue;
+    if (!*status) {
       if (session_id_ != 0 && !should_close_) co_await WaitToRetry(backoff.TakeNextDelay());
       continue;
     }
@@ -309,8 +326,40 @@ Task<> ShardSession::PollWhileNeeded() {
     }
     request.set_received_revocation_count(request.received_revocation_count() +
                                           response.revocations_size());
-    RenewLease(send_time, response.lease_ns());
+    lease_.Renew(send_time, Duration(response.lease_ns()));
+    sessions_.ApplyRenewals(response);
   }
+}
+
+bool ShardSession::CanBePassive() const {
+  return !IsIdle() && !observer_.IsSessionNeeded(shard_id_) &&
+         context_.gate.CountLongHeldOperations() == 0;
+}
+
+Task<std::optional<Status>> ShardSession::SendPoll(pb::PollSessionRequest& request,
+                                                   pb::PollSessionResponse& response) {
+  const bool is_home = sessions_.FindHomeSession() == this;
+  request.clear_renewals();
+  if (is_home) sessions_.AddRenewals(*this, request);
+  // Above the time for which the shard holds a poll, and short enough to repeat within the lease.
+  const Duration overdue_delay = lease_.duration() * 2 / 5;
+  const bool is_renewal_overdue = lease_.IsRenewalOverdue();
+  request.set_is_immediate(is_renewal_overdue);
+  request.set_held_operation_count(context_.gate.CountLongHeldOperations());
+  request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
+  request.set_is_passive(!is_home && !is_renewal_overdue && CanBePassive());
+  const auto call_shard = [&](Duration timeout) {
+    return CallWithQueuedReleases(metadata_methods::kPollSession, request,
+                                  *request.mutable_header(), response, timeout);
+  };
+  if (request.is_passive()) {
+    co_return co_await RunUntil(call_shard(metadata_methods::kPassivePollDuration + kPollTimeout),
+                                lease_.WaitUntilRenewalIsOverdue());
+  }
+  TaskScope watchdogs;
+  watchdogs.Spawn(RefreshMapAfter(lease_.duration() / 4 + kPollReplyMargin));
+  watchdogs.Spawn(SendKeepalives(overdue_delay));
+  co_return co_await call_shard(kPollTimeout);
 }
 
 Task<> ShardSession::RefreshMapAfter(Duration delay) {
@@ -331,12 +380,6 @@ Task<> ShardSession::SendKeepalives(Duration interval) {
         co_await CallInSession(metadata_methods::kReleaseGrants, request, *request.mutable_header(),
                                response, {}, kSlowCallInterval);
   }
-}
-
-void ShardSession::RenewLease(TimePoint send_time, uint64_t lease_ns) {
-  lease_duration_ = Duration(lease_ns);
-  lease_expiry_ = send_time + lease_duration_;
-  lease_changed_.NotifyAll();
 }
 
 Task<> ShardSession::SendReleases() {
@@ -373,12 +416,11 @@ Task<bool> ShardSession::TryClose() {
 
 void ShardSession::EndSession() {
   session_id_ = 0;
-  lease_expiry_ = {};
+  lease_.End();
   server_clock_ = {.receive_time = context_.runtime.GetTime()};
   observer_.HandleSessionEnd(shard_id_);
   releases_.Clear();
   calls_.ClearTombstones();
-  lease_changed_.NotifyAll();
   server_calls_.CancelAll();
   state_changed_.NotifyAll();
 }

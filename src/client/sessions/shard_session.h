@@ -7,10 +7,13 @@
 #include "client/instance_context.h"
 #include "client/sessions/call_tracker.h"
 #include "client/sessions/release_queue.h"
+#include "client/sessions/session_lease.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/cancellation_group.h"
 
 namespace epochfs {
+
+class ShardSessions;
 
 // Receives the events of an instance's sessions.
 class SessionObserver {
@@ -45,9 +48,13 @@ struct Reply {
 
 // One instance's session with one shard: opened on demand, kept through failovers, closed when
 // idle. Calls are retried until the shard answers, so they fail only with permanent errors.
+//
+// The polls of the instance's home session also renew the leases of its other sessions. Those are
+// passive: their polls only wait for revocations, unless a renewal is overdue.
 class ShardSession {
  public:
-  ShardSession(InstanceContext& context, ShardId shard_id, SessionObserver& observer);
+  ShardSession(InstanceContext& context, ShardSessions& sessions, ShardId shard_id,
+               SessionObserver& observer);
 
   template <typename Request, typename Response>
   Task<Result<Reply<Response>>> Query(const Method<Request, Response>& method, Request& request) {
@@ -75,7 +82,12 @@ class ShardSession {
   // Waits while the session exists and its lease has lapsed, but only for a bounded time after the
   // lapse, because a shard may be too slow to ever deliver a valid lease.
   Task<> WaitForLease();
-  TimePoint lease_expiry() const { return lease_expiry_; }
+  TimePoint lease_expiry() const { return lease_.expiry(); }
+  // The open session with the lowest rank is the home session. Returns nullopt unless it is open.
+  std::optional<std::pair<bool, uint64_t>> GetHomeRank() const;
+  // Adds a renewal to the home session's `poll`, if one is due and the session can be passive.
+  void AddRenewal(pb::PollSessionRequest& poll);
+  void ApplyRenewal(const pb::LeaseRenewal& renewal);
   CallTracker& calls() { return calls_; }
   ReleaseQueue& releases() { return releases_; }
   // False if the shard has certainly no session of this instance.
@@ -124,11 +136,15 @@ class ShardSession {
   Task<> RunLifecycle();
   Task<Status> Open();
   Task<> PollWhileNeeded();
+  // False while the shard must hear from the instance itself.
+  bool CanBePassive() const;
+  // Returns nullopt if it has cancelled a passive poll.
+  Task<std::optional<Status>> SendPoll(pb::PollSessionRequest& request,
+                                       pb::PollSessionResponse& response);
   // Looks for a takeover once a poll is overdue, because the silent server may be the map relay.
   Task<> RefreshMapAfter(Duration delay);
   // Shows the shard every `interval` that the instance is alive, while a poll is overdue.
   Task<> SendKeepalives(Duration interval);
-  void RenewLease(TimePoint send_time, uint64_t lease_ns);
   Task<> SendReleases();
   // Returns false if the shard may still have the session, under another session id.
   Task<bool> TryClose();
@@ -136,14 +152,15 @@ class ShardSession {
   bool IsIdle() const;
 
   InstanceContext& context_;
+  ShardSessions& sessions_;
   ShardId shard_id_;
   SessionObserver& observer_;
   uint64_t session_id_ = 0;  // 0 while there is no usable session.
   uint64_t takeover_epoch_ = 0;
   Status open_status_;  // The permanent error of the last attempt to open, if any.
   bool should_close_ = false;
-  Duration lease_duration_{};
-  TimePoint lease_expiry_;
+  SessionLease lease_{context_.runtime};
+  uint64_t random_rank_ = context_.runtime.GetRandom(UINT64_MAX);
   TimePoint last_use_time_;
   struct ServerClock {
     int64_t clock_ns = 0;
@@ -156,7 +173,6 @@ class ShardSession {
   CallTracker calls_;
   ReleaseQueue releases_;
   Condition state_changed_;  // The session id or the server.
-  Condition lease_changed_;
   Condition request_answered_;
   Condition deferred_calls_;
   Timer slow_call_timer_;

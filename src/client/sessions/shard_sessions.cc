@@ -10,7 +10,8 @@ ShardSessions::ShardSessions(InstanceContext& context, SessionObserver& observer
 
 ShardSession& ShardSessions::GetSession(InodeId inode_id) {
   std::unique_ptr<ShardSession>& session = sessions_[GetShard(inode_id)];
-  if (!session) session = std::make_unique<ShardSession>(context_, GetShard(inode_id), observer_);
+  if (!session)
+    session = std::make_unique<ShardSession>(context_, *this, GetShard(inode_id), observer_);
   return *session;
 }
 
@@ -26,6 +27,29 @@ Task<> ShardSessions::CloseAll() {
   TaskScope scope;
   for (const auto& [shard_id, session] : sessions_) scope.Spawn(session->Close());
   co_await scope.Join();
+}
+
+const ShardSession* ShardSessions::FindHomeSession() const {
+  const ShardSession* home_session = nullptr;
+  for (const auto& [shard_id, session] : sessions_) {
+    const auto rank = session->GetHomeRank();
+    if (rank && (home_session == nullptr || rank < home_session->GetHomeRank()))
+      home_session = session.get();
+  }
+  return home_session;
+}
+
+void ShardSessions::AddRenewals(const ShardSession& home_session, pb::PollSessionRequest& poll) {
+  for (const auto& [shard_id, session] : sessions_) {
+    if (session.get() != &home_session) session->AddRenewal(poll);
+  }
+}
+
+void ShardSessions::ApplyRenewals(const pb::PollSessionResponse& response) {
+  for (const pb::LeaseRenewal& renewal : response.renewals()) {
+    if (const auto iterator = sessions_.find(ShardId{renewal.shard()}); iterator != sessions_.end())
+      iterator->second->ApplyRenewal(renewal);
+  }
 }
 
 void ShardSessions::HandleMapChange(const MapChange& change) {

@@ -19,6 +19,11 @@ class ShardSessions {
   std::vector<ShardId> ListActiveShards() const;
   Task<> CloseAll();
 
+  // Returns the session whose polls renew the leases of the others, or nullptr if none is open.
+  const ShardSession* FindHomeSession() const;
+  void AddRenewals(const ShardSession& home_session, pb::PollSessionRequest& poll);
+  void ApplyRenewals(const pb::PollSessionResponse& response);
+
  private:
   void HandleMapChange(const MapChange& change);
 

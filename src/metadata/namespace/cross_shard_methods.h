@@ -20,6 +20,8 @@ inline constexpr Method<pb::GetShardLoadRequest, pb::GetShardLoadResponse> kGetS
     {404, "GetShardLoad", Role::kServer}};
 inline constexpr Method<pb::ReceiveEntriesRequest, pb::ReceiveEntriesResponse> kReceiveEntries{
     {405, "ReceiveEntries", Role::kServer}};
+inline constexpr Method<pb::LeaseRenewalBatch, pb::LeaseRenewalBatch> kRenewLeases{
+    {305, "RenewLeases", Role::kServer, Priority::kUrgent}};
 
 // Addresses `request` to `shard_id`, and sends it with CallShard.
 template <typename Request, typename Response>

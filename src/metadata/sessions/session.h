@@ -37,9 +37,12 @@ struct Session {
   bool is_evicted = false;
   uint64_t poll_count = 0;
   // From the latest poll.
+  bool is_passive = false;
   uint32_t held_operation_count = 0;
   pb::PollSessionRequest::StorageDelay storage_delay{};
   bool was_server_overloaded = false;
+  // Of the instance's sessions on other shards, until a poll's response delivers them.
+  absl::btree_map<ShardId, pb::LeaseRenewal> confirmed_renewals;
 
   GrantHolder grants;
   RequestResults results;

@@ -1,5 +1,6 @@
 #include "metadata/sessions/session_service.h"
 
+#include "metadata/namespace/cross_shard_methods.h"
 #include "metadata/sessions/client_clock.h"
 #include "protocol/metadata_methods.h"
 
@@ -7,6 +8,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kPollDuration = kSessionLease / 4;
+// For a client that lacks a takeover. Not 0, because a client may be discarding its map updates.
+constexpr Duration kOutdatedClientPollDuration = 100ms;
 // A renewal waits for the journal, which the polls of a burst of revocations should not.
 constexpr Duration kMinRenewalInterval = 1s;
 constexpr int kMaxOpenInodeCount = 1 << 20;
@@ -25,13 +28,18 @@ Status ConfirmRevocations(GrantHolder& holder, uint64_t received_count) {
   return {};
 }
 
-bool HasTakeoverAfter(const ClusterMap& map, Epoch epoch) {
-  return std::ranges::any_of(map.shards(), [epoch](const pb::ShardAssignment& assignment) {
-    return Epoch{assignment.takeover_epoch()} > epoch;
-  });
-}
-
 }  // namespace
+
+SessionService::SessionService(const ShardContext& shard, SessionTable& sessions,
+                               RequestExecutor& executor, LockTable& locks)
+    : shard_(shard),
+      sessions_(sessions),
+      executor_(executor),
+      locks_(locks),
+      subscription_(
+          shard.map_follower.Subscribe([this](const MapChange&) { AnnounceTakeovers(); })) {
+  AnnounceTakeovers();
+}
 
 void SessionService::RegisterMethods(const ShardRoutes<SessionService>& routes) {
   routes.Add(metadata_methods::kOpenSession, &SessionService::OpenSession);
@@ -39,6 +47,7 @@ void SessionService::RegisterMethods(const ShardRoutes<SessionService>& routes) 
   routes.Add(metadata_methods::kReleaseGrants, &SessionService::ReleaseGrants);
   routes.Add(metadata_methods::kCloseSession, &SessionService::CloseSession);
   routes.Add(metadata_methods::kConfirmEviction, &SessionService::ConfirmEviction);
+  routes.Select(&SessionService::lease_forwarder_).Add(kRenewLeases, &LeaseForwarder::RenewLeases);
 }
 
 Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
@@ -76,6 +85,9 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   GrantHolder& grants = session->grants;
   CO_RETURN_IF_ERROR(ConfirmRevocations(grants, request.received_revocation_count()));
   const uint64_t poll_number = ++session->poll_count;
+  for (const pb::LeaseRenewal& renewal : request.renewals())
+    lease_forwarder_.ForwardRenewal(*session, renewal);
+  session->is_passive = request.is_passive();
   session->held_operation_count = request.held_operation_count();
   session->storage_delay = request.storage_delay();
   session->was_server_overloaded = call.is_server_overloaded;
@@ -86,8 +98,14 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   executor_.FillResponseHeader(client_epoch, *response.mutable_header());
   CO_RETURN_IF_ERROR(co_await RenewLeaseIfDue(*session, session_id));
 
+  const auto lacks_takeover = [&] {
+    return !request.is_passive() && client_epoch < last_takeover_epoch_;
+  };
   if (!request.is_immediate() && grants.revocations.empty() && poll_number == session->poll_count) {
-    co_await shard_.runtime.WaitUntil(grants.poll_wakeup, arrival_time + kPollDuration);
+    Duration duration =
+        request.is_passive() ? metadata_methods::kPassivePollDuration : kPollDuration;
+    if (lacks_takeover()) duration = kOutdatedClientPollDuration;
+    co_await shard_.runtime.WaitUntil(grants.poll_wakeup, arrival_time + duration);
     co_await shard_.runtime.WaitForIdle();  // Collects the revocations of concurrent requests.
   }
   CO_RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), session_id));
@@ -101,11 +119,22 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
       if (response.revocations_size() == kMaxRevocationsPerPoll) break;
     }
   }
-  // The failed server may have been the client's relay, and its successor waits for the client.
-  if (HasTakeoverAfter(shard_.map(), client_epoch))
-    executor_.FillResponseHeader(client_epoch, *response.mutable_header());
+  for (auto& [shard_id, renewal] : std::exchange(session->confirmed_renewals, {}))
+    *response.add_renewals() = std::move(renewal);
+  if (lacks_takeover()) executor_.FillResponseHeader(client_epoch, *response.mutable_header());
   response.mutable_header()->set_clock_ns(shard_.clock.latest_ns());
   co_return response;
+}
+
+// The failed server may have been a client's map relay, and its successor waits for that client.
+void SessionService::AnnounceTakeovers() {
+  const Epoch previous_epoch = last_takeover_epoch_;
+  for (const pb::ShardAssignment& assignment : shard_.map().shards())
+    last_takeover_epoch_ = std::max(last_takeover_epoch_, Epoch{assignment.takeover_epoch()});
+  if (last_takeover_epoch_ == previous_epoch) return;
+  for (const auto& [instance_id, session] : sessions_.sessions()) {
+    if (!session->is_passive) session->grants.poll_wakeup.NotifyAll();
+  }
 }
 
 Task<Status> SessionService::RenewLeaseIfDue(Session& session, uint64_t session_id) {

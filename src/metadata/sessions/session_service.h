@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/files/lock_table.h"
+#include "metadata/sessions/lease_forwarder.h"
 #include "metadata/sessions/request_executor.h"
 #include "metadata/sessions/session_table.h"
 #include "shard/shard_router.h"
@@ -11,8 +12,7 @@ namespace epochfs {
 class SessionService {
  public:
   SessionService(const ShardContext& shard, SessionTable& sessions, RequestExecutor& executor,
-                 LockTable& locks)
-      : shard_(shard), sessions_(sessions), executor_(executor), locks_(locks) {}
+                 LockTable& locks);
 
   static void RegisterMethods(const ShardRoutes<SessionService>& routes);
 
@@ -27,11 +27,15 @@ class SessionService {
                                                   const pb::ConfirmEvictionRequest& request);
 
   Task<Status> RenewLeaseIfDue(Session& session, uint64_t session_id);
+  void AnnounceTakeovers();
 
   const ShardContext& shard_;
   SessionTable& sessions_;
   RequestExecutor& executor_;
   LockTable& locks_;
+  LeaseForwarder lease_forwarder_{shard_, sessions_};
+  Epoch last_takeover_epoch_{};  // Of any shard.
+  MapFollower::Subscription subscription_;
 };
 
 }  // namespace epochfs
