@@ -37,8 +37,12 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
     co_return Freshness::kRecentDirectoryTimes;
   const SystemCall call = (co_await ReadSystemCall(request, directory)).value_or(SystemCall());
   if (is_gated) co_await PrepareLockedCall(request, directory, call);
-  co_return IsPermissionCheck(call) ? Freshness::kDirectoryPermissions
-                                    : Freshness::kRecentDirectoryTimes;
+  if (IsPermissionCheck(call)) co_return Freshness::kDirectoryPermissions;
+  // Times from a slow shard expire before they arrive, so every path walk would wait for new ones.
+  if (co_await mount.times_refresher.WaitForRefresh(directory))
+    co_return Freshness::kRecentDirectoryTimes;
+  const bool is_descendant = co_await IsStatOfDescendant(request, directory, call);
+  co_return is_descendant ? Freshness::kDirectoryPermissions : Freshness::kRecentDirectoryTimes;
 }
 
 // The kernel asks for a directory's attributes before it uses a cached entry in it.

@@ -36,7 +36,6 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::ConnectionWatchdog watchdog;
   fuse::MountState mount(runtime, client);
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
-  mount.mount_point_name = std::filesystem::path(options.mount_point).filename();
   mount.page_cache.set_supports_shared_mappings(features.supports_shared_mappings);
   mount.mount_point = options.mount_point;
   // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.

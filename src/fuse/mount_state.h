@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <filesystem>
+
 #include "client/client.h"
 #include "fuse/attributes.h"
 #include "fuse/caller.h"
@@ -37,8 +39,7 @@ struct MountState {
 
   SystemRuntime& runtime;
   Client& client;
-  std::string mount_point;
-  std::string mount_point_name;  // The last component.
+  std::filesystem::path mount_point;
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
                                [this](InodeId inode) { return directory_gate.IsContended(inode); }};

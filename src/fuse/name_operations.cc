@@ -47,7 +47,10 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
   request.thread().trace.lookup_history = history;
-  if (is_file || !attributes) request.AllowThreadedReply();
+  if (is_file || !attributes) {
+    request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
+    request.AllowThreadedReply();
+  }
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;

@@ -58,13 +58,23 @@ std::filesystem::path ReadPath(pid_t thread_id, uint64_t address) {
   return buffer.back() == '\0' ? buffer.data() : "";
 }
 
+// For a call whose arguments start with a descriptor and a path. Returns a relative path on
+// failure.
+std::filesystem::path ReadAbsolutePath(pid_t thread_id, const SystemCall& call) {
+  const auto descriptor = static_cast<int>(call.arguments[0]);
+  const std::string link = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", thread_id, link), error) /
+         ReadPath(thread_id, call.arguments[1]);
+}
+
 // Judges only by the parent's name, because the call may just pass through `directory`.
 bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path,
                       InodeId directory) {
   if (!path.has_filename()) return false;
   const std::filesystem::path parent_name = path.parent_path().filename();
   if (parent_name.empty() || parent_name == ".") return true;
-  if (directory == mount.session.root().inode()) return parent_name == mount.mount_point_name;
+  if (directory == mount.session.root().inode()) return parent_name == mount.mount_point.filename();
   return 0 < std::ranges::count(mount.directory_nodes.ListLocations(directory),
                                 parent_name.native(), &DirectoryNodes::Location::second);
 }
@@ -79,6 +89,32 @@ bool IsStatOrOpen(const SystemCall& call) {
 }
 
 bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
+
+Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
+  MountState& mount = request.mount();
+  // A link that the kernel has followed back to `directory` may have been removed since.
+  if ((call.number != SYS_newfstatat && call.number != SYS_statx) ||
+      request.thread().has_found_symlink) {
+    co_return false;
+  }
+  const auto path = co_await mount.runtime.RunWithTimeout(
+      ComputeOnWorker(mount.path_readers,
+                      std::bind_front(ReadAbsolutePath, request.thread_id(), call)),
+      kPathReadTimeout);
+  if (!path) co_return false;
+  InodeId parent = mount.session.root().inode();
+  bool is_descendant = false;
+  for (const std::filesystem::path& name : path->lexically_relative(mount.mount_point)) {
+    if (name.empty() || name == "." || name == "..") co_return false;
+    is_descendant |= parent == directory;
+    const auto entry = co_await mount.client.Lookup(request.caller(), parent, name.native(),
+                                                    Freshness::kDirectoryPermissions);
+    if (!entry) co_return is_descendant&& entry.error().code == ErrorCode::kNotFound;
+    if (S_ISLNK(entry->mode())) co_return false;
+    parent = InodeId{entry->inode()};
+  }
+  co_return is_descendant;
+}
 
 Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {
   MountState& mount = request.mount();

@@ -12,6 +12,10 @@ bool IsStatOrOpen(const SystemCall& call);
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
 
+// Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
+// attributes of `directory`. It costs several times as much as a getattr.
+Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call);
+
 // For the getattr of a contended `directory`; see directory_gate.h. If `call` will change it, loads
 // its names and waits for its admission.
 Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call);

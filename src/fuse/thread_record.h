@@ -49,6 +49,7 @@ class ThreadRecord {
   RequestTrace trace;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::optional<bool> is_observable;                // Whether /proc shows the thread to the mount.
+  bool has_found_symlink = false;                   // In its last lookup that found no directory.
   uint64_t page_watch_version = 0;                  // At the last read.
   uint64_t page_read_count = 0;
 

@@ -5,6 +5,7 @@ namespace {
 
 // A call to a shard takes as much CPU time as this many getattr requests.
 constexpr uint32_t kReplyCountPerCall = 3;
+constexpr Duration kSlowRefreshDuration = kDirectoryCacheTimeout / 5;
 
 }  // namespace
 
@@ -17,12 +18,26 @@ void TimesRefresher::RecordPermissionCheck(InodeId directory) {
   if (now >= replies.expiry_time) replies = {.expiry_time = now + kDirectoryCacheTimeout};
   if (++replies.count <= kReplyCountPerCall * call_count) {
     reply_counts_.Store(directory, replies);
-  } else if (refreshing_directories_.insert(directory).second) {
-    refreshes_.Spawn([this, directory]() -> Task<> {
-      std::ignore = co_await client_.GetAttributes(directory, Freshness::kRecentDirectoryTimes);
-      refreshing_directories_.erase(directory);
-    });
+  } else {
+    StartRefresh(directory);
   }
+}
+
+Task<bool> TimesRefresher::WaitForRefresh(InodeId directory) {
+  StartRefresh(directory);
+  const auto refresh = pending_refreshes_.find(directory);
+  if (refresh == pending_refreshes_.end()) co_return true;
+  co_return co_await runtime_.WaitUntil(refresh->second.finished,
+                                        refresh->second.start_time + kSlowRefreshDuration);
+}
+
+void TimesRefresher::StartRefresh(InodeId directory) {
+  if (!pending_refreshes_.try_emplace(directory, runtime_.GetTime()).second) return;
+  refreshes_.Spawn([this, directory]() -> Task<> {
+    std::ignore = co_await client_.GetAttributes(directory, Freshness::kRecentDirectoryTimes);
+    pending_refreshes_.at(directory).finished.NotifyAll();
+    pending_refreshes_.erase(directory);
+  });
 }
 
 }  // namespace epochfs::fuse

@@ -78,6 +78,38 @@ def test_only_stat_waits_for_the_times_of_a_directory(cluster: Cluster) -> None:
     assert attributes.result().st_mtime_ns == expected_mtime_ns
 
 
+@requires_ptrace
+def test_stat_of_a_descendant_does_not_wait_for_the_times_of_a_directory(cluster: Cluster) -> None:
+    def stat_descendants() -> None:
+        assert (directory / "old").stat().st_size == 0
+        assert os.stat("old", dir_fd=descriptor).st_size == 0
+        assert not (directory / "missing").exists()
+
+    first, second = cluster.mount(), cluster.mount()
+    directory = second / "directory"
+    (first / "directory").mkdir()
+    os.mknod(first / "directory/old")
+    (first / "directory/link").symlink_to(".")
+    descriptor = os.open(directory, os.O_PATH)
+    aliases = [f"{directory}/{name}" for name in ("", ".", "link", "../directory")]
+    stat_descendants()
+    assert all(map(os.path.isdir, aliases))
+    os.mknod(first / "directory/new")
+    expected_mtime_ns = (first / "directory").stat().st_mtime_ns
+    names = cluster.list_node_names("metadata")
+    with ThreadPoolExecutor() as executor:
+        cluster.pause_nodes(*names)
+        try:
+            time.sleep(0.3)  # The times of a directory expire after 250 ms.
+            results = executor.map(os.stat, aliases)
+            executor.submit(stat_descendants).result(DEFAULT_TIMEOUT_S)
+            time.sleep(0.3)  # Lets a stat of an alias return, if it does not wait.
+        finally:
+            cluster.resume_nodes(*names)
+    os.close(descriptor)
+    assert {attributes.st_mtime_ns for attributes in results} == {expected_mtime_ns}
+
+
 def test_blocked_threads_do_not_block_their_process(mounted_directories: tuple[Path, Path]) -> None:
     def read_under_lock() -> bytes:
         with path.open("rb") as file:
