@@ -9,7 +9,7 @@ namespace {
 
 // A consumer at the end of the feed polls no more often, so that the shard sends one reply for many
 // journal entries.
-constexpr Duration kMinPollInterval = 10ms;
+constexpr Duration kMinPollInterval = 20ms;
 
 }  // namespace
 
