@@ -132,6 +132,9 @@ class ShardStore {
   // `table`; empty only at the end. Reflects at least the earlier transactions. Bypasses the cache.
   virtual Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                          size_t max_count) = 0;
+
+  // Returns the recent mean time until the journal acknowledges a write.
+  virtual Duration GetCommitLatency() const = 0;
 };
 
 }  // namespace epochfs

@@ -1,5 +1,6 @@
 #include "metadata/namespace/directory_placement.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/metrics.h"
@@ -14,6 +15,8 @@ constexpr double kMinBusyRequestsPerSecond = 500;
 constexpr double kMaxLoadToMeanRatio = 1.15;
 constexpr Duration kSampleInterval = 500ms;
 constexpr uint32_t kMaxSampleSize = 32;
+// A slow shard's commit latency exceeds 1.5 times the median by this margin.
+constexpr Duration kSlowLatencyMargin = 5ms;
 
 const Counter kOffloadCount("epochfs_directories_offloaded_total",
                             "New directories placed on another shard because of load.");
@@ -32,15 +35,17 @@ ShardId DirectoryPlacement::ChooseShard(uint32_t depth) {
   if (depth <= kMaxSpreadDepth) {
     return static_cast<ShardId>(spread_count_++ % context_.map().shard_count());
   }
-  if (requests_per_second_ < kMinBusyRequestsPerSecond) return context_.shard_id;
+  const double mean_load = GetMeanLoad();
+  if (std::max(requests_per_second_, mean_load) < kMinBusyRequestsPerSecond)
+    return context_.shard_id;
   if (sampling_.empty()) {
     sampling_.Spawn([this]() -> Task<> {
       co_await SamplePeerLoads();
       co_await context_.runtime.Sleep(kSampleInterval);
     });
   }
-  const double mean_load = GetMeanLoad();
-  if (requests_per_second_ <= kMaxLoadToMeanRatio * mean_load) return context_.shard_id;
+  if (!is_slow_ && requests_per_second_ <= kMaxLoadToMeanRatio * mean_load)
+    return context_.shard_id;
   kOffloadCount.Increment();
   return ChoosePeer(mean_load);
 }
@@ -53,15 +58,32 @@ ShardId DirectoryPlacement::ChoosePartitionShard(int split_depth) {
       static_cast<ShardId>((ToInteger(context_.shard_id) + distance) % shard_count);
   const double mean_load = GetMeanLoad();
   const auto peer = std::ranges::find(peer_loads_, preferred, &PeerLoad::shard_id);
-  if (peer == peer_loads_.end() || peer->requests_per_second < mean_load) return preferred;
+  if (peer == peer_loads_.end() || CanTakeLoad(*peer, mean_load)) return preferred;
   const ShardId chosen = ChoosePeer(mean_load);
   return chosen == context_.shard_id ? preferred : chosen;
 }
 
 double DirectoryPlacement::GetMeanLoad() const {
   double total_load = requests_per_second_;
-  for (const PeerLoad& peer : peer_loads_) total_load += peer.requests_per_second;
-  return total_load / static_cast<double>(peer_loads_.size() + 1);
+  int shard_count = is_slow_ ? 0 : 1;
+  for (const PeerLoad& peer : peer_loads_) {
+    total_load += peer.requests_per_second;
+    if (peer.commit_latency <= max_normal_latency_) ++shard_count;
+  }
+  return total_load / shard_count;  // The shard with the median latency is never slow.
+}
+
+bool DirectoryPlacement::CanTakeLoad(const PeerLoad& peer, double mean_load) const {
+  return peer.requests_per_second < mean_load && peer.commit_latency <= max_normal_latency_;
+}
+
+void DirectoryPlacement::ClassifyLatencies() {
+  std::vector latencies{context_.store.GetCommitLatency()};
+  for (const PeerLoad& peer : peer_loads_) latencies.push_back(peer.commit_latency);
+  const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
+  std::ranges::nth_element(latencies, median);
+  max_normal_latency_ = *median * 3 / 2 + kSlowLatencyMargin;
+  is_slow_ = context_.store.GetCommitLatency() > max_normal_latency_;
 }
 
 Task<Result<pb::GetShardLoadResponse>> DirectoryPlacement::GetShardLoad(
@@ -69,6 +91,7 @@ Task<Result<pb::GetShardLoadResponse>> DirectoryPlacement::GetShardLoad(
   DecayLoad();
   pb::GetShardLoadResponse response;
   response.set_requests_per_second(requests_per_second_);
+  response.set_commit_latency_ns(context_.store.GetCommitLatency().count());
   co_return response;
 }
 
@@ -82,7 +105,7 @@ ShardId DirectoryPlacement::ChoosePeer(double mean_load) {
   ShardId chosen = context_.shard_id;
   uint64_t total_weight = 0;
   for (const PeerLoad& peer : peer_loads_) {
-    if (peer.requests_per_second >= mean_load) continue;
+    if (!CanTakeLoad(peer, mean_load)) continue;
     const auto weight = static_cast<uint64_t>(std::ceil(mean_load - peer.requests_per_second));
     total_weight += weight;
     if (context_.runtime.GetRandom(total_weight) < weight) chosen = peer.shard_id;
@@ -97,7 +120,9 @@ Task<> DirectoryPlacement::SamplePeerLoads() {
   const auto sample_peer = [&](ShardId shard_id) -> Task<> {
     const auto response = co_await CallPeerShard(context_, shard_id, kGetShardLoad,
                                                  pb::GetShardLoadRequest(), kSampleInterval);
-    if (response) loads.push_back({shard_id, response->requests_per_second()});
+    if (!response) co_return;
+    loads.push_back(
+        {shard_id, response->requests_per_second(), Duration(response->commit_latency_ns())});
   };
   TaskScope calls;
   for (uint32_t offset = 0; offset < std::min(shard_count, kMaxSampleSize); ++offset) {
@@ -107,6 +132,7 @@ Task<> DirectoryPlacement::SamplePeerLoads() {
   co_await calls.Join();
   // An overloaded host loses its calls, and then needs the previous sample to shed load.
   if (2 * loads.size() >= peer_loads_.size()) peer_loads_ = std::move(loads);
+  ClassifyLatencies();
 }
 
 }  // namespace epochfs

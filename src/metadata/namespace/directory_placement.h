@@ -12,7 +12,7 @@ namespace epochfs {
 //
 // The top levels of the namespace are spread evenly. A deeper directory stays on its parent's
 // shard, which saves a two-phase commit at creation and removal, unless that shard is clearly
-// busier than the average. Only a busy shard asks the others for their load.
+// busier than the average, or slow. Shards ask each other for their load only in a busy cluster.
 class DirectoryPlacement {
  public:
   explicit DirectoryPlacement(const ShardContext& context);
@@ -24,7 +24,7 @@ class DirectoryPlacement {
   ShardId ChoosePartitionShard(int split_depth);
 
   Task<> SamplePeerLoads();
-  // Of this shard and the peers of the last sample.
+  // The load of this shard and the peers of the last sample, divided among those that are not slow.
   double GetMeanLoad() const;
   double requests_per_second() const { return requests_per_second_; }
 
@@ -35,10 +35,15 @@ class DirectoryPlacement {
   struct PeerLoad {
     ShardId shard_id;
     double requests_per_second;
+    Duration commit_latency;
   };
 
+  // Sets is_slow_ and max_normal_latency_ from peer_loads_.
+  void ClassifyLatencies();
+  bool CanTakeLoad(const PeerLoad& peer, double mean_load) const;
   void DecayLoad();
-  // Returns a shard below `mean_load`, with a probability in proportion to the difference.
+  // Returns a shard that can take load, with a probability in proportion to its distance from
+  // `mean_load`.
   ShardId ChoosePeer(double mean_load);
 
   const ShardContext& context_;
@@ -46,6 +51,8 @@ class DirectoryPlacement {
   double requests_per_second_ = 0;  // An exponential moving average as of load_time_.
   TimePoint load_time_;
   std::vector<PeerLoad> peer_loads_;
+  Duration max_normal_latency_ = Duration::max();  // A shard with slower commits is slow.
+  bool is_slow_ = false;
   TaskScope sampling_;
 };
 

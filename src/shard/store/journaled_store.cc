@@ -14,6 +14,9 @@ constexpr size_t kInitialPageSize = 256;
 constexpr size_t kMaxPageSize = 16384;
 constexpr size_t kConcurrentLoadCount = 16;
 constexpr Duration kWriteDeferral = 5ms;
+// Keeps one stall from outweighing lasting slowness.
+constexpr Duration kMaxLatencySample = 100ms;
+constexpr int kLatencySmoothingBatchCount = 32;
 
 const Counter kTransactionCount("epochfs_shard_transactions_total",
                                 "Transactions completed, read-only ones included.");
@@ -128,6 +131,8 @@ void JournaledStore::CompleteBatch(BatchBuilder& batch) {
 }
 
 void JournaledStore::HandleAcknowledgement(Bytes batch) {
+  const Duration latency = std::min(state_.journal.GetPendingDuration(), kMaxLatencySample);
+  commit_latency_ += (latency - commit_latency_) / kLatencySmoothingBatchCount;
   state_.replica.AppendBatch(std::move(batch));
   state_.feed.HandleAcknowledgement();
 }

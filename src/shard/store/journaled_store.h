@@ -18,6 +18,7 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
   Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,
                                                  size_t max_count) override;
+  Duration GetCommitLatency() const override { return commit_latency_; }
 
   HybridClock& clock() { return clock_; }
   FeedBuffer& feed_buffer() { return state_.feed.buffer(); }
@@ -33,6 +34,7 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   Runtime& runtime_;
   StoreState state_;
   HybridClock clock_;
+  Duration commit_latency_{};
   bool is_body_running_ = false;
 };
 

@@ -119,5 +119,42 @@ TEST(DirectoryPlacementTest, BalancesAZipfLoadOverAllShards) {
   EXPECT_LT(remote_task_count, kMeasuredTaskCount / 3);
 }
 
+TEST(DirectoryPlacementTest, AvoidsASlowShardUntilItRecovers) {
+  constexpr int kTaskCount = 12000;
+  NamespaceFixture fixture(/*shard_count=*/4);
+  Simulator& simulator = fixture.simulator();
+  const ShardId shard_id{1};
+  Client& client = *fixture.clients()[0];
+  std::vector<InodeId> directories;
+  for (int index = 0; index < 4; ++index) {
+    const std::string path = fmt::format("/a/{}", index);
+    fixture.ExpectSuccess({MakeDirectory(path)});
+    directories.push_back(fixture.GetInodeId(path));
+  }
+  // Returns how many of the second half of the new directories are on shard_id.
+  const auto count_placements = [&]() -> Task<int> {
+    int placement_count = 0;
+    const auto make_directory = [&](int index) -> Task<> {
+      const std::string name = std::to_string(simulator.elapsed().count());
+      CO_ASSERT_OK_AND_ASSIGN(const auto attributes,
+                              co_await client.MakeNode({}, directories[index % 4], name, S_IFDIR));
+      if (index >= kTaskCount / 2 && GetShard(InodeId{attributes.inode()}) == shard_id)
+        ++placement_count;
+    };
+    TaskScope tasks;
+    for (int index = 0; index < kTaskCount; ++index) {
+      tasks.Spawn(make_directory(index));
+      co_await simulator.driver().Sleep(400us);
+    }
+    co_await tasks.Join();
+    co_return placement_count;
+  };
+  const SimulatedProcess& server = fixture.cluster().GetActiveServer(shard_id);
+  simulator.network().SetLinkFaults(server, {.max_extra_latency = 20ms});
+  EXPECT_EQ(simulator.Run(count_placements()), 0);
+  simulator.network().ClearLinkFaults(server);
+  EXPECT_GT(simulator.Run(count_placements()), kTaskCount / 10);
+}
+
 }  // namespace
 }  // namespace epochfs
