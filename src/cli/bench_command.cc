@@ -39,8 +39,8 @@ Status ValidateOptions(const BenchOptions& options) {
       (options.part_count == 1 || options.bench_case.workload != bench::Workload::kMainJob)) {
     return reject("--idle-first-part requires --case main and at least 2 --parts");
   }
-  if (options.ramp_seconds > (options.files_per_second > 0 ? options.warmup_seconds : 0)) {
-    return reject("--ramp requires --rate, and must not exceed --warmup");
+  if (options.ramp_seconds > 0 && options.files_per_second == 0) {
+    return reject("--ramp requires --rate");
   }
   if (options.should_alternate_epochs &&
       (options.interval_seconds == 0 || options.epochs_per_minute == 0)) {
@@ -141,7 +141,7 @@ void AddLoadOptions(Command command, BenchOptions& options) {
       .SetRange(0, kMaxSeconds);
   command
       .AddOption("--ramp", &options.ramp_seconds,
-                 "Seconds of the warm-up in which arrivals rise to --rate")
+                 "Seconds from the start in which arrivals rise to --rate")
       .SetRange(0, kMaxSeconds);
   command
       .AddOption("--interval", &options.interval_seconds,

@@ -34,6 +34,7 @@ std::string FormatParameters(const BenchOptions& options, const BenchResult& res
   text += options.files_per_second > 0
               ? fmt::format(", arrivals of {} files/s", options.files_per_second)
               : fmt::format(", concurrency {}", options.concurrency);
+  if (options.ramp_seconds > options.warmup_seconds) text += ", measured during a ramp";
   if (options.has_private_connections) text += ", private connections";
   if (options.size_bytes > 0) text += ", size " + FormatSize(options.size_bytes);
   if (options.should_fsync) text += ", fsync";
@@ -81,6 +82,7 @@ Json DescribeParameters(const BenchOptions& options) {
           {"seconds", options.seconds},
           {"warmup_seconds", options.warmup_seconds},
           {"rate", options.files_per_second},
+          {"ramp_seconds", options.ramp_seconds},
           {"concurrency", options.files_per_second > 0 ? Json() : Json(options.concurrency)},
           {"size_bytes", options.size_bytes},
           {"fsync", options.should_fsync},
