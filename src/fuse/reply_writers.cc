@@ -22,9 +22,10 @@ constexpr size_t kQueueCapacity = 16;
 constexpr uint32_t kMaxBacklogCount = 2;
 constexpr Duration kPollTimeout = 50us;
 // A mount is busy if the calling thread changes kWindowChangeCount times within kMaxWindowDuration.
-// At half of that rate, the threads cost a third more CPU time and gain nothing.
+// Each change of a directory lowers that count by kDirectoryChangeWeight.
 constexpr uint32_t kWindowChangeCount = 256;
-constexpr Duration kMaxWindowDuration = 8ms;
+constexpr Duration kMaxWindowDuration = 12ms;
+constexpr uint32_t kDirectoryChangeWeight = 32;
 
 const Counter kReplyCount("epochfs_mount_threaded_replies_total",
                           "Replies that a thread other than the event loop wrote.");
@@ -93,6 +94,10 @@ void ReplyWriters::RecordRequest(pid_t thread_id, TimePoint now) {
   is_busy_ = !is_late;
   window_start_time_ = now;
   caller_change_count_ = 0;
+}
+
+void ReplyWriters::RecordDirectoryChange() {
+  caller_change_count_ -= std::min(caller_change_count_, kDirectoryChangeWeight);
 }
 
 void ReplyWriters::QueueReply(int device, const BytesList& message) {

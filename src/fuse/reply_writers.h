@@ -21,6 +21,8 @@ class ReplyWriters {
 
   // Call for each request. Only concurrent callers at a high rate make the mount busy.
   void RecordRequest(pid_t thread_id, TimePoint now);
+  // Callers that wait for commits gain nothing, and the servers may need the cores.
+  void RecordDirectoryChange();
   bool is_busy() const { return is_busy_; }
 
   // Writes `message` itself if every queue is full. `device` must outlive this object.

@@ -38,6 +38,7 @@ bool Request::KeepAdmission() {
 }
 
 void Request::BeginDirectoryChange(KernelNode directory) {
+  mount_.session.reply_writers().RecordDirectoryChange();
   directory_change_ = mount_.directory_gate.BeginChange(
       directory.inode(), thread_id(), previous_trace_.admission, mount_.dispatcher.queue_delay());
 }

@@ -27,6 +27,15 @@ TEST(ReplyWritersTest, OnlyFastConcurrentCallersMakeAMountBusy) {
   EXPECT_FALSE(IsBusyAfterRequests(/*thread_count=*/6, 1ms));
 }
 
+TEST(ReplyWritersTest, FrequentDirectoryChangesKeepAMountFromBeingBusy) {
+  ReplyWriters writers;
+  for (int index = 0; index < 1000; ++index) {
+    writers.RecordRequest(1 + index % 6, TimePoint(index * 10us));
+    if (index % 10 == 0) writers.RecordDirectoryChange();
+    ASSERT_FALSE(writers.is_busy());
+  }
+}
+
 TEST(ReplyWritersTest, WritesEachReplyOnceAndWhole) {
   const FileDescriptor file(memfd_create("replies", 0));
   ASSERT_EQ(fcntl(file.get(), F_SETFL, O_APPEND), 0);
