@@ -64,7 +64,7 @@ Four restrictions keep the rule exact, and cause most of the added requests:
 - A directory's first lookup has no entry timeout, because its thread can block before it stores the reply.
 - A reply that changes the mode or owner has no timeout. If an invalidation overtook it, its call would be checked
   against the old values.
-- A file's lookup has an attribute timeout only after a request for that inode.
+- A file's lookup has an attribute timeout only after a request for that inode, or for the calls named below.
 
 ## Times
 
@@ -83,6 +83,20 @@ rename's final name, which had no measured gain and matched only the benchmark's
 | --- | --- | --- | --- | --- | --- |
 | 0.1.0 | 30.9; 31.6; 30.5 | 1.7; 2.0; 1.5 | 2.00; 2.15; 2.01 | 3.69; 4.42; 3.48 | 871; 633; 1,048 |
 | Final | 33.2; 34.4; 33.8 | 3.9; 4.7; 4.3 | 2.23; 2.21; 2.18 | 3.43; 4.07; 3.82 | 1,194; 772; 907 |
+
+## The cost for small reads
+
+Reading 16 KiB files fell from 50,000 to 32,000 a second. Runs of 3 s did not show that, because their directories stay small. In
+runs of 10 s, a file took 6.9 requests of the kernel instead of 5.1.
+
+| Cause | Change | Getattrs per file afterwards |
+| --- | --- | --- |
+| A lookup at the shard did not renew the times of an unchanged directory | Its reply has the version | 1.79 |
+| A reader made fewer than 32 permission checks per lease period, so it never got a lease | Refresh after 3 | 1.27 |
+| A file's first lookup had no attribute timeout | It has one if `/proc` shows a `stat`, or an open without `O_PATH` | About 0.3 |
+
+The last change keeps `/proc/TID/syscall` open; reading it takes 5% of the event loop. Prefetching directories of up to 2,048 entries
+instead of 512 took the shards from 89 to 33 us per file (one run each).
 
 ## What remains
 

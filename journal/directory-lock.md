@@ -62,4 +62,5 @@ The commit stays under the lock, so one mount makes one change per commit latenc
 | --- | --- |
 | A node per thread for the directory | Replacing its entry breaks `getcwd`, inotify and the mounts below it |
 | Reply `ESTALE`, commit, and hold the restarted call in its path walk | That walk can fail or end elsewhere, after the change has taken effect |
+| The same with a durable prepare, which the restarted call commits | A listing holds the lock while it waits for a prepared name, whose commit needs the lock |
 | Answer a create's lookup with `ENOENT`, without the shard | `/proc` does not show whether a lookup is for the last component |

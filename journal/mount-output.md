@@ -86,6 +86,32 @@ It seemed to have regressed. On tmpfs at a load average of 60 to 75, two alterna
 1,345 files/s for 0.1.0, and 4,590; 3,115; 1,410; 1,435 now. The two fast intervals had almost no wait for a core. A file now takes
 1.4 to 2.4 getattrs instead of 1.1, and at equal rates 0.6 ms in shards instead of 0.3. An idle machine with a disk was not compared.
 
+## With polling
+
+Polling was kept later, once its check for spare cores worked (`polling.md`). Three designs were then timed again, in the runs of
+that page. Commit `1764819` has them.
+
+| Design (mask), files/s | Disk, run 3 | tmpfs |
+| --- | --- | --- |
+| Unchanged | 4,960 | 6,315 |
+| Requests on the shared directory go first (`1`) | 4,529 | |
+| Output after 12 requests (`512`) | 5,097 | |
+| Both | | 6,657 |
+| **No reply threads** (`2048`) | 4,860 | 6,871 |
+| Incoherent entry timeouts for files (`4`), as an upper bound | | 7,548 |
+
+The reply threads now stay off while directories change often. In `small-reads` on tmpfs, they gave 26,495 and 29,428 written
+files/s against 30,861 and 33,358, and 54,240 and 59,173 read files/s against 49,902 and 44,644. A first pair, on memory that the
+virtual machine had not used yet, gave 10,943 against 18,205 and 40,178 against 45,359.
+
+Entry timeouts would gain about a tenth beyond that, and nothing while the disk is the limit. The rule of `directory-cache.md` covers
+all of their races but one. If `rename(a, b)` uses a cached `a` after another client has moved it to `b`, the kernel finds one inode
+under both names, and reports success without a request. Only another node id for `b` prevents that, and it detaches the bind mounts
+on `b`. They were not built.
+
+The lock of the shared directory bounds the rate too. Per file there, a mount holds it for three commits, about six lookups at the
+shard, a revocation and 14 requests of the kernel. Without polling that is 24 ms, or 3,300 files/s for 8 mounts.
+
 ## Not built
 
 | Idea | Why not |

@@ -34,3 +34,39 @@ The saturated main job on tmpfs cost 3.6, 3.2 and 3.0 ms per file with the old r
 
 A burst shorter than 100 ms runs at the speed of the last row. Between the light and the saturated load, a process whose
 operations are never 1.5 ms apart still polls if the machine has idle cores; that range was not measured.
+
+## Under a high load
+
+The rule above excluded a process with more than 24 operations, or with a mean duration over 2 ms, because they were thought to
+share their wake-ups. They do not: the saturated main job made 100 context switches per file on a machine that was 40% idle.
+A create passes about nine wake-ups, and waking an idle vCPU costs the sender 10 us too. The limit on the duration also
+sustained itself, since a process that blocks is slow.
+
+Removing both limits gained little at first. `BusyWaiter` polled only while `/proc/loadavg` showed no more runnable threads than
+cores, and it showed more although 11 cores were idle. The probable cause is that Linux has dequeued a blocked thread lazily since
+6.12. Averaging 16 samples did not help. The check now reads the idle time from `/proc/uptime`.
+
+The variants alternated in random order on one cluster, 8 to 13 times for 0.5 s, with 8 mounts on Linux 7.3. Other work used
+about five cores. Commit `1764819` has most of the switches.
+
+| Files/s | Disk, run 1 | Disk, run 2 | Disk, run 3 | tmpfs |
+| --- | --- | --- | --- | --- |
+| The old rule (run 1), or no polling | 3,799 | 4,289 | | 4,877 |
+| No limits; the mean number of runnable threads | | 4,896 | | |
+| **No limits; the idle time** | | | 4,960 | 6,315 |
+| No check of the machine | 5,508 | 6,215 | 4,819 | |
+
+The 45% of the first two runs overstates the gain: the disk serves half a second at a rate that it cannot sustain. Whole runs
+of 20 s on an idle machine, whose disk took only 720 MiB/s, gave 3,461; 3,285; 3,057 files/s against 2,840; 2,498; 2,801,
+together with Linux AIO. Private directories gained nothing there, and their CPU time rose from 0.82 to 1.22 ms per file.
+
+So polling trades the target for CPU time against the rate: on tmpfs, servers and mounts use 3.1 ms per file with it and 2.5 without.
+
+| Also tried | Files/s | Unchanged |
+| --- | --- | --- |
+| Polling without `sched_yield`; with it | 2,611; 3,550 | 2,936 |
+| `SCHED_FIFO` for the mounts' event loops | 2,635 | 3,430 |
+| `SCHED_FIFO` for all event loops, which needs a privilege and can starve a small host | 4,155 | 3,430 |
+| Nice -15; a time slice of 0.1 ms, for all event loops | 3,363; 3,353 | 3,430 |
+
+Eight identical variants gave 3,149 to 3,680 files/s, so differences under a tenth are noise.
