@@ -45,4 +45,8 @@ limit, so this shows the amplification, not the recovery of a cluster from the s
 A test that delivered responses only every 9 s evicted its client, before and after these changes. A call timed out,
 its probe closed the connection after about 7 s of silence, and that fault never lets a handshake finish. A real
 link that is this congested can do the same. A longer probe would get clients with a dead connection evicted instead.
-A client whose revocation is delayed by 12 s is also still evicted.
+
+So while a session poll is pending, a probe closes the connection only once a second one is established or refused.
+Until then the old one still delivers the keepalives. The test has its intervals of up to 9 s again, and
+`DeadConnectionTest` checks that a dead connection is still replaced in time. A client whose revocation is delayed
+by 12 s is still evicted.

@@ -38,6 +38,8 @@ Channel::Call::~Call() {
   if (channel_->received_frame_count_ == initial_received_frame_count_) channel_->StartProbe();
 }
 
+void Channel::Call::RetainConnection() { channel_->retaining_call_id_ = header_.call_id; }
+
 void Channel::Call::Complete(Result<Frame> result) {
   channel_ = nullptr;
   response.emplace(std::move(result));
@@ -97,16 +99,21 @@ Task<> Channel::CloseOnError(Task<Status> task) {
   Close(error);
 }
 
-Task<Status> Channel::ConnectAndReceive() {
-  CO_ASSIGN_OR_RETURN(const auto connection, co_await runtime_.network().Connect(address_));
+Task<Result<std::unique_ptr<Connection>>> Channel::OpenConnection() {
+  CO_ASSIGN_OR_RETURN(auto connection, co_await runtime_.network().Connect(address_));
   CO_RETURN_IF_ERROR(co_await AuthenticateToServer(runtime_, keyring_, *connection));
+  co_return connection;
+}
+
+Task<Status> Channel::ConnectAndReceive() {
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await OpenConnection());
   TaskScope scope;
   scope.Spawn(CloseOnError(SendRequests(*connection)));
   FrameReader reader(*connection);
   while (true) {
     CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
     ++received_frame_count_;
-    probe_timer_.Cancel();
+    probe_.Cancel();
     if (frame.header.type != FrameType::kResponse) continue;
     if (const auto entry = calls_.find(frame.header.call_id); entry != calls_.end()) {
       entry->second->Complete(std::move(frame));
@@ -151,14 +158,26 @@ void Channel::SendPing() {
 }
 
 void Channel::StartProbe() {
-  if (probe_timer_.is_armed()) return;
+  if (probe_.empty()) probe_.Spawn(RunProbe());
+}
+
+Task<> Channel::RunProbe() {
   SendPing();
-  runtime_.StartTimer(probe_timer_, runtime_.GetDeadline(kProbeTimeout), [this] {
-    runtime_.ReachTracePoint("rpc.probe_timed_out");
-    Close({ErrorCode::kUnavailable, fmt::format("{} did not answer a probe within {} s", address_,
-                                                ToSeconds(kProbeTimeout))},
-          /*is_unresponsive=*/true);
-  });
+  co_await runtime_.Sleep(kProbeTimeout / 2);
+  TaskScope handshakes;  // They start early, so as not to delay a dead connection's replacement.
+  handshakes.Spawn(WaitUntilReplaceable(retaining_call_id_));
+  co_await runtime_.Sleep(kProbeTimeout / 2);
+  co_await handshakes.Join();
+  runtime_.ReachTracePoint("rpc.probe_timed_out");
+  Close({ErrorCode::kUnavailable,
+         fmt::format("{} did not answer a probe within {} s", address_, ToSeconds(kProbeTimeout))},
+        /*is_unresponsive=*/true);
+}
+
+Task<> Channel::WaitUntilReplaceable(uint64_t call_id) {
+  while (call_id <= last_sent_call_id_ && calls_.contains(call_id) &&
+         !co_await runtime_.RunWithTimeout(OpenConnection(), kProbeTimeout)) {
+  }
 }
 
 void Channel::CloseIfIdle() {

@@ -27,6 +27,9 @@ class Channel {
     Call(const Call&) = delete;
     ~Call();
 
+    // Implements CallOptions::should_retain_connection. Call it before the first suspension.
+    void RetainConnection();
+
     // Notified when `response` is set.
     Condition completed;
     std::optional<Result<Frame>> response;
@@ -65,12 +68,17 @@ class Channel {
 
  private:
   Task<> CloseOnError(Task<Status> task);
+  Task<Result<std::unique_ptr<Connection>>> OpenConnection();
   Task<Status> ConnectAndReceive();
   Task<Status> SendRequests(Connection& connection);
   bool HasUnsentCalls() const;
   void EncodeUnsentCalls();
   void CancelCall(uint64_t call_id);
   void StartProbe();
+  // Closes the channel, unless a received frame cancels the task.
+  Task<> RunProbe();
+  // Waits while the sent call `call_id` is pending and new connections get no answer either.
+  Task<> WaitUntilReplaceable(uint64_t call_id);
   void CloseIfIdle();
 
   Runtime& runtime_;
@@ -80,14 +88,15 @@ class Channel {
   absl::btree_map<uint64_t, Call*> calls_;  // By call id.
   uint64_t last_call_id_ = 0;
   uint64_t last_sent_call_id_ = 0;
+  uint64_t retaining_call_id_ = 0;
   uint64_t received_frame_count_ = 0;
   TimePoint last_call_time_;
   absl::flat_hash_map<InstanceId, uint32_t> ticket_checksums_;
   FrameWriter writer_;
   Condition output_added_;
   Event closed_;
-  Timer probe_timer_;
   Timer idle_timer_;
+  TaskScope probe_;
 };
 
 }  // namespace epochfs

@@ -114,6 +114,7 @@ Task<Status> ConnectionPool::Call(const Identity& identity, const MethodInfo& me
   channel->AnnounceIdentity(identity);
   Channel::Call call(*channel, method.id, identity.instance_id, std::move(message),
                      std::move(options.payload), options.payload_crc);
+  if (options.should_retain_connection) call.RetainConnection();
   Task<bool> wait =
       options.should_wait_while_responsive
           ? WaitWhileResponsive(runtime(), *channel, call, options.timeout)

@@ -30,6 +30,9 @@ struct CallOptions {
   // Restarts the timeout for as long as the server answers pings. For requests whose repetition
   // would lengthen the queue that delays them.
   bool should_wait_while_responsive = false;
+  // While this call is pending, a connection that misses a probe stays open until a new one is
+  // established or refused. If only responses are delayed, it still delivers requests.
+  bool should_retain_connection = false;
 };
 
 // A lazy, bounded pool of authenticated connections, shared by all instances on one event loop.

@@ -193,9 +193,13 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
   std::optional<Status> status;
   if (const Address& address = assignment->active().address(); !address.empty()) {
     const bool is_urgent = method.priority == Priority::kUrgent;
+    // The keepalives beside an overdue poll need its connection.
+    const bool is_poll = method.id == metadata_methods::kPollSession.id;
     status = co_await server_calls_.Run(
         context_.rpc.pool().Call(context_.rpc.identity(), method, address, request, response,
-                                 {.timeout = timeout, .should_wait_while_responsive = !is_urgent}));
+                                 {.timeout = timeout,
+                                  .should_wait_while_responsive = !is_urgent,
+                                  .should_retain_connection = is_poll}));
   }
   if (!status)
     co_return MakeError(ErrorCode::kWrongServer, "shard={} is changing servers", shard_id_);

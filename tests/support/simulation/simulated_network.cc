@@ -46,8 +46,9 @@ struct SimulatedNetwork::Socket {
   SimulatedProcess& process;
   Address address;
   Socket* peer = nullptr;
-  bool is_closed = false;          // Closed locally, or lost with its machine.
-  bool is_broken = false;          // The end of the peer's stream is in received_packets.
+  bool is_closed = false;  // Closed locally, or lost with its machine.
+  bool is_broken = false;  // The end of the peer's stream is in received_packets.
+  bool is_blocked = false;
   uint64_t unread_byte_count = 0;  // Written here, and not yet read by the peer.
   std::vector<Bytes> unsent_buffers;
   std::deque<Packet> received_packets;
@@ -226,6 +227,12 @@ void SimulatedNetwork::ResetConnections(const SimulatedProcess& process) {
   }
 }
 
+void SimulatedNetwork::BlockEstablishedConnections(const SimulatedProcess& process) {
+  for (const auto& [socket_id, socket] : open_sockets_) {
+    if (&socket->process == &process) socket->is_blocked = socket->peer->is_blocked = true;
+  }
+}
+
 size_t SimulatedNetwork::GetConnectionCount(const SimulatedProcess& process) const {
   return std::ranges::count_if(
       open_sockets_, [&](const auto& entry) { return &entry.second->process == &process; });
@@ -286,7 +293,9 @@ Duration SimulatedNetwork::DrawLinkDelay(const SimulatedProcess& process) {
 
 void SimulatedNetwork::Transmit(Socket& sender) {
   Socket& receiver = *sender.peer;
-  if (sender.unsent_buffers.empty() || !CanReach(sender.process, receiver.process)) return;
+  if (sender.unsent_buffers.empty() || sender.is_blocked ||
+      !CanReach(sender.process, receiver.process))
+    return;
   if (receiver.is_closed) {  // The receiver's kernel answers with a reset.
     sender.unsent_buffers.clear();
     receiver.unsent_buffers.assign(1, Bytes());

@@ -46,9 +46,9 @@ TEST_F(OverloadTest, LapsedLeaseCausesNoQueriesAndNoEviction) {
   simulator_.Run(WalkPaths(5s));
   simulator_.Run([&]() -> Task<> {
     TaskScope load;
-    load.Spawn(WalkPaths(150s));
-    // After 7 s of silence a probe may close the connection, and this fault allows no handshake.
-    for (const Duration interval : {4s, 5s, 6s}) {
+    load.Spawn(WalkPaths(350s));
+    // From 7 s on, probes time out, and this fault lets no handshake finish.
+    for (const Duration interval : {4s, 5s, 6s, 7s, 8s, 9s}) {
       const double initial_query_count = GetQueryCount();
       co_await DelayResponses(interval, /*count=*/8);
       EXPECT_EQ(GetQueryCount() - initial_query_count, 0) << "interval=" << interval / 1s;
@@ -59,6 +59,22 @@ TEST_F(OverloadTest, LapsedLeaseCausesNoQueriesAndNoEviction) {
     EXPECT_EQ(GetQueryCount() - initial_query_count, 0);
   });
   EXPECT_EQ(simulator_.GetTracePointCount("client.evicted"), 0);
+}
+
+// Unlike delayed responses, this silence requires new connections before the eviction timeout.
+TEST(DeadConnectionTest, ClientReconnectsToEveryShardBeforeItsEviction) {
+  for (const uint64_t seed : GetTestSeeds(20)) {
+    NamespaceFixture fixture(/*shard_count=*/3, seed);
+    Simulator& simulator = fixture.simulator();
+    Client& client = fixture.cluster().AddClient();
+    for (const char* path : {"/a/file", "/b/file", "/c/file"})
+      ASSERT_OK(simulator.Run(ExecuteOperation(client, {}, MakeFile(path))));
+    simulator.RunFor(simulator.random().DrawDuration({0s, 20s}));
+    simulator.network().BlockEstablishedConnections(fixture.cluster().GetClientProcess(client));
+    simulator.RunFor(30s);
+    EXPECT_GE(simulator.GetTracePointCount("rpc.probe_timed_out"), 3);
+    EXPECT_EQ(simulator.GetTracePointCount("session.lease_expired"), 0);
+  }
 }
 
 TEST_F(OverloadTest, DelayedPollRenewsTheLease) {

@@ -270,6 +270,21 @@ TEST_F(RpcTest, ReplacesAConnectionThatStaysSilent) {
   EXPECT_EQ(RunCall(kEcho, 4), 4);
 }
 
+TEST_F(RpcTest, RetainedConnectionDeliversRequestsUntilItsCallEnds) {
+  ASSERT_OK(RunCall(kEcho, 1));
+  network_.Block(server_, driver_);
+  TaskScope poll;
+  poll.Spawn([&]() -> Task<> {
+    EXPECT_ERROR(
+        co_await Call(client_, kSleep, 100, {.timeout = 30s, .should_retain_connection = true}),
+        ErrorCode::kTimeout);
+  });
+  for (const int value : {2, 3, 4, 5}) EXPECT_ERROR(RunCall(kEcho, value), ErrorCode::kTimeout);
+  EXPECT_THAT(received_values_, testing::IsSupersetOf({2, 3, 4, 5}));
+  EXPECT_ERROR(RunCall(kEcho, 6, {.timeout = 20s}), ErrorCode::kUnavailable);
+  EXPECT_TRUE(poll.empty());
+}
+
 TEST_F(RpcTest, StalledConnectionDropsRequestsThatTimedOut) {
   ASSERT_OK(RunCall(kEcho, 0));
   server_.Pause();
