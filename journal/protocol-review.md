@@ -12,7 +12,7 @@ rests on the code alone.
 | `chmod` while another client caches a partition's mode and entries | **The old mode still decided lookups.** The ACL change had the fix; `ModeAppliesToTheCachedEntriesOfEveryPartition` fails without it |
 | Either shard crashes at each step | Holds in 20 seeds of 14 schedules, and in 100 seeds of random faults |
 | A mutation applies, its reply is lost, and the name moves before the retry | Read: the saved reply precedes the check of the name |
-| An entry moves between the calls of one listing page | Read: the receiver is asked after the giver, and waits for the batch |
+| An entry moves between the calls of one listing page | Read: the receiver is asked after the source, and waits for the batch |
 | `rmdir` or `chmod` overlaps a split or a batch | Read: preparing checks the counts of splits and of moved entries |
 | A pool fills with a batch in transit | Read: the receiver's commit is always admitted |
 | `stat` overlaps the rename of a subdirectory between partitions | Read: **the link count can be off by one** for each such rename. Fixed later; see `directory-split.md` |
@@ -25,7 +25,7 @@ now waits for the lock of the creating transaction, and 100 seeds pass.
 
 On real processes, with a crash of the receiver before its commit, the only batch was lost in 4 of 12
 trials, and the listing never returned. With the fix, 24 of 24 pass. The earlier crash tests ran one seed
-for each step. A first schedule that also restarted the giver found nothing in 6 trials.
+for each step. A first schedule that also restarted the source found nothing in 6 trials.
 
 ## Replication
 

@@ -4,8 +4,8 @@
 
 namespace epochfs {
 
-Task<bool> HolderChecks::AskHolder(GrantHolder& holder, pb::Revocation::Check type,
-                                   InodeId inode_id, TimePoint deadline) {
+Task<bool> HolderChecks::QueryHolder(GrantHolder& holder, pb::Revocation::Check type,
+                                     InodeId inode_id, TimePoint deadline) {
   // Random, because a client may resend its answer to the shard's next server.
   const std::pair<InstanceId, uint64_t> key(holder.instance_id, runtime_.GetRandom(UINT64_MAX));
   Condition answered;

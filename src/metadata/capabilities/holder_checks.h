@@ -13,8 +13,8 @@ class HolderChecks {
   explicit HolderChecks(Runtime& runtime) : runtime_(runtime) {}
 
   // Returns whether `holder` answers before `deadline`. It is not used after the first suspension.
-  Task<bool> AskHolder(GrantHolder& holder, pb::Revocation::Check type, InodeId inode_id,
-                       TimePoint deadline);
+  Task<bool> QueryHolder(GrantHolder& holder, pb::Revocation::Check type, InodeId inode_id,
+                         TimePoint deadline);
   void RecordAnswer(InstanceId holder_id, uint64_t check_id);
 
  private:

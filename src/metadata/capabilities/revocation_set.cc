@@ -79,8 +79,8 @@ Task<> RevocationSet::RequestCommit(InodeId inode_id) {
   const HeldGrant* const stream = FindUnrevokedPageStream(inode_id);
   if (stream == nullptr) co_return;
   const bool is_answered =
-      co_await table_.holder_checks().AskHolder(*stream->holder, pb::Revocation::WRITES, inode_id,
-                                                table_.runtime_.GetDeadline(kCommitCheckTimeout));
+      co_await table_.holder_checks().QueryHolder(*stream->holder, pb::Revocation::WRITES, inode_id,
+                                                  table_.runtime_.GetDeadline(kCommitCheckTimeout));
   if (is_answered) committed_inode_id_ = inode_id;
 }
 

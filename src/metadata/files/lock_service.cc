@@ -52,7 +52,7 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
             WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id), deadline));
       }
       if (request.should_ask_holder() && !response.is_confirmed())
-        return transaction.RetryAfter(AskHolder(holder_id, inode_id, deadline, confirmed_ids));
+        return transaction.RetryAfter(QueryHolder(holder_id, inode_id, deadline, confirmed_ids));
     }
     *response.mutable_conflict() = conflict->lock();
     if (holder_id != context.instance_id()) response.mutable_conflict()->clear_pid();
@@ -61,14 +61,14 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
   co_return co_await executor_.ExecuteQuery<pb::TestLockResponse>(call, request.header(), body);
 }
 
-Task<> LockService::AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
-                              absl::btree_set<InstanceId>& confirmed_ids) {
+Task<> LockService::QueryHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
+                                absl::btree_set<InstanceId>& confirmed_ids) {
   const SessionPointer holder = sessions_.FindSession(holder_id);
   if (holder == nullptr || holder->state != SessionState::kConnected) {
     co_await runtime_.Sleep(kReconnectPollInterval);
     co_return;
   }
-  if (co_await checks_.AskHolder(holder->grants, pb::Revocation::UNLOCKS, inode_id, deadline))
+  if (co_await checks_.QueryHolder(holder->grants, pb::Revocation::UNLOCKS, inode_id, deadline))
     confirmed_ids.insert(holder_id);
 }
 

@@ -27,8 +27,8 @@ class LockService {
   Task<Result<pb::EmptyResponse>> SetLock(CallContext& call, const pb::LockRequest& request);
   Task<Result<pb::TestLockResponse>> TestLock(CallContext& call, const pb::LockRequest& request);
   // Sends a lock check, and adds `holder_id` to `confirmed_ids` if it answers before `deadline`.
-  Task<> AskHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
-                   absl::btree_set<InstanceId>& confirmed_ids);
+  Task<> QueryHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
+                     absl::btree_set<InstanceId>& confirmed_ids);
 
   Runtime& runtime_;
   InodeTable& inodes_;

@@ -23,25 +23,25 @@ const Counter kSplitCount("epochfs_directory_splits_total", "Splits of directori
 const Counter kMovedEntryCount("epochfs_directory_split_entries_total",
                                "Directory entries that splits moved to other shards.");
 
-pb::StoredInode MakePartition(const pb::StoredInode& giver, uint64_t min_key) {
+pb::StoredInode MakePartition(const pb::StoredInode& source, uint64_t min_key) {
   pb::StoredInode partition;
-  partition.set_depth(giver.depth());
-  partition.set_quota_id(giver.quota_id());
+  partition.set_depth(source.depth());
+  partition.set_quota_id(source.quota_id());
   pb::Attributes& attributes = *partition.mutable_attributes();
-  CopyReplicatedAttributes(giver.attributes(), attributes);
+  CopyReplicatedAttributes(source.attributes(), attributes);
   attributes.set_link_count(2);
   attributes.set_is_partition(true);
-  attributes.set_parent(ToInteger(GetDirectoryId(giver.attributes())));
+  attributes.set_parent(ToInteger(GetDirectoryId(source.attributes())));
   pb::PartitionState& state = *partition.mutable_partition();
   state.set_min_key(min_key);
-  state.set_max_key(giver.has_partition() ? giver.partition().max_key() : UINT64_MAX);
-  if (!giver.splits().empty()) state.set_max_key(giver.splits().rbegin()->min_key() - 1);
-  state.set_split_depth(giver.partition().split_depth() + giver.splits_size() + 1);
+  state.set_max_key(source.has_partition() ? source.partition().max_key() : UINT64_MAX);
+  if (!source.splits().empty()) state.set_max_key(source.splits().rbegin()->min_key() - 1);
+  state.set_split_depth(source.partition().split_depth() + source.splits_size() + 1);
   return partition;
 }
 
 // Returns the entries that `split` moves next, out of about `scan_count`.
-Result<pb::EntryBatch> ReadNextBatch(Transaction& transaction, InodeId giver,
+Result<pb::EntryBatch> ReadNextBatch(Transaction& transaction, InodeId source,
                                      const pb::DirectorySplit& split, uint64_t scan_count) {
   pb::EntryBatch batch;
   batch.set_partition(split.partition());
@@ -60,7 +60,7 @@ Result<pb::EntryBatch> ReadNextBatch(Transaction& transaction, InodeId giver,
   while (scan_count > 0 && name_bytes < kMaxBatchBytes && batch.last_cookie() < kMaxCookie) {
     const uint64_t page_size = std::min(scan_count, kScanPageSize);
     ASSIGN_OR_RETURN(const bool is_end,
-                     ScanEntries(transaction, giver, batch.last_cookie(), page_size, add_entry));
+                     ScanEntries(transaction, source, batch.last_cookie(), page_size, add_entry));
     if (is_end) batch.set_last_cookie(kMaxCookie);
     scan_count -= page_size;
   }
@@ -100,57 +100,57 @@ Task<Status> DirectorySplitter::Start() {
   co_return {};
 }
 
-void DirectorySplitter::StartSplit(InodeId giver, uint64_t min_key, ShardId target_shard) {
-  tasks_.Spawn(RunSplit(giver, min_key, target_shard));
+void DirectorySplitter::StartSplit(InodeId source, uint64_t min_key, ShardId target_shard) {
+  tasks_.Spawn(RunSplit(source, min_key, target_shard));
 }
 
-Task<> DirectorySplitter::RunSplit(InodeId giver, uint64_t min_key,
+Task<> DirectorySplitter::RunSplit(InodeId source, uint64_t min_key,
                                    std::optional<ShardId> target_shard) {
-  moving_min_keys_[giver] = min_key;
-  const absl::Cleanup allow_grants = [&] { moving_min_keys_.erase(giver); };
+  moving_min_keys_[source] = min_key;
+  const absl::Cleanup allow_grants = [&] { moving_min_keys_.erase(source); };
   const auto attempt_split = [&]() -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await RevokeLookupGrants(giver));
+    CO_RETURN_IF_ERROR(co_await RevokeLookupGrants(source));
     context_.runtime.ReachTracePoint("split.revoked");
-    if (target_shard) CO_RETURN_IF_ERROR(co_await CreatePartition(giver, min_key, *target_shard));
+    if (target_shard) CO_RETURN_IF_ERROR(co_await CreatePartition(source, min_key, *target_shard));
     target_shard.reset();
-    co_return co_await MoveEntries(giver);
+    co_return co_await MoveEntries(source);
   };
   while (true) {
     const Status status = co_await attempt_split();
     if (status || HasErrorCode(status, ErrorCode::kNotFound)) co_return;
     context_.runtime.ReachTracePoint("split.paused");
-    LOG(kWarning, "shard={} pauses the split of inode={}: {}", context_.shard_id, giver,
+    LOG(kWarning, "shard={} pauses the split of inode={}: {}", context_.shard_id, source,
         status.error().message);
     co_await context_.runtime.Sleep(kRetryDelay);
   }
 }
 
-Task<Status> DirectorySplitter::RevokeLookupGrants(InodeId giver) {
+Task<Status> DirectorySplitter::RevokeLookupGrants(InodeId source) {
   co_await capabilities_.WaitForReconnectWindow();
   std::vector<std::vector<std::string>> groups;
-  for (std::string& name : capabilities_.ListGrantedNames(giver)) {
-    if (!IsMoving(giver, name)) continue;
+  for (std::string& name : capabilities_.ListGrantedNames(source)) {
+    if (!IsMoving(source, name)) continue;
     if (groups.empty() || groups.back().size() == kNamesPerRevocationSet) groups.emplace_back();
     groups.back().push_back(std::move(name));
   }
   const auto revoke_group = [&](const std::vector<std::string>& names) -> Task<Status> {
     RevocationSet revocations(capabilities_);
     co_return co_await context_.store.Execute([&](Transaction& transaction) {
-      for (const std::string& name : names) revocations.RevokeEntry(giver, name);
+      for (const std::string& name : names) revocations.RevokeEntry(source, name);
       return revocations.CheckReleased(transaction);
     });
   };
   co_return co_await ForEachConcurrently(groups, kConcurrentRevocationSetCount, revoke_group);
 }
 
-Task<Status> DirectorySplitter::CreatePartition(InodeId giver, uint64_t min_key,
+Task<Status> DirectorySplitter::CreatePartition(InodeId source, uint64_t min_key,
                                                 ShardId target_shard) {
   Coordinator coordinator(context_, inodes_, steps_, decisions_);
   RevocationSet revocations(capabilities_);
   pb::StoredInode inode;
   const auto planner = [&](OperationPlan& plan) -> Status {
-    ASSIGN_OR_RETURN(inode, plan.ReadInode(giver));
-    revocations.RevokeDirectoryAttributes(giver);
+    ASSIGN_OR_RETURN(inode, plan.ReadInode(source));
+    revocations.RevokeDirectoryAttributes(source);
     plan.CreatePartition(target_shard, MakePartition(inode, min_key));
     plan.record().set_type(pb::FeedRecord::SPLIT_SOURCE);
     return {};
@@ -165,10 +165,10 @@ Task<Status> DirectorySplitter::CreatePartition(InodeId giver, uint64_t min_key,
     attributes.set_split_count(inode.splits_size());
     InodeTable::Store(transaction, inode);
     transaction.AddPeekBarrier();
-    ASSIGN_OR_RETURN(const auto batch, ReadNextBatch(transaction, giver, split, /*scan_count=*/0));
-    PutMessage(transaction, kBatchPartition, EncodeKey(giver), batch);
+    ASSIGN_OR_RETURN(const auto batch, ReadNextBatch(transaction, source, split, /*scan_count=*/0));
+    PutMessage(transaction, kBatchPartition, EncodeKey(source), batch);
     transaction.OnCommit([this] { context_.runtime.ReachTracePoint("split.beginning"); });
-    record.set_inode(ToInteger(giver));
+    record.set_inode(ToInteger(source));
     AddChangedInode(attributes, record);
     return transaction.AddFeedRecord(std::move(record));
   }));
@@ -178,13 +178,13 @@ Task<Status> DirectorySplitter::CreatePartition(InodeId giver, uint64_t min_key,
   co_return {};
 }
 
-Task<Status> DirectorySplitter::MoveEntries(InodeId giver) {
+Task<Status> DirectorySplitter::MoveEntries(InodeId source) {
   for (bool is_delivered = false;; is_delivered = true) {
     std::optional<pb::EntryBatch> batch;
     CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
-      if (is_delivered) RETURN_IF_ERROR(StoreNextBatch(transaction, giver));
+      if (is_delivered) RETURN_IF_ERROR(StoreNextBatch(transaction, source));
       ASSIGN_OR_RETURN(batch,
-                       GetMessage<pb::EntryBatch>(transaction, kBatchPartition, EncodeKey(giver)));
+                       GetMessage<pb::EntryBatch>(transaction, kBatchPartition, EncodeKey(source)));
       return {};
     }));
     if (!batch) break;
@@ -205,28 +205,28 @@ Task<Status> DirectorySplitter::MoveEntries(InodeId giver) {
   co_return {};
 }
 
-Status DirectorySplitter::StoreNextBatch(Transaction& transaction, InodeId giver_id) {
+Status DirectorySplitter::StoreNextBatch(Transaction& transaction, InodeId source_id) {
   // Every prepared transaction that uses an entry has a shared lock on this inode.
-  ASSIGN_OR_RETURN(auto giver, inodes_.Find(transaction, giver_id));
-  if (!giver || giver->splits().rbegin()->moved_cookie() == kMaxCookie) {
-    transaction.Delete(kBatchPartition, EncodeKey(giver_id));
+  ASSIGN_OR_RETURN(auto source, inodes_.Find(transaction, source_id));
+  if (!source || source->splits().rbegin()->moved_cookie() == kMaxCookie) {
+    transaction.Delete(kBatchPartition, EncodeKey(source_id));
     return {};
   }
   RETURN_IF_ERROR(transaction.AddFeedRecord(
-      MakeSplitRecord(pb::FeedRecord::SPLIT_SOURCE, *giver, context_.clock)));
-  pb::DirectorySplit& split = *giver->mutable_splits()->rbegin();
-  ASSIGN_OR_RETURN(const auto batch, ReadNextBatch(transaction, giver_id, split,
+      MakeSplitRecord(pb::FeedRecord::SPLIT_SOURCE, *source, context_.clock)));
+  pb::DirectorySplit& split = *source->mutable_splits()->rbegin();
+  ASSIGN_OR_RETURN(const auto batch, ReadNextBatch(transaction, source_id, split,
                                                    context_.split_options.batch_entry_count));
   for (const pb::EntryBatch::Entry& entry : batch.entries()) {
-    StoreEntry(transaction, giver_id, entry.name(), {});
-    listings_.RecordChange(transaction, giver_id, entry.name(), entry.target(), {});
+    StoreEntry(transaction, source_id, entry.name(), {});
+    listings_.RecordChange(transaction, source_id, entry.name(), entry.target(), {});
   }
   split.set_moved_cookie(batch.last_cookie());
   split.set_moved_entry_count(split.moved_entry_count() + batch.entries_size());
-  giver->set_entry_count(giver->entry_count() - batch.entries_size());
-  InodeTable::StoreSameVersion(transaction, *giver);
+  source->set_entry_count(source->entry_count() - batch.entries_size());
+  InodeTable::StoreSameVersion(transaction, *source);
   transaction.AddPeekBarrier();
-  PutMessage(transaction, kBatchPartition, EncodeKey(giver_id), batch);
+  PutMessage(transaction, kBatchPartition, EncodeKey(source_id), batch);
   transaction.OnCommit([this] { context_.runtime.ReachTracePoint("split.moving"); });
   return {};
 }

@@ -24,8 +24,8 @@ class DirectorySplitter {
   // Resumes the unfinished splits.
   Task<Status> Start();
 
-  // Requires !is_busy(), and that `giver` has received all of its entries and holds `min_key`.
-  void StartSplit(InodeId giver, uint64_t min_key, ShardId target_shard);
+  // Requires !is_busy(), and that `source` has received all of its entries and holds `min_key`.
+  void StartSplit(InodeId source, uint64_t min_key, ShardId target_shard);
   bool is_busy() const { return !tasks_.empty(); }
 
   Task<Result<pb::ReceiveEntriesResponse>> ReceiveEntries(CallContext& call,
@@ -33,12 +33,12 @@ class DirectorySplitter {
 
  private:
   // Without `target_shard`, the split has already been recorded.
-  Task<> RunSplit(InodeId giver, uint64_t min_key, std::optional<ShardId> target_shard);
-  Task<Status> RevokeLookupGrants(InodeId giver);
-  Task<Status> CreatePartition(InodeId giver, uint64_t min_key, ShardId target_shard);
-  Task<Status> MoveEntries(InodeId giver);
+  Task<> RunSplit(InodeId source, uint64_t min_key, std::optional<ShardId> target_shard);
+  Task<Status> RevokeLookupGrants(InodeId source);
+  Task<Status> CreatePartition(InodeId source, uint64_t min_key, ShardId target_shard);
+  Task<Status> MoveEntries(InodeId source);
   // Replaces the stored batch with the next one, or deletes it at the end of the split.
-  Status StoreNextBatch(Transaction& transaction, InodeId giver_id);
+  Status StoreNextBatch(Transaction& transaction, InodeId source_id);
   Status ApplyBatch(Transaction& transaction, const pb::ReceiveEntriesRequest& request);
   bool IsMoving(InodeId directory, std::string_view name) const;
 

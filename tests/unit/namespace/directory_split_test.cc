@@ -243,7 +243,7 @@ TEST(DirectorySplitTest, EntriesInTransitKeepTheDirectoryFromBeingRemoved) {
   EXPECT_TRUE(was_batch_in_transit);
 }
 
-// The giver retries the decision and the first batch independently, so either can arrive first.
+// The source retries the decision and the first batch independently, so either can arrive first.
 TEST(DirectorySplitTest, FirstBatchWaitsForTheCreationOfItsPartition) {
   for (const uint64_t seed : GetTestSeeds(20)) {
     SplitFixture fixture(seed);
@@ -300,10 +300,10 @@ TEST(DirectorySplitTest, ClientsSeeNoDifferenceDespiteACrashAtEachStep) {
         SCOPED_TRACE(fmt::format("step={} crash_mask={}", step, crash_mask));
         SplitFixture fixture(seed);
         Simulator& simulator = fixture.simulator();
-        const ShardId giver = GetShard(fixture.GetInodeId("/a"));
+        const ShardId source = GetShard(fixture.GetInodeId("/a"));
         const auto targets = std::make_shared<std::vector<SimulatedProcess*>>();
         for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-          if ((crash_mask & (ShardId{shard} == giver ? 1 : 2)) != 0)
+          if ((crash_mask & (ShardId{shard} == source ? 1 : 2)) != 0)
             targets->push_back(&fixture.cluster().GetActiveServer(ShardId{shard}));
         }
         simulator.AddTracePointObserver([targets, step](auto&, std::string_view name) {
