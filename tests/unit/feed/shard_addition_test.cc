@@ -17,6 +17,17 @@ void ExpectCompleteFeeds(NamespaceFixture& fixture, size_t shard_count) {
   fixture.ExpectConsistency(feeds);
 }
 
+// Expects that every shard has the consumer "added", and otherwise only the fixture's.
+void ExpectOnlyAddedConsumer(NamespaceFixture& fixture, size_t shard_count) {
+  ASSERT_OK_AND_ASSIGN(const auto shards,
+                       fixture.simulator().Run(fixture.feed_client().GetStatus()));
+  ASSERT_EQ(shards.size(), shard_count);
+  for (const pb::FeedStatus& shard : shards) {
+    ASSERT_EQ(shard.cursors_size(), 2);
+    EXPECT_EQ(shard.cursors(0).consumer_name(), "added");
+  }
+}
+
 TEST(ShardAdditionTest, SurvivesCrashAtEachStep) {
   for (const std::string_view step : kShardAdditionSteps) {
     SCOPED_TRACE(step);
@@ -56,12 +67,40 @@ TEST(ShardAdditionTest, RegistrationAndDeregistrationMayRaceTheAddition) {
       co_await tasks.Join();
     });
     ASSERT_TRUE(simulator.Run(fixture.cluster().WaitUntilShardsServe()));
-    ASSERT_OK_AND_ASSIGN(const auto shards, simulator.Run(feed.GetStatus()));
-    ASSERT_EQ(shards.size(), 4);
-    for (const pb::FeedStatus& shard : shards) {
-      ASSERT_EQ(shard.cursors_size(), 2);
-      EXPECT_EQ(shard.cursors(0).consumer_name(), "added");
-    }
+    ExpectOnlyAddedConsumer(fixture, 4);
+  }
+}
+
+TEST(ShardAdditionTest, RegistrationsSurviveTheFailoverOfAnOldShardDuringTheAddition) {
+  for (const uint64_t seed : GetTestSeeds(20)) {
+    NamespaceFixture fixture(2, seed);
+    Simulator& simulator = fixture.simulator();
+    FeedClient& feed = fixture.feed_client();
+    ASSERT_OK(simulator.Run(feed.RegisterConsumer("removed")));
+    const std::string_view step = kShardAdditionSteps[seed / 2 % kShardAdditionSteps.size()];
+    const uint64_t initial_count = simulator.GetTracePointCount(step);
+    const auto run_after_step = [&](Task<Status> task) -> Task<> {
+      CO_ASSERT_TRUE(co_await simulator.WaitUntil(
+          [&] { return simulator.GetTracePointCount(step) > initial_count; }));
+      co_await simulator.driver().Sleep(simulator.random().DrawDuration({0s, 5ms}));
+      EXPECT_OK(co_await task);
+    };
+    const auto erase_server = [&]() -> Task<Status> {
+      SimulatedProcess& server = fixture.cluster().GetActiveServer(static_cast<ShardId>(seed % 2));
+      server.CutPower();
+      server.disk().Erase();
+      server.Restart();
+      co_return {};
+    };
+    TaskScope tasks;
+    tasks.Spawn(run_after_step(feed.RegisterConsumer("added")));
+    tasks.Spawn(run_after_step(feed.DeregisterConsumer("removed")));
+    tasks.Spawn(run_after_step(erase_server()));
+    ASSERT_OK(simulator.Run(fixture.cluster().AddShards(1)));
+    simulator.Run(tasks.Join());
+    ASSERT_TRUE(simulator.Run(fixture.cluster().WaitUntilShardsServe()));
+    ExpectOnlyAddedConsumer(fixture, 3);
+    ExpectCompleteFeeds(fixture, 3);
   }
 }
 

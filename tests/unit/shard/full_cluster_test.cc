@@ -45,6 +45,7 @@ TEST(FullClusterTest, RefusesGrowthButRemovesNamesOnceMetadataHasFilledTheNodes)
 class StoppedConsumerTest : public testing::Test {
  protected:
   static constexpr int kRenamerCount = 8;
+  static constexpr int kPowerLossCount = 8;
   // Their records would take several times the cluster's reserves.
   static constexpr int kMaxRenamesPerTask = 5000;
 
@@ -119,6 +120,26 @@ class StoppedConsumerTest : public testing::Test {
     }
   }
 
+  // Cuts a metadata server's power shortly after it reaches `trace_point`, kPowerLossCount times.
+  // Half of those servers lose their disks.
+  Task<> CutPowerAfterEach(std::string trace_point, uint64_t max_wakeup_count) {
+    const auto target = std::make_shared<SimulatedProcess*>();
+    simulator.AddTracePointObserver([=, this, weak_target = std::weak_ptr(target)](
+                                        SimulatedProcess& process, std::string_view name) {
+      const auto current_target = weak_target.lock();
+      if (name != trace_point || !current_target || *current_target != nullptr) return;
+      *current_target = &process;
+      process.PauseAfterWakeups(1 + simulator.random().DrawInteger(max_wakeup_count));
+    });
+    for (;; *target = nullptr) {
+      while (*target == nullptr || !(*target)->is_paused()) co_await simulator.driver().Sleep(5ms);
+      (*target)->CutPower();
+      if (++power_loss_count % 2 == 0) (*target)->disk().Erase();
+      (*target)->Restart();
+      if (power_loss_count == kPowerLossCount) co_return;
+    }
+  }
+
   void ExpectReadFromNewClient() {
     Client& reader = cluster.AddClient();
     EXPECT_EQ(simulator.Run(ReadFile(reader, "/kept")).value_or(""), "content");
@@ -158,6 +179,7 @@ class StoppedConsumerTest : public testing::Test {
   std::vector<std::string> data_paths;
   std::vector<std::string> renamed_paths;
   size_t rename_count = 0;
+  int power_loss_count = 0;
 };
 
 TEST_F(StoppedConsumerTest, FullNodesRefuseRenamesButNoReadOrRemovalAfterARestart) {
@@ -172,6 +194,21 @@ TEST_F(StoppedConsumerTest, FullNodesRefuseRenamesButNoReadOrRemovalAfterARestar
   EXPECT_EQ(CountRecords(pb::FeedRecord::RENAME), rename_count);
   EXPECT_EQ(CountRecords(pb::FeedRecord::UNLINK), renamed_paths.size() + data_paths.size());
   ExpectWritesAfterDeregistration();
+}
+
+TEST_F(StoppedConsumerTest, RenameThatIsRefusedAfterItsPreparationNeverApplies) {
+  FillDataPool();
+  RenameUntilRefused();
+  TaskScope faults;
+  faults.Spawn(CutPowerAfterEach("transaction.prepared", /*max_wakeup_count=*/20));
+  for (int round_count = 0; !faults.empty(); ++round_count) {
+    ASSERT_LT(round_count, 100);
+    RenameUntilRefused();
+  }
+  EXPECT_GT(simulator.GetTracePointCount("transaction.locks_restored"), 0);
+  ExpectReadFromNewClient();
+  EXPECT_EQ(CountRecords(pb::FeedRecord::RENAME), rename_count);
+  for (const std::string& path : renamed_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
 }
 
 TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
@@ -274,6 +311,28 @@ TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
   const uint64_t journal_end = GetImage().end_offset();
   ReadFor(2min);
   EXPECT_EQ(GetImage().end_offset(), journal_end);
+  ExpectReadAndDeletion();
+}
+
+TEST_F(RefusedCheckpointTest, PowerLossDuringACompactionKeepsEveryLock) {
+  const FileHandle file = simulator.Run(OpenFileHandle(client, "/kept", O_RDONLY)).value();
+  // Owner N holds the only lock, and hands it to owner N + 1.
+  const auto make_lock = [](pb::FileLock::Type type, uint64_t owner) {
+    return MakeWholeFileLock(type, owner, /*is_flock=*/true);
+  };
+  TaskScope faults;
+  faults.Spawn(CutPowerAfterEach("shard.compacted_range_written", /*max_wakeup_count=*/60));
+  simulator.Run(
+      [&]() -> Task<> {
+        for (uint64_t owner = 1; !faults.empty(); ++owner) {
+          CO_ASSERT_OK(co_await client.SetLock(file, make_lock(pb::FileLock::EXCLUSIVE, owner)));
+          CO_ASSERT_TRUE(
+              !co_await client.SetLock(file, make_lock(pb::FileLock::SHARED, owner + 1)));
+          CO_ASSERT_OK(co_await client.SetLock(file, make_lock(pb::FileLock::UNLOCK, owner)));
+        }
+      },
+      1h);
+  EXPECT_EQ(CountRecords(pb::FeedRecord::RENAME), rename_count);
   ExpectReadAndDeletion();
 }
 

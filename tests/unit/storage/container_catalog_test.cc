@@ -54,6 +54,25 @@ TEST_F(ContainerCatalogTest, StaleRowDoesNotHideANewContainer) {
   ExpectSegments(2, kContainerCount + 1);
 }
 
+TEST_F(ContainerCatalogTest, ReleaseSurvivesAPowerLossAtEachStep) {
+  uint64_t last_number = 0;
+  const auto replace_segments = [&]() -> Task<> {
+    last_number = kContainerCount;
+    for (const uint64_t number : {1, 2}) {
+      co_await Delete(number);
+      co_await process().Sleep(1s);
+      CO_ASSERT_OK(co_await Append(last_number + 1, 0, kRecordSize));
+      ++last_number;
+    }
+  };
+  CutPowerAtEachWakeup(replace_segments, [&] {
+    RunInStore([&]() -> Task<> { EXPECT_OK(co_await Append(++last_number, 0, kRecordSize)); });
+    Reopen();
+    EXPECT_FALSE(store().may_have_lost_records());
+    ExpectSegments(3, last_number);
+  });
+}
+
 TEST_F(ContainerCatalogTest, MissingFileOfARowIsALoss) {
   process().Crash();
   SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();

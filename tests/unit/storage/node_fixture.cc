@@ -114,6 +114,12 @@ Task<> NodeFixture::RestartNode(NodeId node_id, std::optional<SimulatedDisk::Sna
       [&] { return map().FindNode(node_id)->instance_id() != old_instance_id; }));
 }
 
+void NodeFixture::CrashAndCorruptIndex(NodeId node_id) const {
+  GetProcess(node_id).Crash();
+  SimulatedDisk& disk = GetProcess(node_id).disk();
+  for (const std::string& path : disk.ListFiles("/data/index")) disk.FindFile(path)->CorruptByte(0);
+}
+
 void NodeFixture::WithholdMaps(NodeId node_id) {
   for (const SimulatedProcess* map_server : cluster_.processes()) {
     simulator_.network().Block(*map_server, GetProcess(node_id));

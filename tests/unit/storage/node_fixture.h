@@ -51,6 +51,7 @@ class NodeFixture {
   Task<> RestartWithEmptyDisk(NodeId node_id) {
     return RestartNode(node_id, SimulatedDisk::Snapshot());
   }
+  void CrashAndCorruptIndex(NodeId node_id) const;
   // Until the network heals.
   void WithholdMaps(NodeId node_id);
 

@@ -27,13 +27,6 @@ class RepairTest : public GroupTestFixture {
     EXPECT_GT(GetProcess(node_id).disk().CorruptPattern(pattern), 0U);
   }
 
-  void CrashAndCorruptIndex(NodeId node_id) {
-    GetProcess(node_id).Crash();
-    SimulatedDisk& disk = GetProcess(node_id).disk();
-    for (const std::string& path : disk.ListFiles("/data/index"))
-      disk.FindFile(path)->CorruptByte(0);
-  }
-
   // Starts a metadata server that references only grant_'s segment.
   void StartAuthority() {
     simulator().AddProcess("metadata").Start([this](Runtime& runtime) -> Task<> {

@@ -70,6 +70,35 @@ TEST_F(SegmentDefragmenterTest, RetrySharesTheDiskRequestsOfTheFirstRead) {
   EXPECT_EQ(simulator().GetTracePointCount("storage.blocks_read") - initial_count, kLineCount);
 }
 
+TEST(DefragmentationTest, SurvivesAPowerLossAtEachStepBesideACompaction) {
+  constexpr size_t kShortLogSize = 40 * kLineSize;
+  for (const uint64_t seed : GetTestSeeds(10)) {
+    StoreFixture fixture(seed, /*quota_bytes=*/32 * kMiB);
+    fixture.RunInStore([&]() -> Task<> {
+      for (size_t index = 0; index < kShortLogSize / kLineSize; ++index) {
+        CO_ASSERT_OK(co_await fixture.Append(kLogNumber, index * kLineSize, kLineSize));
+        CO_ASSERT_OK(
+            co_await fixture.Append(kOtherNumber, index * kOtherRecordSize, kOtherRecordSize));
+      }
+    });
+    // The rewrite starts 5 s after the append, and the compaction 100 ms after the deletion.
+    const Duration deletion_delay = fixture.simulator().random().DrawDuration({4895ms, 4900ms});
+    const auto read_log = [&]() -> Task<> {
+      EXPECT_OK(co_await fixture.ReadAndCompare(kLogNumber, 0, kShortLogSize));
+    };
+    const auto append_and_delete = [&]() -> Task<> {
+      co_await fixture.process().Sleep(30s);  // Only old containers are compacted.
+      CO_ASSERT_OK(co_await fixture.Append(kLogNumber, kShortLogSize, kLineSize));
+      co_await fixture.process().Sleep(deletion_delay);
+      co_await fixture.Delete(kOtherNumber);
+      co_await fixture.process().Sleep(1s);
+    };
+    fixture.CutPowerAtEachWakeup(append_and_delete, [&] { fixture.RunInStore(read_log); });
+    for (const char* name : {"storage.records_defragmented", "storage.container_compacted"})
+      EXPECT_GT(fixture.simulator().GetTracePointCount(name), 0U) << name;
+  }
+}
+
 TEST(FindScatteredRecordsTest, SelectsOnlyLongRunsOfSmallFragments) {
   std::vector<RecordLocation> records;
   const auto add_records = [&](size_t record_count, uint32_t payload_size, uint32_t gap_size) {

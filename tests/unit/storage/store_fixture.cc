@@ -32,6 +32,28 @@ void StoreFixture::RunInStore(const std::function<Task<>()>& function) {
   CHECK(simulator_.RunUntil([&] { return is_finished; }), "the task did not end");
 }
 
+void StoreFixture::CutPowerAtEachWakeup(const std::function<Task<>()>& function,
+                                        const std::function<void()>& check) {
+  const SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();
+  uint64_t wakeup_count = 0;
+  for (bool is_finished = false; !is_finished && !testing::Test::HasFailure();) {
+    SCOPED_TRACE(fmt::format("wakeup_count={}", ++wakeup_count));
+    process_.Crash();
+    disk().RestoreSnapshot(snapshot);
+    Reopen();
+    process_.PauseAfterWakeups(wakeup_count);
+    process_.Spawn([&]() -> Task<> {
+      co_await function();
+      is_finished = true;
+    });
+    ASSERT_TRUE(simulator_.RunUntil([&] { return process_.is_paused(); }));
+    process_.CutPower();
+    Reopen();
+    EXPECT_FALSE(store().may_have_lost_records());
+    check();
+  }
+}
+
 Task<Status> StoreFixture::Append(uint64_t number, uint64_t offset, size_t length,
                                   pb::SpaceClass space_class, LogKind log) {
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_->LoadSegment(GetKey(number)));

@@ -28,6 +28,10 @@ class StoreFixture {
   void Reopen();
   // Runs `function` to its end in the store's process.
   void RunInStore(const std::function<Task<>()>& function);
+  // Runs `function` repeatedly from the disk's current state, and cuts the power one wake-up later
+  // each time, until it reaches its end. Calls `check` after each restart.
+  void CutPowerAtEachWakeup(const std::function<Task<>()>& function,
+                            const std::function<void()>& check);
 
   Task<Status> Append(uint64_t number, uint64_t offset, size_t length,
                       pb::SpaceClass space_class = pb::SPACE_CLASS_FILE_DATA,
