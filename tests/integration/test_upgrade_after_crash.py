@@ -15,7 +15,7 @@ from stored_cluster import ARCHIVE_DIRECTORY, CONSUMER_NAME, describe_tree, inst
 from test_stored_formats import RELEASES
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", [*RELEASES, "11556a4"])
 def test_crashed_cluster_opens_whole(
     unstarted_cluster: Cluster, tmp_path: Path, release: str
 ) -> None:
