@@ -118,8 +118,10 @@ Task<> PageGate::EvictPages(const PageSet& pages) {
     cached_pages_ -= evicted_pages_;
     co_await RunUntil(backend_.DropPages(evicted_pages_), AdmitBlockingReads(stall_delay));
     // Linux 6.12 defers writebacks in parts of fsync, close and other calls, under the inode lock.
-    if (change_count_ == 0)
+    if (change_count_ == 0) {
+      co_await WaitForWritebacks();  // The holder waits for these, however long they take.
       co_await RunUntil(backend_.WaitForInodeLock(), WaitForBlockedLockHolder());
+    }
     co_await WaitForWritebacks();
   }
 }

@@ -181,5 +181,21 @@ TEST_F(PageGateTest, ReleaseWaitsForAWritebackThatTheInodeLockDefers) {
   });
 }
 
+TEST_F(PageGateTest, SlowWritebackDoesNotCountAgainstTheInodeLockTimeout) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0, 2)));
+    is_inode_locked_ = true;
+    gate_.BeginWriteback(MakePages(0));
+    tasks_.Spawn(ReleaseGrant());
+    co_await Sleep(2s);
+    gate_.EndWriteback(MakePages(0));
+    co_await Sleep(100ms);
+    EXPECT_FALSE(is_released_);
+    is_inode_locked_ = false;
+    co_await Sleep(100ms);
+    EXPECT_TRUE(is_released_);
+  });
+}
+
 }  // namespace
 }  // namespace epochfs::fuse
