@@ -91,9 +91,9 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     gate.EndChange();
   }
 
-  Task<> WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset, Bytes data) {
+  Task<> WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
     if (NeedsWatch()) watched_file.StartOpen();
-    co_await watched_file.WatchPages(add_pages, offset, std::move(data));
+    co_await watched_file.WatchPages(offset, std::move(data), is_writeback);
     if (!cache.is_trimming_watch_) cache.tasks_.Spawn(cache.TrimWatch());
   }
 
@@ -267,7 +267,7 @@ void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesLis
   const FilePointer file = FindFile(inode);
   if (!file || !file->NeedsWatch()) return;
   tasks_.Spawn([file, offset, content = Concatenate(data)] {
-    return file->WatchPages(&PageWatch::AddLoadedPages, offset, content);
+    return file->WatchPages(offset, content, /*is_writeback=*/false);
   });
 }
 
@@ -292,7 +292,7 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
   TaskScope watch_task;
-  watch_task.Spawn(file->WatchPages(&PageWatch::AddWrittenPages, offset, data));
+  watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
   co_await watch_task.Join();
   co_return file->SignalFailure(offset, status);

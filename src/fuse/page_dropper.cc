@@ -46,7 +46,6 @@ Task<PageReferences> PageDropper::ReferencePages(InternalFilePointer file, uint6
     std::atomic<pid_t> thread_id = 0;  // While it runs.
     PageReferences references;
   };
-  const Semaphore::Permit permit = co_await reference_permits_.Acquire();
   const TimePoint deadline = runtime_.GetDeadline(kReferenceTimeout);
   const auto job = std::make_shared<Job>();
   const auto ended = StartCall(reference_workers_, [file = std::move(file), offset, length, job] {

@@ -21,6 +21,9 @@ class PageDropper {
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
   // The result ends before the first page that the kernel has already dropped.
   Task<PageReferences> ReferencePages(InternalFilePointer file, uint64_t offset, size_t length);
+  // For ReferencePages in a writeback, of which thousands can arrive at once. A load needs none: on
+  // Linux 6.12, its pages could be dropped while it waits.
+  Semaphore& writeback_permits() { return writeback_permits_; }
 
   // See PageGate::Backend.
   Task<> DropPages(InodeId inode, PageSet pages);
@@ -48,7 +51,7 @@ class PageDropper {
   WorkerPool workers_{runtime_, /*max_thread_count=*/64};
   // Those in turn can all be blocked on writebacks that wait for ReferencePages.
   WorkerPool reference_workers_{runtime_, /*max_thread_count=*/256};
-  Semaphore reference_permits_{8};  // An abandoned worker has none.
+  Semaphore writeback_permits_{8};
   TaskScope calls_;
 };
 

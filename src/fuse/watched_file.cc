@@ -31,29 +31,35 @@ Task<> WatchedFile::StartWriteback(PageSet pages) {
   if (!file_) co_return;
   co_await context_.dropper.StartWriteback(file_, std::move(pages));
   co_await context_.dropper.ReceiveQueuedRequests(context_.inode);
-  co_await running_references_.Acquire(UINT32_MAX);
+  const uint64_t part_count = part_count_;
+  while (!running_parts_.empty() && *running_parts_.begin() <= part_count)
+    co_await part_ended_.Wait();
 }
 
-Task<> WatchedFile::WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset,
-                               Bytes data) {
+Task<> WatchedFile::WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
   TaskScope parts;
-  for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize) {
-    const std::string_view content = data.view().substr(index, PageReferences::kMaxSize);
-    const PageWatch::RecordKey key =
-        std::invoke(add_pages, context_.watch, context_.inode, offset + index, content);
-    parts.Spawn(AttachReferences(key, offset + index, content.size()));
-  }
+  for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize)
+    parts.Spawn(
+        WatchPart(offset + index, data.Slice(index, PageReferences::kMaxSize), is_writeback));
   co_await parts.Join();
 }
 
-Task<> WatchedFile::AttachReferences(PageWatch::RecordKey key, uint64_t offset, size_t length) {
-  const Semaphore::Permit permit = co_await running_references_.Acquire();
+Task<> WatchedFile::WatchPart(uint64_t offset, Bytes data, bool is_writeback) {
+  const PageWatch::RecordKey key =
+      is_writeback ? context_.watch.AddWrittenPages(context_.inode, offset, data.view())
+                   : context_.watch.AddLoadedPages(context_.inode, offset, data.view());
+  const uint64_t part_number = ++part_count_;
+  running_parts_.insert(part_number);
   co_await WaitUntilOpen();
+  Semaphore::Permit writeback_permit;
+  if (is_writeback) writeback_permit = co_await context_.dropper.writeback_permits().Acquire();
   PageReferences references;
-  if (file_) references = co_await context_.dropper.ReferencePages(file_, offset, length);
+  if (file_) references = co_await context_.dropper.ReferencePages(file_, offset, data.size());
   const size_t size = references.size();
   context_.watch.AttachReferences(
       key, size, [references = std::move(references)] { return references.ReadContent(); });
+  running_parts_.erase(part_number);
+  part_ended_.NotifyAll();
 }
 
 PageWatch::ChangedPages WatchedFile::FindLateStores(PageRange range) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <optional>
 
@@ -33,8 +35,8 @@ class WatchedFile {
   // Starts concurrent writebacks of the dirty ones among `pages`, and waits until those are
   // referenced.
   Task<> StartWriteback(PageSet pages);
-  // `add_pages` is PageWatch's function for a load or for a writeback.
-  Task<> WatchPages(decltype(&PageWatch::AddLoadedPages) add_pages, uint64_t offset, Bytes data);
+  // Call after the reply to a page read, or at the arrival of a writeback.
+  Task<> WatchPages(uint64_t offset, Bytes data, bool is_writeback);
 
   // Includes the merges in progress.
   PageWatch::ChangedPages FindLateStores(PageRange range);
@@ -43,13 +45,15 @@ class WatchedFile {
 
  private:
   Task<> WaitUntilOpen();
-  Task<> AttachReferences(PageWatch::RecordKey key, uint64_t offset, size_t length);
+  Task<> WatchPart(uint64_t offset, Bytes data, bool is_writeback);
   Task<Status> WriteLateStores(PageRange range, std::vector<LateStore> stores) const;
 
   Context context_;
   PageDropper::InternalFilePointer file_;
   std::optional<TimePoint> open_deadline_;  // Set from StartOpen to Close.
-  Semaphore running_references_{UINT32_MAX};
+  uint64_t part_count_ = 0;
+  absl::btree_set<uint64_t> running_parts_;  // The numbers of the unfinished calls of WatchPart.
+  Condition part_ended_;
   PageSet merging_pages_;
   TaskScope open_task_;
 };
