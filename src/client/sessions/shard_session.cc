@@ -362,7 +362,8 @@ Task<std::optional<Status>> ShardSession::SendPoll(pb::PollSessionRequest& reque
   }
   TaskScope watchdogs;
   watchdogs.Spawn(RefreshMapAfter(lease_.duration() / 4 + kPollReplyMargin));
-  watchdogs.Spawn(SendKeepalives(overdue_delay));
+  watchdogs.Spawn(
+      SendKeepalives(is_renewal_overdue ? kPollReplyMargin : overdue_delay, overdue_delay));
   co_return co_await call_shard(kPollTimeout);
 }
 
@@ -373,9 +374,9 @@ Task<> ShardSession::RefreshMapAfter(Duration delay) {
   }
 }
 
-Task<> ShardSession::SendKeepalives(Duration interval) {
+Task<> ShardSession::SendKeepalives(Duration delay, Duration interval) {
   while (true) {
-    co_await context_.runtime.Sleep(interval);
+    co_await context_.runtime.Sleep(std::exchange(delay, interval));
     if (session_id_ == 0) co_return;
     pb::EmptyRequest request;
     pb::EmptyResponse response;

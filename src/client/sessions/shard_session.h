@@ -143,8 +143,9 @@ class ShardSession {
                                        pb::PollSessionResponse& response);
   // Looks for a takeover once a poll is overdue, because the silent server may be the map relay.
   Task<> RefreshMapAfter(Duration delay);
-  // Shows the shard every `interval` that the instance is alive, while a poll is overdue.
-  Task<> SendKeepalives(Duration interval);
+  // Shows the shard that the instance is alive while a poll is overdue: after `delay`, and then
+  // every `interval`.
+  Task<> SendKeepalives(Duration delay, Duration interval);
   Task<> SendReleases();
   // Returns false if the shard may still have the session, under another session id.
   Task<bool> TryClose();

@@ -227,9 +227,11 @@ void SimulatedNetwork::ResetConnections(const SimulatedProcess& process) {
   }
 }
 
-void SimulatedNetwork::BlockEstablishedConnections(const SimulatedProcess& process) {
+void SimulatedNetwork::BlockEstablishedConnections(const SimulatedProcess& first,
+                                                   const SimulatedProcess& second) {
   for (const auto& [socket_id, socket] : open_sockets_) {
-    if (&socket->process == &process) socket->is_blocked = socket->peer->is_blocked = true;
+    if (&socket->process == &first && &socket->peer->process == &second)
+      socket->is_blocked = socket->peer->is_blocked = true;
   }
 }
 

@@ -44,7 +44,7 @@ class SimulatedNetwork {
   // Breaks the established connections of `process` at both ends, and drops the bytes in transit.
   void ResetConnections(const SimulatedProcess& process);
   // They never deliver bytes again, as behind a firewall that has lost its state. New ones work.
-  void BlockEstablishedConnections(const SimulatedProcess& process);
+  void BlockEstablishedConnections(const SimulatedProcess& first, const SimulatedProcess& second);
 
   uint64_t GetSentByteCount(const SimulatedProcess& process) { return sent_byte_counts_[&process]; }
   uint64_t GetWriteCount(const SimulatedProcess& process) { return write_counts_[&process]; }

@@ -70,10 +70,32 @@ TEST(DeadConnectionTest, ClientReconnectsToEveryShardBeforeItsEviction) {
     for (const char* path : {"/a/file", "/b/file", "/c/file"})
       ASSERT_OK(simulator.Run(ExecuteOperation(client, {}, MakeFile(path))));
     simulator.RunFor(simulator.random().DrawDuration({0s, 20s}));
-    simulator.network().BlockEstablishedConnections(fixture.cluster().GetClientProcess(client));
+    const SimulatedProcess& host = fixture.cluster().GetClientProcess(client);
+    for (const SimulatedProcess* server : fixture.cluster().metadata_servers())
+      simulator.network().BlockEstablishedConnections(host, *server);
     simulator.RunFor(30s);
     EXPECT_GE(simulator.GetTracePointCount("rpc.probe_timed_out"), 3);
     EXPECT_EQ(simulator.GetTracePointCount("session.lease_expired"), 0);
+  }
+}
+
+// In most seeds the session is passive, so only a refused renewal reveals the revocation.
+TEST(DeadConnectionTest, ClientReceivesARevocationBeforeItsEviction) {
+  for (const uint64_t seed : GetTestSeeds(20)) {
+    NamespaceFixture fixture(/*shard_count=*/3, seed);
+    Simulator& simulator = fixture.simulator();
+    SimulatedCluster& cluster = fixture.cluster();
+    Client& client = cluster.AddClient();
+    for (const char* path : {"/a/file", "/b/file", "/c/file", "/a/revoked"}) {
+      ASSERT_OK(simulator.Run(ExecuteOperation(client, {}, MakeFile(path))));
+      simulator.RunFor(simulator.random().DrawDuration({0s, 5s}));
+    }
+    simulator.network().BlockEstablishedConnections(
+        cluster.GetClientProcess(client),
+        cluster.GetActiveServer(GetShard(fixture.GetInodeId("/a"))));
+    fixture.ExpectSuccess({UnlinkPath("/a/revoked")});
+    simulator.RunFor(30s);
+    EXPECT_EQ(simulator.GetTracePointCount("client.evicted"), 0);
   }
 }
 
