@@ -16,8 +16,8 @@ namespace epochfs {
 // the core that handles the disk's interrupt, which saves the wake-ups of a worker thread. See
 // journal/disk-io.md.
 //
-// A submission does not wait for the device. It may wait for the file system's journal, because
-// ext4 updates the file's mtime in spite of RWF_NOWAIT.
+// A submission may wait for the file system's journal, because ext4 updates the file's mtime in
+// spite of RWF_NOWAIT. It also waits for the sync if the device has already finished the write.
 class AsyncWriter {
  public:
   explicit AsyncWriter(SystemRuntime& runtime) : runtime_(runtime) {}

@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "runtime/compute_on_worker.h"
+#include "runtime/system/async_write_policy.h"
 #include "runtime/system/async_writer.h"
 #include "runtime/system/io_vectors.h"
 #include "runtime/system/rocksdb_store.h"
@@ -22,11 +23,6 @@ namespace {
 constexpr mode_t kFileMode = 0600;
 // A read up to this size is served on the event loop if the page cache has all of it.
 constexpr size_t kMaxInlineReadSize = 256 * kKiB;
-// AsyncWriter may wait for the file system's journal, so a slow or hung disk must not use it. A
-// file uses it for kAsyncWritePeriod after each synced write that took at most
-// kMaxFastWriteLatency.
-constexpr Duration kMaxFastWriteLatency = 4ms;
-constexpr Duration kAsyncWritePeriod = 250ms;
 
 // The blocking operations on one file. Pending worker functions share it.
 struct BlockingFile {
@@ -100,12 +96,14 @@ Result<BlockingFile> OpenBlockingFile(const std::string& path, DiskFileOptions o
 class LocalFile final : public DiskFile {
  public:
   LocalFile(Runtime& runtime, LatencyMonitor& monitor, WorkerPool& read_workers,
-            WorkerPool& write_workers, AsyncWriter& async_writer, BlockingFile file)
+            WorkerPool& write_workers, AsyncWriter& async_writer,
+            AsyncWriteBalance& async_write_balance, BlockingFile file)
       : runtime_(runtime),
         monitor_(monitor),
         read_workers_(read_workers),
         write_workers_(write_workers),
         async_writer_(async_writer),
+        async_write_policy_(async_write_balance),
         file_(std::make_shared<const BlockingFile>(std::move(file))) {}
 
   Task<Result<Bytes>> Read(uint64_t offset, size_t length) override {
@@ -147,7 +145,8 @@ class LocalFile final : public DiskFile {
     const TimePoint start_time = runtime_.GetTime();
     const uint64_t end_offset = offset + GetTotalSize(data);
     std::optional<int> error_number;
-    if (start_time < async_write_deadline_ && end_offset <= known_size_) {
+    if (file_->supports_async_writes && end_offset <= known_size_ &&
+        async_write_policy_.AllowsAsyncWrite(start_time)) {
       error_number = co_await async_writer_.TryWriteAndSync(file_->descriptor.get(), offset, data);
     }
     if (!error_number) {
@@ -158,9 +157,7 @@ class LocalFile final : public DiskFile {
       co_return file_->MakeWriteError(*error_number, offset);
     }
     known_size_ = std::max(known_size_, end_offset);
-    const bool is_fast = runtime_.GetTime() - start_time <= kMaxFastWriteLatency;
-    async_write_deadline_ =
-        is_fast && file_->supports_async_writes ? start_time + kAsyncWritePeriod : TimePoint::min();
+    async_write_policy_.RecordWrite(error_number.has_value(), start_time, runtime_.GetTime());
     co_return {};
   }
 
@@ -174,9 +171,9 @@ class LocalFile final : public DiskFile {
   WorkerPool& read_workers_;
   WorkerPool& write_workers_;
   AsyncWriter& async_writer_;
+  AsyncWritePolicy async_write_policy_;
   std::shared_ptr<const BlockingFile> file_;
   uint64_t known_size_ = file_->initial_size;  // At most the file's size.
-  TimePoint async_write_deadline_ = TimePoint::min();
 };
 
 class LocalDisk final : public Disk {
@@ -190,7 +187,7 @@ class LocalDisk final : public Disk {
         BlockingFile file,
         co_await ComputeOnWorker(workers_, std::bind_front(OpenBlockingFile, path, options)));
     co_return std::make_unique<LocalFile>(runtime_, monitor(), workers_, file_write_workers_,
-                                          async_writer_, std::move(file));
+                                          async_writer_, async_write_balance_, std::move(file));
   }
 
   Task<Result<std::string>> ReadFile(std::string path) override {
@@ -251,6 +248,7 @@ class LocalDisk final : public Disk {
   WorkerPool& workers_;
   WorkerPool& file_write_workers_;
   AsyncWriter async_writer_{runtime_};
+  AsyncWriteBalance async_write_balance_;
 };
 
 }  // namespace
