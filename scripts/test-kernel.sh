@@ -53,7 +53,7 @@ write_initramfs() {
 }
 
 [[ -d $kernel_directory ]] || unpack_kernel
-write_initramfs /usr/bin/python3 -m pytest --numprocesses=auto --dist=loadfile \
+write_initramfs /usr/bin/python3 -m pytest --numprocesses="$(nproc)" --dist=loadfile \
   -p no:cacheprovider -o 'python_files=test_mount*.py' "$@"
 truncate --size=64G "$temporary_directory/disk"
 mkfs.ext4 -q -E lazy_journal_init "$temporary_directory/disk"
