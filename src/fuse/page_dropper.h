@@ -1,8 +1,8 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
-#include <string>
 
 #include "fuse/internal_file.h"
 #include "runtime/system/worker_pool.h"
@@ -14,7 +14,8 @@ class PageDropper {
  public:
   using InternalFilePointer = std::shared_ptr<const InternalFile>;
 
-  PageDropper(SystemRuntime& runtime, const KernelSession& session, const std::string& mount_point)
+  PageDropper(SystemRuntime& runtime, const KernelSession& session,
+              const std::filesystem::path& mount_point)
       : runtime_(runtime), session_(session), mount_point_(mount_point) {}
 
   Task<Result<InternalFilePointer>> OpenFile(InodeId inode);
@@ -42,7 +43,7 @@ class PageDropper {
 
   SystemRuntime& runtime_;
   const KernelSession& session_;
-  const std::string& mount_point_;
+  const std::filesystem::path& mount_point_;
   bool is_stopped_ = false;
   uint64_t queued_barrier_count_ = 0;
   uint64_t received_barrier_count_ = 0;
