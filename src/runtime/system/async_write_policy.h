@@ -8,9 +8,9 @@
 
 namespace epochfs {
 
-// The time that the asynchronous writes of one disk have recently saved.
+// The time that the asynchronous writes of one disk may lose to threads before they are suspended.
 struct AsyncWriteBalance {
-  Duration saved_time{};
+  Duration credit{};
   TimePoint suspension_end_time = TimePoint::min();
 };
 
