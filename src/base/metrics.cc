@@ -1,13 +1,10 @@
 #include "base/metrics.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
-
-#include "base/variant.h"
 
 namespace epochfs {
 namespace {
@@ -34,25 +31,6 @@ prometheus::Histogram::BucketBoundaries MakeLatencyBuckets() {
   return boundaries;
 }
 
-struct SharedSlot {
-  char name[112];
-  std::atomic<int64_t> count, sum;
-};
-auto& GetSlots() {
-  static auto* slots = new absl::flat_hash_map<void*, SharedSlot*>(1024);
-  return *slots;
-}
-void AddSlot(void* histogram, const std::string& name) {
-  const char* path = std::getenv("EPOCHFS_VARIANT");
-  if (path == nullptr) return;
-  static auto* slots = static_cast<SharedSlot*>(
-      mmap(nullptr, 32768, PROT_READ | PROT_WRITE, MAP_SHARED, open(path, O_RDWR), 4096));
-  size_t index = std::hash<std::string>()(name) % 256;
-  while (slots[index].name[0] != 0 && slots[index].name != name) index = (index + 1) % 256;
-  name.copy(slots[index].name, 111);
-  GetSlots()[histogram] = slots + index;
-}
-
 }  // namespace
 
 Counter::Counter(const char* name, const char* help, const MetricLabel& label)
@@ -75,18 +53,9 @@ void Gauge::Add(double amount) const {
 
 LatencyHistogram::LatencyHistogram(const char* name, const char* help, const MetricLabel& label)
     : histogram_(AddMetric(prometheus::BuildHistogram(), name, help, label, MakeLatencyBuckets())) {
-  if (label.name != "operation" ||
-      std::string_view("create write rename read").contains(label.value))
-    AddSlot(histogram_, std::string(name) + "_count\"" + label.value + "\"");
 }
 
-void LatencyHistogram::Observe(Duration latency) const {
-  histogram_->Observe(ToSeconds(latency));
-  if (const auto slot = GetSlots().find(histogram_); slot != GetSlots().end()) {
-    ++slot->second->count;
-    slot->second->sum += latency.count();
-  }
-}
+void LatencyHistogram::Observe(Duration latency) const { histogram_->Observe(ToSeconds(latency)); }
 
 std::map<std::string, double> GetMetricTotals() {
   std::map<std::string, double> totals;

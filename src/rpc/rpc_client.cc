@@ -5,7 +5,6 @@
 #include <array>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 #include "rpc/channel.h"
 #include "runtime/latency_monitor.h"
 
@@ -44,7 +43,7 @@ class ConnectionPool::Impl {
   bool HasUnresponsiveDataServer() const { return runtime_.GetTime() < unresponsive_state_expiry_; }
 
   Result<Channel*> GetOrOpenChannel(const Address& address, Lane lane) {
-    ChannelMap& channels = channels_by_lane_[ToInteger(lane) + GetVariant(4) * kLaneCount];
+    ChannelMap& channels = channels_by_lane_[ToInteger(lane)];
     if (const auto entry = channels.find(address); entry != channels.end()) {
       if (entry->second->instance_count() < kMaxInstanceCountPerConnection) return entry->second;
       entry->second->Close({ErrorCode::kUnavailable, "the connection reached its instance limit"});
@@ -82,7 +81,7 @@ class ConnectionPool::Impl {
 
   Runtime& runtime_;
   Keyring keyring_;
-  std::array<ChannelMap, 4 * kLaneCount> channels_by_lane_;
+  std::array<ChannelMap, kLaneCount> channels_by_lane_;
   LatencyMonitor data_calls_;
   TimePoint unresponsive_state_expiry_;
   TaskScope channel_tasks_;  // Each task owns its channel.

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/units.h"
-#include "base/variant.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
@@ -46,15 +45,13 @@ class BusyPollPolicy {
   void RecordEvent() {
     const TimePoint now = runtime_.GetTime();
     const Duration interval = now - std::exchange(last_event_time_, now);
-    credit_ += interval <= max_interval_ ? interval : -kLongIntervalWeight * interval;
+    credit_ += interval <= kMaxEventInterval ? interval : -kLongIntervalWeight * interval;
     credit_ = std::clamp<Duration>(credit_, 0s, kMaxCredit);
-    max_interval_ =
-        active_count_ > 0 && GetVariant(20) > 0 ? GetVariant(20) * 1ms : kMaxEventInterval;
     if (active_count_ > 1) last_overlap_time_ = now;
     if (credit_ >= kMinCredit) {
       runtime_.ReachTracePoint("runtime.busy_poll");
       // One sequential caller keeps only one thread busy, so the polling ones delay no work.
-      runtime_.BusyPollUntil(now + max_interval_,
+      runtime_.BusyPollUntil(now + kMaxEventInterval,
                              /*can_share_core=*/now >= last_overlap_time_ + kOverlapHoldTime);
     }
   }
@@ -63,7 +60,6 @@ class BusyPollPolicy {
   size_t active_count_ = 0;
   // The recent time in intervals that polling would have covered, minus the weighted rest.
   Duration credit_{};
-  Duration max_interval_{};
   TimePoint last_event_time_;
   TimePoint last_overlap_time_;
 };

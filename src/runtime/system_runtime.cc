@@ -1,14 +1,10 @@
 #include "runtime/system_runtime.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <openssl/rand.h>
 #include <sys/resource.h>
 
 #include <random>
 
-#include "base/metrics.h"
-#include "base/text_file.h"
-#include "base/variant.h"
 #include "runtime/system/audit_trace.h"
 #include "runtime/system/busy_waiter.h"
 #include "runtime/system/crash_point.h"
@@ -81,7 +77,7 @@ class LinuxRuntime final : public SystemRuntime {
   }
 
   void BusyPollUntil(TimePoint deadline, bool can_share_core) override {
-    if (!is_busy_poll_enabled_ || GetVariant(2) == 1) return;
+    if (!is_busy_poll_enabled_) return;
     busy_poll_deadline_ = deadline;
     busy_waiter_.set_can_share_core(can_share_core);
     file_write_workers_.PollAfterNextJob();
@@ -93,19 +89,7 @@ class LinuxRuntime final : public SystemRuntime {
 
  private:
   void PollInput(TimePoint deadline) {
-    static const std::string kRole = [] {
-      std::string text = ReadTextFile("/proc/self/cmdline").value_or("");
-      return text.contains("name=storage")      ? "st"
-             : text.contains("name=metadata")   ? "md"
-             : text.contains("metrics-address") ? "mo"
-                                                : "other";
-    }();
-    static const LatencyHistogram kShortStall("epochfs_stall1_seconds", "", {"role", kRole}),
-        kLongStall("epochfs_stall4_seconds", "", {"role", kRole});
     TimePoint now = GetTime();
-    if (now - poll_end_time_ > 1ms)
-      (now - poll_end_time_ > 4ms ? kLongStall : kShortStall).Observe(now - poll_end_time_);
-    const absl::Cleanup record_time = [this] { poll_end_time_ = GetTime(); };
     if (const TimePoint end_time = std::min(deadline, busy_poll_deadline_); now < end_time) {
       if (busy_waiter_.WaitUntil([&] { return poller_.Poll(now, now); }, end_time - now)) return;
       now = GetTime();
@@ -113,7 +97,6 @@ class LinuxRuntime final : public SystemRuntime {
     poller_.Poll(now, deadline);
   }
 
-  TimePoint poll_end_time_ = GetTime();
   TimePoint busy_poll_deadline_;
   BusyWaiter busy_waiter_;
   bool is_busy_poll_enabled_ = IsBusyPollEnabled();

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/metrics.h"
-
 namespace epochfs {
 namespace {
 
@@ -142,10 +140,6 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   const TimePoint start_time = storage_.runtime().GetTime();
   request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
-  static const LatencyHistogram kJournalCall("epochfs_storage_jcall_seconds", ""),
-      kDataCall("epochfs_storage_dcall_seconds", "");
-  (lane_ == Lane::kData ? kDataCall : kJournalCall)
-      .Observe(storage_.runtime().GetTime() - start_time);
   if (response) {
     slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());
     RecordSync(record, replica_index);

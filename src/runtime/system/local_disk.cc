@@ -11,7 +11,6 @@
 
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
-#include "base/variant.h"
 #include "runtime/compute_on_worker.h"
 #include "runtime/system/async_write_policy.h"
 #include "runtime/system/async_writer.h"
@@ -146,17 +145,8 @@ class LocalFile final : public DiskFile {
     const TimePoint start_time = runtime_.GetTime();
     const uint64_t end_offset = offset + GetTotalSize(data);
     std::optional<int> error_number;
-    const bool is_async_allowed =
-        file_->supports_async_writes &&
-        (GetVariant(1) == 2 || async_write_policy_.AllowsAsyncWrite(start_time));
-    if (GetVariant(10) > 0 && is_async_allowed && end_offset > known_size_ &&
-        end_offset < 64 * kMiB) {
-      const uint64_t size = std::min<uint64_t>(
-          64 * kMiB, end_offset + std::min<uint64_t>(16 * (end_offset - offset), 4 * kMiB));
-      CHECK(fallocate(file_->descriptor.get(), 0, 0 + known_size_, size - known_size_) == 0);
-      known_size_ = size;
-    }
-    if (GetVariant(1) != 1 && is_async_allowed && end_offset <= known_size_) {
+    if (file_->supports_async_writes && end_offset <= known_size_ &&
+        async_write_policy_.AllowsAsyncWrite(start_time)) {
       error_number = co_await async_writer_.TryWriteAndSync(file_->descriptor.get(), offset, data);
     }
     if (!error_number) {

@@ -4,13 +4,11 @@
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <boost/container/static_vector.hpp>
 #include <system_error>
 #include <utility>
 
-#include "base/variant.h"
 #include "runtime/system/host_resolver.h"
 
 namespace epochfs {
@@ -53,12 +51,6 @@ Endpoint MakeEndpoint(in_addr host, uint16_t port) {
   return {.address = {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = host}};
 }
 
-sockaddr_un MakeLocalAddress(const Endpoint& endpoint) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  ("epochfs/" + endpoint.Format()).copy(address.sun_path + 1, 100);
-  return address;
-}
-
 void SetOption(const FileDescriptor& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
@@ -67,9 +59,7 @@ class TcpConnection final : public Connection {
  public:
   TcpConnection(Poller& poller, FileDescriptor socket, Endpoint peer)
       : socket_(std::move(socket)), peer_(peer), watcher_(poller, socket_.get()) {
-    if (int one = 1; setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &one, 4) != 0) {
-      SetOption(socket_, SOL_SOCKET, SO_SNDBUF, 2 << 20);
-    }
+    SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
     SetOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);  // Frees the sockets of vanished machines.
   }
 
@@ -100,10 +90,6 @@ class TcpConnection final : public Connection {
   }
 
   Task<Status> Write(std::span<const Bytes> buffers) override {
-    if (const int variant = GetVariant(9); std::exchange(variant_, variant) != variant) {
-      const std::string_view name = variant == 0 ? "bbr" : variant == 1 ? "reno" : "cubic";
-      setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
-    }
     RestoreDelayedAcks();
     size_t sent_size = 0;  // Counted from the start of `buffers`.
     while (!buffers.empty()) {
@@ -145,7 +131,6 @@ class TcpConnection final : public Connection {
 
   FileDescriptor socket_;
   Endpoint peer_;
-  int variant_ = 0;
   std::chrono::steady_clock::time_point last_write_time_;
   Poller::Watcher watcher_;
 };
@@ -156,30 +141,20 @@ class TcpListener final : public Listener {
       : poller_(poller),
         socket_(std::move(socket)),
         endpoint_(endpoint),
-        watcher_(poller, socket_.get()) {
-    const sockaddr_un address = MakeLocalAddress(endpoint);
-    CHECK(bind(local_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0);
-    listen(local_.get(), SOMAXCONN);
-  }
+        watcher_(poller, socket_.get()) {}
 
   Task<Result<std::unique_ptr<Connection>>> Accept() override {
     while (true) {
       Endpoint peer;
       FileDescriptor socket(accept4(socket_.get(), peer.data(), &peer.size, kSocketFlags));
-      if (!socket.is_valid())
-        socket = FileDescriptor(accept4(local_.get(), nullptr, nullptr, kSocketFlags));
       if (socket.is_valid()) {
         co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer);
       }
       if (const int error_number = errno; error_number != EAGAIN && error_number != ECONNABORTED) {
         co_return MakeNetworkError(error_number, "accept at", GetAddress());
       }
-      co_await RunUntil(WaitForTcp(), local_watcher_.WaitUntilReadable());
+      co_await watcher_.WaitUntilReadable();
     }
-  }
-  Task<bool> WaitForTcp() {
-    co_await watcher_.WaitUntilReadable();
-    co_return true;
   }
 
   Address GetAddress() const override { return endpoint_.Format(); }
@@ -189,8 +164,6 @@ class TcpListener final : public Listener {
   FileDescriptor socket_;
   Endpoint endpoint_;
   Poller::Watcher watcher_;
-  FileDescriptor local_{::socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0)};
-  Poller::Watcher local_watcher_{poller_, local_.get()};
 };
 
 class TcpNetwork final : public Network {
@@ -215,14 +188,6 @@ class TcpNetwork final : public Network {
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
     CO_ASSIGN_OR_RETURN(const uint16_t port, ParsePort(address));
     CO_ASSIGN_OR_RETURN(const in_addr host, co_await resolver_.ResolveHost(GetHost(address)));
-    if (GetVariant(4) == 1) {
-      FileDescriptor local(::socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
-      const sockaddr_un name = MakeLocalAddress(MakeEndpoint(host, port));
-      if (connect(local.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name)) == 0) {
-        co_return std::make_unique<TcpConnection>(poller_, std::move(local),
-                                                  MakeEndpoint(host, port));
-      }
-    }
     FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
     if (!socket.is_valid()) co_return MakeNetworkError(errno, "connect to", address);
     auto connection =

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 
 namespace epochfs {
 namespace {
@@ -45,7 +44,6 @@ JournalWriter::JournalWriter(const ShardWriter& writer, JournalManifest& manifes
 
 Task<Status> JournalWriter::Run(Listener& listener) {
   TaskScope writes;
-  TimePoint last_send;
   while (stream_.status()) {
     if (!ShouldSendBatch()) {
       co_await changed_.Wait();
@@ -54,12 +52,6 @@ Task<Status> JournalWriter::Run(Listener& listener) {
     if (allocator_.GetWaitDuration() > kOutageThreshold) {
       co_await runtime_.Sleep(kOutageBatchInterval);
     }
-    if (const TimePoint time = last_send + GetVariant(8) * 1us;
-        sent_batch_count_ > 0 && runtime_.GetTime() < time) {
-      co_await changed_.Wait();
-      continue;
-    }
-    last_send = runtime_.GetTime();
     co_await listener.WaitForCapacity();
     // A batch that has waited for the previous one leaves ahead of that one's replies.
     if (!std::exchange(has_queued_batch_, false)) co_await runtime_.WaitForIdle();
@@ -69,8 +61,7 @@ Task<Status> JournalWriter::Run(Listener& listener) {
 }
 
 bool JournalWriter::ShouldSendBatch() const {
-  return is_write_requested() && (std::cmp_less_equal(sent_batch_count_, GetVariant(0)) ||
-                                  open_batch_.size() >= kLargeBatchSize);
+  return is_write_requested() && (sent_batch_count_ == 0 || open_batch_.size() >= kLargeBatchSize);
 }
 
 Task<> JournalWriter::WriteBatch(Listener& listener) {
@@ -86,14 +77,12 @@ Task<> JournalWriter::WriteBatch(Listener& listener) {
       std::min(extent_count / kExtentsPerHedgeDelayDoubling, kMaxHedgeDelayDoublingCount);
   stream_.EnableHedging(HedgePolicy::kMinDelay * (1 << doubling_count));
   // A batch mixes all kinds of mutations, so growth is refused at admission and not here.
-  const Result<StreamWrite> write = co_await stream_.Write(
-      offset, send_time.time_since_epoch().count(), batch, pb::SPACE_CLASS_JOURNAL);
+  const Result<StreamWrite> write =
+      co_await stream_.Write(offset, /*mtime_ns=*/0, batch, pb::SPACE_CLASS_JOURNAL);
   has_queued_batch_ = is_write_requested();
   changed_.NotifyAll();
   if (!write) co_return;
 
-  static const LatencyHistogram kRoundTrip("epochfs_shard_rtt_seconds", "");
-  kRoundTrip.Observe(runtime_.GetTime() - send_time);
   ExtendLease(send_time);
   kJournalBytes.Increment(static_cast<double>(batch.size()));
   kBatchLatency.Observe(GetPendingDuration());

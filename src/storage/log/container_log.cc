@@ -5,12 +5,12 @@
 #include <cstring>
 
 #include "base/metrics.h"
-#include "base/variant.h"
 
 namespace epochfs {
 namespace {
 
-constexpr size_t kPageSize = PagePool::kPageSize;
+// With its alignment and reference count, a page fits the allocator's size class of 256 KiB.
+constexpr size_t kPageSize = 248 * kKiB;
 // Bounds the time for which a small append waits behind one write.
 constexpr size_t kMaxBatchSize = 2 * kMiB;
 // The deletion log is slow, and only a sealed container is released: a large one grows for hours.
@@ -25,24 +25,12 @@ constexpr std::array<char, kDiskBlockSize> kPadding{};
 
 const Counter kWrittenBytes("epochfs_storage_disk_written_bytes_total",
                             "Bytes written to containers, with headers and padding.");
-LatencyHistogram DefineCommitLatency(const char* log) {
-  return {
-      "epochfs_storage_commit_seconds", "Time to write and sync one group commit.", {"log", log}};
-}
-const std::array kCommitLatency{DefineCommitLatency("J"),    DefineCommitLatency("D"),
-                                DefineCommitLatency("bg"),   DefineCommitLatency("del"),
-                                DefineCommitLatency("bulk"), DefineCommitLatency("Jx"),
-                                DefineCommitLatency("Dx"),   DefineCommitLatency("bgx"),
-                                DefineCommitLatency("delx"), DefineCommitLatency("bulkx")};
+const LatencyHistogram kCommitLatency("epochfs_storage_commit_seconds",
+                                      "Time to write and sync one group commit.");
 
 // Each shard has one journal batch in flight, which would otherwise wait for another shard's. File
 // data has many more writers, who gain more by sharing a sync. See journal/commit-latency.md.
-size_t GetMaxWriteCount(LogKind kind) {
-  return kind == LogKind::kJournal    ? 3 + GetVariant(5)
-         : kind == LogKind::kData     ? 1 + GetVariant(6)
-         : kind == LogKind::kBulkData ? 1 + GetVariant(7)
-                                      : 1;
-}
+size_t GetMaxWriteCount(LogKind kind) { return kind == LogKind::kJournal ? 3 : 1; }
 
 }  // namespace
 
@@ -53,12 +41,10 @@ Task<Status> WaitForCommit(CommitPtr commit) {
 }
 
 ContainerLog::ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache,
-                           PagePool& page_pool, Lsn& next_lsn, LogKind kind,
-                           CommitCallback on_commit)
+                           Lsn& next_lsn, LogKind kind, CommitCallback on_commit)
     : runtime_(runtime),
       containers_(containers),
       cache_(cache),
-      page_pool_(page_pool),
       next_lsn_(next_lsn),
       kind_(kind),
       on_commit_(std::move(on_commit)) {
@@ -95,12 +81,11 @@ void ContainerLog::OpenBatch() {
     std::memcpy(&header.nonce, runtime_.GetSecureRandomBytes(sizeof(header.nonce)).data(),
                 sizeof(header.nonce));
     const bool should_recycle = RecyclesFiles(kind_) || last_abandoned_id_ != ContainerId{};
-    container_ =
-        &containers_.Create(header, should_recycle && GetVariant(12 + ToInteger(kind_)) == 0);
+    container_ = &containers_.Create(header, should_recycle);
     last_id_ = header.id;
     offset_ = 0;
     entry_count_ = 0;
-    page_size_used_ = page_size_batched_ = kPageSize;
+    page_size_used_ = page_size_batched_ = page_.size();
   }
   batches_.push_back({.container = container_,
                       .offset = offset_,
@@ -147,14 +132,14 @@ void ContainerLog::AppendBytes(std::string_view data) {
   batches_.back().size += data.size();
   container_->unsynced_bytes += data.size();
   while (!data.empty()) {
-    if (page_size_used_ == kPageSize) {
+    if (page_size_used_ == page_.size()) {
       AddPageToBatch();
-      page_ = page_pool_.TakePage(cache_.size_bytes());
+      page_ = MutableBytes(kPageSize, kDiskBlockSize);
       page_size_used_ = page_size_batched_ = 0;
       // Readers look up only synced ranges, so the rest of the page may still change.
-      cache_.Insert(container_->header.id, offset_, Bytes(page_, {page_.get(), kPageSize}));
+      cache_.Insert(container_->header.id, offset_, page_.Share());
     }
-    const size_t size = data.copy(page_.get() + page_size_used_, kPageSize - page_size_used_);
+    const size_t size = data.copy(page_.data() + page_size_used_, page_.size() - page_size_used_);
     page_size_used_ += size;
     offset_ += size;
     data.remove_prefix(size);
@@ -163,13 +148,12 @@ void ContainerLog::AppendBytes(std::string_view data) {
 
 void ContainerLog::AddPageToBatch() {
   if (page_size_batched_ == page_size_used_) return;
-  batches_.back().pages.emplace_back(
-      page_, std::string_view(page_.get() + page_size_batched_, page_.get() + page_size_used_));
+  batches_.back().pages.push_back(
+      page_.Share().Slice(page_size_batched_, page_size_used_ - page_size_batched_));
   page_size_batched_ = page_size_used_;
 }
 
 Task<> ContainerLog::RunCommitLoop() {
-  TimePoint last_start;
   while (true) {
     if (started_count_ > 0 && batches_.front().status) {
       const Batch& batch = batches_.front();
@@ -183,11 +167,6 @@ Task<> ContainerLog::RunCommitLoop() {
       --started_count_;
       FinishBatch({});
     } else if (CanStartWrite()) {
-      if (kind_ == LogKind::kData && GetVariant(3) > 0) {
-        const Duration delay = last_start + GetVariant(3) * 1us - runtime_.GetTime();
-        if (delay > 0s) co_await runtime_.Sleep(delay);
-        last_start = runtime_.GetTime();
-      }
       if (started_count_ + 1 == batches_.size()) co_await runtime_.WaitForIdle();
       if (!CanStartWrite()) continue;
       if (started_count_ + 1 == batches_.size() && is_batch_open_) CloseBatch();
@@ -218,17 +197,11 @@ Task<> ContainerLog::WriteBatch(Batch& batch) {
       co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
   changed_.NotifyAll();
   if (!*batch.status) co_return;
-  kCommitLatency[ToInteger(kind_) + 5 * batch.is_extension].Observe(runtime_.GetTime() -
-                                                                    start_time);
+  kCommitLatency.Observe(runtime_.GetTime() - start_time);
   kWrittenBytes.Increment(batch.size);
 }
 
 void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch) {
-  if (GetVariant(12 + ToInteger(kind_)) == 1) {
-    if (!synced_batch.is_extension && synced_batch.container == container_)
-      Seal(container_->header.id);
-    return;
-  }
   const std::optional<uint64_t> bytes_per_second =
       small_commit_detector_.RecordCommit(synced_batch.size, runtime_.GetTime());
   if (!bytes_per_second || synced_batch.container != container_ ||

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "storage/log/container_set.h"
-#include "storage/log/page_pool.h"
 #include "storage/log/range_cache.h"
 #include "storage/log/small_commit_detector.h"
 
@@ -40,8 +39,8 @@ class ContainerLog {
   using CommitCallback = std::function<void(const Commit&)>;
 
   // `next_lsn` is shared by all logs. The log adds the pages that it writes to `cache`.
-  ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache, PagePool& page_pool,
-               Lsn& next_lsn, LogKind kind, CommitCallback on_commit);
+  ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache, Lsn& next_lsn,
+               LogKind kind, CommitCallback on_commit);
 
   // Copies an entry into the next commit. Sets the header's nonce, index and synced_entry_count.
   Position Append(EntryHeader header, std::string_view payload);
@@ -79,7 +78,6 @@ class ContainerLog {
   Runtime& runtime_;
   ContainerSet& containers_;
   RangeCache& cache_;
-  PagePool& page_pool_;
   Lsn& next_lsn_;
   LogKind kind_;
   CommitCallback on_commit_;
@@ -91,7 +89,7 @@ class ContainerLog {
   ContainerId last_id_{};
   ContainerId last_abandoned_id_{};
 
-  std::shared_ptr<char> page_;  // The aligned write buffer, which the cache shares.
+  MutableBytes page_;  // The aligned write buffer, which the cache shares.
   size_t page_size_used_ = 0;
   size_t page_size_batched_ = 0;
 

@@ -47,9 +47,6 @@ LogKind ChooseLog(PoolId pool_id, bool is_bulk, const Segment& segment, size_t p
 Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
                                                        const pb::AppendRequest& request) {
   const TimePoint start_time = runtime_.GetTime();
-  static const LatencyHistogram kInbound("epochfs_storage_jin_seconds", "");
-  if (!request.is_bulk())
-    kInbound.Observe(start_time - TimePoint(Duration(request.header().mtime_ns())));
   const size_t payload_size = context.payload.size();
   const SegmentId segment_id{request.grant().segment_id()};
   CO_ASSIGN_OR_RETURN(Record record, ValidateRequest(context, request));
@@ -86,8 +83,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   if (payload_size > kMaxSmallTransferSize) last_bulk_sync_time_ = runtime_.GetTime();
   heartbeats_.AddWrittenBytes(payload_size);
   kAppendedBytes.Increment(static_cast<double>(payload_size));
-  static const LatencyHistogram kJournalLatency("epochfs_storage_jappend_seconds", "");
-  (request.is_bulk() ? kAppendLatency : kJournalLatency).Observe(runtime_.GetTime() - start_time);
+  kAppendLatency.Observe(runtime_.GetTime() - start_time);
   co_return pb::AppendResponse();
 }
 

@@ -6,10 +6,10 @@ namespace epochfs {
 
 SegmentWriter::SegmentWriter(Runtime& runtime, ContainerSet& containers, RangeCache& cache,
                              SegmentIndex& index, ChangeCallback on_change)
-    : index_(index), on_change_(std::move(on_change)), page_pool_(runtime) {
+    : index_(index), on_change_(std::move(on_change)) {
   for (size_t log = 0; log < kLogCount; ++log) {
     logs_[log] = std::make_unique<ContainerLog>(
-        runtime, containers, cache, page_pool_, next_lsn_, static_cast<LogKind>(log),
+        runtime, containers, cache, next_lsn_, static_cast<LogKind>(log),
         [this](const Commit& commit) { ApplyCommit(commit); });
   }
 }

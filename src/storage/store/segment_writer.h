@@ -61,7 +61,6 @@ class SegmentWriter {
 
   SegmentIndex& index_;
   ChangeCallback on_change_;
-  PagePool page_pool_;
   Lsn next_lsn_ = 0;
   uint64_t pending_bytes_ = 0;
   uint64_t pending_record_count_ = 0;

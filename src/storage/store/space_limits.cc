@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/variant.h"
 #include "storage/log/container_set.h"
 
 namespace epochfs {
@@ -15,9 +14,7 @@ constexpr uint64_t kControlEntryReserve = 128 * kKiB;
 
 SpaceLimits::SpaceLimits(uint64_t quota_bytes)
     : capacity_(quota_bytes - std::min(quota_bytes / 32, 64 * kMiB)),
-      container_size_(GetVariant(22) == 1
-                          ? 32 * kKiB
-                          : RoundUpToBlock(std::clamp(quota_bytes / 128, 256 * kKiB, 512 * kMiB))),
+      container_size_(RoundUpToBlock(std::clamp(quota_bytes / 128, 256 * kKiB, 512 * kMiB))),
       garbage_allowance_(quota_bytes / 12),
       class_reserve_(std::min(quota_bytes / 24, std::max(32 * kMiB, quota_bytes / 200))),
       disk_reserve_(std::min(quota_bytes / 16, 1 * kGiB)) {}
