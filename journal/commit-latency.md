@@ -104,3 +104,66 @@ beside the file data. Without batching, those 5,400 files/s would need 49,000 sy
 
 Not built: answering a create before its commit and holding the caller in the getattr that follows, outside the lock.
 It would take one commit out of the lock, but durability would then depend on the kernel sending that request.
+
+## A commit under the main job, on Linux 7.3
+
+Commit `d3cbc87` has the variants below. `EPOCHFS_VARIANT` names a file that every process maps, with the switches and
+shared histograms. Variants alternated in random order on one cluster, 6 to 15 times each for 0.1 to 0.8 s. Rates are given for
+each third of a run. Other work took up to a quarter of the cores, so only figures of one run are comparable.
+
+| Mean at saturation, us | Threads | AIO | With polling and prefaulting, growing | The same, 10 s later |
+| --- | --- | --- | --- | --- |
+| Files/s | 3,929 | 4,146 | 5,965 | 4,933 |
+| A node's write and sync of a journal batch | 726 | 604 | 934 | 893 |
+| The append at that node | 823 | 680 | 984 | 947 |
+| The slowest of three, at the shard | 1,741 | 1,465 | 1,261 | 1,479 |
+| From a batch's first transaction, which waits for the previous batch | 2,963 | 2,465 | 2,170 | 2,617 |
+| Create, at the mount | 3,923 | 3,519 | 2,499 | 3,458 |
+
+`disk-io.md`, `prepared-files.md` and `page-faults.md` have the changes that were kept. In a run in which the disk was faster,
+the five latencies were 486, 553, 777, 1,305 and 2,334 us.
+
+### The disk's limit depends on the working set
+
+Six threads overwrote 32 MiB each at 1,400 to 3,600 MiB/s. The main job holds 15 GB, and `fio` on that much averaged 1,297 MiB/s
+for 29 s. Single seconds ranged from 805 to 1,889, and overwrites were no faster than new files:
+
+```sh
+fio --name=a --numjobs=6 --size=2500M --bs=256k --rw=write --direct=1 --sync=dsync --fallocate=none \
+  --time_based --runtime=29 --refill_buffers --group_reporting
+```
+
+A file needs 208 KiB, and the nodes write 218 to 238. So that disk allowed about 6,000 files/s. Library clients that were offered
+7,000 fell to 4,300 after about 30 GB, with two thirds of the cores idle.
+
+### What did not work
+
+| Attempt | Result |
+| --- | --- |
+| Two journal batches in flight | Create: 2,234 against 2,334 us, 4,825 against 5,051, and 3,469 against 3,458, at equal or lower rates and with half again as many journal appends. Shared directory: 2,832; 2,198; 1,916 against 2,246; 2,299; 1,640 files/s, but later 1,415; 1,474; 1,456 against 1,552; 1,531; 1,379 |
+| 0.7 or 1 ms between a node's data commits | Create: 2,206 against 2,334 us, 5,162 against 6,086, and 3,718 against 3,458. Files/s: 5,061 against 5,174, 4,381 against 3,924, and 4,647 against 4,933. The second pair also had `fallocate` |
+| Two data commits in flight | Shared directory: 1,463; 1,393; 1,501 against 1,552; 1,531; 1,379 |
+| Reno instead of the machine's BBR | 5,634; 3,542; 4,382 against 4,967; 5,129; 4,705 files/s |
+| Unix sockets between local processes | Without polling, 4,272; 4,498; 4,633 against 3,818; 4,219; 4,401 files/s, and 8% less CPU time. With it, 5,360; 4,051; 4,940 against 4,967; 5,129; 4,705. It would gain nothing between machines, and bypass packet filters, those of the fault tests too |
+| A scheduler slice of 100 us; nice -15 | 4,081; 4,240; 4,587 and 4,421; 3,896; 4,538 against 4,251; 4,274; 4,610 |
+| Polling for 4 ms while an operation is pending | Shared directory: 2,202; 1,897; 3,051 against 2,130; 1,896; 3,072 |
+| The program's text on huge pages, in four of eight mounts (not in that commit) | 6.1; 6.6; 6.7; 6.3 s of CPU time against 6.2; 6.3; 6.2; 6.3 |
+
+A node's remaining profile is flat. The largest functions of ours are the segment B-tree and the checksums, at 3 to 4% each.
+At 556 files/s, a file takes 14 appends with two wake-ups each, which alone cost more than 3 ms.
+
+### The servers' share of the slowdown since 0.1.0
+
+Library clients, alternately for 1 s or 1 GiB, with AIO but no later change:
+
+| Case | 0.1.0 | With AIO |
+| --- | --- | --- |
+| Appends/s | 1,909; 2,247; 2,219 | 1,660; 2,163; 2,110 |
+| Shared directory, files/s | 5,733; 6,902; 7,796 | 5,777; 7,259; 7,051 |
+| Reading those files | 81,385; 77,267; 82,364 | 63,910; 55,465; 68,333 |
+| Small reads in private directories, files/s | 61,235; 62,687; 67,406 | 65,859; 58,616; 69,240 |
+| Stream writes, MiB/s | 515; 828; 957 | 812; 986; 1,079 |
+| Stream reads, MiB/s | 870; 1,328; 1,453 | 1,733; 2,472; 2,468 |
+
+Polling now starts after 100 ms, which probably explains the appends. The slower reading of the shared directory was not profiled.
+In that directory, journal batches per file rise from 0.7 to 1.7 after about two seconds, probably when it splits over four shards.

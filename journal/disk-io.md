@@ -33,9 +33,9 @@ disk), with 4 metadata servers, 6 storage nodes and 8 library clients, without b
 The main job ran for 11 s of warm-up and 3 s of measurement, and the host withheld CPU time during it.
 io_uring's context switches omit those of the kernel's own workers, which do its flush.
 
-## Decision
+## The first decision
 
-Direct I/O on a worker thread stays. It has the best median rate and p99 on the main job, although the
+Direct I/O on a worker thread stayed. It had the best median rate and p99 on the main job, although the
 ranges overlap.
 
 - io_uring saves a quarter of the CPU time of a lone append, and may gain a few percent on small files.
@@ -53,3 +53,43 @@ commit. Without a journal, ext4 also writes the inode whenever the write has cha
 `fdatasync` does the same. A process cannot suppress that update. Flushing the device through another,
 unchanged file would avoid it, but is durable only on some file systems, so it was not built. The device's own counters later showed
 two operations per commit after all (`commit-latency.md`).
+
+## Linux AIO
+
+On Linux 7.3, the saturated main job spent 97 us of a worker's CPU time and 3.4 of its context switches on each commit, and
+70 us more waiting for a core. With an asynchronous write, a kernel thread on the core of the disk's interrupt does the sync,
+so no idle core is woken before the reply. AIO has that path as io_uring does, and container runtimes allow it.
+
+`commit-latency.md` has the method. CPU times include all kernel workers.
+
+| Case | Threads | AIO |
+| --- | --- | --- |
+| Main job, saturated, files/s | 3,886; 3,823; 4,078 | 3,818; 4,219; 4,401 |
+| Its journal commit; data commit; create, us | 726; 656; 3,923 | 604; 532; 3,519 |
+| Its CPU per file on nodes and kernel workers, us | 968 | 813 |
+| Appends/s | 1,953; 2,318; 2,246 | 2,626; 2,206; 2,502 |
+| Their commit, us | 300 | 239 |
+| Shared directory on a busy machine, files/s | 1,269; 1,271; 1,177 | 1,225; 1,590; 1,530 |
+| CPU per file at 556 files/s without polling, at about 10% steal, ms | 13.0 | 10.7 |
+
+The main job's AIO column also had Reno, which had no effect in other runs. A first prototype, in another run, shortened
+commits by 30%. In a trace of the store's benchmark, `ext4_sync_file` ran between `io_submit` and the completion; for 1 to 2%
+of the writes it ran inside `io_submit`.
+
+ext4 updates the mtime in spite of `RWF_NOWAIT`, which can wait for its journal. Sending the first write of each clock tick to a
+thread would avoid that, but lost half of the gain: a journal commit took 1,406 us on threads, 1,154 with that rule and 975 with
+AIO, at 19% steal. So only a file with a recent fast write uses AIO. Neither ext4 with a journal nor XFS was measured.
+
+### When AIO is slower
+
+The kernel thread cannot leave its core. While other processes overloaded that core, a commit took 11,305; 12,445; 13,067 us,
+against 873; 1,006; 941 on threads. So the write after a slow one uses a thread, and repeated losses suspend AIO.
+
+| Policy | Shared directory, busy machine, files/s | In another run | Appends/s with 16 busy processes on that core |
+| --- | --- | --- | --- |
+| Always threads | 1,164; 1,060; 1,137 | 1,269; 1,271; 1,177 | 226; 255 |
+| Always AIO | 1,390; 1,418; 1,461 | 1,241; 1,742; 1,536 | 65; 65 |
+| Suspend above a mean loss of 0.2 ms | 1,198; 1,305; 1,288 | | |
+| **Above 1 ms** | | 1,225; 1,590; 1,530 | 215; 320 |
+
+The first limit was the usual gain per write. It overlooked that writes on threads have outliers too.
