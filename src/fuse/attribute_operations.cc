@@ -59,11 +59,12 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, InodeId inode) {
   co_return co_await mount.client.GetAttributes(inode, freshness);
 }
 
-// A notification from before a truncation restores its size, and makes the kernel ignore the reply.
+// lseek returns the cached size even if the kernel ignores the reply, and no notification lowers
+// it.
 Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   co_await kernel_sizes.PrepareSeekReply(node, size);
-  if (!kernel_sizes.MayBeRaisedBeyond(node, size)) co_return;
+  if (!kernel_sizes.MayExceedSize(node, size)) co_return;
   const Result<SystemCall> call = co_await ReadSystemCall(request, node.inode());
   if (call && call->number == SYS_lseek) {
     co_await kernel_sizes.RefreshSize(

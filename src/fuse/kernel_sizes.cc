@@ -11,6 +11,20 @@ namespace {
 
 // A notification may block on a page that stays locked until the calling request is answered.
 constexpr Duration kNotificationTimeout = 200ms;
+constexpr int kMaxFetchCount = 100;
+
+// A failure leaves the cached size to the reply that follows.
+void FetchSizeUntilCached(const std::string& path) {
+  const auto get_size = [&](int flags) {
+    struct statx attributes{};
+    statx(AT_FDCWD, path.c_str(), flags, STATX_SIZE, &attributes);
+    return attributes.stx_size;
+  };
+  for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
+    const uint64_t size = get_size(AT_STATX_FORCE_SYNC);
+    if (get_size(AT_STATX_DONT_SYNC) == size) return;
+  }
+}
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
@@ -149,21 +163,16 @@ Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
   co_await WaitForNotifications(node, kWorkerDeadlockTimeout);  // lseek locks no page.
 }
 
-bool KernelSizes::MayBeRaisedBeyond(KernelNode node, uint64_t size) {
+bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
   const OpenNode* state = FindNode(node);
-  return state != nullptr && state->raised_size > size;
+  return state != nullptr && state->sizes.possible.HasValueAbove(size);
 }
 
 Task<> KernelSizes::RefreshSize(std::string path, Duration timeout) {
   if (is_stopped_) co_return;
-  auto read_size = [path = std::move(path)] {
-    struct statx attributes{};
-    // A failure leaves the cached size to the reply that follows.
-    statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &attributes);
-  };
   const auto refreshed = std::make_shared<Event>();
-  notifications_.Spawn([this, read_size = std::move(read_size), refreshed]() -> Task<> {
-    co_await runtime_.RunOnWorker(read_size);
+  notifications_.Spawn([this, path = std::move(path), refreshed]() -> Task<> {
+    co_await runtime_.RunOnWorker([path] { FetchSizeUntilCached(path); });
     refreshed->Set();
   });
   co_await RunUntil(refreshed->Wait(), runtime_.Sleep(timeout));

@@ -56,9 +56,9 @@ class KernelSizes {
   Task<> PrepareStatReply(KernelNode node, uint64_t size);
   // Call before it for the getattr of lseek, which then returns the cached size.
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
-  // Returns whether a notification may have left the cached size above the file's `size`.
-  bool MayBeRaisedBeyond(KernelNode node, uint64_t size);
-  // Makes the kernel fetch the size through `path`, which can also lower it.
+  // Returns whether the cached size may be above the file's `size`.
+  bool MayExceedSize(KernelNode node, uint64_t size);
+  // Makes the kernel cache the current size through `path`, even if that is lower.
   Task<> RefreshSize(std::string path, Duration timeout);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);

@@ -19,6 +19,10 @@ class SizeSet {
     return std::ranges::any_of(ranges_, [size](const Range& range) { return range.first < size; });
   }
 
+  bool HasValueAbove(uint64_t size) const {
+    return std::ranges::any_of(ranges_, [size](const Range& range) { return range.last > size; });
+  }
+
   void Add(uint64_t size) {
     if (Contains(size)) return;
     ranges_.push_back({.first = size, .last = size});

@@ -111,6 +111,28 @@ def test_seek_to_the_end_includes_appends_while_other_threads_call_stat(
         future.result()
 
 
+def test_seek_to_the_end_includes_truncations_while_other_threads_use_the_file(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+
+    def repeat_copy(source: int, is_finished: threading.Event) -> None:
+        with open(os.devnull, "wb") as target:
+            while not is_finished.is_set():
+                os.posix_fadvise(source, 0, 0, os.POSIX_FADV_DONTNEED)
+                os.sendfile(target.fileno(), source, MIB // 2, 1)
+
+    for index in range(100):
+        with ThreadPoolExecutor(1) as executor, open(first / str(index), "wb", 0) as writer:
+            writer.truncate(MIB)
+            with open(second / str(index), "rb", 0) as reader, ExitStack() as cleanup:
+                is_finished = threading.Event()
+                cleanup.callback(executor.submit(repeat_copy, reader.fileno(), is_finished).result)
+                cleanup.callback(is_finished.set)
+                writer.truncate(10)
+                assert reader.seek(0, os.SEEK_END) == 10
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")
 @pytest.mark.parametrize("command_prefix", [(), WITHOUT_PTRACE], ids=["ptrace", "no_ptrace"])
 def test_seek_to_the_end_is_exact_after_a_late_size_notification(
