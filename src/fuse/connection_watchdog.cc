@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 
 #include "base/file_descriptor.h"
@@ -36,8 +37,17 @@ Result<FileDescriptor> OpenAbortFile(const std::string& mount_point) {
   return file;
 }
 
+// A core dump waits for every thread, and until then none of them exits.
+bool IsDumpingCore(const std::string& status_path) {
+  const FileDescriptor file(open(status_path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 16384> status{};
+  return read(file.get(), status.data(), status.size() - 1) > 0 &&
+         std::string_view(status.data()).contains("\nCoreDumping:\t1");
+}
+
 // Makes only async-signal-safe calls. The kernel sends the signal when the parent thread exits.
-[[noreturn]] void AbortAtParentExit(int abort_descriptor, pid_t parent_id) {
+[[noreturn]] void AbortAtParentExit(int abort_descriptor, pid_t parent_id,
+                                    const std::string& parent_status_path) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
@@ -47,7 +57,9 @@ Result<FileDescriptor> OpenAbortFile(const std::string& mount_point) {
   prctl(PR_SET_PDEATHSIG, SIGRTMIN);
   dup2(abort_descriptor, STDIN_FILENO);
   close_range(STDIN_FILENO + 1, ~0U, 0);
-  while (getppid() == parent_id && sigwaitinfo(&signals, nullptr) != SIGRTMIN) {
+  const timespec poll_interval{.tv_sec = 1};
+  while (getppid() == parent_id && !IsDumpingCore(parent_status_path) &&
+         sigtimedwait(&signals, nullptr, &poll_interval) != SIGRTMIN) {
   }
   _exit(write(STDIN_FILENO, "1", 1) == 1 ? 0 : 1);
 }
@@ -63,9 +75,10 @@ ConnectionWatchdog::~ConnectionWatchdog() {
 Status ConnectionWatchdog::Start(const std::string& mount_point) {
   ASSIGN_OR_RETURN(const FileDescriptor abort_file, OpenAbortFile(mount_point));
   const pid_t parent_id = getpid();
+  const std::string status_path = fmt::format("/proc/{}/status", parent_id);
   child_id_ = fork();
   if (child_id_ < 0) return MakeSystemError(errno, "fork");
-  if (child_id_ == 0) AbortAtParentExit(abort_file.get(), parent_id);
+  if (child_id_ == 0) AbortAtParentExit(abort_file.get(), parent_id, status_path);
   return {};
 }
 

@@ -8,7 +8,7 @@
 
 namespace epochfs::fuse {
 
-// A child process that aborts the kernel's connection if this process is killed.
+// A child process that aborts the kernel's connection if this process is killed or crashes.
 //
 // The kernel does that itself only once every thread has exited. But a thread that sends a
 // notification waits uninterruptibly for locks and writebacks, and those wait for replies.

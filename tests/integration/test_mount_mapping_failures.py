@@ -84,13 +84,17 @@ def has_blocked_thread(process_id: int) -> bool:
     return any(path.read_text().startswith(functions) for path in paths)
 
 
-@pytest.mark.parametrize("kills_watchdog", [False, True], ids=["alone", "with_watchdog"])
+@pytest.mark.parametrize(
+    "signal_number, kills_watchdog",
+    [(signal.SIGKILL, False), (signal.SIGKILL, True), (signal.SIGQUIT, False)],
+    ids=["alone", "with_watchdog", "core_dump"],
+)
 def test_mount_that_is_killed_during_a_page_invalidation_exits(
-    cluster: Cluster, kills_watchdog: bool
+    cluster: Cluster, signal_number: int, kills_watchdog: bool
 ) -> None:
     if kills_watchdog and os.geteuid() != 0:
         pytest.skip("umount --force requires root")
-    mount = cluster.mount()
+    mount = cluster.mount(command_prefix=["prlimit", "--core=0"])
     process_id, names = mount.process.pid, cluster.list_node_names("storage")
     unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
     with ExitStack() as stack:
@@ -107,7 +111,7 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
         wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for msync")
         if kills_watchdog:
             os.kill(int(subprocess.check_output(["pgrep", "-P", str(process_id)])), signal.SIGKILL)
-        mount.process.kill()
+        mount.process.send_signal(signal_number)
         if kills_watchdog:
             subprocess.run(unmount_command)
         wait_until(lambda: mount.process.poll() is not None, "the mount has exited")
