@@ -73,12 +73,12 @@ so no idle core is woken before the reply. AIO has that path as io_uring does, a
 | CPU per file at 556 files/s without polling, at about 10% steal, ms | 13.0 | 10.7 |
 
 The main job's AIO column also had Reno, which had no effect in other runs. A first prototype, in another run, shortened
-commits by 30%. In a trace of the store's benchmark, `ext4_sync_file` ran between `io_submit` and the completion; for 1 to 2%
+commits by 26 to 28%. In a trace of the store's benchmark, `ext4_sync_file` ran between `io_submit` and the completion; for 1 to 2%
 of the writes it ran inside `io_submit`.
 
 ext4 updates the mtime in spite of `RWF_NOWAIT`, which can wait for its journal. Sending the first write of each clock tick to a
-thread would avoid that, but lost half of the gain: a journal commit took 1,406 us on threads, 1,154 with that rule and 975 with
-AIO, at 19% steal. So only a file with a recent fast write uses AIO. Neither ext4 with a journal nor XFS was measured.
+thread would avoid that, but lost much of the gain: a journal commit took 1,154 us with that rule and 975
+without, at 19% steal. So only a file with a recent fast write uses AIO. Neither ext4 with a journal nor XFS was measured.
 
 ### When AIO is slower
 
