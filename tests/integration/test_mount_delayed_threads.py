@@ -76,9 +76,9 @@ def run_with_delayed_lookup(
         finally:
             os.close(descriptor)
 
-    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+    with ExitStack() as descriptors, ThreadPoolExecutor(1) as executor, ExitStack() as stack:
         parent = os.open(path.parent, os.O_PATH)
-        stack.callback(os.close, parent)
+        descriptors.callback(os.close, parent)
         stack.callback(is_changed.set)
         time.sleep(LEASE_DURATION_S)
         os.fstat(parent)  # The thread's first request is then the lookup, not a getattr.
