@@ -87,9 +87,9 @@ bool InterceptOpen(fuse_req_t handle, fuse_ino_t /*inode*/, fuse_file_info* file
 bool InterceptRead(fuse_req_t handle, fuse_ino_t inode, size_t size, off_t offset,
                    fuse_file_info* file_info) {
   if (file_info->fh != kInternalHandle) return false;
-  // This read leaves pages without content, which MayBeCached would count.
-  GetMountState(handle).page_cache.RecordMissingPages(InodeId{inode}, offset, size);
+  PageCache& page_cache = GetMountState(handle).page_cache;
   fuse_reply_err(handle, ENODATA);
+  page_cache.RecordMissingPages(InodeId{inode}, offset, size);
   return true;
 }
 
@@ -157,6 +157,11 @@ void InternalFile::StartWriteback(const PageSet& pages) const {
     sync_file_range(descriptor_.get(), static_cast<off_t>(range.lower()),
                     static_cast<off_t>(boost::icl::length(range)), SYNC_FILE_RANGE_WRITE);
   }
+}
+
+void InternalFile::DiscardUnusedPages(PageRange range) const {
+  posix_fadvise(descriptor_.get(), static_cast<off_t>(range.lower()),
+                static_cast<off_t>(boost::icl::length(range)), POSIX_FADV_DONTNEED);
 }
 
 PageReferences InternalFile::ReferencePages(uint64_t offset, size_t length) const {

@@ -39,6 +39,7 @@ class InternalFile {
   bool MayBeCached(PageRange range) const;
   // These may block on a locked page.
   void StartWriteback(const PageSet& pages) const;
+  void DiscardUnusedPages(PageRange range) const;
   PageReferences ReferencePages(uint64_t offset, size_t length) const;
 
  private:

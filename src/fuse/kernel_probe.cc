@@ -7,9 +7,11 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 
 #include <array>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <thread>
 
@@ -133,6 +135,10 @@ Result<KernelFeatures> ProbeKernel() {
   ServeUntilEvent(session.get(), state, finished.get());
   caller.join();
   RETURN_IF_ERROR(status);
+  // The version suffices here: ignoring a backport only costs time.
+  utsname system{};
+  uname(&system);
+  state.features.drops_pages_during_writeback = strverscmp(system.release, "6.16") < 0;
   return state.features;
 }
 

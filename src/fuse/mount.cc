@@ -36,7 +36,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::ConnectionWatchdog watchdog;
   fuse::MountState mount(runtime, client);
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
-  mount.page_cache.set_supports_shared_mappings(features.supports_shared_mappings);
+  mount.page_cache.set_kernel_features(features);
   mount.mount_point = options.mount_point;
   // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.
   CO_ASSIGN_OR_RETURN(

@@ -55,7 +55,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   bool NeedsGrant() const {
     return !mappable_handles.empty() && cache.client_.GetInodeId(GetMappableHandle());
   }
-  bool NeedsWatch() const { return cache.supports_shared_mappings_ && NeedsGrant(); }
+  bool NeedsWatch() const { return cache.features_.supports_shared_mappings && NeedsGrant(); }
   bool IsGrantMissing() const override {
     return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
@@ -152,7 +152,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
                             .dropper = cache.dropper_,
                             .watch = cache.watch_,
                             .gate = gate,
-                            .inode = inode,
+                            .inode = inode, .should_reference_loads = cache.features_.drops_pages_during_writeback,
                             .get_writable_handle = [this] { return GetMappableHandle(); }}};
   uint32_t reader_count = 0;
   bool has_read_pages = false;
@@ -272,8 +272,10 @@ void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesLis
 }
 
 void PageCache::RecordMissingPages(InodeId inode, uint64_t offset, uint64_t length) {
-  if (const FilePointer file = FindFile(inode))
-    std::ignore = file->RecordDrop(GetPageRange(offset, length));
+  const FilePointer file = FindFile(inode);
+  if (!file) return;
+  std::ignore = file->RecordDrop(GetPageRange(offset, length));
+  file->watched_file.DiscardEmptyPages(GetPageRange(offset, length));
 }
 
 PageCache::Guard PageCache::BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/client.h"
+#include "fuse/kernel_probe.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/mapping_processes.h"
 #include "fuse/page_dropper.h"
@@ -28,7 +29,7 @@ class PageCache {
   PageCache(const PageCache&) = delete;
   ~PageCache();
 
-  void set_supports_shared_mappings(bool value) { supports_shared_mappings_ = value; }
+  void set_kernel_features(const KernelFeatures& features) { features_ = features; }
 
   // RecordOpen precedes its reply. Unless the file's pages are under a page grant, that reply must
   // drop them.
@@ -55,6 +56,7 @@ class PageCache {
   Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
   // Call after the reply with the result of ReadPages.
   void RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data);
+  // Call after failing a read of the InternalFile.
   void RecordMissingPages(InodeId inode, uint64_t offset, uint64_t length);
   // On failure, sends SIGBUS to the processes that may have lost a store.
   Task<Status> WriteBack(FileHandle handle, uint64_t offset, Bytes data);
@@ -80,7 +82,7 @@ class PageCache {
   KernelSizes& kernel_sizes_;
   MappingProcesses processes_;
   PageWatch watch_;
-  bool supports_shared_mappings_ = false;
+  KernelFeatures features_;
   bool is_trimming_watch_ = false;
   bool is_stopped_ = false;
   // A file exists while it is open or an operation uses it.

@@ -38,6 +38,10 @@ Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {
       [file = std::move(file), pages = std::move(pages)] { file->StartWriteback(pages); });
 }
 
+void PageDropper::StartDiscard(InternalFilePointer file, PageRange range) {
+  StartCall(workers_, [file = std::move(file), range] { file->DiscardUnusedPages(range); });
+}
+
 // If a page was dropped meanwhile, a new one at its offset can stay locked until the caller goes
 // on. So a worker that waits for a page is abandoned.
 Task<PageReferences> PageDropper::ReferencePages(InternalFilePointer file, uint64_t offset,

@@ -20,6 +20,7 @@ class PageDropper {
 
   Task<Result<InternalFilePointer>> OpenFile(InodeId inode);
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
+  void StartDiscard(InternalFilePointer file, PageRange range);
   // The result ends before the first page that the kernel has already dropped.
   Task<PageReferences> ReferencePages(InternalFilePointer file, uint64_t offset, size_t length);
   // For ReferencePages in a writeback, of which thousands can arrive at once. A load needs none: on

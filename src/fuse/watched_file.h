@@ -21,6 +21,7 @@ class WatchedFile {
     PageWatch& watch;
     PageGate& gate;
     InodeId inode;
+    bool should_reference_loads = false;
     std::function<FileHandle()> get_writable_handle;
   };
 
@@ -32,6 +33,11 @@ class WatchedFile {
 
   // Is false for every range while the file is not open.
   bool MayBeCached(PageRange range) const { return file_ && file_->MayBeCached(range); }
+  // Call after a failed read of the InternalFile, such as its readahead. The kernel would load the
+  // pages that it leaves one at a time.
+  void DiscardEmptyPages(PageRange range) const {
+    if (file_) context_.dropper.StartDiscard(file_, range);
+  }
   // Starts concurrent writebacks of the dirty ones among `pages`, and waits until those are
   // referenced.
   Task<> StartWriteback(PageSet pages);
