@@ -7,10 +7,10 @@
 namespace epochfs::fuse {
 
 struct KernelFeatures {
-  bool supports_size_raise = false;       // KernelSession::RaiseSize has its effect.
-  bool supports_shared_mappings = false;  // Otherwise mmap with MAP_SHARED gives ENODEV.
+  bool supports_size_raise = false;           // KernelSession::RaiseSize has its effect.
+  bool supports_shared_mappings = false;      // Otherwise mmap with MAP_SHARED gives ENODEV.
   bool drops_pages_during_writeback = false;  // It writes back copies.
-  IoUringBehavior io_uring;               // The default if this process may not use io_uring.
+  IoUringBehavior io_uring;                   // The default if this process may not use io_uring.
 };
 
 // Mounts a file system of one temporary file, reads it, and unmounts it. Blocks for milliseconds.

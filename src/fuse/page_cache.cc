@@ -35,7 +35,8 @@ PageWatch::Limits GetWatchLimits() {
           .max_record_count = std::min<size_t>(sysconf(_SC_OPEN_MAX) / 8, 2048),
           .max_loaded_size = 32 * kMiB,
           .max_filled_size = 16 * kMiB,
-          .max_unfilled_size = 64 * kMiB};
+          .max_unfilled_size = 64 * kMiB,
+          .max_reload_count = 64};
 }
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
@@ -152,7 +153,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
                             .dropper = cache.dropper_,
                             .watch = cache.watch_,
                             .gate = gate,
-                            .inode = inode, .should_reference_loads = cache.features_.drops_pages_during_writeback,
+                            .inode = inode,
+                            .should_reference_loads = cache.features_.drops_pages_during_writeback,
                             .get_writable_handle = [this] { return GetMappableHandle(); }}};
   uint32_t reader_count = 0;
   bool has_read_pages = false;

@@ -53,7 +53,7 @@ PageWatch::RecordKey PageWatch::AddWrittenPages(InodeId inode, uint64_t offset,
   const PageRange range = GetPageRange(offset, content.size());
   for (const RecordIterator record : FindRecords(inode, range)) {
     for (Page& page : record->pages) {
-      if (page.was_reloaded || !intersects(page.range, range)) continue;
+      if (page.reload_count > 0 || !intersects(page.range, range)) continue;
       const Page& written_page = pages[(page.range.lower() - offset) / getpagesize()];
       page.content = written_page.content;
       page.is_unfilled = written_page.is_unfilled;
@@ -69,14 +69,14 @@ void PageWatch::AttachReferences(const RecordKey& key, size_t size, ContentReade
   const PageRange range = GetPageRange(offset, size);
   for (const RecordIterator record : FindRecords(inode, range)) {
     if (record->number < number)
-      RemovePagesIf(record, range, [](const Page& page) { return !page.was_reloaded; });
+      RemovePagesIf(record, range, [](const Page& page) { return page.reload_count == 0; });
   }
   const auto entry = index_.find(key);
   if (entry == index_.end()) return;
   entry->second->read_content = std::move(read_content);
   // After a load, the reference may be to the new page.
   RemovePagesIf(entry->second, entry->second->range, [&](const Page& page) {
-    return page.was_reloaded || !intersects(page.range, range);
+    return page.reload_count > 0 || !intersects(page.range, range);
   });
 }
 
@@ -95,10 +95,9 @@ bool PageWatch::RecordDrop(InodeId inode, PageRange range) {
 }
 
 void PageWatch::RecordLoad(InodeId inode, PageRange range) {
-  RemovePagesIf(inode, range, [](Page& page) {
+  RemovePagesIf(inode, range, [this](Page& page) {
     page.state = State::kReloaded;
-    page.was_reloaded = true;
-    return page.content.empty();
+    return ++page.reload_count > limits_.max_reload_count || page.content.empty();
   });
 }
 

@@ -42,6 +42,8 @@ class PageWatch {
     size_t max_filled_size = 0;
     // A dirty page is unfilled if its last bytes did not change, as when a read has yet to fill it.
     size_t max_unfilled_size = 0;
+    // Each load compares all earlier pages at its offset, so only this many are kept.
+    uint32_t max_reload_count = 0;
   };
   // Returns the current content of referenced pages.
   using ContentReader = std::move_only_function<std::string() const>;
@@ -101,7 +103,7 @@ class PageWatch {
     std::string content;
     State state = State::kCached;
     bool is_unfilled = false;
-    bool was_reloaded = false;  // Otherwise a writeback at this offset is of this page.
+    uint32_t reload_count = 0;  // While it is 0, a writeback at this offset is of this page.
   };
   struct Queue;
   struct Record {

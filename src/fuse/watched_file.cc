@@ -54,7 +54,8 @@ Task<> WatchedFile::WatchPart(uint64_t offset, Bytes data, bool is_writeback) {
   Semaphore::Permit writeback_permit;
   if (is_writeback) writeback_permit = co_await context_.dropper.writeback_permits().Acquire();
   PageReferences references;
-  if (file_ && (is_writeback || context_.should_reference_loads)) references = co_await context_.dropper.ReferencePages(file_, offset, data.size());
+  if (file_ && (is_writeback || context_.should_reference_loads))
+    references = co_await context_.dropper.ReferencePages(file_, offset, data.size());
   const size_t size = references.size();
   context_.watch.AttachReferences(
       key, size, [references = std::move(references)] { return references.ReadContent(); });

@@ -41,7 +41,8 @@ class PageWatchTest : public testing::Test {
                     .max_record_count = 3,
                     .max_loaded_size = kPageSize,
                     .max_filled_size = 2 * kPageSize,
-                    .max_unfilled_size = 100 * kPageSize},
+                    .max_unfilled_size = 100 * kPageSize,
+                    .max_reload_count = 1},
                    [this](InodeId, PageRange) { return is_cached_; }};
 };
 
@@ -86,6 +87,8 @@ TEST_F(PageWatchTest, PageStaysWatchedAfterTheWritebackOfItsSuccessor) {
   EXPECT_TRUE(watch_.RecordDrop(kInode, kAllPages));
   page->front() = 'a';
   EXPECT_EQ(MergeInto(".."), "a.");
+  watch_.RecordLoad(kInode, kAllPages);
+  EXPECT_EQ(page.use_count(), 1);
 }
 
 TEST_F(PageWatchTest, LateStoreToAReloadedPageIsReportedAndThenMerged) {
