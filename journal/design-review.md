@@ -107,3 +107,16 @@ capability table and the client's file streams were read.
 
 The first 40 of 63 pairs of repeated lines are alike only in shape, except one list of imports. No added
 function is named only once, apart from a RocksDB override, and no added line reads an environment variable.
+
+## The review of the code after 0.1.0
+
+It searched all of `src/` mechanically, and read the product changes after 11556a4.
+
+| Search | Result |
+| --- | --- |
+| Runs of six or more repeated lines | None is identical. The 40 longest of 105 similar ones are constants, declarations and setup |
+| Declarations without a use | None. Only tests call `SetSuspended`, `SetLogPrefixFunction` and `AcknowledgeDelivered` |
+| Hand-written LRU lists | None is left |
+| Names | A split's `giver` is now `source`, and `AskHolder` is `QueryHolder` |
+| Files with several jobs | `page_cache.cc` also did the I/O of late stores, and was split meanwhile. `stream_writer.cc`, at 537 lines, stays |
+| Plumbing | `AsyncWriter` makes four system calls that libaio wraps. Kept: the library would replace only those four lines |

@@ -42,16 +42,17 @@ for each step. A first schedule that also restarted the source found nothing in 
 
 ## Repair and the storage log
 
-All were read; no new schedule was run.
+The schedules stop a process after each number of wake-ups, so they cover every suspension of one run.
+Rows that name no test were only read.
 
 | Interleaving | Result |
 | --- | --- |
-| A source restarts empty between a listing and a fetch | The fetch names the instance's group version, and fails |
-| An incomplete member rebuilds its index | It stays incomplete |
+| A source restarts with an empty or old disk during a copy, or all members lose power | Holds in 30 seeds of `InterruptedRepairTest`, with about 110 schedules each |
+| An incomplete member rebuilds its index | It stays incomplete, in the same test |
 | Every member fails its disk check | Two complete logs are merged; with fewer the group waits for the operator |
 | Comparisons find the tails of lost hedges, and then the other two members fail | Recovery waits until a copy or the group's repair ends. A delay, not a loss |
-| A crash between the release of a cataloged container and the next checkpoint | Its file is not recycled, and its number is not reused |
-| Defragmentation overlaps a compaction, a deletion or a power loss | It copies only current records, through the compactor's path |
+| A crash between the release of a cataloged container and the next checkpoint | Holds at all 19 steps of `ReleaseSurvivesAPowerLossAtEachStep` |
+| Defragmentation overlaps a compaction, a deletion or a power loss | Holds in 30 seeds of `DefragmentationTest`, with about 90 steps each. Its first two versions passed without any rewrite, so it asserts the trace points |
 
 Overlapped commits of file data were removed during the review.
 
@@ -59,10 +60,10 @@ Overlapped commits of file data were removed during the review.
 
 | Interleaving | Result |
 | --- | --- |
-| A coordinator waits for space, or is refused, after preparing | Read: the body is rolled back with its decision |
-| The journal is at its limit, a checkpoint uploads nothing, and a file's inode is on another shard than its name | Read: **the unlink gets `ENOSPC`**, because its shard does not see that it frees data. Truncation works. Not fixed |
-| A consumer registers or deregisters while a new shard copies the cursors | Read: shard 0's reply names the new shard |
-| An older shard fails over after the announcement | Read: its takeover epoch is newer than the addition |
+| A coordinator waits for space, or is refused, after preparing | Holds through 8 power losses in each of 24 seeds: `RenameThatIsRefusedAfterItsPreparationNeverApplies` |
+| The journal is at its limit, a checkpoint uploads nothing, and a file's inode is on another shard than its name | Read: **the unlink got `ENOSPC`**, because its shard did not see that it frees data. Fixed |
+| A consumer registers or deregisters while a new shard copies the cursors | Holds in `ShardAdditionTest` |
+| An older shard fails over at any step of the addition, beside those two calls | Holds in 500 seeds |
 | Holders of `TIMES` meet renames across shards, attribute changes, splits and failovers | Holds in 30 seeds of `DirectoryTimesTest`, which fails without the revocation |
 | A reply with `TIMES` is handled after the client's own later change | Read: old times could stay cached. Fixed as for `COMPLETE`, without a test: no schedule that reorders these replies is known |
 
@@ -88,3 +89,30 @@ Overlapped commits of file data were removed during the review.
 | Skips and exceptions for older kernels | Yes: they depend on the kernel's version, not on the product's probe |
 | An unsupported attribute name, format versions, frame encoding | Yes: new constants |
 | Rename prefetch, stall meter, overlapped data commits | Deleted with their features |
+
+## Changes after 11556a4
+
+| Interleaving | Result |
+| --- | --- |
+| A passive session's connection is dead, and its shard revokes a grant | **The client was evicted in 13 of 20 seeds.** It replaced the connection after 15 s instead of 9.5 s. Fixed: an overdue renewal starts a probe. `DeadConnectionTest` passes 150 seeds |
+| All of a client's connections die | Holds. This first schedule missed the fault above, because the shards had one more renewal than the client knew |
+| A shard's responses arrive only every 7 to 9 s | **The client was evicted.** Fixed; see `overload-collapse.md` |
+| Two mounts map one file | **Most mounts crashed,** from a dangling reference after two concurrent changes. 53ef76d had just fixed it |
+| A forwarded renewal is delayed beyond a takeover or an eviction | Read: it names the session, and the client's lease runs from its sending |
+| A metadata server loses power during a journal compaction | Holds through 8 power losses in each of 24 seeds: `PowerLossDuringACompactionKeepsEveryLock` |
+| A checkpoint trims the journal to a standby's offset inside a compacted range | Read: the range stays, and that standby restores the checkpoint |
+| An AIO write is cancelled, short or refused | Read: its buffers outlive it, and a thread repeats the whole write |
+| A disk hangs during an AIO submission | Read: the event loop can block, which equals a paused node. The disk fault tests refuse the submission instead, so they do not cover this |
+| A replaced map leader answers | Read: only heartbeats, watches, failure reports and the end of an instance succeed without a later commit |
+| A first `stat`'s lookup reply is applied after another client's change | Read: the next lookup waits for the invalidation. `test_delayed_lookup_does_not_restore_a_mode` has the case of one thread |
+| Two renames make a directory an ancestor of the path by which a `stat` reached it, while its shard is slow | Read: **that `stat` can return old times.** Not reproduced or fixed |
+
+| Changed test | As strict as before? |
+| --- | --- |
+| `LapsedLeaseCausesNoQueriesAndNoEviction` | Restored: its intervals are 4 to 9 s, instead of 4 to 6 s |
+| `test_mount_that_is_killed_during_a_page_invalidation_exits` | Yes: `SIGTERM` now causes the invalidation, and a blocked thread is still required |
+| `pool set-quota metadata` | Yes: the command refuses it, and a unit test keeps the server's refusal |
+| `RefusedCheckpointTest`, the outdated etcd majority, delayed lookups | Yes: the same assertions, and more |
+| `DirectoryListingTest` | Yes: four times the entries for four times the page size |
+| `FillsFilesWithZerosOnlyForSmallCommits` | Follows the new threshold: 50,000 bytes against 48 KiB |
+| Two `BusyPollPolicyTest` cases | Removed with the rule that a saturated process does not poll |
