@@ -31,7 +31,8 @@ sys.stdin.read()
 mapping.close()
 os._exit(0)
 """
-SYNC_SCRIPT = """
+# The second mmap locks the dirty page until its writeback ends.
+PAGE_LOCK_SCRIPT = """
 import mmap, os, sys
 descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR)
 os.ftruncate(descriptor, 1)
@@ -39,7 +40,7 @@ mapping = mmap.mmap(descriptor, 0)
 print(mapping[0], flush=True)
 sys.stdin.read()
 mapping[0] = 1
-mapping.flush()
+mmap.mmap(descriptor, 0)
 """
 
 
@@ -78,15 +79,14 @@ def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
 
 
 def has_blocked_thread(process_id: int) -> bool:
-    """Return whether a thread waits for a page, a writeback or an inode lock."""
-    functions = ("folio_wait", "fuse_wait", "fuse_set_nowrite", "fuse_reverse_inval_entry")
+    """Return whether a thread waits for a page or for its writeback."""
     paths = Path(f"/proc/{process_id}/task").glob("*/wchan")
-    return any(path.read_text().startswith(functions) for path in paths)
+    return any(path.read_text().startswith(("folio_wait", "fuse_")) for path in paths)
 
 
 @pytest.mark.parametrize(
     "signal_number, kills_watchdog",
-    [(signal.SIGKILL, False), (signal.SIGKILL, True), (signal.SIGQUIT, False)],
+    [(signal.SIGKILL, False), (signal.SIGKILL, True), (signal.SIGABRT, False)],
     ids=["alone", "with_watchdog", "core_dump"],
 )
 def test_mount_that_is_killed_during_a_page_invalidation_exits(
@@ -99,16 +99,16 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
     unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
     with ExitStack() as stack:
         stack.callback(cluster.resume_nodes, *names)
-        command = [sys.executable, "-c", SYNC_SCRIPT, str(mount / "file")]
+        command = [sys.executable, "-c", PAGE_LOCK_SCRIPT, str(mount / "file")]
         mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         stack.enter_context(mapper)
         stack.callback(lambda: subprocess.run(unmount_command))
         assert mapper.stdin is not None and mapper.stdout is not None and mapper.stdout.readline()
         cluster.pause_nodes(*names)
         mapper.stdin.close()
-        wait_until(lambda: has_blocked_thread(mapper.pid), "msync waits for a writeback")
+        wait_until(lambda: has_blocked_thread(mapper.pid), "mmap waits for a writeback")
         mount.process.terminate()  # The mount then invalidates its pages.
-        wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for msync")
+        wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for the page")
         if kills_watchdog:
             os.kill(int(subprocess.check_output(["pgrep", "-P", str(process_id)])), signal.SIGKILL)
         mount.process.send_signal(signal_number)
