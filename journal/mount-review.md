@@ -56,7 +56,14 @@ stayed a zombie with two threads in state `D` until `umount -f`.
 - Not built: the kernel's request timeout. It needs Linux 6.15, and would also end a mount that waits for an outage.
 - Chosen: a child process has the connection's `abort` file open, and writes to it when the event
   loop's thread exits (`fuse/connection_watchdog.h`). This covers every notification, and crashes too.
-  It does not help if one `SIGKILL` of a control group ends both.
+  It does not help if one `SIGKILL` of a control group ends both. Only a process can abort the connection
+  then, with `umount -f`, which a test now covers.
+
+"Crashes too" was a wrong guess: a core dump waits for the blocked thread, even with a size limit of 0, and no thread
+exits before it. The child now also reads `CoreDumping` in the mount's status once a second.
+
+The test of this case timed out on Linux 6.12, but the mount was not at fault. The other client's lookup
+waited for the paused storage nodes, so no invalidation started. The test now starts one with `SIGTERM`.
 
 ## Not changed
 

@@ -121,6 +121,14 @@ No notification lowers the size. Beside `sendfile` and remote truncations, 650 o
 page beyond the end, which `fuse_short_read` had stored. Failing such a read would give `sendfile` an error instead of the
 end of the file. Holding it cannot help, because the `getattr` may already be queued when the reply is sent.
 
+Only a reply that the kernel applies lowers the size. So whenever the cached size may be too large, a worker of the
+mount now calls `statx` until the kernel has cached the result, through the caller's descriptor or, without ptrace access, by
+the inode id. A loop of remote truncations beside `sendfile` failed in 3 of 3 runs before, and in none of 6 after.
+The number of calls and their time are bounded, so the exception remains in the manual.
+
+`fstat` returns the size in its reply even if the kernel ignores it. Beside two other threads in `fstat`, the cached size was
+then too small in 1 of 3 runs of 300 appends, which a mapping sees as `SIGBUS`. The mount now raises the size of a grown, open file first.
+
 ### `stat` during a truncation
 
 The checker found `fstat` returning an old size although the adapter's reply was right. With the truncation blocked by

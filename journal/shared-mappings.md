@@ -45,6 +45,7 @@ the last page read twice the duration of the previous release, which grows with 
 `fuse_launder_folio` writes one page and waits for it. At an estimated 1 ms each, 50 MiB of dirty pages
 would outlast the 12 s of a revocation, so a `stat` could evict a client. After 50 ms the mount
 calls `syncfs` on itself. Another client's `stat` after 256 MiB of stores then took 0.44 s.
+`sync_file_range` on the mount's own descriptor has since replaced `syncfs` (`pinned-pages.md`).
 
 Linux 6.12 writes back a temporary copy, and an invalidation does not wait for a writeback that is
 already in progress. An empty `FUSE_NOTIFY_RETRIEVE` queues a request behind it, which serves as a barrier.
@@ -80,7 +81,7 @@ every 10 ms lost this many:
 `EINTR` for such reads would fail programs after each harmless background writeback. Instead, if any
 writeback arrived since the thread's last read, the mount copies the data to the buffer's current pages
 with `process_vm_writev` (`fuse/read_buffer.h`). The test of this case then loses none. It cannot help
-without ptrace access, or when another file system serves the read.
+without ptrace access, or when another file system serves the read; `pinned-pages.md` covers those.
 
 ## Cost
 
