@@ -96,6 +96,7 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
         pytest.skip("umount --force requires root")
     mount = cluster.mount(command_prefix=["prlimit", "--core=0"])
     process_id, names = mount.process.pid, cluster.list_node_names("storage")
+    watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(process_id)]))
     unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
     with ExitStack() as stack:
         stack.callback(cluster.resume_nodes, *names)
@@ -110,7 +111,7 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
         mount.process.terminate()  # The mount then invalidates its pages.
         wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for the page")
         if kills_watchdog:
-            os.kill(int(subprocess.check_output(["pgrep", "-P", str(process_id)])), signal.SIGKILL)
+            os.kill(watchdog_id, signal.SIGKILL)
         mount.process.send_signal(signal_number)
         if kills_watchdog:
             subprocess.run(unmount_command)
