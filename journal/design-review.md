@@ -108,7 +108,7 @@ capability table and the client's file streams were read.
 The first 40 of 63 pairs of repeated lines are alike only in shape, except one list of imports. No added
 function is named only once, apart from a RocksDB override, and no added line reads an environment variable.
 
-## The review of the code after 0.1.0
+## A second review of those changes
 
 It searched all of `src/` mechanically, and read the product changes after 11556a4.
 
