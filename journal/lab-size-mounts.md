@@ -45,7 +45,9 @@ It has no merged p99 and does not count: the benchmark's idle first part ended i
 | A grant on every directory | Each change waits for every client that has walked through it, and for 12 s after one has died |
 | **A grant only with 64 clients, after 1 s without a change** | That wait remains for rare changes of the top directories |
 
-## What limits it now
+## What limited it then
+
+`uneven-machines.md` continues from here.
 
 The p99 did not fall with the rate: 102 and 128 ms at 21,000 offered, 104 ms at 18,500. Three to eight of 96 client hosts
 have two to ten times the median's p99, and all of the longest stalls. They differ between runs, and not all report

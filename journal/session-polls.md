@@ -30,9 +30,9 @@ A poll thus costs about 35 us on a lightly loaded server, and all polls 5% of th
 At 51,000 a second that would be 0.06 cores for each of 32 shards. They are spread evenly, and the mean
 metadata server is two thirds idle at the highest measured rate.
 
-## Decision
+## First decision
 
-The polls stay as they are.
+The polls stayed as they were.
 
 | Option | Why not |
 | --- | --- |
@@ -40,3 +40,30 @@ The polls stay as they are.
 | A longer poll | A lease counts from the sending of a poll, so it must cover two. Polls of 3.3 s would save a quarter, and shrink the margin for a retry from 5 s to 3.3 s. Not built |
 | One lease for all shards, through the map relay | It removes at most those 5%, but a shard would have to learn of each renewal before it may regrant, and revocations still need a channel. Not built |
 | Closing idle sessions sooner | A new session costs two journal writes and loses the client's cached names. Not built |
+
+## Forwarded renewals
+
+That measurement was on one machine and at a twentieth of the target rate. At 15,000 files/s on 255 machines, every client used
+every shard. Polls were 52,000 of the shards' 188,000 requests a second, and each is three packets, because its
+request is acknowledged long before its response. Between these machines, packets cost more than the requests' work.
+
+| Option | Polls saved | Problem |
+| --- | --- | --- |
+| Let the leases of unused sessions lapse | About half, by calculation | The next path walk waits for a renewal. Not built |
+| Confirm a renewal at once, and renew every 5 s | Half | A pause of 7 s evicts a client, instead of 9.5 s. Not built |
+| One lease at the map service | Nearly all | Leases would end during its outages. Not built |
+| **One shard forwards the renewals in batches** (b115368) | Nearly all | Up to 992 calls a second between 32 shards |
+
+Each shard still grants its own lease, checks that it has no successor, and counts its own 12 s. So the safety argument is
+unchanged, and a lost batch only makes clients poll directly. A shard refuses a forwarded renewal while a revocation is
+unconfirmed. Otherwise a client that reaches only the forwarder would keep its lease until its eviction, and block others for 22 s.
+
+| 4,000 mounts, one run each | da18191 at 15,000 files/s | f1a5a82 at 14,000 |
+| --- | --- | --- |
+| Polls a second | 52,000 | 8,900, and 900 batches |
+| Requests per file at the shards | 12.7 | 9.7 |
+| Packets per file at the shards | 36 | 26 |
+| Packets per file at the clients | 64 | 52 |
+
+The runs had different machines, and the second has the other changes of `uneven-machines.md`, which do not concern polls.
+The remaining polls mostly follow revocations.
