@@ -41,8 +41,13 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   // Times from a slow shard expire before they arrive, so every path walk would wait for new ones.
   if (co_await mount.times_refresher.WaitForRefresh(directory))
     co_return Freshness::kRecentDirectoryTimes;
-  const bool is_descendant = co_await IsStatOfDescendant(request, directory, call);
-  co_return is_descendant ? Freshness::kDirectoryPermissions : Freshness::kRecentDirectoryTimes;
+  const auto refresh_times = [&]() -> Task<> {
+    std::ignore = co_await mount.client.GetAttributes(directory, Freshness::kRecentDirectoryTimes);
+  };
+  const std::optional<bool> is_descendant =
+      co_await RunUntil(IsStatOfDescendant(request, directory, call), refresh_times());
+  co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions
+                                          : Freshness::kRecentDirectoryTimes;
 }
 
 // The kernel asks for a directory's attributes before it uses a cached entry in it.

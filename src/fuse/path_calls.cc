@@ -97,14 +97,11 @@ Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemC
       request.thread().has_found_symlink) {
     co_return false;
   }
-  const auto path = co_await mount.runtime.RunWithTimeout(
-      ComputeOnWorker(mount.path_readers,
-                      std::bind_front(ReadAbsolutePath, request.thread_id(), call)),
-      kPathReadTimeout);
-  if (!path) co_return false;
+  const std::filesystem::path path = co_await ComputeOnWorker(
+      mount.path_readers, std::bind_front(ReadAbsolutePath, request.thread_id(), call));
   InodeId parent = mount.session.root().inode();
   bool is_descendant = false;
-  for (const std::filesystem::path& name : path->lexically_relative(mount.mount_point)) {
+  for (const std::filesystem::path& name : path.lexically_relative(mount.mount_point)) {
     if (name.empty() || name == "." || name == "..") co_return false;
     is_descendant |= parent == directory;
     const auto entry = co_await mount.client.Lookup(request.caller(), parent, name.native(),

@@ -13,7 +13,8 @@ bool IsStatOrOpen(const SystemCall& call);
 bool IsPermissionCheck(const SystemCall& call);
 
 // Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
-// attributes of `directory`. It costs several times as much as a getattr.
+// attributes of `directory`. It costs several times as much as a getattr, and waits for any page
+// fault on the path, so the caller must be able to cancel it.
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call);
 
 // For the getattr of a contended `directory`; see directory_gate.h. If `call` will change it, loads
