@@ -6,7 +6,8 @@ The checker (`promise-checker.md`) was written before most of the manual. An ind
 part in the product's code, listed every promise of the requirements and of `docs/`, and looked for the
 recorded history that checks each while nodes fail under load. Many had none. It extended the checker,
 searched for violations, and then repeated every run on the final code. A second audit did the same
-after the last changes to the mount. [The third](#the-third-audit) covers the changes after 0.1.0.
+after the last changes to the mount. [The third](#the-third-audit) covers the changes after 0.1.0,
+and [the fourth](#the-fourth-audit) those after 11556a4.
 
 ## The promises
 
@@ -296,3 +297,56 @@ split's records after the comparison. The test now waits 10 s.
 
 Not repeated: power loss with direct I/O, skewed clocks on real processes, the concentrated calls and the races on
 one file. The sanitizers ran only on the first pass's code. The earlier limits on torn writes and kernels still apply.
+
+## The fourth audit
+
+`protocol-review.md` has its reading of the changes after 11556a4, and its directed schedules. They found two
+ways to evict a healthy client. The auditor fixed both, and had written no other product code. The earlier lists
+of promises still apply, with these additions:
+
+| Promise | Checked by |
+| --- | --- |
+| A write through AIO is synced before it is acknowledged | Power loss with buffered containers |
+| ACLs, a quota's limit, feed paths and subdirectory mounts | `test_sharing_features_through_faults_and_splits` |
+| A forwarded lease keeps caches coherent, and an outage evicts nobody | Every history; `DeadConnectionTest` and `OverloadTest` |
+| Times and leases do not depend on the machines' clocks | The power-loss histories, with skewed and stepped clocks |
+| A shard without checkpoints keeps serving | Only simulated: `RefusedCheckpointTest` |
+| A direct read into a mapping is kept | Only without faults: `test_mount_pinned_pages.py` |
+| Data of 0.1.0 and of 11556a4 opens after a crash | Stored clusters, and histories across the upgrade |
+
+### The final runs, on 4dac444
+
+Each ran once. The first four used 22 machines with 8 vCPUs: two scenarios or one failure target at a time.
+
+| Run | Result |
+| --- | --- |
+| The 118 long tests of `scripts/check-promises.sh` | All passed, with 1.68 million calls, 1.9 million feed records and 52 million trace events in 84 histories |
+| Its 18 failure targets | All passed; `docs/guarantees.md` has the figures |
+| Seeds 3 to 46 of `test_combined_features_under_random_faults` | All passed, with 1.39 million calls |
+| Simulator seeds 1 to 22,000 | All passed |
+| `scripts/check-defects.sh` | 8 of 8 detected |
+| Power loss, partitions and clock skew on two clusters of eleven machines | 706,225 calls in eight histories, 46,422 accesses to mapped files and 15.9 million trace events; no violation; no error in the main job; `fsck` clean |
+| Concentrated calls on sizes, `SEEK_END` and names, by three mounts and the library | 107,722 calls, no violation |
+| Under ASan: 91 tests of mappings, sizes and attributes, and three combined scenarios | All passed |
+| A crash of 11556a4 under load, with splits, a quota and an added shard, then a start of the new program | 12,404 calls, no violation; `fsck` clean |
+
+One power-loss cluster used direct I/O. In the other, a preloaded library removed `O_DIRECT` and `RWF_NOWAIT`,
+so that only a sync saved a write, also through AIO. Every storage node had created its AIO context, and a control
+file on each server lost its unsynced write. Both clusters got the same faults within six minutes:
+
+- Power loss of each pair of storage machines, of all metadata machines, and four times of all servers with one
+  client machine, once 6 s after a restart.
+- Partitions of a metadata machine, a pair of storage machines and a client machine, and one in one direction.
+- Clocks that were off by up to 8 h in either direction, and then a step of up to 5 h. Metadata servers only
+  stepped forward, because the manual has an exception for a backward step.
+
+The longest call took 31 s. The mounts that were neither isolated nor powered off got no `EIO`.
+
+Two upgrade runs used earlier commits. A rolling restart from 11556a4 under its old mounts had no violation and no
+failed call in 27,003. A history of 5,452 calls across a crash of 0.1.0 lost nothing. Its five reports were
+outdated directory times on 0.1.0's own mounts, a defect that is fixed since. Its feed replay first failed,
+because 0.1.0's reader does not print `new_entry_shard`, and matched once that field was derived from `new_parent`.
+
+Not covered: these machines keep direct writes without a sync, so the direct run cannot show a missing flush of a
+disk's cache. Also torn writes on real disks, a disk that hangs inside an AIO submission, histories on other
+kernels than Linux 7.3, and ThreadSanitizer. The mount changed after these runs, in 549a5c8, which was only read.
