@@ -5,7 +5,7 @@ set(cmake_directory ${library_directory}/cmake/EpochFS)
 set(output_directory ${CMAKE_CURRENT_BINARY_DIR})
 
 configure_file(epochfs.pc.in epochfs.pc @ONLY)
-write_basic_package_version_file(EpochFSConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(EpochFSConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 file(CREATE_LINK /usr/bin/epochfs ${output_directory}/mount.epochfs SYMBOLIC)
 add_custom_command(OUTPUT epochfs.1.gz DEPENDS epochfs write-man-page.sh man-page-header.roff
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/write-man-page.sh $<TARGET_FILE:epochfs> epochfs.1.gz)

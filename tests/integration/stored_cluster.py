@@ -26,11 +26,13 @@ from typing import Any
 
 from epochfs import Client
 from harness import Cluster, wait_until
+from harness.acl import ACCESS_ACL, encode_user_acl
 from harness.http_client import create_etcd_tls_context, fetch_url
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 CLUSTER_OPTIONS = ("--metadata-servers", 2, "--storage-nodes", 3, "--storage-quota", "128MiB")
 CONSUMER_NAME = "lagging"
+SPLIT_ENTRY_COUNT = 100
 INDEXER_COMMAND = ("feed", "index", "indexer", "--until-current", "--database")
 ETCD_KEY_RANGE = {
     "key": base64.b64encode(b"epochfs/").decode(),
@@ -87,6 +89,21 @@ def write_sample_files(client: Client, root: str) -> None:
         client.symlink("../0", f"{directory}/symlink")
 
 
+def write_sharing_state(cluster: Cluster, client: Client) -> None:
+    """Create a split directory with a quota and an ACL, and a revoked key."""
+    client.mkdir("/split")
+    client.setxattr("/split", ACCESS_ACL, encode_user_acl([1000], 5))
+    cluster.run("quota", "set", "/split", "--bytes", "16MiB")
+    for index in range(2 * SPLIT_ENTRY_COUNT):
+        with client.open(f"/split/{index}", "x") as file:
+            file.write(str(index))
+    wait_until(
+        lambda: bool(cluster.run_json("info", "split")["split_count"]), "the directory is split"
+    )
+    cluster.create_key("retired")
+    cluster.run("key", "revoke", "retired")
+
+
 def force_checkpoint_and_feed_archive(cluster: Cluster, client: Client) -> None:
     def create_and_remove_link(index: int) -> None:
         client.symlink("x" * 4000, f"/temporary-{index}")
@@ -109,10 +126,15 @@ def force_checkpoint_and_feed_archive(cluster: Cluster, client: Client) -> None:
 def write_archive(cluster: Cluster) -> Path:
     directory = cluster.directory
     cluster.start_all(*CLUSTER_OPTIONS)
+    cluster.stop_all()
+    config = cluster.config_path.read_text()
+    cluster.config_path.write_text(f"directory_split_entries = {SPLIT_ENTRY_COUNT}\n{config}")
+    cluster.start_all()
     cluster.run("feed", "register", CONSUMER_NAME)
     cluster.run("pool", "set-quota", "data", "64MiB")
     with Client(cluster.config_path) as client:
         write_sample_files(client, "/checkpointed")
+        write_sharing_state(cluster, client)
         cluster.run("map", "backup", directory / "map.backup")
         force_checkpoint_and_feed_archive(cluster, client)
         cluster.run(*INDEXER_COMMAND, directory / "index.sqlite")
@@ -120,6 +142,7 @@ def write_archive(cluster: Cluster) -> Path:
     cluster.run("feed", "ack", CONSUMER_NAME, "--shard", 0, "--through", 3)
     with Client(cluster.config_path) as client:
         expected = {"tree": describe_tree(client), "feed": cluster.read_feed(CONSUMER_NAME)}
+    expected["quotas"] = cluster.run_json("quota", "list")
     (directory / "expected.json").write_text(json.dumps(expected))
     return archive_cluster(cluster)
 

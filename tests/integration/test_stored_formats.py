@@ -26,7 +26,7 @@ from stored_cluster import (
     install_stored_state,
 )
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "7726553"]
 
 
 @pytest.fixture(scope="module", params=RELEASES)
@@ -56,6 +56,9 @@ def check_content(cluster: Cluster, content_directory: Path) -> None:
         assert record.items() <= records_by_id[record["shard"], record["record"]].items()
     pools = {pool["name"]: pool for pool in cluster.get_status()["pools"]}
     assert pools["data"]["quota_bytes"] == 64 << 20
+    if "quotas" in expected:  # 0.1.0 has neither quotas nor split directories.
+        assert cluster.run_json("quota", "list") == expected["quotas"]
+        assert cluster.run_json("info", "split")["split_count"]
     cluster.wait_until_healthy()
     cluster.run("fsck")
 
@@ -104,6 +107,7 @@ def wait_for_log_message(cluster: Cluster, log_pattern: str, message: str) -> No
     )
 
 
+@pytest.mark.parametrize("content_directory", ["0.1.0"], indirect=True)
 def test_stored_inodes_get_paths(cluster: Cluster, content_directory: Path) -> None:
     cluster.start_all()
     for shard in range(2):
@@ -124,6 +128,7 @@ def test_stored_inodes_get_paths(cluster: Cluster, content_directory: Path) -> N
     assert sorted(paths) == sorted(expected_paths)
 
 
+@pytest.mark.parametrize("content_directory", ["0.1.0"], indirect=True)
 @pytest.mark.parametrize(
     ("key", "log_pattern", "message"),
     [
