@@ -2,7 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
-#include "rpc/handshake.h"
 
 namespace epochfs {
 namespace {
@@ -84,8 +83,9 @@ void Channel::AnnounceIdentity(const Identity& identity) {
   const uint32_t checksum = ComputeCrc32c(identity.ticket);
   const auto [entry, is_new] = ticket_checksums_.try_emplace(identity.instance_id, checksum);
   if (is_new || std::exchange(entry->second, checksum) != checksum) {
-    writer_.AddFrame({.type = FrameType::kIdentity, .instance_id = identity.instance_id},
-                     identity.ticket);
+    unsent_control_frames_.push_back(
+        {.header = {.type = FrameType::kIdentity, .instance_id = identity.instance_id},
+         .message = identity.ticket});
   }
 }
 
@@ -99,17 +99,19 @@ Task<> Channel::CloseOnError(Task<Status> task) {
   Close(error);
 }
 
-Task<Result<std::unique_ptr<Connection>>> Channel::OpenConnection() {
+Task<Result<Channel::AuthenticatedConnection>> Channel::OpenConnection() {
   CO_ASSIGN_OR_RETURN(auto connection, co_await runtime_.network().Connect(address_));
-  CO_RETURN_IF_ERROR(co_await AuthenticateToServer(runtime_, keyring_, *connection));
-  co_return connection;
+  CO_ASSIGN_OR_RETURN(auto signers, co_await AuthenticateToServer(runtime_, keyring_, *connection));
+  co_return AuthenticatedConnection{.connection = std::move(connection),
+                                    .signers = std::move(signers)};
 }
 
 Task<Status> Channel::ConnectAndReceive() {
-  CO_ASSIGN_OR_RETURN(const auto connection, co_await OpenConnection());
+  CO_ASSIGN_OR_RETURN(AuthenticatedConnection opened, co_await OpenConnection());
+  auto& [connection, signers] = opened;
   TaskScope scope;
-  scope.Spawn(CloseOnError(SendRequests(*connection)));
-  FrameReader reader(*connection);
+  scope.Spawn(CloseOnError(SendRequests(*connection, FrameWriter(std::move(signers.requests)))));
+  FrameReader reader(*connection, std::move(signers.responses));
   while (true) {
     CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
     ++received_frame_count_;
@@ -122,12 +124,15 @@ Task<Status> Channel::ConnectAndReceive() {
   }
 }
 
-Task<Status> Channel::SendRequests(Connection& connection) {
+Task<Status> Channel::SendRequests(Connection& connection, FrameWriter writer) {
   while (true) {
-    while (writer_.size() == 0 && !HasUnsentCalls()) co_await output_added_.Wait();
+    while (unsent_control_frames_.empty() && !HasUnsentCalls()) co_await output_added_.Wait();
     co_await runtime_.WaitForIdle();
-    EncodeUnsentCalls();
-    CO_RETURN_IF_ERROR(co_await writer_.Flush(connection));
+    for (const auto& [header, message] : std::exchange(unsent_control_frames_, {})) {
+      writer.AddFrame(header, message);
+    }
+    EncodeUnsentCalls(writer);
+    CO_RETURN_IF_ERROR(co_await writer.Flush(connection));
   }
 }
 
@@ -135,12 +140,12 @@ bool Channel::HasUnsentCalls() const {
   return !calls_.empty() && calls_.rbegin()->first > last_sent_call_id_;
 }
 
-void Channel::EncodeUnsentCalls() {
+void Channel::EncodeUnsentCalls(FrameWriter& writer) {
   for (auto entry = calls_.upper_bound(last_sent_call_id_);
-       entry != calls_.end() && writer_.size() < kMaxBatchSize; ++entry) {
+       entry != calls_.end() && writer.size() < kMaxBatchSize; ++entry) {
     Call& call = *entry->second;
-    writer_.AddFrame(call.header_, std::exchange(call.message_, {}),
-                     std::exchange(call.payload_, {}), call.payload_crc_);
+    writer.AddFrame(call.header_, std::exchange(call.message_, {}),
+                    std::exchange(call.payload_, {}), call.payload_crc_);
     last_sent_call_id_ = entry->first;
   }
 }
@@ -148,12 +153,12 @@ void Channel::EncodeUnsentCalls() {
 void Channel::CancelCall(uint64_t call_id) {
   calls_.erase(call_id);
   if (call_id > last_sent_call_id_) return;
-  writer_.AddFrame({.type = FrameType::kCancel, .call_id = call_id});
+  unsent_control_frames_.push_back({.header = {.type = FrameType::kCancel, .call_id = call_id}});
   output_added_.NotifyAll();
 }
 
 void Channel::SendPing() {
-  writer_.AddFrame({.type = FrameType::kPing});
+  unsent_control_frames_.push_back({.header = {.type = FrameType::kPing}});
   output_added_.NotifyAll();
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "rpc/frame.h"
+#include "rpc/handshake.h"
 #include "rpc/keyring.h"
 #include "runtime/runtime.h"
 
@@ -67,12 +68,21 @@ class Channel {
   TimePoint last_call_time() const { return last_call_time_; }
 
  private:
+  struct AuthenticatedConnection {
+    std::unique_ptr<Connection> connection;
+    ConnectionSigners signers;
+  };
+  struct ControlFrame {
+    FrameHeader header;
+    std::string message;
+  };
+
   Task<> CloseOnError(Task<Status> task);
-  Task<Result<std::unique_ptr<Connection>>> OpenConnection();
+  Task<Result<AuthenticatedConnection>> OpenConnection();
   Task<Status> ConnectAndReceive();
-  Task<Status> SendRequests(Connection& connection);
+  Task<Status> SendRequests(Connection& connection, FrameWriter writer);
   bool HasUnsentCalls() const;
-  void EncodeUnsentCalls();
+  void EncodeUnsentCalls(FrameWriter& writer);
   void CancelCall(uint64_t call_id);
   void StartProbe();
   // Closes the channel, unless a received frame cancels the task.
@@ -92,7 +102,7 @@ class Channel {
   uint64_t received_frame_count_ = 0;
   TimePoint last_call_time_;
   absl::flat_hash_map<InstanceId, uint32_t> ticket_checksums_;
-  FrameWriter writer_;
+  std::vector<ControlFrame> unsent_control_frames_;  // They precede the unsent calls.
   Condition output_added_;
   Event closed_;
   Timer idle_timer_;

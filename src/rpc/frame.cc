@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
+#include "rpc/hmac.h"
 
 namespace epochfs {
 namespace {
@@ -65,6 +66,9 @@ void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const B
     }
   }
   size_ += sizeof(header) + header.message_size + header.payload_size;
+  if (!signer_) return;
+  copied_bytes_.append(signer_->SignNextFrame(GetHeaderBytes(header), message, payload));
+  size_ += kSignatureSize;
 }
 
 void FrameWriter::SealCopiedBytes() {
@@ -88,7 +92,8 @@ Status FrameDecoder::Decode(std::string_view data, std::vector<Frame>& frames) {
       received_header_size_ += size;
       if (received_header_size_ < sizeof(header_)) break;
       RETURN_IF_ERROR(CheckHeader());
-      body_ = MutableBytes(header_.message_size + header_.payload_size);
+      body_ = MutableBytes(header_.message_size + header_.payload_size +
+                           (signer_ ? kSignatureSize : 0));
     }
     const std::span<char> missing_body = GetMissingBody();
     const size_t size = data.copy(missing_body.data(), missing_body.size());
@@ -127,14 +132,24 @@ Status FrameDecoder::CommitBody(size_t size, std::vector<Frame>& frames) {
   const Bytes body = std::exchange(body_, {}).Share();
   received_header_size_ = 0;
   received_body_size_ = 0;
-  const uint32_t payload_crc = ComputeCrc32c(body.view().substr(header_.message_size));
-  if (ComputeCrc32c(body.view().substr(0, header_.message_size), payload_crc) != header_.body_crc) {
+  Frame frame{.header = header_,
+              .message = body.Slice(0, header_.message_size),
+              .payload = header_.payload_size > 0
+                             ? body.Slice(header_.message_size, header_.payload_size)
+                             : Bytes()};
+  if (ComputeCrc32c(frame.message.view(), ComputeCrc32c(frame.payload.view())) !=
+      header_.body_crc) {
     return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a frame of {} bytes", body.size());
   }
-  frames.push_back(
-      {.header = header_,
-       .message = body.Slice(0, header_.message_size),
-       .payload = header_.payload_size > 0 ? body.Slice(header_.message_size) : Bytes()});
+  if (signer_ &&
+      !AreSignaturesEqual(
+          body.view().substr(body.size() - kSignatureSize),
+          signer_->SignNextFrame(GetHeaderBytes(header_), frame.message.view(), {frame.payload}))) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "signature mismatch in a frame of {} bytes: the traffic was altered",
+                     body.size());
+  }
+  frames.push_back(std::move(frame));
   return {};
 }
 

@@ -1,4 +1,5 @@
-// The wire format of RPC. A frame is a FrameHeader, a message and a payload.
+// The wire format of RPC. A frame is a FrameHeader, a message and a payload. After the
+// handshake, a signature of all three follows.
 #pragma once
 
 #include <array>
@@ -11,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "rpc/frame_signer.h"
 #include "rpc/method.h"
 #include "runtime/network.h"
 
@@ -19,7 +21,7 @@ namespace epochfs {
 inline constexpr std::array<char, 3> kFrameMagic = {'E', 'F', 'S'};
 // Covers frames, the handshake, method ids, error codes and every message. In every version, a
 // header has at least 40 bytes and starts with the magic and the version.
-inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr uint8_t kProtocolVersion = 3;
 
 enum class FrameType : uint8_t {
   kHandshake = 1,  // See handshake.h.
@@ -65,8 +67,12 @@ Status CheckFrameSize(const MethodInfo& method, size_t body_size);
 // Encodes frames, and sends all that have accumulated in one gathered write.
 class FrameWriter {
  public:
-  // Copies `message` and small payload buffers, and references the large ones. With `payload_crc`,
-  // the CRC32C of `payload`, it does not read the large ones.
+  // Only the frames of the handshake have no `signer`.
+  explicit FrameWriter(std::optional<FrameSigner> signer = std::nullopt)
+      : signer_(std::move(signer)) {}
+
+  // Copies `message` and small payload buffers, and references the large ones. `payload_crc` is
+  // the CRC32C of `payload`, if the caller has it.
   void AddFrame(FrameHeader header, std::string_view message = {}, const BytesList& payload = {},
                 std::optional<uint32_t> payload_crc = std::nullopt);
   // Sends the frames added so far. More may be added while it runs.
@@ -77,6 +83,7 @@ class FrameWriter {
  private:
   void SealCopiedBytes();
 
+  std::optional<FrameSigner> signer_;
   std::vector<Bytes> buffers_;
   std::string copied_bytes_;  // Follows buffers_.
   size_t size_ = 0;
@@ -85,8 +92,10 @@ class FrameWriter {
 // Splits a byte stream into verified frames. Holds no buffer between frames.
 class FrameDecoder {
  public:
-  // `max_body_size` limits a frame's message and payload together.
-  explicit FrameDecoder(size_t max_body_size) : max_body_size_(max_body_size) {}
+  // `max_body_size` limits a frame's message and payload together. Only the frames of the handshake
+  // have no `signer`.
+  explicit FrameDecoder(size_t max_body_size, std::optional<FrameSigner> signer = std::nullopt)
+      : max_body_size_(max_body_size), signer_(std::move(signer)) {}
 
   // Consumes `data` and appends the completed frames. After an error the stream is unusable.
   Status Decode(std::string_view data, std::vector<Frame>& frames);
@@ -99,16 +108,18 @@ class FrameDecoder {
   Status CheckHeader() const;
 
   size_t max_body_size_;
+  std::optional<FrameSigner> signer_;
   FrameHeader header_;
   size_t received_header_size_ = 0;
-  MutableBytes body_;
+  MutableBytes body_;  // Includes the signature.
   size_t received_body_size_ = 0;
 };
 
 // Reads frames from a connection.
 class FrameReader {
  public:
-  explicit FrameReader(Connection& connection) : connection_(connection) {}
+  FrameReader(Connection& connection, FrameSigner signer)
+      : connection_(connection), decoder_(kMaxFrameSize, std::move(signer)) {}
 
   // Returns every frame that precedes an error before it returns that error.
   Task<Result<Frame>> ReadFrame();
@@ -117,7 +128,7 @@ class FrameReader {
   Status ReadAvailableBytes();
 
   Connection& connection_;
-  FrameDecoder decoder_{kMaxFrameSize};
+  FrameDecoder decoder_;
   std::vector<Frame> frames_;
   size_t next_frame_index_ = 0;
   Status stream_status_;

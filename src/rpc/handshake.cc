@@ -81,10 +81,15 @@ Status CheckKeyState(const KeyLabel& label, KeyState state) {
                    label.GetDisplayName());
 }
 
+ConnectionSigners CreateSigners(const Keyring& keyring, std::string_view transcript) {
+  return {.requests = FrameSigner(keyring.SignMessage("request key", transcript)),
+          .responses = FrameSigner(keyring.SignMessage("response key", transcript))};
+}
+
 }  // namespace
 
-Task<Status> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
-                                  Connection& connection) {
+Task<Result<ConnectionSigners>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
+                                                     Connection& connection) {
   constexpr size_t kChallengeSize = sizeof(KeyState) + kNonceSize;
   const std::string hello = EncodeLabel(keyring.label()) + runtime.GetSecureRandomBytes(kNonceSize);
   CO_RETURN_IF_ERROR(co_await SendMessage(connection, hello));
@@ -96,10 +101,12 @@ Task<Status> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
     co_return MakeKeyMismatchError(keyring.label(), connection);
   }
   CO_RETURN_IF_ERROR(CheckKeyState(keyring.label(), static_cast<KeyState>(reply.front())));
-  co_return co_await SendMessage(connection, keyring.SignMessage(kClientProofPurpose, transcript));
+  CO_RETURN_IF_ERROR(
+      co_await SendMessage(connection, keyring.SignMessage(kClientProofPurpose, transcript)));
+  co_return CreateSigners(keyring, transcript);
 }
 
-Task<Result<KeyIdentity>> AuthenticateClient(
+Task<Result<AuthenticatedClient>> AuthenticateClient(
     Runtime& runtime, const Keyring& server_keyring,
     absl::FunctionRef<KeyState(const KeyIdentity&)> get_key_state, Connection& connection) {
   const auto received = co_await ReceiveMessage(connection, sizeof(EncodedLabel) + kNonceSize);
@@ -120,7 +127,8 @@ Task<Result<KeyIdentity>> AuthenticateClient(
   if (!AreSignaturesEqual(proof, keyring.SignMessage(kClientProofPurpose, transcript))) {
     co_return MakeKeyMismatchError(label, connection);
   }
-  co_return key;
+  co_return AuthenticatedClient{.key = std::move(key),
+                                .signers = CreateSigners(keyring, transcript)};
 }
 
 }  // namespace epochfs

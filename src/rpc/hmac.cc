@@ -11,10 +11,6 @@
 namespace epochfs {
 namespace {
 
-const unsigned char* GetOctets(std::string_view data) {
-  return reinterpret_cast<const unsigned char*>(data.data());
-}
-
 EVP_MAC_CTX* CreateContext(std::string_view key) {
   EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
   CHECK(algorithm != nullptr);

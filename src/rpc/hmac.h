@@ -11,6 +11,11 @@ namespace epochfs {
 
 inline constexpr size_t kSignatureSize = 16;
 
+// Returns `data` as the type that OpenSSL takes.
+inline const unsigned char* GetOctets(std::string_view data) {
+  return reinterpret_cast<const unsigned char*>(data.data());
+}
+
 // HMAC-SHA256 with a precomputed key schedule. Copyable; each copy belongs to one thread.
 class Hmac {
  public:

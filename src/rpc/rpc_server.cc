@@ -123,7 +123,7 @@ class RpcServer::Impl {
     const auto peer = std::make_shared<Peer>();
     const Status status = co_await ServePeer(*connection, peer);
     peer->Close();
-    peer->writer = {};
+    peer->writer = FrameWriter();
     if (!status && status.error().code != ErrorCode::kUnavailable) {
       kRejectedConnectionCount.Increment();
       LOG(kWarning, "closing the connection from {}: {}", connection->GetPeerAddress(),
@@ -138,24 +138,27 @@ class RpcServer::Impl {
 
   Task<Status> ServePeer(Connection& connection, const std::shared_ptr<Peer>& peer) {
     const auto get_key_state = std::bind_front(&Impl::GetKeyState, this);
-    std::optional<Result<KeyIdentity>> key = co_await runtime_.RunWithTimeout(
+    std::optional<Result<AuthenticatedClient>> result = co_await runtime_.RunWithTimeout(
         AuthenticateClient(runtime_, keyring_, get_key_state, connection), kHandshakeTimeout);
-    if (!key) co_return MakeError(ErrorCode::kTimeout, "the handshake timed out");
-    CO_ASSIGN_OR_RETURN(peer->key, *std::move(key));
+    if (!result) co_return MakeError(ErrorCode::kTimeout, "the handshake timed out");
+    CO_ASSIGN_OR_RETURN(AuthenticatedClient client, *std::move(result));
+    peer->key = std::move(client.key);
+    peer->writer = FrameWriter(std::move(client.signers.responses));
+    FrameReader reader(connection, std::move(client.signers.requests));
     // The key may have been revoked during the handshake.
     if (GetKeyState(peer->key) != KeyState::kAccepted) co_return {};
     const uint64_t peer_number = ++last_peer_number_;
     authenticated_peers_[peer_number] = peer.get();
     const absl::Cleanup remove_peer = [&] { authenticated_peers_.erase(peer_number); };
     const auto status =
-        co_await RunUntil(ReceiveRequests(connection, peer), peer->key_refused.Wait());
+        co_await RunUntil(ReceiveRequests(connection, reader, peer), peer->key_refused.Wait());
     co_return status.value_or(Status());
   }
 
-  Task<Status> ReceiveRequests(Connection& connection, const std::shared_ptr<Peer>& peer) {
+  Task<Status> ReceiveRequests(Connection& connection, FrameReader& reader,
+                               const std::shared_ptr<Peer>& peer) {
     TaskScope scope;
     scope.Spawn(SendResponses(connection, *peer));
-    FrameReader reader(connection);
     while (!peer->is_closed) {
       if (peer->IsOverloaded()) {
         co_await peer->load_decreased.Wait();

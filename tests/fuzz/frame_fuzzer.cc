@@ -22,7 +22,10 @@ std::string ConsumeFrame(FuzzedDataProvider& input) {
   FrameHeader header;
   input.ConsumeData(&header, sizeof(header));
   const std::string body = input.ConsumeBytesAsString(header.message_size + header.payload_size);
-  if (input.ConsumeBool()) header.body_crc = ComputeCrc32c(body);
+  if (input.ConsumeBool()) {
+    const std::string_view message = std::string_view(body).substr(0, header.message_size);
+    header.body_crc = ComputeCrc32c(message, ComputeCrc32c(body.substr(message.size())));
+  }
   if (input.ConsumeBool()) {
     header.header_crc =
         ComputeCrc32c(GetHeaderBytes(header).substr(0, offsetof(FrameHeader, header_crc)));
@@ -41,7 +44,7 @@ std::pair<bool, size_t> DecodeStream(std::string_view stream, size_t read_size) 
   std::string accepted_bytes;
   for (const auto& [header, message, payload] : frames) {
     CHECK(message.size() == header.message_size && payload.size() == header.payload_size);
-    CHECK(ComputeCrc32c(payload.view(), ComputeCrc32c(message.view())) == header.body_crc);
+    CHECK(ComputeCrc32c(message.view(), ComputeCrc32c(payload.view())) == header.body_crc);
     accepted_bytes.append(GetHeaderBytes(header)).append(message.view()).append(payload.view());
   }
   CHECK(stream.starts_with(accepted_bytes));

@@ -50,9 +50,9 @@ TEST(FrameTest, DecodesAStreamSplitAtAnyOffset) {
 }
 
 // Another encoding needs another kProtocolVersion.
-TEST(FrameTest, HasTheEncodingOfProtocolVersionTwo) {
+TEST(FrameTest, HasTheEncodingOfProtocolVersionThree) {
   EXPECT_EQ(absl::BytesToHexString(EncodeSmallRequest()),
-            "45465302030000000700000000000000000000000000000007000000070000001decdef1a2fe6e75"
+            "45465303030000000700000000000000000000000000000007000000070000001decdef18dd5572f"
             "6d6573736167657061796c6f6164");
 }
 
@@ -84,6 +84,45 @@ TEST(FrameTest, RejectsEveryFlippedBit) {
     EXPECT_ERROR(FrameDecoder(kMaxFrameSize).Decode(corrupted, frames), ErrorCode::kCorrupt);
     EXPECT_TRUE(frames.empty());
   }
+}
+
+// Returns one string for each of `messages`, which are signed in that order.
+std::vector<std::string> EncodeSignedRequests(std::string_view key,
+                                              std::initializer_list<std::string_view> messages) {
+  FrameWriter writer{FrameSigner(key)};
+  std::vector<std::string> encoded_frames;
+  for (const std::string_view message : messages) {
+    writer.AddFrame({.type = FrameType::kRequest}, message,
+                    {Bytes::Copy("pay"), Bytes::Copy("load")});
+    RecordingConnection connection;
+    EXPECT_OK(Simulator().Run(writer.Flush(connection)));
+    encoded_frames.emplace_back(Concatenate(connection.written).view());
+  }
+  return encoded_frames;
+}
+
+TEST(FrameTest, AcceptsOnlyTheSignedFramesInTheirOrder) {
+  const std::string key(kSignatureSize, 'k');
+  const auto count_accepted_frames = [&](std::string_view stream) {
+    FrameDecoder decoder(kMaxFrameSize, FrameSigner(key));
+    std::vector<Frame> frames;
+    for (size_t offset = 0; offset < stream.size(); ++offset) {
+      if (!decoder.Decode(stream.substr(offset, 1), frames)) break;
+    }
+    for (const Frame& frame : frames) EXPECT_EQ(frame.payload.view(), "payload");
+    return frames.size();
+  };
+  const auto encoded = EncodeSignedRequests(key, {"first", "other"});
+  EXPECT_EQ(count_accepted_frames(encoded[0] + encoded[1]), 2);
+  EXPECT_EQ(count_accepted_frames(encoded[0] + encoded[0]), 1);
+  EXPECT_EQ(count_accepted_frames(encoded[1] + encoded[0]), 0);
+  const size_t signature_offset = encoded[0].size() - kSignatureSize;
+  EXPECT_EQ(count_accepted_frames(encoded[1].substr(0, signature_offset) +
+                                  encoded[0].substr(signature_offset)),
+            0);
+  EXPECT_EQ(
+      count_accepted_frames(EncodeSignedRequests(std::string(kSignatureSize, 'o'), {"first"})[0]),
+      0);
 }
 
 TEST(FrameTest, RejectsAnOversizedFrameFromItsHeader) {
