@@ -8,8 +8,11 @@ function(add_module name)
   target_link_libraries(epochfs_${name} PUBLIC ${ARGN})
 endfunction()
 
-add_module(base fmt::fmt spdlog::spdlog prometheus-cpp::core PkgConfig::isal Boost::headers
-           absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings)
+# libspdlog.so exports functions of an older fmt, which would replace those of libfmt.so. They abort
+# on a string that ends in incomplete UTF-8.
+add_module(base fmt::fmt spdlog::spdlog_header_only prometheus-cpp::core PkgConfig::isal
+           Boost::headers absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
+           absl::strings)
 
 add_module(runtime epochfs_base RocksDB::rocksdb-shared OpenSSL::SSL Threads::Threads)
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/metrics.h"
 #include "runtime/backoff.h"
@@ -109,6 +110,20 @@ class HedgedRead {
   TaskScope calls_;
 };
 
+// Each replica may be damaged in a different part of `extent`.
+Task<Result<Bytes>> ReadHalves(StorageClient& storage, const pb::Extent& extent) {
+  pb::Extent half = extent;
+  half.set_length(extent.length() / 2);
+  CO_ASSIGN_OR_RETURN(const Bytes first, co_await ReadFromReplicas(storage, half));
+  half.set_segment_offset(extent.segment_offset() + first.size());
+  half.set_length(extent.length() - first.size());
+  CO_ASSIGN_OR_RETURN(const Bytes second, co_await ReadFromReplicas(storage, half));
+  const MutableBytes buffer(extent.length());
+  std::memcpy(buffer.data(), first.data(), first.size());
+  std::memcpy(buffer.data() + first.size(), second.data(), second.size());
+  co_return buffer.Share();
+}
+
 }  // namespace
 
 Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) {
@@ -124,6 +139,8 @@ Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) 
         !replicas.empty()) {
       HedgedRead read(storage, request);
       Result<Bytes> data = co_await read.Run(replicas);
+      if (HasErrorCode(data, ErrorCode::kCorrupt) && extent.length() > 1)
+        co_return co_await ReadHalves(storage, extent);
       if (!HasErrorCode(data, ErrorCode::kUnavailable)) co_return data;
     } else if (storage.runtime().GetTime() - start_time > kUnknownGroupTimeout) {
       co_return MakeError(ErrorCode::kNotFound, "group_id={} is not in the map at epoch={}",

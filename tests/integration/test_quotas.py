@@ -44,6 +44,17 @@ def repeat_until_quota(function: Callable[[int], Any]) -> int:
     return index
 
 
+def test_removed_directory_with_a_nested_quota_is_not_charged(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    directory = mounted_directories[0]
+    shared_cluster.run("quota", "set", directory.name, "--files", 2)
+    (directory / "nested").mkdir()
+    shared_cluster.run("quota", "set", f"{directory.name}/nested", "--files", 10)
+    (directory / "nested").rmdir()
+    assert repeat_until_quota(lambda index: (directory / f"file-{index}").touch()) == 2
+
+
 def test_write_applies_completely_or_not_at_all(
     shared_cluster: Cluster, mounted_directories: Directories
 ) -> None:

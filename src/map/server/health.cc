@@ -4,6 +4,7 @@
 
 #include "base/size.h"
 #include "map/health_problem.h"
+#include "map/server/placement/placement_rules.h"
 
 namespace epochfs {
 namespace {
@@ -142,8 +143,10 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
          absl::btree_set<NodeId>(group.node_ids.begin(), group.node_ids.end())) {
       const pb::NodeInfo& node = *map.FindNode(node_id);
       if (node.is_up() && std::exchange(needs_acceptance, false)) damaged_names.insert(node.name());
-      if (replica_count == 0 && !node.is_up() && !node.is_lost()) awaited_names.insert(node.name());
     }
+    if (replica_count > 0) return;
+    for (const pb::NodeInfo* node : ListAwaitedNodes(map, group))
+      awaited_names.insert(node->name());
   });
   if (degraded_count > 0) {
     problems.AddWarning(
@@ -169,6 +172,25 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
             : fmt::format("start {}; for each one whose disk is gone: `epochfs node lost NAME`",
                           fmt::join(awaited_names, ", ")));
   }
+}
+
+void CheckFailureDomains(const ClusterMap& map, ProblemList& problems) {
+  size_t group_count = 0;
+  absl::btree_set<std::string> domains;
+  map.ForEachGroup([&](const ReplicaGroup& group) {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (!SharesFailureDomain(map, group, index)) continue;
+      ++group_count;
+      domains.insert(map.FindNode(group.node_ids[index])->failure_domain());
+      break;
+    }
+  });
+  if (group_count == 0) return;
+  problems.AddWarning(
+      pb::HealthProblem::GROUPS_DEGRADED,
+      fmt::format("{} replica groups have several members in one failure domain: {}", group_count,
+                  fmt::join(domains, ", ")),
+      "wait with `epochfs status --wait`: they move while three failure domains have space");
 }
 
 void CheckPools(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
@@ -248,6 +270,7 @@ std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
     CheckShards(map, monitor.shard_assigner(), problems);
     CheckPools(map, monitor.usage(), problems);
     CheckGroups(map, problems);
+    CheckFailureDomains(map, problems);
     CheckNodes(map, monitor, problems);
     CheckLatencies(map, monitor, problems);
   }

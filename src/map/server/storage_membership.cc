@@ -77,17 +77,37 @@ Status DeclareNodeLost(MapEditor& editor, const pb::NodeInfo& node) {
 // then copies from all the others before it is trusted.
 Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
   if (!node.is_up()) return MakeError(ErrorCode::kBusy, "{} is down; start it first", node.name());
-  size_t group_count = 0;
-  editor.map().ForEachGroup([&](ReplicaGroup group) {
-    if (!group.HasMember(NodeId{node.node_id()}) || editor.map().IsGroupRecoverable(group)) return;
-    group.member_states.fill(MemberState::kRestarted);
-    group.version = editor.next_epoch();
-    editor.PutGroup(group);
-    ++group_count;
+  const ClusterMap& map = editor.map();
+  std::vector<ReplicaGroup> groups;
+  map.ForEachGroup([&](const ReplicaGroup& group) {
+    // A former member that is up is about to be reinstated.
+    const bool has_former_copy = std::ranges::any_of(group.former_node_ids, [&](NodeId node_id) {
+      return map.FindNode(node_id) != nullptr && map.FindNode(node_id)->is_up();
+    });
+    if (group.HasMember(NodeId{node.node_id()}) && !map.IsGroupRecoverable(group) &&
+        !has_former_copy)
+      groups.push_back(group);
   });
-  if (group_count == 0) {
+  if (groups.empty()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "every replica group of {} can recover without a loss", node.name());
+  }
+  for (const ReplicaGroup& group : groups) {
+    if (const NodeList awaited = ListAwaitedNodes(map, group); !awaited.empty()) {
+      return MakeError(ErrorCode::kBusy,
+                       "{0} is down and may have the only copy of group_id={1}; start it, or if "
+                       "its disk is gone: `epochfs node lost {0}`",
+                       awaited.front()->name(), group.group_id);
+    }
+  }
+  for (ReplicaGroup& group : groups) {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      group.member_states[index] = map.FindNode(group.node_ids[index])->is_lost()
+                                       ? MemberState::kIncomplete
+                                       : MemberState::kRestarted;
+    }
+    group.version = editor.next_epoch();
+    editor.PutGroup(group);
   }
   return {};
 }

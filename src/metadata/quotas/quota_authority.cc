@@ -55,6 +55,7 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
     co_return MakeError(ErrorCode::kInvalidArgument, "shard={} cannot set a quota on inode={}",
                         shard_.shard_id, quota_id);
   }
+  if (quotas_.size() >= kMaxQuotaCount) CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(quotas_));
   Semaphore::Permit permit = co_await mutex_.Acquire();
   pb::Quota quota = SelectQuotaFamily(quotas_, quota_id).at(quota_id);
   const bool is_new = !quotas_.contains(quota_id);
@@ -101,7 +102,7 @@ Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
 }
 
 Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
-    CallContext& /*call*/, const pb::RequestAllowanceRequest& request) {
+    CallContext& call, const pb::RequestAllowanceRequest& request) {
   const uint64_t quota_id = request.quota_id();
   const uint64_t earlier_round_count = started_round_count_;
   const auto earlier_round = last_rounds_[quota_id];
@@ -117,6 +118,13 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
   pb::RequestAllowanceResponse response;
   if (round->distribution.CanAdmit(request)) co_return response;
   const QuotaMap& family = round->distribution.quotas();
+  if (request.file_count() > 0 && family.size() > 1) {
+    // Each nested quota counts as one file, even if its directory has been removed.
+    CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(family));
+    if (std::ranges::any_of(family,
+                            [&](const auto& entry) { return !quotas_.contains(entry.first); }))
+      co_return co_await RequestAllowance(call, request);
+  }
   const pb::QuotaUsage& usage =
       round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
   response.set_is_exceeded(true);

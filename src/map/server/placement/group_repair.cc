@@ -55,9 +55,12 @@ class PoolRepairer {
   }
 
   bool ShouldReinstateFormerMember(const ReplicaGroup& group, size_t index) const {
-    if (group.member_states[index] != MemberState::kIncomplete) return false;
     const pb::NodeInfo* former = map_.FindNode(group.former_node_ids[index]);
-    if (former == nullptr || !former->is_up() || !CanReplaceMember(map_, group, index, *former))
+    if (former == nullptr || !former->is_up()) return false;
+    // The only intact copy returns whatever its failure domain is. A later repair corrects that.
+    if (!map_.IsGroupRecoverable(group)) return true;
+    if (group.member_states[index] != MemberState::kIncomplete ||
+        !CanReplaceMember(map_, group, index, *former))
       return false;
     const bool is_successor_stuck =
         !IsNodeWritable(*map_.FindNode(group.node_ids[index]), GetPool(group.group_id));
@@ -69,7 +72,10 @@ class PoolRepairer {
     const pb::NodeInfo& node = *map_.FindNode(group.node_ids[index]);
     const bool has_no_space_for_copy = node.is_full() && GetPool(group.group_id) == PoolId::kData &&
                                        group.member_states[index] == MemberState::kIncomplete;
-    if (node.membership() == pb::NodeInfo::IN && !has_no_space_for_copy) return false;
+    if (node.membership() == pb::NodeInfo::IN && !has_no_space_for_copy) {
+      return map_.CountAvailableReplicas(group) == kReplicaCount &&
+             SharesFailureDomain(map_, group, index);
+    }
     // A working replica leaves only a group that is otherwise complete.
     const size_t min_source_count = map_.IsReplicaAvailable(group, index) ? kReplicaCount - 1 : 1;
     return CountOtherSources(group, index) >= min_source_count;

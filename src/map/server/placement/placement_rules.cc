@@ -50,6 +50,24 @@ bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t i
   return true;
 }
 
+bool SharesFailureDomain(const ClusterMap& map, const ReplicaGroup& group, size_t index) {
+  const std::string& domain = map.FindNode(group.node_ids[index])->failure_domain();
+  return std::ranges::count_if(group.node_ids, [&](NodeId node_id) {
+           return map.FindNode(node_id)->failure_domain() == domain;
+         }) > 1;
+}
+
+NodeList ListAwaitedNodes(const ClusterMap& map, const ReplicaGroup& group) {
+  NodeList nodes;
+  for (const GroupMembers& node_ids : {group.node_ids, group.former_node_ids}) {
+    for (const NodeId node_id : node_ids) {
+      const pb::NodeInfo* node = map.FindNode(node_id);
+      if (node != nullptr && !node->is_up() && !node->is_lost()) nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id) {
   // No segment is registered while a group has a former member, so that member's copy is complete.
   const bool is_former_member = group.former_node_ids[index] == node_id;

@@ -19,6 +19,14 @@ NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id, const MapServe
 bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
                       const pb::NodeInfo& node);
 
+// True if the member at `index` has the failure domain of another member, as it can after an edit
+// of the configuration.
+bool SharesFailureDomain(const ClusterMap& map, const ReplicaGroup& group, size_t index);
+
+// Returns the members and former members that are down, but not lost. Each may have records that no
+// other node has.
+NodeList ListAwaitedNodes(const ClusterMap& map, const ReplicaGroup& group);
+
 // Makes `node_id` an untrusted member at `index`. The replaced member keeps its data.
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id);
 
