@@ -1,5 +1,7 @@
 # The kernel's directory cache
 
+`kernel-timeouts.md` has since replaced this design with zero timeouts.
+
 ## Problem
 
 Version 0.1.0 gave the kernel 250 ms timeouts for directories, and postponed the release of a grant until

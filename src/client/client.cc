@@ -81,6 +81,11 @@ uint32_t Client::CountTimesRefreshCalls(InodeId directory) {
   return supervisor_->instance().namespace_reader().CountTimesRefreshCalls(directory);
 }
 
+bool Client::HasTimesGrants(InodeId directory) {
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().namespace_reader().HasTimesGrants(directory);
+}
+
 void Client::SetDirectoryObserver(DirectoryObserver* observer) {
   supervisor_->options().directory_observer = observer;
 }

@@ -54,6 +54,8 @@ class Client {
   Duration LeaseAttributes(const pb::Attributes& attributes);
   // Returns how many calls to shards Freshness::kRecentDirectoryTimes would cost now.
   uint32_t CountTimesRefreshCalls(InodeId directory);
+  // Returns whether the exact attributes of `directory` would cost no call to a shard now.
+  bool HasTimesGrants(InodeId directory);
   // `observer` may be null.
   void SetDirectoryObserver(DirectoryObserver* observer);
   // Returns whether a grant keeps other clients from changing a file with these `attributes`.

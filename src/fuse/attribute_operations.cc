@@ -17,51 +17,43 @@ constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
 constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
 // An unlink in the root directory can hold its lock while it waits for the lock that lseek holds.
 constexpr Duration kRootLockTimeout = 1s;
+// After this time, a stat whose path is still unread also fetches the directory's times.
+constexpr Duration kTimesFetchDelay = 20ms;
 
 // Returns false if the kernel no longer waits.
-Task<bool> ReplyWithAttributes(Request& request, KernelNode node, const pb::Attributes& attributes,
-                               Duration timeout) {
+Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
+                               const pb::Attributes& attributes) {
   co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
   request.mount().reported_attributes.Record(attributes);
   struct stat values = ToStat(attributes);
   if (request.mount().directory_gate.IsContended(node.inode()))
     values.st_blksize = kContendedDirectoryIoSize;
-  co_return request.Reply(fuse_reply_attr, &values, ToSeconds(timeout));
+  co_return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
 }
 
 // Runs before the attributes of `directory` are read, and returns the freshness that they need.
+// Each path walk sends this request for a permission check, which needs no times.
 Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   MountState& mount = request.mount();
   const bool is_gated = !request.KeepAdmission() && mount.directory_gate.IsContended(directory);
-  if (!is_gated && mount.client.CountTimesRefreshCalls(directory) == 0)
-    co_return Freshness::kRecentDirectoryTimes;
+  if (!is_gated && mount.client.HasTimesGrants(directory)) co_return Freshness::kExact;
   const SystemCall call = (co_await ReadSystemCall(request, directory)).value_or(SystemCall());
   if (is_gated) co_await PrepareLockedCall(request, directory, call);
   if (IsPermissionCheck(call)) co_return Freshness::kDirectoryPermissions;
-  // Times from a slow shard expire before they arrive, so every path walk would wait for new ones.
-  if (co_await mount.times_refresher.WaitForRefresh(directory))
-    co_return Freshness::kRecentDirectoryTimes;
-  const auto refresh_times = [&]() -> Task<> {
-    std::ignore = co_await mount.client.GetAttributes(directory, Freshness::kRecentDirectoryTimes);
+  const auto fetch_times = [&]() -> Task<> {
+    co_await mount.runtime.Sleep(kTimesFetchDelay);
+    std::ignore = co_await mount.client.GetAttributes(directory);
   };
   const std::optional<bool> is_descendant =
-      co_await RunUntil(IsStatOfDescendant(request, directory, call), refresh_times());
-  co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions
-                                          : Freshness::kRecentDirectoryTimes;
+      co_await RunUntil(IsStatOfDescendant(request, directory, call), fetch_times());
+  co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
-// The kernel asks for a directory's attributes before it uses a cached entry in it.
 Task<Result<pb::Attributes>> ReadAttributes(Request& request, InodeId inode) {
-  MountState& mount = request.mount();
-  Freshness freshness = Freshness::kRecentDirectoryTimes;
-  if (mount.directory_nodes.IsDirectory(inode))
+  Freshness freshness = Freshness::kExact;
+  if (request.mount().directory_nodes.IsDirectory(inode))
     freshness = co_await PrepareDirectoryReply(request, inode);
-  auto attributes = co_await mount.client.GetAttributes(inode, freshness);
-  if (attributes && freshness == Freshness::kDirectoryPermissions)
-    mount.times_refresher.RecordPermissionCheck(inode);
-  if (!mount.directory_cache.HasRevokedEntries(inode)) co_return attributes;
-  co_await mount.directory_cache.WaitForRevokedEntries(inode);
-  co_return co_await mount.client.GetAttributes(inode, freshness);
+  co_return co_await request.client().GetAttributes(inode, freshness);
 }
 
 // lseek returns the cached size even if the kernel ignores the reply, and no notification lowers
@@ -82,19 +74,11 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
 }
 
 Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {
-  request.mount().file_attributes.RecordUse(InodeId{node.id});
   const auto attributes = co_await ReadAttributes(request, node.inode());
   if (attributes) {
     co_await (is_seek ? PrepareSeekReply(request, node, attributes->size())
                       : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));
-    DirectoryCache& directory_cache = request.mount().directory_cache;
-    Duration timeout = 0s;
-    if (request.mount().directory_gate.IsContended(node.inode())) {
-      directory_cache.RecordUncachedReply(request.thread(), node, *attributes);
-    } else if (S_ISDIR(attributes->mode())) {
-      timeout = directory_cache.LeaseAttributes(request.thread(), node, *attributes);
-    }
-    co_await ReplyWithAttributes(request, node, *attributes, timeout);
+    co_await ReplyWithAttributes(request, node, *attributes);
     co_return {};
   }
   auto last_attributes = request.mount().reported_attributes.Find(node.inode());
@@ -102,12 +86,12 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool 
     co_return std::unexpected(attributes.error());
   }
   last_attributes->set_link_count(0);
-  co_await ReplyWithAttributes(request, node, *last_attributes, 0s);
+  co_await ReplyWithAttributes(request, node, *last_attributes);
   co_return {};
 }
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
-  if (!request.mount().directory_nodes.IsDirectory(node.inode())) request.AllowThreadedReply();
+  request.AllowThreadedReply();
   // stat sends no handle.
   return ReplyWithCurrentAttributes(request, node, /*is_seek=*/file_info != nullptr);
 }
@@ -136,7 +120,7 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
   request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());
-  if (co_await ReplyWithAttributes(request, node, *attributes, 0s)) {
+  if (co_await ReplyWithAttributes(request, node, *attributes)) {
     kernel_sizes.RecordTruncation(node, attributes->size());
   }
   co_return {};
@@ -146,6 +130,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
                            fuse_file_info* file_info) {
   const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
   MountState& mount = request.mount();
+  request.RefreshCaller();
   mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
   if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
@@ -156,17 +141,10 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     if (file_info != nullptr) file = FileHandle{file_info->fh};
     co_return co_await TruncateFile(request, node, changes, file);
   }
-  auto change = mount.client.SetAttributes(request.caller(), node.inode(), changes);
-  const bool is_directory = mount.directory_nodes.IsDirectory(node.inode());
-  CO_ASSIGN_OR_RETURN(
-      const pb::Attributes attributes,
-      co_await (is_directory
-                    ? mount.directory_cache.RunAttributeChange(
-                          node.inode(), changes.has_uid() || changes.has_gid(), std::move(change))
-                    : std::move(change)));
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await mount.client.SetAttributes(request.caller(), node.inode(), changes));
   if (changes.has_mode()) mount.kernel_acls.InvalidateAcls(node.inode());
-  if (is_directory) mount.directory_cache.RecordUncachedReply(request.thread(), node, attributes);
-  co_await ReplyWithAttributes(request, node, attributes, 0s);
+  co_await ReplyWithAttributes(request, node, attributes);
   co_return {};
 }
 
@@ -210,16 +188,9 @@ Task<Status> ChangeXattr(Request& request, InodeId inode, std::string name,
                          std::optional<std::string> value, int flags) {
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   MountState& mount = request.mount();
-  const auto send_change = [&]() -> Task<Result<pb::Attributes>> {
-    CO_RETURN_IF_ERROR(co_await mount.client.SetXattr(request.caller(), inode, name, value, flags));
-    if (IsAclName(name)) mount.kernel_acls.InvalidateAcls(inode);
-    co_return pb::Attributes();
-  };
-  const bool changes_directory_mode = IsAclName(name) && mount.directory_nodes.IsDirectory(inode);
-  CO_RETURN_IF_ERROR(co_await (changes_directory_mode
-                                   ? mount.directory_cache.RunAttributeChange(
-                                         inode, /*is_owner_change=*/false, send_change())
-                                   : send_change()));
+  request.RefreshCaller();
+  CO_RETURN_IF_ERROR(co_await mount.client.SetXattr(request.caller(), inode, name, value, flags));
+  if (IsAclName(name)) mount.kernel_acls.InvalidateAcls(inode);
   co_return {};
 }
 
@@ -228,6 +199,8 @@ Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   if (name == XATTR_NAME_CAPS) {
     request.thread().trace.capability_query = node.inode();
+  } else if (name.starts_with(XATTR_USER_PREFIX)) {
+    request.RefreshCaller();
   }
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await request.client().GetXattr(request.caller(), node.inode(), name));

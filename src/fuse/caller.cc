@@ -101,6 +101,11 @@ Credentials CredentialCache::GetCredentials(fuse_req_t request, TimePoint now) {
   return credentials;
 }
 
+void CredentialCache::ExpireEntry(fuse_req_t request) {
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  credentials_by_caller_.erase({caller.pid, caller.uid, caller.gid});
+}
+
 std::string SystemCallFiles::ReadText(pid_t thread_id) {
   std::array<char, 256> buffer;
   std::shared_ptr<FileDescriptor> file = files_.Find(thread_id).value_or(nullptr);
@@ -136,12 +141,6 @@ pid_t ReadProcessId(pid_t thread_id) {
   const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");
   const size_t offset = status.find(kField);
   return offset == std::string::npos ? 0 : std::stoi(status.substr(offset + kField.size()));
-}
-
-std::optional<Duration> ReadCpuTime(pid_t thread_id) {
-  const Result<std::string> text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id));
-  if (!text) return std::nullopt;
-  return std::chrono::nanoseconds(std::strtoll(text->c_str(), nullptr, 10));
 }
 
 }  // namespace epochfs::fuse

@@ -20,7 +20,7 @@ inline const Credentials& GetRootCredentials() { return Credentials::default_ins
 class CredentialCache {
  public:
   Credentials GetCredentials(fuse_req_t request, TimePoint now);
-  void ExpireEntries() { expiry_time_ = {}; }
+  void ExpireEntry(fuse_req_t request);
 
  private:
   absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, Credentials> credentials_by_caller_;
@@ -48,7 +48,5 @@ bool IsBlockedOrExited(pid_t thread_id);
 
 // Returns 0 for a thread that this process cannot see.
 pid_t ReadProcessId(pid_t thread_id);
-// Returns nullopt for a thread that this process cannot see.
-std::optional<Duration> ReadCpuTime(pid_t thread_id);
 
 }  // namespace epochfs::fuse

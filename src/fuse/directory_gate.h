@@ -4,7 +4,7 @@
 // shared through each lookup of an uncached name and each read of the directory. Its queue is FIFO,
 // so each of a reader's calls waits for every queued change.
 //
-// A contended directory therefore gets no attribute lease, so that each call sends a getattr before
+// Each call sends a getattr before
 // it takes the lock. During that getattr, a change loads its names into the client's cache, and
 // waits until no other is in the kernel's queue. This only delays replies and fills a
 // cache, so a wrong prediction changes no result. See journal/directory-lock.md.

@@ -5,9 +5,7 @@
 // makes the kernel answer rename(a, b) by itself after another client has moved a to b. With one
 // node per location, only this mount's own renames move an entry.
 //
-// A process keeps the old node for as long as it uses the directory. The kernel applies this
-// mount's mutations to the cache of one node only, so a directory with several gets no attribute
-// lease.
+// A process keeps the old node for as long as it uses the directory.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -34,9 +34,6 @@ constexpr uint64_t kDotDotCookie = 2;
 
 Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* /*file_info*/) {
   MountState& mount = request.mount();
-  // Archivers compare a directory's times after the open with those after the listing. An error
-  // is left to the listing.
-  std::ignore = co_await mount.client.GetAttributes(InodeId{inode}, Freshness::kExact);
   fuse_file_info file_info{};
   file_info.fh = ++mount.last_directory_handle;
   if (request.Reply(fuse_reply_open, &file_info)) {

@@ -1,12 +1,15 @@
-// Describes entries and attributes to the kernel, with the time for which it may cache them. Call
-// each function directly after the operation that returned `attributes`.
+// Describes entries to the kernel. Call each function directly after the operation that returned
+// `attributes`.
+//
+// No reply of a mount has a timeout. A timeout starts only when the calling thread runs, and a
+// stopped mount cannot end it, so it could outlast any grant.
 #pragma once
 
 #include "fuse/request.h"
 
 namespace epochfs::fuse {
 
-// Describes an entry that is not a directory. The kernel may not cache it.
+// Describes an entry that is not a directory.
 fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::string& name,
                                const pb::Attributes& attributes);
 void SendFileEntry(Request& request, const fuse_entry_param& entry);
@@ -14,8 +17,5 @@ void SendFileEntry(Request& request, const fuse_entry_param& entry);
 // Replies with an entry of any type.
 Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
                       const Result<pb::Attributes>& attributes);
-
-// Reverts `lookup_count` entry replies with `node`.
-void ForgetLookups(MountState& mount, KernelNode node, uint64_t lookup_count);
 
 }  // namespace epochfs::fuse

@@ -13,7 +13,6 @@ namespace {
 constexpr int kExecOpenFlag = 0x20;
 
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
-  mount.file_attributes.RecordClose(node.inode());
   mount.kernel_sizes.RecordClose(node, flags);
   mount.io_uring_tracker.RecordClose(file);
   mount.page_cache.RecordClose(file, flags);
@@ -25,7 +24,6 @@ Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, 
   MountState& mount = request.mount();
   co_await mount.kernel_sizes.PrepareOpenReply(node, file.attributes.size(), flags,
                                                request.thread_id());
-  mount.file_attributes.RecordOpen(node.inode());
   mount.page_cache.RecordOpen(node.inode(), file.handle, flags);
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
@@ -41,8 +39,6 @@ Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, 
   if (!is_delivered) {
     RecordClose(mount, node, file.handle, flags);
     std::ignore = mount.client.Close(file.handle);
-  } else if (entry != nullptr) {
-    mount.file_attributes.RecordLookup(node.inode());
   }
 }
 
@@ -92,6 +88,7 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
                         fuse_file_info* file_info) {
   const int flags = file_info->flags;
   request.BeginDirectoryChange(parent);
+  if ((mode & S_ISGID) != 0) request.RefreshCaller();  // Only a member of the group keeps the bit.
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);

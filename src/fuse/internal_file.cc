@@ -39,7 +39,7 @@ Task<Status> LookUpInternalFile(Request& request, InodeId inode) {
   request.mount().internal_threads.insert(request.thread_id());
   fuse_entry_param entry{.ino = ToInteger(inode)};
   CO_ASSIGN_OR_RETURN(entry.attr, co_await PrepareIgnoredAttributes(request, inode));
-  if (request.Reply(fuse_reply_entry, &entry)) request.mount().file_attributes.RecordLookup(inode);
+  request.Reply(fuse_reply_entry, &entry);
   co_return {};
 }
 

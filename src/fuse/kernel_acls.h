@@ -4,13 +4,14 @@
 
 #include <utility>
 
+#include "client/client_types.h"
 #include "fuse/kernel_session.h"
 
 namespace epochfs::fuse {
 
 // The kernel caches a node's ACLs, or their absence, without a timeout. This limits that to the
 // time for which the client holds a grant on the attributes.
-class KernelAcls {
+class KernelAcls final : public DirectoryObserver {
  public:
   explicit KernelAcls(const KernelSession& session) : session_(session) {}
 
@@ -33,6 +34,11 @@ class KernelAcls {
   }
 
  private:
+  void HandleGrantRelease(const GrantKey& key) override {
+    if (key.capability == pb::CAPABILITY_PERMISSIONS) InvalidateAcls(key.inode_id);
+  }
+  void HandleTimesChange(InodeId /*directory*/) override {}
+
   const KernelSession& session_;
   absl::btree_set<std::pair<InodeId, uint64_t>> cached_nodes_;
 };

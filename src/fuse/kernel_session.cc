@@ -105,14 +105,7 @@ void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connectio
   connection->want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
-  auto& self = *static_cast<KernelSession*>(session);
-  self.patch_next_reply_ = PatchInitReply;
-  self.supports_entry_expiry_ = (connection->capable & FUSE_CAP_EXPIRE_ONLY) != 0;
-  if (!self.supports_entry_expiry_) {
-    LOG(kWarning,
-        "other clients' renames wait for this kernel's cached directory entries to time out; "
-        "FUSE_EXPIRE_ONLY needs Linux 6.2");
-  }
+  static_cast<KernelSession*>(session)->patch_next_reply_ = PatchInitReply;
 }
 
 ssize_t KernelSession::ReadMessage(int descriptor, void* buffer, size_t size, void* session) {
@@ -183,10 +176,8 @@ bool KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
   return status.has_value();
 }
 
-bool KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
-  const int result = fuse_lowlevel_notify_inval_entry(session_.get(), ToKernelId(parent),
-                                                      name.c_str(), name.size());
-  return result == 0 || result == -ENOENT;
+void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
+  fuse_lowlevel_notify_inval_entry(session_.get(), ToKernelId(parent), name.c_str(), name.size());
 }
 
 // Linux 6.12 locks the parent of this notification before it fails with ENOTDIR, which libfuse
@@ -200,14 +191,6 @@ void KernelSession::WaitForInodeLock(InodeId file) const {
             .entry = {.parent = ToInteger(file), .namelen = sizeof(message.name) - 1},
             .name = {"unnamed"}};
   std::ignore = write(fuse_session_fd(session_.get()), &message, sizeof(message));
-}
-
-bool KernelSession::ExpireEntry(KernelNode parent, const std::string& name) const {
-  // Such a kernel would ignore the flag, and detach the entry from the processes that are in it.
-  if (!supports_entry_expiry_) return false;
-  const int result = fuse_lowlevel_notify_expire_entry(
-      session_.get(), ToKernelId(parent), name.c_str(), name.size(), FUSE_LL_EXPIRE_ONLY);
-  return result == 0 || result == -ENOENT;
 }
 
 }  // namespace epochfs::fuse

@@ -74,11 +74,9 @@ class KernelSession {
   // Does nothing if the cached size is at least `size`, which must be positive. Returns false
   // on an error.
   bool RaiseSize(KernelNode node, uint64_t size) const;
-  bool InvalidateEntry(KernelNode parent, const std::string& name) const;
+  void InvalidateEntry(KernelNode parent, const std::string& name) const;
   // Returns once the lock of a regular file has been free.
   void WaitForInodeLock(InodeId file) const;
-  // Makes the next use of the entry send a lookup. Returns false if the kernel cannot do that.
-  bool ExpireEntry(KernelNode parent, const std::string& name) const;
 
   MountState& mount() const { return mount_; }
   // The kernel calls its root FUSE_ROOT_ID. The session translates that id to and from `root`, so
@@ -100,7 +98,6 @@ class KernelSession {
   SessionPointer session_;
   ReplyWriters reply_writers_;
   std::optional<BytesList> threaded_reply_data_;
-  bool supports_entry_expiry_ = false;
   KernelNode root_ = FUSE_ROOT_ID;
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
   void (*patch_next_reply_)(const iovec& body) = nullptr;

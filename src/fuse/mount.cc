@@ -23,7 +23,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::BindPollOperation(operations);
   fuse::InterceptInternalRequests(operations);
 
-  // Without default_permissions, nothing would check the search permission of a cached directory.
+  // Without default_permissions, nothing would check the mode of a FIFO or a socket.
   std::vector<std::string>& fuse_options = options.fuse_options;
   fuse_options.insert(fuse_options.begin(),
                       {"fsname=epochfs", "subtype=epochfs", "default_permissions"});
@@ -42,7 +42,6 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   CO_ASSIGN_OR_RETURN(
       const fuse::KernelNode root,
       mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true));
-  mount.directory_cache.AddRoot(root);
   mount.session.set_root(root);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   if (const Status started = watchdog.Start(options.mount_point); !started) {
@@ -56,7 +55,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   const auto stop_notifications = [&]() -> Task<> {
     co_await mount.page_dropper.Stop();
     co_await mount.kernel_sizes.Stop();
-    co_await mount.directory_cache.Stop();
+    co_await mount.entry_invalidator.Stop();
   };
   const auto wait_until_stopped = [&]() -> Task<> {
     co_await Task<>(std::move(stop_request));

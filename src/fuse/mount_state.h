@@ -8,16 +8,15 @@
 #include "client/client.h"
 #include "fuse/attributes.h"
 #include "fuse/caller.h"
-#include "fuse/directory_cache.h"
 #include "fuse/directory_gate.h"
 #include "fuse/directory_nodes.h"
-#include "fuse/file_attribute_cache.h"
+#include "fuse/entry_invalidator.h"
 #include "fuse/io_uring_tracker.h"
+#include "fuse/kernel_acls.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
 #include "fuse/thread_record.h"
-#include "fuse/times_refresher.h"
 #include "runtime/busy_poll_policy.h"
 
 namespace epochfs::fuse {
@@ -26,15 +25,14 @@ namespace epochfs::fuse {
 struct MountState {
   MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
     client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
-    client.SetReadReleaseHandler([this](InodeId inode) {
-      file_attributes.InvalidateAttributes(inode);
-      kernel_acls.InvalidateAcls(inode);
-    });
+    client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
+    client.SetDirectoryObserver(&kernel_acls);
   }
   MountState(const MountState&) = delete;
   ~MountState() {
     client.SetRequestQueueProbe(nullptr);
     client.SetReadReleaseHandler(nullptr);
+    client.SetDirectoryObserver(nullptr);
   }
 
   SystemRuntime& runtime;
@@ -50,11 +48,9 @@ struct MountState {
   CredentialCache credential_cache;
   SystemCallFiles system_call_files;
   ReportedAttributes reported_attributes;
-  FileAttributeCache file_attributes{runtime, session};
   KernelAcls kernel_acls{session};
   DirectoryNodes directory_nodes;
-  DirectoryCache directory_cache{runtime, client, session, directory_nodes, kernel_acls};
-  TimesRefresher times_refresher{runtime, client};
+  EntryInvalidator entry_invalidator{runtime, session};
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;

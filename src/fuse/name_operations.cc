@@ -4,7 +4,6 @@
 
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
-#include "fuse/path_calls.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -22,7 +21,7 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
 }
 
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
-  ForgetLookups(GetMountState(handle), inode, lookup_count);
+  GetMountState(handle).directory_nodes.ForgetLookups(inode, lookup_count);
   fuse_reply_none(handle);
 }
 
@@ -47,22 +46,13 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
   request.thread().trace.lookup_history = history;
-  if (is_file || !attributes) {
+  request.thread().found_directory_name = attributes && !is_file ? name : "";
+  if (is_file || !attributes)
     request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
-    request.AllowThreadedReply();
-  }
+  request.AllowThreadedReply();
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
   entry.ino = node_id;
-  const auto is_stat_or_open = [&] {
-    return IsStatOrOpen(TryReadSystemCall(request, InodeId{node_id}).value_or(SystemCall()));
-  };
-  if (S_ISREG(attributes->mode()) && entry.ino == attributes->inode() &&
-      co_await mount.file_attributes.PrepareReply(*attributes,
-                                                  mount.client.HasReadGrant(*attributes),
-                                                  request.thread_id(), is_stat_or_open)) {
-    entry.attr_timeout = ToSeconds(FileAttributeCache::kTimeout);
-  }
   SendFileEntry(request, entry);
   co_return {};
 }
@@ -70,6 +60,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
 Task<Status> MakeNode(Request& request, KernelNode parent, std::string name, mode_t mode,
                       dev_t device) {
   request.BeginDirectoryChange(parent);
+  if ((mode & S_ISGID) != 0) request.RefreshCaller();  // Only a member of the group keeps the bit.
   const auto attributes =
       co_await request.client().MakeNode(request.caller(), parent.inode(), name, mode, device);
   co_return ReplyWithEntry(request, parent, name, attributes);
@@ -122,16 +113,11 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   // Read first, because a concurrent lookup can already show the result of this request.
   const std::optional<KernelNode> source_node = source ? nodes.FindNode(*source) : std::nullopt;
   const KernelNode target_node = nodes.FindNode(target).value_or(0);
-  Status status;
-  const auto remove_and_reply = [&]() -> Task<bool> {
-    status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
-    if (!status || !request.Reply(fuse_reply_err, 0)) co_return false;
+  const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
+  if (status && request.Reply(fuse_reply_err, 0)) {
     nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);
-    co_return true;
-  };
-  co_await request.mount().directory_cache.RunEntryChange(thread, source, target,
-                                                          remove_and_reply());
+  }
   if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) thread.RecordRemoval(target.second);
   co_return status;
 }

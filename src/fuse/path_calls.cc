@@ -81,13 +81,6 @@ bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path
 
 }  // namespace
 
-bool IsStatOrOpen(const SystemCall& call) {
-  const PathCall* path_call = FindPathCall(call);
-  if (path_call == nullptr) return call.number == SYS_newfstatat || call.number == SYS_statx;
-  return path_call->effect == Effect::kOpen &&
-         (call.arguments[path_call->path_index + 1] & O_PATH) == 0;
-}
-
 bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
 
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
@@ -99,6 +92,9 @@ Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemC
   }
   const std::filesystem::path path = co_await ComputeOnWorker(
       mount.path_readers, std::bind_front(ReadAbsolutePath, request.thread_id(), call));
+  // The request for the result directly follows the lookup of the last name. Renames since then may
+  // have made `directory` an ancestor of `path`.
+  if (path.filename() == request.thread().found_directory_name) co_return false;
   InodeId parent = mount.session.root().inode();
   bool is_descendant = false;
   for (const std::filesystem::path& name : path.lexically_relative(mount.mount_point)) {

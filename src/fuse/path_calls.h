@@ -6,9 +6,6 @@
 
 namespace epochfs::fuse {
 
-// Returns true only if `call` is a stat, or an open that will send a request for its file.
-bool IsStatOrOpen(const SystemCall& call);
-
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
 

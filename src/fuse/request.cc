@@ -51,7 +51,7 @@ void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {
 bool Request::RefreshCaller() {
   if (is_answered()) return false;
   const std::string previous_caller = caller_.SerializeAsString();
-  mount_.credential_cache.ExpireEntries();
+  mount_.credential_cache.ExpireEntry(handle_);
   caller_ = mount_.credential_cache.GetCredentials(handle_, mount_.runtime.GetTime());
   return caller_.SerializeAsString() != previous_caller;
 }

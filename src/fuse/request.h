@@ -21,7 +21,8 @@ class Request {
 
   MountState& mount() const { return mount_; }
   Client& client() const { return mount_.client; }
-  // Reads the caller's credentials again, and returns whether they have changed.
+  // Reads the caller's credentials again, and returns whether they have changed. A request must
+  // start with this if its call may use a descriptor, because ESTALE restarts only calls by path.
   bool RefreshCaller();
   const Credentials& caller() const { return caller_; }
   ThreadRecord& thread() const { return *thread_; }

@@ -11,15 +11,8 @@ constexpr Duration kRestartRetentionTime = 10min;
 }  // namespace
 
 ThreadRecord::RequestTrace ThreadRecord::BeginRequest(TimePoint now) {
-  const auto receipt = std::exchange(receipt_, nullptr);
-  if (receipt && thread_id_ != 0 && !receipt->confirmation_time) receipt->confirmation_time = now;
   if (restart_time_ && now - *restart_time_ > kRestartRetentionTime) FinishRestartedCall();
   return std::exchange(trace, {});
-}
-
-std::shared_ptr<ReplyReceipt> ThreadRecord::GetReceipt() {
-  if (!receipt_) receipt_ = std::make_shared<ReplyReceipt>(ReplyReceipt{.thread_id = thread_id_});
-  return receipt_;
 }
 
 bool ThreadRecord::IsRestarted(TimePoint now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,11 +9,13 @@
 #include "base/generational_map.h"
 #include "fuse/directory_gate.h"
 #include "fuse/lookup_history.h"
-#include "fuse/reply_receipt.h"
 
 namespace epochfs::fuse {
 
 struct DirectoryStream;
+
+// Unlike the runtime's clock, it stops during a system suspension, as the calling threads do.
+using KernelClock = std::chrono::steady_clock;
 
 // Everything that a mount keeps about one calling thread between its requests. All threads outside
 // the mount's PID namespace have the id 0 and share a record. Times are of KernelClock.
@@ -32,10 +35,8 @@ class ThreadRecord {
 
   pid_t thread_id() const { return thread_id_; }
 
-  // Confirms the receipt of the previous request, and returns its trace.
+  // Returns the trace of the previous request.
   RequestTrace BeginRequest(TimePoint now);
-  // Returns the receipt of the current request. No suspension may separate it from the reply.
-  std::shared_ptr<ReplyReceipt> GetReceipt();
 
   // After ESTALE, the kernel restarts the system call, but only once, so the requests of the second
   // attempt must not cause another ESTALE.
@@ -48,14 +49,13 @@ class ThreadRecord {
 
   RequestTrace trace;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
-  std::optional<bool> is_observable;                // Whether /proc shows the thread to the mount.
+  std::string found_directory_name;                 // Empty if its last lookup found no directory.
   bool has_found_symlink = false;                   // In its last lookup that found no directory.
   uint64_t page_watch_version = 0;                  // At the last read.
   uint64_t page_read_count = 0;
 
  private:
   pid_t thread_id_;
-  std::shared_ptr<ReplyReceipt> receipt_;
   std::optional<TimePoint> restart_time_;
   std::string removed_name_;
 };

@@ -69,7 +69,6 @@ def test_only_stat_waits_for_the_times_of_a_directory(cluster: Cluster) -> None:
     with ThreadPoolExecutor() as executor:
         cluster.pause_nodes(*names)
         try:
-            time.sleep(0.3)  # The times of a directory expire after 250 ms.
             access = executor.submit(os.access, second / "directory/old", os.R_OK)
             assert access.result(DEFAULT_TIMEOUT_S)
             attributes = executor.submit(os.stat, second / "directory")
@@ -100,7 +99,6 @@ def test_stat_of_a_descendant_does_not_wait_for_the_times_of_a_directory(cluster
     with ThreadPoolExecutor() as executor:
         cluster.pause_nodes(*names)
         try:
-            time.sleep(0.3)  # The times of a directory expire after 250 ms.
             results = executor.map(os.stat, aliases)
             executor.submit(stat_descendants).result(DEFAULT_TIMEOUT_S)
             time.sleep(0.3)  # Lets a stat of an alias return, if it does not wait.

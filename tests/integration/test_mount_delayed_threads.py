@@ -50,6 +50,11 @@ def stat_and_open_path(name: str, dir_fd: int) -> int:
     return open_path(name, dir_fd)
 
 
+def look_up_and_open_parent(name: str, dir_fd: int) -> int:
+    os.access(name, os.F_OK, dir_fd=dir_fd)
+    return open_path(".", dir_fd)
+
+
 def run_with_delayed_lookup(
     mount: Mount,
     path: Path,
@@ -57,7 +62,7 @@ def run_with_delayed_lookup(
     check: Callable[[int], None],
     open_file: Callable[..., int] = open_path,
 ) -> None:
-    """Run `change` between the reply to a lookup of `path` and the wakeup of its thread.
+    """Run `change` between the first reply of a walk to `path` and the wakeup of its thread.
 
     That thread then calls `check` with the descriptor of `path` from `open_file`.
     """
@@ -66,10 +71,7 @@ def run_with_delayed_lookup(
 
     def open_and_check() -> None:
         os.sched_setaffinity(0, {core})
-        try:
-            descriptor = open_file(path.name, dir_fd=parent)
-        except FileNotFoundError:
-            pytest.skip(f"the lookup took more than {REQUEST_DURATION_S=}")
+        descriptor = open_file(path.name, dir_fd=parent)
         try:
             is_changed.wait()
             check(descriptor)
@@ -81,7 +83,7 @@ def run_with_delayed_lookup(
         descriptors.callback(os.close, parent)
         stack.callback(is_changed.set)
         time.sleep(LEASE_DURATION_S)
-        os.fstat(parent)  # The thread's first request is then the lookup, not a getattr.
+        os.fstat(parent)  # With an attribute timeout, the first request would be the lookup.
         mount.pause()
         try:
             result = executor.submit(open_and_check)
@@ -118,7 +120,11 @@ def test_delayed_lookup_does_not_restore_a_renamed_directory(
     first, second = mounted_directories
     (second / "old").mkdir()
     run_with_delayed_lookup(
-        shared_mounts[1], second / "old", rename_directory, lambda _: check_names()
+        shared_mounts[1],
+        second / "old",
+        rename_directory,
+        lambda _: check_names(),
+        look_up_and_open_parent,
     )
     assert os.listdir(first / "new") == []
 

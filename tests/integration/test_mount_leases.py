@@ -1,15 +1,14 @@
 """Changes of a directory whose entry and attributes another mount's kernel has cached."""
 
 import os
-import re
 import stat
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from threading import Event
 
 import pytest
 
-from harness import Cluster, fetch_url
+from harness import Cluster
 
 ROUND_COUNT = 12
 
@@ -27,8 +26,7 @@ def test_directory_changes_show_at_once(cluster: Cluster, reader_count: int) -> 
         assert not (second / source).exists()
         assert (second / destination / "child").is_dir()
 
-    address = cluster.get_node("map-0").address.partition(":")[0] + ":19999"
-    first, second = cluster.mount(), cluster.mount("--metrics-address", address)
+    first, second = cluster.mount(), cluster.mount()
     for path in ("a", "b", "a/old"):  # The first two are on different shards.
         (first / path).mkdir()
     is_finished = Event()
@@ -51,11 +49,9 @@ def test_directory_changes_show_at_once(cluster: Cluster, reader_count: int) -> 
             is_finished.set()
         for reader in readers:
             reader.result()
-    metrics = fetch_url(f"http://{address}/metrics")
-    assert re.search(r"^epochfs_mount_expired_leases_total [1-9]", metrics, re.MULTILINE)
 
 
-@pytest.mark.parametrize("observation", ["lookup", "opendir"])
+@pytest.mark.parametrize("observation", ["lookup", "opendir", "none"])
 def test_directory_times_include_the_observed_changes(
     mounted_directories: tuple[Path, Path], observation: str
 ) -> None:
@@ -69,7 +65,7 @@ def test_directory_times_include_the_observed_changes(
                 os.unlink(first / str(round_index))
             if observation == "lookup":
                 assert (second / str(round_index)).exists() == should_exist
-            else:
+            elif observation == "opendir":
                 os.close(os.open(second, os.O_DIRECTORY))
             assert second.stat().st_mtime_ns == first.stat().st_mtime_ns
 
@@ -99,3 +95,32 @@ def test_rename_shows_at_once_while_other_calls_hold_the_parent_lock(
             is_finished.set()
         for writer in writers:
             writer.result()
+
+
+def test_link_count_of_a_directory_is_current(mounted_directories: tuple[Path, Path]) -> None:
+    first, second = mounted_directories
+    descriptor = os.open(second, os.O_PATH)
+    try:
+        for index in range(ROUND_COUNT):
+            (first / str(index)).mkdir()
+            assert os.fstat(descriptor).st_nlink == second.stat().st_nlink == 3 + index
+    finally:
+        os.close(descriptor)
+
+
+def test_kernel_answers_nothing_while_its_mount_is_stopped(cluster: Cluster) -> None:
+    """Its client may have been evicted, so no cached entry or attribute has a grant."""
+    mount = cluster.mount()
+    directory = mount.path / "directory"
+    directory.mkdir()
+    with ThreadPoolExecutor() as executor:
+        for _ in range(ROUND_COUNT):
+            for _ in range(5):
+                directory.stat()
+            mount.pause()
+            try:
+                calls = [executor.submit(os.stat, path) for path in (directory, mount.path)]
+                assert not wait(calls, timeout=0.05).done
+            finally:
+                mount.resume()
+            assert all(call.result() for call in calls)

@@ -4,6 +4,7 @@ import os
 import shutil
 import stat
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -72,3 +73,22 @@ def test_content_change_clears_set_id_bits(mounted_directories: Directories, com
     (first / "file").chmod(0o6777)
     assert succeeds_as_user(command, second)
     assert stat.S_IMODE((first / "file").stat().st_mode) == 0o777
+
+
+def test_call_by_descriptor_uses_a_group_that_was_just_gained(
+    mounted_directories: Directories
+) -> None:
+    script = f"""
+import os
+descriptor = os.open("file", os.O_RDONLY)
+for group_id in range({PROJECT_GROUP_ID}, {PROJECT_GROUP_ID} + 5):
+    os.setgroups([group_id])
+    os.seteuid({USER_ID})
+    os.fchown(descriptor, -1, group_id)
+    os.seteuid(0)
+"""
+    path = mounted_directories[0] / "file"
+    path.touch()
+    os.chown(path, USER_ID, USER_ID)
+    subprocess.run([sys.executable, "-c", script], cwd=path.parent, check=True)
+    assert path.stat().st_gid == PROJECT_GROUP_ID + 4

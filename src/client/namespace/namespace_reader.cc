@@ -243,6 +243,12 @@ uint32_t NamespaceReader::CountTimesRefreshCalls(InodeId directory) {
   });
 }
 
+bool NamespaceReader::HasTimesGrants(InodeId directory) {
+  return std::ranges::all_of(ListCachedPartitions(directory), [this](const auto& partition) {
+    return TryUseCache(*partition, Freshness::kExact);
+  });
+}
+
 Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
   const auto partitions = ListCachedPartitions(InodeId{attributes.inode()});
   const TimePoint now = context_.runtime.GetTime();
@@ -272,8 +278,11 @@ bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
 bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
   if (!inode.is_directory())
     return inode.IsSettled() && cache_.TryUseGrant(inode, inode.attributes_grant);
-  if (freshness == Freshness::kExact || freshness == Freshness::kWithMappedStores)
-    return inode.locked_names.empty() && cache_.TryUseGrant(inode, inode.complete_grant);
+  if (freshness == Freshness::kExact || freshness == Freshness::kWithMappedStores) {
+    return inode.locked_names.empty() &&
+           cache_.TryUseGrant(inode,
+                              inode.complete_grant ? inode.complete_grant : inode.times_grant);
+  }
   const TimePoint now = context_.runtime.GetTime();
   const bool are_times_acceptable =
       freshness == Freshness::kDirectoryPermissions || now < GetTimesExpiry(inode, now);

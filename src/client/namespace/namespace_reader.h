@@ -27,6 +27,7 @@ class NamespaceReader {
   bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
   Duration LeaseAttributes(const pb::Attributes& attributes);
   uint32_t CountTimesRefreshCalls(InodeId directory);
+  bool HasTimesGrants(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
 
   // Returns whether the cached state of `inode` may answer a query now.

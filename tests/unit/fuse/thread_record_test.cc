@@ -7,23 +7,6 @@ namespace {
 
 constexpr TimePoint kStartTime = TimePoint() + 1h;
 
-TEST(ThreadRecordTest, OnlyTheSameThreadConfirmsAReceipt) {
-  ThreadTable threads;
-  const auto receipt = threads.GetRecord(1)->GetReceipt();
-  threads.GetRecord(2)->BeginRequest(kStartTime);
-  EXPECT_FALSE(receipt->confirmation_time);
-  threads.GetRecord(1)->BeginRequest(kStartTime + 1s);
-  threads.GetRecord(1)->BeginRequest(kStartTime + 2s);
-  EXPECT_EQ(receipt->confirmation_time, kStartTime + 1s);
-}
-
-TEST(ThreadRecordTest, ThreadsOfAnotherPidNamespaceConfirmNothing) {
-  ThreadRecord thread(0);
-  const auto receipt = thread.GetReceipt();
-  thread.BeginRequest(kStartTime);
-  EXPECT_FALSE(receipt->confirmation_time);
-}
-
 TEST(ThreadRecordTest, TraceReachesOnlyTheNextRequest) {
   ThreadRecord thread(1);
   thread.trace.capability_query = InodeId{7};
