@@ -61,7 +61,7 @@ def test_accept_loss_waits_for_a_replaced_member_with_the_only_copy(
     cluster.start_all("--storage-nodes", 3)
     content = os.urandom(100_000)
     write_records(cluster, [content])
-    group_count = sum(pool["group_count"] for pool in cluster.get_status()["pools"])
+    group_count = sum(int(pool["group_count"]) for pool in cluster.get_status()["pools"])
     # storage-2 returns empty and cannot catch up, so the groups stay degraded after a replacement.
     cluster.kill_nodes("storage-1", "storage-2")
     wait_until(lambda: list_up_nodes(cluster) == ["storage-0"], "two nodes are down")
@@ -73,19 +73,19 @@ def test_accept_loss_waits_for_a_replaced_member_with_the_only_copy(
     cluster.resume_nodes("storage-0")
     wait_until(lambda: list_up_nodes(cluster) == ["storage-0"], "only storage-0 is up")
     cluster.spawn("cluster", "add-storage", cluster.directory)
-    wait_until(lambda: len(cluster.get_status()["nodes"]) == 4, "storage-3 has joined")
+    wait_until(lambda: "storage-3" in list_up_nodes(cluster), "storage-3 has joined")
     cluster.spawn("node", "drain", "storage-1")
     wait_until(lambda: count_replacements(cluster) == group_count, "storage-1 is replaced")
     cluster.kill_nodes("storage-0", "storage-3")
     cluster.erase_nodes("storage-0", "storage-2", "storage-3")
     cluster.start_nodes("storage-0", "storage-2", "storage-3")
 
-    def get_advice() -> str | None:
+    def is_former_member_awaited() -> bool:
         advice = str(wait_for_problem(cluster, "groups_unavailable")["resolution"])
         up_count = len(list_up_nodes(cluster))
-        return advice if up_count == 3 and advice.startswith("start storage-1;") else None
+        return up_count == 3 and advice.startswith("start storage-1;")
 
-    wait_until(get_advice, "status asks for the replaced member", timeout_s=60)
+    wait_until(is_former_member_awaited, "status asks for the replaced member", timeout_s=60)
     result = cluster.run("node", "accept-loss", "storage-0", check=False)
     assert result.returncode == 1 and "storage-1 is down" in result.stderr
     cluster.start_nodes("storage-1")
