@@ -30,8 +30,10 @@ constexpr const char* kJoinLockKey = "member-join-lock";
 constexpr Duration kJoinLockTimeout = 20s;
 constexpr Duration kMaxWaitForFollowers = 5s;
 constexpr Duration kMaxWaitForElection = 15s;
-// A member that does not answer yet may be starting with data, which forbids a bootstrap.
+// A member does not answer for up to this long while it executes etcd.
 constexpr Duration kMaxWaitForMinority = 10s;
+// How long a majority must have no data before the other members give up their logs.
+constexpr Duration kLostMajorityTimeout = 10s;
 // A member that does not answer may have the newest log, or may never return.
 constexpr Duration kMaxWaitForAllLogs = 60s;
 // The chosen majority has no quorum if one of its disks holds a member id that was removed since.
@@ -39,6 +41,7 @@ constexpr Duration kMaxWaitForChosenMajority = 2 * kMaxWaitForAllLogs;
 
 struct Member {
   uint64_t id = 0;
+  std::string name;
   std::string peer_url;
   bool is_joining = false;  // Added to a running cluster, and not started yet.
   bool has_run = false;
@@ -53,6 +56,10 @@ struct PeerState {
 
   bool has_answered() const { return has_no_data || !members.empty() || log_position; }
 };
+
+size_t CountPeersWithoutData(const std::vector<PeerState>& peers) {
+  return std::ranges::count_if(peers, &PeerState::has_no_data);
+}
 
 std::optional<uint64_t> ParseGauge(const std::string& metrics, const char* name) {
   for (const auto line : absl::StrSplit(metrics, '\n')) {
@@ -71,6 +78,7 @@ std::vector<Member> ParseMembers(const Json& list) {
   try {
     for (const Json& item : list) {
       members.push_back({.id = item.value("id", uint64_t{0}),
+                         .name = item.value("name", ""),
                          .peer_url = item.at("peerURLs").at(0),
                          .is_joining = !item.contains("name"),
                          .has_run = item.contains("clientURLs")});
@@ -115,7 +123,7 @@ class MemberAdmission {
     co_return false;
   }
 
-  Task<Status> AdmitWithData(EtcdLogPosition position) {
+  Task<Result<bool>> AdmitWithData(EtcdLogPosition position) {
     Gauge(kLogTermMetricName, "The last Raft term of a waiting etcd member.")
         .Set(static_cast<double>(position.term));
     Gauge(kLogIndexMetricName, "The last Raft index of a waiting etcd member.")
@@ -128,8 +136,14 @@ class MemberAdmission {
         node_.name, position.term, position.index, ToSeconds(kMaxWaitForAllLogs));
     TimePoint last_minority_time = runtime_.GetTime();
     TimePoint majority_expiry_time = runtime_.GetTime();
+    TimePoint discard_time = runtime_.GetDeadline(kLostMajorityTimeout);
     for (Backoff backoff(runtime_, 20ms, 200ms);; co_await backoff.Wait()) {
       const std::vector<PeerState> peers = co_await QueryPeers();
+      if (CountPeersWithoutData(peers) > etcd_nodes_.size() / 2) {
+        if (runtime_.GetTime() >= discard_time) co_return false;
+        continue;
+      }
+      discard_time = runtime_.GetDeadline(kLostMajorityTimeout);
       const size_t answer_count = 1 + std::ranges::count_if(peers, &PeerState::has_answered);
       // A member does not answer while it executes etcd, which must not restart the wait.
       if (answer_count > etcd_nodes_.size() / 2) {
@@ -139,8 +153,8 @@ class MemberAdmission {
       const Duration elapsed = runtime_.GetTime() - last_minority_time;
       const bool are_logs_known =
           answer_count == etcd_nodes_.size() || elapsed > kMaxWaitForAllLogs;
-      if (are_logs_known && IsInChosenMajority(peers, position)) co_return {};
-      if (elapsed > kMaxWaitForChosenMajority || co_await HasQuorumWithoutMember()) co_return {};
+      if (are_logs_known && IsInChosenMajority(peers, position)) co_return true;
+      if (elapsed > kMaxWaitForChosenMajority || co_await HasQuorumWithoutMember()) co_return true;
     }
   }
 
@@ -148,17 +162,16 @@ class MemberAdmission {
     Gauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.").Set(1);
     MetricsServer announcement(runtime_, network_);
     CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
-    LOG(kInfo, "{} has no data; waiting for a quorum of the etcd members", node_.name);
+    LOG(kInfo,
+        "{} has no data; waiting for a quorum of the etcd members. A new etcd cluster needs all of "
+        "them: if a majority has lost its data, start or restart each of the others",
+        node_.name);
     Backoff backoff(runtime_, 20ms, 200ms);
     // A restarting member lists an old membership until it has replayed its log, so a bootstrap
     // needs two consecutive rounds of answers that allow it.
     bool was_bootstrap_allowed = false;
     while (true) {
       const std::vector<PeerState> peers = co_await QueryPeers();
-      if (std::ranges::any_of(peers,
-                              [](const auto& peer) { return peer.log_position.has_value(); })) {
-        minority_deadline_ = runtime_.GetDeadline(kMaxWaitForMinority);
-      }
       const bool is_bootstrap_allowed = IsBootstrapAllowed(peers);
       if (is_bootstrap_allowed && was_bootstrap_allowed) {
         co_return InitialCluster{"new", ListPeerUrls(etcd_nodes_)};
@@ -195,10 +208,11 @@ class MemberAdmission {
     if (members.error().code != ErrorCode::kUnavailable) co_return {.node = node};
     const Result<std::string> metrics = co_await SendRequest(node->peer_address, "/metrics");
     if (!metrics) co_return {.node = node};
+    if (metrics->contains(kNoDataMetricName)) co_return {.node = node, .has_no_data = true};
     const std::optional<uint64_t> term = ParseGauge(*metrics, kLogTermMetricName);
     const std::optional<uint64_t> index = ParseGauge(*metrics, kLogIndexMetricName);
     if (term && index) co_return {.node = node, .log_position = EtcdLogPosition{*term, *index}};
-    co_return {.node = node, .has_no_data = metrics->contains(kNoDataMetricName)};
+    co_return {.node = node};
   }
 
   Task<std::vector<PeerState>> QueryPeers() {
@@ -234,9 +248,7 @@ class MemberAdmission {
       if (IsReplacementRequired(peer)) return false;
       has_bootstrap_begun |= !peer.members.empty();
     }
-    const size_t no_data_count = 1 + std::ranges::count(peers, true, &PeerState::has_no_data);
-    return has_bootstrap_begun || no_data_count == etcd_nodes_.size() ||
-           (no_data_count > etcd_nodes_.size() / 2 && runtime_.GetTime() > minority_deadline_);
+    return has_bootstrap_begun || CountPeersWithoutData(peers) == peers.size();
   }
 
   // Returns the state of `node` as of the acquisition. Fails with kBusy while another member joins.
@@ -284,11 +296,13 @@ class MemberAdmission {
 
   Task<Result<InitialCluster>> ReplaceMember(const NodeConfig* node) {
     CO_ASSIGN_OR_RETURN(const PeerState peer, co_await AcquireJoinLock(node));
-    if (const Member* const member = FindOwnMember(peer)) {
-      const Json removal = {{"ID", std::to_string(member->id)}};
+    for (const Member& member : peer.members) {
+      // A member that has moved to another address keeps its name.
+      if (member.peer_url != peer_url_ && member.name != node_.name) continue;
+      const Json removal = {{"ID", std::to_string(member.id)}};
       CO_RETURN_IF_ERROR(
           co_await SendRequest(peer.node->address, "/v3/cluster/member/remove", removal.dump()));
-      LOG(kInfo, "removed the previous etcd member_id={:x}", member->id);
+      LOG(kInfo, "removed the previous etcd member_id={:x}", member.id);
     }
     const Json addition = {{"peerURLs", Json::array({peer_url_})}};
     CO_ASSIGN_OR_RETURN(
@@ -311,7 +325,6 @@ class MemberAdmission {
   const std::vector<NodeConfig>& etcd_nodes_;
   const NodeConfig& node_;
   const std::string peer_url_ = FormatEtcdUrl(node_.peer_address);
-  TimePoint minority_deadline_ = runtime_.GetTime() + kMaxWaitForMinority;
   std::string lock_holder_url_;
   TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
 };
@@ -335,7 +348,7 @@ Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context) {
   co_return co_await MemberAdmission(context).HasQuorumWithoutMember();
 }
 
-Task<Status> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position) {
+Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position) {
   co_return co_await MemberAdmission(context).AdmitWithData(position);
 }
 

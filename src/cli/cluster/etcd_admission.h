@@ -4,12 +4,13 @@
 // its votes and log. A member without data therefore first asks the others:
 //  - If they have seen it run, it removes its old id and joins under a new one. That needs a
 //    quorum.
-//  - If they have never seen it run, or if a majority of all members has no data either, it takes
-//    part in the bootstrap of a new etcd cluster.
+//  - If they have never seen it run, or if no member has data, it takes part in the bootstrap of a
+//    new etcd cluster. That has the ids of any earlier one, so no earlier log may be left.
 //  - Otherwise it waits, and tells the others on its peer address that it has no data.
 //
 // A member with data cannot tell an old copy of its disk from the current one:
 //  - If the others have a quorum, it discards its data and continues as above.
+//  - So it does if a majority has no data, because its cluster can never have a quorum again.
 //  - Otherwise all members compare their logs, and only a bare majority starts, newest log first.
 //    Its election needs the vote of the newest log. The rest start once it has a quorum.
 #pragma once
@@ -44,8 +45,9 @@ std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes)
 // Returns whether a linearizable read succeeds on another member.
 Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context);
 
-// Waits until the member may start with its log, which ends at `position`.
-Task<Status> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position);
+// Waits until the member may start with its log, which ends at `position`, and returns true.
+// Returns false if it must discard the log instead.
+Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position);
 
 // Waits until the member may start without data.
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);

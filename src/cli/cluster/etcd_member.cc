@@ -15,11 +15,14 @@ namespace {
 std::string FormatMemberList(const std::vector<NodeConfig>& etcd_nodes,
                              const InitialCluster& cluster) {
   std::vector<std::string> entries;
-  for (const NodeConfig& node : etcd_nodes) {
-    const std::string peer_url = FormatEtcdUrl(node.peer_address);
-    if (std::ranges::count(cluster.peer_urls, peer_url) > 0) {
-      entries.push_back(fmt::format("{}={}", node.name, peer_url));
-    }
+  for (const std::string& peer_url : cluster.peer_urls) {
+    const auto node = std::ranges::find(etcd_nodes, peer_url, [](const NodeConfig& candidate) {
+      return FormatEtcdUrl(candidate.peer_address);
+    });
+    // etcd requires every member, also one that has not yet left its previous address.
+    entries.push_back(node == etcd_nodes.end()
+                          ? fmt::format("unlisted-{}={}", entries.size(), peer_url)
+                          : fmt::format("{}={}", node->name, peer_url));
   }
   return fmt::format("{}", fmt::join(entries, ","));
 }
@@ -38,19 +41,20 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
   const std::string discarded_directory = data_directory + "/discarded";
   CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
   const std::string wal_directory = data_directory + "/member/wal";
-  bool has_data = access(wal_directory.c_str(), F_OK) == 0;
-  if (has_data && co_await HasQuorumWithoutMember(context)) {
-    // A member cannot tell an old copy of its log from the current one, and must not vote with it.
+  const bool has_data = access(wal_directory.c_str(), F_OK) == 0;
+  // A member cannot tell an old copy of its log from the current one, and must not vote with it.
+  bool should_keep_data = has_data && !co_await HasQuorumWithoutMember(context);
+  if (should_keep_data) {
+    CO_ASSIGN_OR_RETURN(const EtcdLogPosition position,
+                        co_await ReadEtcdLogPosition(runtime.disk(), wal_directory));
+    CO_ASSIGN_OR_RETURN(should_keep_data, co_await AdmitMemberWithData(context, position));
+  }
+  if (has_data && !should_keep_data) {
     CO_RETURN_IF_ERROR(
         co_await runtime.disk().Rename(data_directory + "/member", discarded_directory));
     CO_RETURN_IF_ERROR(co_await runtime.disk().RemoveAll(discarded_directory));
-    has_data = false;
   }
-  if (has_data) {
-    CO_ASSIGN_OR_RETURN(const EtcdLogPosition position,
-                        co_await ReadEtcdLogPosition(runtime.disk(), wal_directory));
-    CO_RETURN_IF_ERROR(co_await AdmitMemberWithData(context, position));
-  } else {
+  if (!should_keep_data) {
     CO_ASSIGN_OR_RETURN(cluster, co_await AdmitMemberWithoutData(context));
   }
   setenv("NO_PROXY", "*", /*replace=*/1);  // Members connect to each other directly.

@@ -1,0 +1,67 @@
+"""etcd after most of its disks are lost, and after members move to other addresses."""
+
+import re
+
+from epochfs import Client
+from harness import Cluster, wait_until
+from test_cluster import assert_quota_and_file_are_kept, read_etcd_member_ids
+
+
+def store_quota_and_file(cluster: Cluster) -> None:
+    cluster.run("pool", "set-quota", "data", "1GiB")
+    with Client(cluster.config_path) as client, client.open("file", "w") as file:
+        file.write("content")
+
+
+def assert_two_members_can_fail(cluster: Cluster, *names: str) -> None:
+    def has_five_members() -> bool:
+        return set(read_etcd_member_ids(cluster, "etcd-2")) == set(cluster.list_node_names("etcd"))
+
+    cluster.run("status", "--wait")
+    wait_until(has_five_members, "etcd has the configured members")
+    cluster.kill_nodes(*names)
+    cluster.restart_nodes(*cluster.list_node_names("map"))
+    cluster.run("cluster", "wait", cluster.directory)
+    assert_quota_and_file_are_kept(cluster)
+
+
+def test_restore_after_three_members_lose_their_disks(cluster: Cluster) -> None:
+    store_quota_and_file(cluster)
+    names = cluster.list_node_names("etcd")
+    cluster.kill_nodes(*names)
+    cluster.erase_nodes(*names[:3])
+    cluster.start_nodes(*names)
+    wait_until(
+        lambda: "etcd_state_lost" in cluster.run("status", "--json", check=False).stdout,
+        "the map service has halted",
+        timeout_s=120,
+    )
+    cluster.run("map", "restore")
+    cluster.stop_all()
+    cluster.start_all()
+    assert_two_members_can_fail(cluster, "etcd-3", "etcd-4")
+
+
+def test_no_new_etcd_cluster_forms_while_an_earlier_log_may_exist(cluster: Cluster) -> None:
+    """The earlier logs are longer, so they would replace a restored map at the next cold start."""
+    store_quota_and_file(cluster)
+    names = cluster.list_node_names("etcd")
+    cluster.kill_nodes(*names)
+    cluster.erase_nodes(*names[:3])
+    cluster.start_nodes(*names[:3])
+    assert cluster.run("status", "--wait", "--timeout", 20, check=False).returncode == 1
+    assert not any((node.data_directory / "member").exists() for node in cluster.list_nodes()[:3])
+
+
+def test_members_move_to_other_addresses(cluster: Cluster) -> None:
+    store_quota_and_file(cluster)
+    moved_nodes = cluster.list_nodes("etcd")[3:]
+    cluster.stop_all()
+    cluster.erase_nodes(*(node.name for node in moved_nodes))
+    tables = cluster.config_path.read_text().split("[[node]]")
+    for index, table in enumerate(tables):
+        if any(f'name = "{node.name}"' in table for node in moved_nodes):
+            tables[index] = re.sub(r'(?<=:)\d+(?=")', lambda port: str(int(port[0]) + 999), table)
+    cluster.config_path.write_text("[[node]]".join(tables))
+    cluster.start_all()
+    assert_two_members_can_fail(cluster, "etcd-0", "etcd-1")
