@@ -9,6 +9,7 @@
 
 #include "fuse/caller.h"
 #include "fuse/watched_file.h"
+#include "map/map_follower.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -247,6 +248,8 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   };
   if (!is_readahead() && thread.thread_id() != 0 && watch_.ExpectsLateStore(file->inode, range))
     co_await file->ReceiveRequestsOfThread(thread.thread_id());
+  if (file->NeedsGrant())
+    CO_RETURN_IF_ERROR(co_await CheckSpaceForPages(*file, handle, thread.thread_id()));
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
   while (!file->watched_file.FindLateStores(range).dropped.empty())
     CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
@@ -263,6 +266,16 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   CO_RETURN_IF_ERROR(
       co_await kernel_sizes_.PreparePageRead(ToInteger(file->inode), offset, length));
   co_return co_await client_.Read(handle, offset, length);
+}
+
+// Another process can store to a page that this admits. Its writeback then uses the reserve.
+Task<Status> PageCache::CheckSpaceForPages(const File& file, FileHandle handle, pid_t thread_id) {
+  const ClusterMap& map = client_.map_follower().map();
+  const bool is_full = map.pool(PoolId::kData).is_full() || map.pool(PoolId::kFeed).is_full();
+  if (!is_full || !file.mappable_handles.contains(handle)) co_return {};
+  if (!co_await dropper_.MayHaveWritableMapping(thread_id, file.inode)) co_return {};
+  co_return MakeError(ErrorCode::kNoSpace, "the pool has no space for stores to inode={}",
+                      file.inode);
 }
 
 void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data) {

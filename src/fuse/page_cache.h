@@ -73,6 +73,7 @@ class PageCache {
   using FilePointer = std::shared_ptr<File>;
 
   FilePointer FindFile(InodeId inode) const;
+  Task<Status> CheckSpaceForPages(const File& file, FileHandle handle, pid_t thread_id);
   Task<> StartRelease(InodeId inode);
   Task<> TrimWatch();
 

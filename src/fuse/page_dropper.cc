@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/text_file.h"
+#include "fuse/process_mappings.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kWorkerCheckInterval = 20ms;
 // For the case that abandoned workers fill the pool.
 constexpr Duration kReferenceTimeout = 2s;
+// Reading a process's mappings can wait for the page fault that caused the request.
+constexpr Duration kMappingReadTimeout = 5s;
 
 bool IsWaitingForPage(pid_t thread_id) {
   const std::string function =
@@ -62,6 +65,18 @@ Task<PageReferences> PageDropper::ReferencePages(InternalFilePointer file, uint6
     if (IsWaitingForPage(job->thread_id) && job->thread_id != 0) co_return {};
   }
   co_return std::move(job->references);
+}
+
+Task<bool> PageDropper::MayHaveWritableMapping(pid_t thread_id, InodeId inode) {
+  const auto may_have_mapping = std::make_shared<std::atomic<bool>>(true);
+  const auto read_mappings = [thread_id, inode, may_have_mapping] {
+    const auto mappings = ReadSharedMappings(thread_id);
+    *may_have_mapping = !mappings || std::ranges::any_of(*mappings, [&](const auto& mapping) {
+      return mapping.is_writable && mapping.inode_number == ToInteger(inode);
+    });
+  };
+  co_await RunUntil(RunCall(read_mappings), runtime_.Sleep(kMappingReadTimeout));
+  co_return *may_have_mapping;
 }
 
 Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {

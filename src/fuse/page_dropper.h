@@ -27,6 +27,9 @@ class PageDropper {
   // Linux 6.12, its pages could be dropped while it waits.
   Semaphore& writeback_permits() { return writeback_permits_; }
 
+  // Returns false only if the thread's process has no shared mapping of `inode` with PROT_WRITE.
+  Task<bool> MayHaveWritableMapping(pid_t thread_id, InodeId inode);
+
   // See PageGate::Backend.
   Task<> DropPages(InodeId inode, PageSet pages);
   Task<> WaitForInodeLock(InodeId inode);

@@ -21,6 +21,7 @@ constexpr uint64_t kReservationGrowthFactor = 8;
 constexpr uint64_t kMaxPreferredReservation = kGiB;
 // Lets an instruction that needs several pages finish, however small the reservation is.
 constexpr uint64_t kMinPageReadBytes = 256 * kKiB;
+constexpr uint64_t kMinPageGrantReservation = 4 * kKiB;
 
 }  // namespace
 
@@ -57,7 +58,7 @@ std::optional<uint64_t> FileStream::GetAppendOffset() const {
 }
 
 bool FileStream::AcceptsPages() const {
-  return accepts_pages_ && used_bytes_ > 0 &&
+  return accepts_pages_ && is_page_grant_started_ &&
          std::min(page_read_bytes_, hole_bytes_) <= std::max(fillable_bytes_, kMinPageReadBytes);
 }
 
@@ -77,13 +78,42 @@ Task<Status> FileStream::RenewReservation(uint64_t min_bytes, uint64_t min_filla
                       co_await session_.Mutate(metadata_methods::kReserveQuota, request));
   reserved_bytes_ = reply.message.reserved_bytes();
   fillable_bytes_ = filled_bytes + reserved_bytes_;
-  if (used_bytes_ == 0) open_time_ = context_.runtime.GetTime();
+  if (!is_page_grant_started_) open_time_ = context_.runtime.GetTime();
   co_return {};
 }
 
 Task<Status> FileStream::ReserveMorePages() {
   return RenewReservation(/*min_bytes=*/0,
                           std::min(page_read_bytes_ + kMinPageReadBytes, hole_bytes_));
+}
+
+// Stores to a file without holes cannot increase its usage.
+Task<Status> FileStream::StartPageGrant() {
+  if (hole_bytes_ > 0) CO_RETURN_IF_ERROR(co_await UseReservation(kMinPageGrantReservation));
+  is_page_grant_started_ = true;
+  co_return {};
+}
+
+Task<Status> FileStream::ReserveBesidePages(std::optional<uint64_t> offset, uint64_t length) {
+  if (!is_page_stream() || !has_quota()) co_return {};
+  const uint64_t size = *GetAppendOffset();
+  const uint64_t start_offset = offset.value_or(size);
+  if (start_offset > kMaxFileSize - length) co_return {};  // Write refuses it.
+  const uint64_t inner_bytes = std::min(length, size - std::min(size, start_offset));
+  const uint64_t new_hole_bytes = start_offset - std::min(size, start_offset);
+  // The shard's margin covers new holes only from the next renewal on.
+  const uint64_t outer_bytes =
+      length - inner_bytes + std::min(new_hole_bytes, 2 * kMinPageReadBytes);
+  const uint64_t required_bytes =
+      std::min(page_read_bytes_ + inner_bytes, hole_bytes_) + outer_bytes;
+  if (required_bytes > fillable_bytes_) {
+    CO_RETURN_IF_ERROR(co_await RenewReservation(length, required_bytes));
+    reserved_bytes_ -= length;
+  }
+  fillable_bytes_ -= outer_bytes;
+  page_read_bytes_ += inner_bytes;
+  hole_bytes_ += new_hole_bytes;
+  co_return {};
 }
 
 Task<Status> FileStream::UseReservation(uint64_t length) {
@@ -140,7 +170,7 @@ Task<> FileStream::CommitWrites() {
 
 Task<> FileStream::ReleasePages() {
   // The grant starts with its first reservation.
-  while (used_bytes_ == 0 && use_count_ > 0) co_await use_ended_.Wait();
+  while (!is_page_grant_started_ && use_count_ > 0) co_await use_ended_.Wait();
   const Duration remaining_time = open_time_ + kMinPageGrantDuration - context_.runtime.GetTime();
   if (remaining_time > 0s) co_await context_.runtime.Sleep(remaining_time);
   accepts_pages_ = false;

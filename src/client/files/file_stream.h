@@ -30,6 +30,8 @@ class FileStream final : private SegmentAllocator {
   // Also false once the loaded pages could fill more holes than the stream has reserved.
   bool AcceptsPages() const;
   void RecordPageRead(uint64_t length) { page_read_bytes_ += length; }
+  // Call before a truncation or a hole punch. Under a quota, later pages then need a new stream.
+  void InvalidateHoleCount() { accepts_pages_ &= !has_quota(); }
   // A page stream takes writes between these two states, while its pages are released.
   bool is_close_requested() const { return is_close_requested_; }
   bool is_closing() const { return is_closing_; }
@@ -43,6 +45,11 @@ class FileStream final : private SegmentAllocator {
   Task<Status> UseReservation(uint64_t length);
   // Under the same conditions, extends the reservation beyond the loaded pages.
   Task<Status> ReserveMorePages();
+  // Under the same conditions, makes the first reservation of a page stream.
+  Task<Status> StartPageGrant();
+  // Call after UseReservation for a write other than a writeback. Keeps the holes of the loaded
+  // pages reserved in addition to that write.
+  Task<Status> ReserveBesidePages(std::optional<uint64_t> offset, uint64_t length);
   // Releases `write_permit` once the write has its position in the stream. After an error the
   // caller must close the stream before it reports the error, which cancels the write. With
   // `is_end_required`, a shared stream's commit fails unless `offset` is the file's size.
@@ -66,6 +73,7 @@ class FileStream final : private SegmentAllocator {
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
   Task<Status> RenewReservation(uint64_t min_bytes, uint64_t min_fillable_bytes = 0);
+  bool has_quota() const { return fillable_bytes_ != UINT64_MAX; }
   uint64_t GetHoleBytes() const {
     return inode_->attributes.size() - inode_->attributes.allocated_bytes();
   }
@@ -89,11 +97,12 @@ class FileStream final : private SegmentAllocator {
   uint64_t pending_end_offset_ = 0;  // Covers the writes in flight, for the offset of an append.
   uint64_t reserved_bytes_ = UINT64_MAX;  // Unlimited for a file without a quota.
   uint64_t used_bytes_ = 0;               // The sum of the lengths that UseReservation has taken.
-  uint64_t page_read_bytes_ = 0;
-  const uint64_t hole_bytes_ = GetHoleBytes();
+  uint64_t page_read_bytes_ = 0;          // Includes the writes that may have filled holes.
+  uint64_t hole_bytes_ = GetHoleBytes();  // Those at the start, and those that writes have added.
   uint64_t fillable_bytes_ = UINT64_MAX;  // The part of hole_bytes_ that is filled or reserved.
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
+  bool is_page_grant_started_ = false;
   bool is_close_requested_ = false;
   bool is_closing_ = false;
   bool is_file_closed_ = false;

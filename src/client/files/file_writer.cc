@@ -9,7 +9,8 @@
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kMinPageGrantReservation = 4 * kKiB;
+// The release can block on a page whose read waits for the write.
+constexpr Duration kPageReleaseTimeout = 10s;
 
 const Counter kWrittenBytes("epochfs_client_written_bytes_total", "Bytes of successful writes.");
 const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
@@ -22,21 +23,35 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
                                          WriteCondition condition) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   if (data.empty()) co_return offset.value_or(0);
-  Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
-  CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(*file));
+  const Result<uint64_t> result = co_await TryWrite(*file, offset, data, condition);
+  if (!HasErrorCode(result, ErrorCode::kQuotaExceeded)) co_return result;
+  // The end of a page grant frees the quota that is reserved for loaded holes without a store.
+  const std::shared_ptr<FileStream> stream = FindStream(file->inode().id);
+  if (!stream || !stream->is_page_stream()) co_return result;
+  CloseStream(file->inode().id);
+  if (!co_await RunUntil(stream->WaitUntilClosed(), context_.runtime.Sleep(kPageReleaseTimeout)))
+    co_return result;
+  co_return co_await TryWrite(*file, offset, std::move(data), condition);
+}
+
+Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, std::optional<uint64_t> offset,
+                                            Bytes data, WriteCondition condition) {
+  Semaphore::Permit permit = co_await file.inode().write_mutex.Acquire();
+  CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(file));
   CO_RETURN_IF_ERROR(co_await used.stream->UseReservation(data.size()));
   const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
   const bool should_check_at_shard = condition == WriteCondition::kAtEnd && !end_offset;
   if (condition != WriteCondition::kNone && !should_check_at_shard && offset != end_offset) {
     co_return MakeError(ErrorCode::kVersionMismatch, "offset={} may not be the end of inode={}",
-                        *offset, file->inode().id);
+                        *offset, file.inode().id);
   }
-  const InodeId inode_id = file->inode().id;
+  const InodeId inode_id = file.inode().id;
   if (used.stream->is_page_stream() && IsPoolFull()) {  // The storage nodes would accept the write.
     CloseStream(inode_id);
     co_return MakeError(ErrorCode::kNoSpace, "the data pool has no space for inode={}", inode_id);
   }
-  co_return co_await WriteToStream(*file, std::move(used), offset, std::move(data),
+  CO_RETURN_IF_ERROR(co_await used.stream->ReserveBesidePages(offset, data.size()));
+  co_return co_await WriteToStream(file, std::move(used), offset, std::move(data),
                                    should_check_at_shard, std::move(permit));
 }
 
@@ -50,12 +65,12 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
     const std::shared_ptr<FileStream> stream = FindStream(inode_id);
     if (!stream) {
       CO_ASSIGN_OR_RETURN(const UsedStream used, co_await OpenStream(*file, &release_pages));
-      const Status status = co_await used.stream->UseReservation(kMinPageGrantReservation);
+      const Status status = co_await used.stream->StartPageGrant();
       if (!status) CloseStream(inode_id);
       co_return status;
     }
     // A new stream would drop the pages, and with them the data of direct I/O in progress.
-    if (stream->is_page_stream() && !stream->is_close_requested() && !IsPoolFull()) {
+    if (stream->is_page_stream() && !stream->is_close_requested()) {
       const FileStream::Use use = stream->AcquireUse();
       if (co_await stream->ReserveMorePages() && HasPageGrant(inode_id)) co_return {};
     }
@@ -67,12 +82,17 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
 
 bool FileWriter::HasPageGrant(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  return stream && stream->AcceptsPages() && !IsPoolFull();
+  return stream && stream->AcceptsPages();
 }
 
 void FileWriter::RecordPageRead(InodeId inode_id, uint64_t length) {
   if (const std::shared_ptr<FileStream> stream = FindStream(inode_id))
     stream->RecordPageRead(length);
+}
+
+void FileWriter::InvalidateHoleCount(InodeId inode_id) {
+  if (const std::shared_ptr<FileStream> stream = FindStream(inode_id))
+    stream->InvalidateHoleCount();
 }
 
 Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset,

@@ -31,6 +31,7 @@ class FileWriter {
                                 const PageReleaseHandler& release_pages);
   bool HasPageGrant(InodeId inode_id) const;
   void RecordPageRead(InodeId inode_id, uint64_t length);
+  void InvalidateHoleCount(InodeId inode_id);  // See FileStream.
   Task<Status> WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset, Bytes data);
   // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
   UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp,
@@ -52,6 +53,8 @@ class FileWriter {
 
  private:
   std::shared_ptr<FileStream> FindStream(InodeId inode_id) const;
+  Task<Result<uint64_t>> TryWrite(const OpenFile& file, std::optional<uint64_t> offset, Bytes data,
+                                  WriteCondition condition);
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
   Task<Result<UsedStream>> OpenStream(const OpenFile& file,
                                       const PageReleaseHandler* release_pages);

@@ -99,6 +99,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
   const Semaphore::Permit permit = co_await inode->write_mutex.Acquire();
   const pb::AttributeChanges& changes = request.changes();
+  if (HasContentChange(changes)) file_writer_.InvalidateHoleCount(inode->id);
   if (HasContentChange(changes) || changes.has_mtime_ns() || changes.is_mtime_now()) {
     const auto position = file_writer_.GetNextCommitPosition(inode->id);
     TaskScope commit;

@@ -73,7 +73,8 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
                        inode_id, attributes.mode());
     }
     RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));
-    RETURN_IF_ERROR(streams_.CheckSpace());
+    // Reads need a page stream too, so its client refuses the pages of writable mappings itself.
+    if (!request.is_page_stream()) RETURN_IF_ERROR(streams_.CheckSpace());
     ASSIGN_OR_RETURN(
         const pb::Capability capability,
         AcquireWriteCapability(transaction, context, inode_id, request.is_page_stream()));
