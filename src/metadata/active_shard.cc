@@ -20,6 +20,7 @@ Task<Status> ActiveShard::Start() {
   CO_RETURN_IF_ERROR(co_await sessions_.LoadSessions());
   CO_RETURN_IF_ERROR(co_await streams_.LoadWriteGrants(sessions_));
   CO_RETURN_IF_ERROR(co_await locks_.LoadLocks(sessions_));
+  CO_RETURN_IF_ERROR(co_await unclosed_files_.LoadFiles());
   CO_RETURN_IF_ERROR(co_await orphans_.LoadOrphans());
   CO_RETURN_IF_ERROR(co_await namespace_service_.Start());
   CO_RETURN_IF_ERROR(co_await quota_authority_.Start());

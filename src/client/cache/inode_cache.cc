@@ -41,6 +41,8 @@ InodeReference InodeCache::GetPartition(InodeId directory, std::string_view name
 }
 
 void InodeCache::EraseIfUnused(CachedInode& inode) {
+  // Not in ApplyState, because the creator of a file opens it only after applying the reply.
+  ReleaseOpenGrantIfClosed(inode);
   if (inode.attributes_grant || inode.complete_grant || inode.times_grant || !inode.entries.empty())
     return;
   recency_list_.Remove(inode);
@@ -80,7 +82,6 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
     const GrantKey key = MakeKey(grant.capability(), *inode);
     if (grant.capability() == pb::CAPABILITY_OPEN) {
       inode->open_sequence = std::max(inode->open_sequence, grant.sequence());
-      ReleaseOpenGrantIfClosed(*inode);
     } else if (grant.capability() == pb::CAPABILITY_COMPLETE) {
       AcceptGrant(*inode, key, inode->complete_grant, grant, stamp, inode->locked_names.empty());
     } else if (grant.capability() == pb::CAPABILITY_TIMES) {

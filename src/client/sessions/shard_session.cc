@@ -120,7 +120,7 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method
     while (last_request_id_ - GetConfirmedRequestId() >= kRequestWindowSize)
       co_await request_answered_.Wait();
     header.set_request_id(++last_request_id_);
-    unanswered_request_ids_.insert(unanswered_request_ids_.end(), last_request_id_);
+    unanswered_requests_.emplace_hint(unanswered_requests_.end(), last_request_id_, &method);
   }
   last_use_time_ = context_.runtime.GetTime();
   const uint32_t uid = header.has_credentials() ? header.credentials().uid() : kUnattributedUid;
@@ -128,7 +128,7 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method
   const CallStamp stamp{.call_number = calls_.StartCall(), .start_time = last_use_time_};
   const absl::Cleanup finish_call = [this, stamp, request_id = header.request_id()] {
     calls_.FinishCall(stamp.call_number);
-    if (unanswered_request_ids_.erase(request_id) > 0) request_answered_.NotifyAll();
+    if (unanswered_requests_.erase(request_id) > 0) request_answered_.NotifyAll();
   };
   if (!slow_call_timer_.is_armed()) WatchOldestCall();
 
@@ -246,7 +246,7 @@ void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoi
 }
 
 uint64_t ShardSession::GetConfirmedRequestId() const {
-  return unanswered_request_ids_.empty() ? last_request_id_ : *unanswered_request_ids_.begin() - 1;
+  return unanswered_requests_.empty() ? last_request_id_ : unanswered_requests_.begin()->first - 1;
 }
 
 // A paused server may also be this client's map relay, which would hide the failover.
@@ -287,6 +287,9 @@ Task<Status> ShardSession::Open() {
   request.set_shard(ToInteger(shard_id_));
   request.set_confirmed_request_id(GetConfirmedRequestId());
   for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
+  for (const auto& [request_id, method] : unanswered_requests_) {
+    if (method->id == metadata_methods::kCreate.id) request.add_create_request_ids(request_id);
+  }
 
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
   while (true) {

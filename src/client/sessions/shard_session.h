@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <vector>
 
@@ -170,7 +170,7 @@ class ShardSession {
   };
   ServerClock server_clock_;
   uint64_t last_request_id_ = 0;
-  absl::btree_set<uint64_t> unanswered_request_ids_;
+  absl::btree_map<uint64_t, const MethodInfo*> unanswered_requests_;  // By request id.
   CallTracker calls_;
   ReleaseQueue releases_;
   Condition state_changed_;  // The session id or the server.

@@ -267,9 +267,19 @@ bool CapabilityTable::HasOtherWriter(InstanceId instance_id, InodeId inode_id) {
 }
 
 bool CapabilityTable::IsInUse(InodeId inode_id) {
-  return unknown_holder_count_ > 0 || FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
+  const auto writer = unclosed_writers_.lower_bound({inode_id, InstanceId{}});
+  if (writer != unclosed_writers_.end() && writer->first == inode_id) return true;
+  return has_unknown_open_files() || FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
          FindHolders({pb::CAPABILITY_OPEN, inode_id}) != nullptr ||
          FindHolders(MakeStreamKey(inode_id)) != nullptr;
+}
+
+void CapabilityTable::AddUnclosedWriter(InodeId inode_id, InstanceId writer_id) {
+  unclosed_writers_.emplace(inode_id, writer_id);
+}
+
+void CapabilityTable::RemoveUnclosedWriter(InodeId inode_id, InstanceId writer_id) {
+  if (unclosed_writers_.erase({inode_id, writer_id}) > 0 && use_observer_) use_observer_(inode_id);
 }
 
 void CapabilityTable::RemoveUnknownHolder() {
@@ -278,6 +288,19 @@ void CapabilityTable::RemoveUnknownHolder() {
 
 Task<> CapabilityTable::WaitForReconnectWindow() {
   while (unknown_holder_count_ > 0) co_await reconnect_window_closed_.Wait();
+}
+
+void CapabilityTable::SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown) {
+  if (std::exchange(holder.has_unknown_open_files, are_unknown) == are_unknown) return;
+  if (are_unknown) {
+    ++unknown_opener_count_;
+  } else if (--unknown_opener_count_ == 0) {
+    open_files_known_.NotifyAll();
+  }
+}
+
+Task<> CapabilityTable::WaitUntilOpenFilesAreKnown() {
+  while (has_unknown_open_files()) co_await open_files_known_.Wait();
 }
 
 void CapabilityTable::RemoveBlock(const GrantKey& key) {

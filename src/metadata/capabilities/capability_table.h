@@ -2,6 +2,8 @@
 // write grants from the stream table, and waits for the other grants to end.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <map>
 
@@ -81,6 +83,9 @@ class CapabilityTable {
   bool HasOtherWriter(InstanceId instance_id, InodeId inode_id);
   // Returns whether a client may have the file open.
   bool IsInUse(InodeId inode_id);
+  // A file is also in use while the feed lacks the close record of one of its writers.
+  void AddUnclosedWriter(InodeId inode_id, InstanceId writer_id);
+  void RemoveUnclosedWriter(InodeId inode_id, InstanceId writer_id);
   // `observer` runs when a file may have ceased to be in use.
   void SetUseObserver(std::function<void(InodeId)> observer) {
     use_observer_ = std::move(observer);
@@ -92,6 +97,11 @@ class CapabilityTable {
   void AddUnknownHolder() { ++unknown_holder_count_; }
   void RemoveUnknownHolder();
   Task<> WaitForReconnectWindow();
+  // Every file is in use while a holder has open files for which the table has no grants. Unlike
+  // the reconnect window, that does not end with the holder's lease.
+  void SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown);
+  bool has_unknown_open_files() const { return unknown_opener_count_ > 0; }
+  Task<> WaitUntilOpenFilesAreKnown();
 
  private:
   friend class RevocationSet;
@@ -118,6 +128,9 @@ class CapabilityTable {
   size_t holder_grant_limit_ = 0;
   size_t unknown_holder_count_ = 0;
   Condition reconnect_window_closed_;
+  size_t unknown_opener_count_ = 0;
+  Condition open_files_known_;
+  absl::btree_set<std::pair<InodeId, InstanceId>> unclosed_writers_;
   std::function<void(InodeId)> use_observer_;
   std::function<bool(InodeId, std::string_view)> is_lookup_excluded_;
 };

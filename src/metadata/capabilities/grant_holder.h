@@ -43,6 +43,7 @@ struct GrantHolder {
   GrantList open_and_write_grants;
   GrantList revoked_grants;
   size_t cache_grant_count = 0;  // Includes the revoked ones.
+  bool has_unknown_open_files = false;
 
   // The revocations whose receipt the client has not confirmed, and how many preceded them.
   std::deque<pb::Revocation> revocations;

@@ -28,7 +28,13 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
   InodeTable::Store(transaction, inode);
   pb::InodeState& state = *response.mutable_entry()->mutable_state();
   RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, request, inode, state));
-  GrantOpen(transaction, capabilities_, request, inode, state);
+  // CAPABILITY_READ is not enough: the client may get its revocation before this response.
+  if (!response.has_stream()) {
+    capabilities_.GrantOnInode(transaction, request.session.grants, pb::CAPABILITY_OPEN,
+                               Epoch{inode.content().barrier_epoch()}, state);
+  } else {
+    GrantOpen(transaction, capabilities_, request, inode, state);
+  }
   return {};
 }
 

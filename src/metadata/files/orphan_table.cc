@@ -65,7 +65,6 @@ void OrphanTable::ScheduleCheck(InodeId inode_id) {
 }
 
 Task<> OrphanTable::Run() {
-  co_await capabilities_.WaitForReconnectWindow();
   while (true) {
     while (unchecked_ids_.empty()) co_await check_scheduled_.Wait();
     const absl::btree_set<InodeId> inode_ids = std::exchange(unchecked_ids_, {});
@@ -81,6 +80,8 @@ Task<> OrphanTable::Run() {
 
 Task<Status> OrphanTable::DeleteIfUnused(InodeId inode_id) {
   co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    if (capabilities_.has_unknown_open_files())
+      return transaction.RetryAfter(capabilities_.WaitUntilOpenFilesAreKnown());
     if (!orphan_ids_.contains(inode_id) || capabilities_.IsInUse(inode_id)) return {};
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
     transaction.Delete(kOrphanPartition, EncodeKey(inode_id));

@@ -315,6 +315,15 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_.clock, inode, editor));
   if (commit.should_close()) {
     if (stream.has_writes() && !is_file_closed) UnclosedFiles::AddFile(transaction, stream);
+    transaction.OnCommit([this, is_unclosed = stream.has_writes() && !is_file_closed,
+                          inode_id = InodeId{stream.inode()},
+                          writer_id = InstanceId{stream.instance_id()}] {
+      if (is_unclosed) {
+        capabilities_.AddUnclosedWriter(inode_id, writer_id);
+      } else {
+        capabilities_.RemoveUnclosedWriter(inode_id, writer_id);
+      }
+    });
     RaiseBarrier(inode, commit.header().epoch());
     const auto& unused_ids = commit.unused_segments();
     RETURN_IF_ERROR(CloseStream(transaction, stream, editor.segments(),

@@ -36,6 +36,14 @@ Result<std::optional<pb::Caller>> UnclosedFiles::TakeFile(Transaction& transacti
   return writer;
 }
 
+Task<Status> UnclosedFiles::LoadFiles() {
+  return ScanPartition(
+      shard_.store, kFilePartition, [this](std::string_view key, std::string_view) {
+        capabilities_.AddUnclosedWriter(InodeId{DecodeKey(key, 1)}, InstanceId{DecodeKey(key)});
+        return Status{};
+      });
+}
+
 Task<> UnclosedFiles::Run() {
   const auto subscription = shard_.map_follower.Subscribe([this](const MapChange& change) {
     if (!change.blocklisted.ranges().empty()) RequestScan();
@@ -86,6 +94,8 @@ Status UnclosedFiles::AddCloseRecord(Transaction& transaction, RevocationSet& re
                                      pb::FeedRecord::CloseReason reason) {
   ASSIGN_OR_RETURN(const auto writer, TakeFile(transaction, instance_id, inode_id));
   if (!writer) return {};
+  transaction.OnCommit(
+      [this, inode_id, instance_id] { capabilities_.RemoveUnclosedWriter(inode_id, instance_id); });
   ASSIGN_OR_RETURN(auto inode, inodes_.Find(transaction, inode_id));
   if (!inode) return {};
   revocations.RevokeReaders(inode_id);

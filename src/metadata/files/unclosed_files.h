@@ -8,7 +8,7 @@ namespace epochfs {
 
 // The files that a client has written and still has open, but whose stream a revocation has closed.
 // Each gets its feed record with a close_reason at the client's CloseFile or after
-// the client is blocklisted.
+// the client is blocklisted. Until then, an unlink does not delete it.
 class UnclosedFiles {
  public:
   UnclosedFiles(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
@@ -20,6 +20,7 @@ class UnclosedFiles {
   // Removes the file, and returns its writer if it was present.
   static Result<std::optional<pb::Caller>> TakeFile(Transaction& transaction,
                                                     InstanceId instance_id, InodeId inode_id);
+  Task<Status> LoadFiles();
   // Reports the files of blocklisted clients until it is cancelled.
   Task<> Run();
   // Call it after AddFile for a client that is already blocklisted.

@@ -51,11 +51,16 @@ Status RequestExecutor::CheckSession(const RequestContext& request) const {
 
 Task<Status> RequestExecutor::RunQuery(RequestContext& request, Operation operation) {
   kQueryCount.Increment();
-  co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+  Session& session = request.session;
+  const Status status = co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     RETURN_IF_ERROR(CheckSession(request));
+    // The response lets the client open a file, which a takeover must keep until an eviction.
+    if (!session.is_durably_established) SessionTable::StoreAsEstablished(transaction, session);
     operation.response.Clear();
     return operation.run_body(transaction, request);
   });
+  if (status) session.is_durably_established = true;
+  co_return status;
 }
 
 Task<Status> RequestExecutor::RunMutation(RequestContext& request, Operation operation) {

@@ -44,7 +44,9 @@ void RequestResults::EndRequest(uint64_t request_id) {
 
 Result<bool> RequestResults::LoadOutcome(Transaction& transaction, uint64_t request_id,
                                          google::protobuf::MessageLite& response) const {
-  const auto& outcome = entries_.at(request_id).outcome;
+  const auto entry = entries_.find(request_id);
+  if (entry == entries_.end()) return false;
+  const auto& outcome = entry->second.outcome;
   if (const Error* error = std::get_if<Error>(&outcome)) return std::unexpected(*error);
   const Slot* slot = std::get_if<Slot>(&outcome);
   if (slot == nullptr) return false;

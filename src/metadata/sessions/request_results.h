@@ -31,10 +31,10 @@ class RequestResults {
   void EndRequest(uint64_t request_id);
   Condition::Awaiter WaitForRequestEnd() { return request_ended_.Wait(); }
 
-  // The following methods require a running request.
   // Returns false if the request has no outcome. Otherwise fills `response` or returns its error.
   Result<bool> LoadOutcome(Transaction& transaction, uint64_t request_id,
                            google::protobuf::MessageLite& response) const;
+  // The following two methods require a running request.
   void StoreResponse(Transaction& transaction, uint64_t request_id,
                      const google::protobuf::MessageLite& response);
   // Does nothing if the request already has an outcome.

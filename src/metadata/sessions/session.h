@@ -13,7 +13,8 @@ enum class SessionState : uint8_t {
   // Loaded at a takeover. The client may still use the grants of the shard's previous instance.
   kRestored,
   kConnected,
-  // Its lease has ended, and it holds only streams and locks. The client may open it again.
+  // Its lease has ended, and it holds only streams, locks and open files. The client may open it
+  // again.
   kExpired,
   kClosed,
 };
@@ -34,6 +35,8 @@ struct Session {
   Duration idle_duration{};
   // False until the first request under the session. A late duplicate may have opened it.
   bool is_established = false;
+  // The journal has acknowledged is_established, so the shard's next server knows it too.
+  bool is_durably_established = false;
   bool is_evicted = false;
   uint64_t poll_count = 0;
   // From the latest poll.

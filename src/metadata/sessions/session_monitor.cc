@@ -78,7 +78,7 @@ bool SessionMonitor::AdvanceLeaseTimer(Session& session) {
     shard_.runtime.ReachTracePoint("session.lease_expired");
     LOG(kWarning, "instance_id={} missed its lease on shard={}", session.instance_id(),
         shard_.shard_id);
-    sessions_.ExpireSession(session);
+    sessions_.SuspendSession(session);
   }
   return true;
 }

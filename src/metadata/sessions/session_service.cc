@@ -141,11 +141,11 @@ Task<Status> SessionService::RenewLeaseIfDue(Session& session, uint64_t session_
   const TimePoint expiry = shard_.runtime.GetTime() + kSessionLease;
   if (expiry < session.confirmed_lease_expiry + kMinRenewalInterval) co_return Status{};
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
-    const bool is_first_renewal = session.confirmed_lease_expiry == TimePoint{};
-    if (is_first_renewal) SessionTable::StoreAsEstablished(transaction, session);
+    if (!session.is_durably_established) SessionTable::StoreAsEstablished(transaction, session);
     transaction.OnCommit([&] { sessions_.RenewLease(session); });
     return sessions_.CheckConnected(session.instance_id(), &session, session_id);
   }));
+  session.is_durably_established = true;
   session.confirmed_lease_expiry = std::max(session.confirmed_lease_expiry, expiry);
   co_return Status{};
 }

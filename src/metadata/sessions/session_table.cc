@@ -1,5 +1,7 @@
 #include "metadata/sessions/session_table.h"
 
+#include <sys/stat.h>
+
 #include "base/metrics.h"
 #include "shard/keys.h"
 
@@ -13,6 +15,22 @@ constexpr std::string_view kUnestablishedSuffix = "u";
 
 const Gauge kSessionCount("epochfs_metadata_sessions", "Client sessions of the active shards.");
 
+// Includes the files whose Create response the client has not received.
+std::vector<InodeId> ListOpenInodes(Transaction& transaction, const Session* session,
+                                    const pb::OpenSessionRequest& request) {
+  std::vector<InodeId> inode_ids;
+  for (const uint64_t inode : request.open_inodes()) inode_ids.push_back(InodeId{inode});
+  if (session == nullptr) return inode_ids;
+  for (const uint64_t request_id : request.create_request_ids()) {
+    pb::EntryResponse response;
+    if (session->results.LoadOutcome(transaction, request_id, response).value_or(false) &&
+        S_ISREG(response.entry().file_type())) {
+      inode_ids.push_back(InodeId{response.entry().inode()});
+    }
+  }
+  return inode_ids;
+}
+
 }  // namespace
 
 SessionTable::~SessionTable() { kSessionCount.Add(-std::ssize(sessions_)); }
@@ -24,8 +42,10 @@ Task<Status> SessionTable::LoadSessions() {
         session.session_id = DecodeKey(value);
         session.state = SessionState::kRestored;
         session.is_established = value.substr(kKeyFieldSize) != kUnestablishedSuffix;
+        session.is_durably_established = session.is_established;
         RenewLease(session);  // The previous instance may have renewed it until now.
         capabilities_.AddUnknownHolder();
+        capabilities_.SetOpenFilesUnknown(session.grants, true);
         return Status{};
       }));
   co_return co_await ScanPartition(shard_.store, RequestResults::kPartition,
@@ -73,14 +93,17 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
     if (session == nullptr || !session->is_established) value += kUnestablishedSuffix;
     transaction.Put(kSessionPartition, EncodeKey(instance_id), std::move(value));
   }
-  transaction.OnCommit([this, instance_id, session_id, &request] {
-    ConnectSession(FindOrAddSession(instance_id), session_id, request);
+  transaction.OnCommit([this, instance_id, session_id, &request,
+                        open_inodes = ListOpenInodes(transaction, session.get(), request)] {
+    Session& connected = FindOrAddSession(instance_id);
+    ConnectSession(connected, session_id, open_inodes);
+    connected.results.ConfirmThrough(request.confirmed_request_id());
   });
   return session_id;
 }
 
 void SessionTable::ConnectSession(Session& session, uint64_t session_id,
-                                  const pb::OpenSessionRequest& request) {
+                                  std::span<const InodeId> open_inodes) {
   if (session.state != SessionState::kConnected) {
     ExpireSession(session);
     session.session_id = session_id;
@@ -89,12 +112,11 @@ void SessionTable::ConnectSession(Session& session, uint64_t session_id,
   }
   // After the first poll, this is a late duplicate that may name files which are closed by now.
   if (session.poll_count == 0) {
-    for (const uint64_t inode : request.open_inodes()) {
-      capabilities_.AddGrant(session.grants, {pb::CAPABILITY_OPEN, InodeId{inode}},
-                             pb::CAPABILITY_OPEN, /*sequence=*/1);
+    for (const InodeId inode_id : open_inodes) {
+      capabilities_.AddGrant(session.grants, {pb::CAPABILITY_OPEN, inode_id}, pb::CAPABILITY_OPEN,
+                             /*sequence=*/1);
     }
   }
-  session.results.ConfirmThrough(request.confirmed_request_id());
   RenewLease(session);
 }
 
@@ -111,9 +133,15 @@ void SessionTable::RenewLease(Session& session) const {
 void SessionTable::ExpireSession(Session& session) {
   if (session.state == SessionState::kClosed) return;
   capabilities_.ResetHolder(session.grants);
+  capabilities_.SetOpenFilesUnknown(session.grants, false);
   if (std::exchange(session.state, SessionState::kExpired) == SessionState::kRestored) {
     capabilities_.RemoveUnknownHolder();
   }
+}
+
+void SessionTable::SuspendSession(Session& session) {
+  ExpireSession(session);
+  capabilities_.SetOpenFilesUnknown(session.grants, true);
 }
 
 Status SessionTable::RemoveSession(Transaction& transaction, Session& session) {

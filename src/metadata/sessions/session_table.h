@@ -38,12 +38,15 @@ class SessionTable {
   void RenewLease(Session& session) const;
   // Ends all but the write grants. Requires that the client has stopped using them.
   void ExpireSession(Session& session);
+  // The same for a client that has only missed its lease. It may still return, so no file is
+  // deleted until it opens the session again or is evicted.
+  void SuspendSession(Session& session);
   // Fails with kBusy while the session has a stream or a lock.
   Status RemoveSession(Transaction& transaction, Session& session);
 
  private:
   Session& FindOrAddSession(InstanceId instance_id);
-  void ConnectSession(Session& session, uint64_t session_id, const pb::OpenSessionRequest& request);
+  void ConnectSession(Session& session, uint64_t session_id, std::span<const InodeId> open_inodes);
 
   const ShardContext& shard_;
   CapabilityTable& capabilities_;
