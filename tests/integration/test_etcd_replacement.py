@@ -1,9 +1,11 @@
 """etcd after most of its disks are lost, and after members move to other addresses."""
 
+import json
 import re
+from pathlib import Path
 
 from epochfs import Client
-from harness import Cluster, wait_until
+from harness import Cluster, create_etcd_tls_context, fetch_url, wait_until
 from test_cluster import assert_quota_and_file_are_kept, read_etcd_member_ids
 
 
@@ -11,6 +13,21 @@ def store_quota_and_file(cluster: Cluster) -> None:
     cluster.run("pool", "set-quota", "data", "1GiB")
     with Client(cluster.config_path) as client, client.open("file", "w") as file:
         file.write("content")
+
+
+def wait_for_halt(cluster: Cluster) -> None:
+    wait_until(
+        lambda: "etcd_state_lost" in cluster.run("status", "--json", check=False).stdout,
+        "the map service has halted",
+        timeout_s=120,
+    )
+
+
+def list_etcd_keys(cluster: Cluster, member_name: str) -> list[str]:
+    url = f"https://{cluster.get_node(member_name).address}/v3/kv/range"
+    request = b'{"key": "AA==", "range_end": "AA==", "keys_only": true}'
+    response = fetch_url(url, request, create_etcd_tls_context(cluster.key_directory))
+    return [entry["key"] for entry in json.loads(response)["kvs"]]
 
 
 def assert_two_members_can_fail(cluster: Cluster, *names: str) -> None:
@@ -31,11 +48,7 @@ def test_restore_after_three_members_lose_their_disks(cluster: Cluster) -> None:
     cluster.kill_nodes(*names)
     cluster.erase_nodes(*names[:3])
     cluster.start_nodes(*names)
-    wait_until(
-        lambda: "etcd_state_lost" in cluster.run("status", "--json", check=False).stdout,
-        "the map service has halted",
-        timeout_s=120,
-    )
+    wait_for_halt(cluster)
     cluster.run("map", "restore")
     cluster.stop_all()
     cluster.start_all()
@@ -51,6 +64,27 @@ def test_no_new_etcd_cluster_forms_while_an_earlier_log_may_exist(cluster: Clust
     cluster.start_nodes(*names[:3])
     assert cluster.run("status", "--wait", "--timeout", 20, check=False).returncode == 1
     assert not any((node.data_directory / "member").exists() for node in cluster.list_nodes()[:3])
+
+
+def test_old_disks_return_after_a_new_etcd_cluster_has_formed(cluster: Cluster) -> None:
+    """Three members start on empty directories, because their disks are not mounted."""
+    store_quota_and_file(cluster)
+    nodes = cluster.list_nodes("etcd")[:3]
+    cluster.stop_all()
+    for node in nodes:
+        node.data_directory.rename(f"{node.data_directory}.unmounted")
+    cluster.start_nodes(*cluster.list_node_names())
+    wait_for_halt(cluster)
+    cluster.stop_all()
+    cluster.erase_nodes(*(node.name for node in nodes))
+    for node in nodes:
+        Path(f"{node.data_directory}.unmounted").rename(node.data_directory)
+    cluster.start_all()
+    assert_two_members_can_fail(cluster, "etcd-0", "etcd-1")
+    wait_until(
+        lambda: list_etcd_keys(cluster, "etcd-2") == list_etcd_keys(cluster, "etcd-4"),
+        "the members have the same keys",
+    )
 
 
 def test_members_move_to_other_addresses(cluster: Cluster) -> None:

@@ -115,3 +115,33 @@ def test_replicas_leave_a_failure_domain_that_an_edit_merged(unstarted_cluster: 
     cluster.erase_nodes(*rack, "storage-2")
     cluster.start_nodes(*rack, "storage-2")
     assert read_file(cluster) == content
+
+
+def test_restart_of_an_ssd_node_creates_no_metadata_group_on_hard_disks(
+    unstarted_cluster: Cluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 5)
+    cluster.stop_all()
+    config = cluster.config_path.read_text()
+    cluster.config_path.write_text(config.replace('"storage"', '"storage"\ndevice_class = "ssd"'))
+    cluster.start_all()
+    cluster.run("status", "--wait")
+
+    def count_metadata_groups() -> int:
+        pools = cluster.get_status()["pools"]
+        return next(int(pool["group_count"]) for pool in pools if pool["name"] == "metadata")
+
+    group_count = count_metadata_groups()
+    host = cluster.get_node("storage-0").address.partition(":")[0]
+    with open(cluster.config_path, "a") as config_file:
+        config_file.write(
+            '\n[[node]]\nname = "hdd"\nrole = "storage"\ndevice_class = "hdd"\nquota = "4GiB"\n'
+            f'data_directory = "nodes/hdd"\naddress = "{host}:21000"\n'
+        )
+    cluster.start_all()
+    cluster.kill_nodes("storage-0")
+    wait_until(lambda: "storage-0" not in list_up_nodes(cluster), "storage-0 is down")
+    cluster.start_nodes("storage-0")
+    cluster.run("status", "--wait")
+    assert count_metadata_groups() == group_count

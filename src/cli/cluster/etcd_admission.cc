@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -21,6 +22,11 @@ using Json = nlohmann::json;
 constexpr const char* kNoDataMetricName = "epochfs_etcd_member_has_no_data";
 constexpr const char* kLogTermMetricName = "epochfs_etcd_member_log_term";
 constexpr const char* kLogIndexMetricName = "epochfs_etcd_member_log_index";
+constexpr const char* kClusterIdMetricName = "epochfs_etcd_member_cluster_id";
+constexpr const char* kNonceMetricName = "epochfs_etcd_member_bootstrap_nonce";
+constexpr const char* kTokenMetricName = "epochfs_etcd_member_bootstrap_token";
+// A gauge represents every integer below this exactly.
+constexpr uint64_t kGaugeModulus = uint64_t{1} << 48;
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kMembershipChangeTimeout = 10s;
 // etcd refuses to join if the membership changes between its addition and its start, so members
@@ -28,7 +34,7 @@ constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr const char* kJoinLockKey = "member-join-lock";
 // Limits the wait for a lock holder that has failed.
 constexpr Duration kJoinLockTimeout = 20s;
-constexpr Duration kMaxWaitForFollowers = 5s;
+constexpr Duration kMaxWaitForFollowers = 10s;
 constexpr Duration kMaxWaitForElection = 15s;
 // A member does not answer for up to this long while it executes etcd.
 constexpr Duration kMaxWaitForMinority = 10s;
@@ -53,12 +59,14 @@ struct PeerState {
   bool has_no_data = false;
   std::vector<Member> members;                  // Empty unless its etcd is running.
   std::optional<EtcdLogPosition> log_position;  // Set while it waits to start with its data.
+  uint64_t nonce = 0;                           // Set with has_no_data.
+  std::optional<uint64_t> token;                // Set once it has seen the nonces of all members.
 
   bool has_answered() const { return has_no_data || !members.empty() || log_position; }
 };
 
-size_t CountPeersWithoutData(const std::vector<PeerState>& peers) {
-  return std::ranges::count_if(peers, &PeerState::has_no_data);
+void SetGauge(const char* name, const char* description, uint64_t value) {
+  Gauge(name, description).Set(static_cast<double>(value));
 }
 
 std::optional<uint64_t> ParseGauge(const std::string& metrics, const char* name) {
@@ -124,10 +132,10 @@ class MemberAdmission {
   }
 
   Task<Result<bool>> AdmitWithData(EtcdLogPosition position) {
-    Gauge(kLogTermMetricName, "The last Raft term of a waiting etcd member.")
-        .Set(static_cast<double>(position.term));
-    Gauge(kLogIndexMetricName, "The last Raft index of a waiting etcd member.")
-        .Set(static_cast<double>(position.index));
+    position.cluster_id %= kGaugeModulus;
+    SetGauge(kLogTermMetricName, "The last Raft term of a waiting etcd member.", position.term);
+    SetGauge(kLogIndexMetricName, "The last Raft index of a waiting etcd member.", position.index);
+    SetGauge(kClusterIdMetricName, "The cluster of a waiting etcd member.", position.cluster_id);
     MetricsServer announcement(runtime_, network_);
     CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
     LOG(kInfo,
@@ -138,8 +146,13 @@ class MemberAdmission {
     TimePoint majority_expiry_time = runtime_.GetTime();
     TimePoint discard_time = runtime_.GetDeadline(kLostMajorityTimeout);
     for (Backoff backoff(runtime_, 20ms, 200ms);; co_await backoff.Wait()) {
-      const std::vector<PeerState> peers = co_await QueryPeers();
-      if (CountPeersWithoutData(peers) > etcd_nodes_.size() / 2) {
+      std::vector<PeerState> peers = co_await QueryPeers();
+      // The members of another cluster count as silent until they have discarded their logs.
+      size_t unrelated_count = std::erase_if(peers, [&](const PeerState& peer) {
+        return peer.log_position && peer.log_position->cluster_id != position.cluster_id;
+      });
+      unrelated_count += std::ranges::count_if(peers, &PeerState::has_no_data);
+      if (unrelated_count > etcd_nodes_.size() / 2) {
         if (runtime_.GetTime() >= discard_time) co_return false;
         continue;
       }
@@ -159,7 +172,8 @@ class MemberAdmission {
   }
 
   Task<Result<InitialCluster>> AdmitWithoutData() {
-    Gauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.").Set(1);
+    SetGauge(kNoDataMetricName, "1 while an etcd member without data waits for the others.", 1);
+    SetGauge(kNonceMetricName, "This member's part of the token of a new etcd cluster.", nonce_);
     MetricsServer announcement(runtime_, network_);
     CO_RETURN_IF_ERROR(announcement.Listen(GetPeerListenAddress(node_)));
     LOG(kInfo,
@@ -172,9 +186,10 @@ class MemberAdmission {
     bool was_bootstrap_allowed = false;
     while (true) {
       const std::vector<PeerState> peers = co_await QueryPeers();
+      UpdateToken(peers);
       const bool is_bootstrap_allowed = IsBootstrapAllowed(peers);
       if (is_bootstrap_allowed && was_bootstrap_allowed) {
-        co_return InitialCluster{"new", ListPeerUrls(etcd_nodes_)};
+        co_return InitialCluster{"new", ListPeerUrls(etcd_nodes_), token_.value_or(0)};
       }
       was_bootstrap_allowed = is_bootstrap_allowed;
       for (const PeerState& peer : peers) {
@@ -208,10 +223,17 @@ class MemberAdmission {
     if (members.error().code != ErrorCode::kUnavailable) co_return {.node = node};
     const Result<std::string> metrics = co_await SendRequest(node->peer_address, "/metrics");
     if (!metrics) co_return {.node = node};
-    if (metrics->contains(kNoDataMetricName)) co_return {.node = node, .has_no_data = true};
+    if (metrics->contains(kNoDataMetricName)) {
+      co_return {.node = node,
+                 .has_no_data = true,
+                 .nonce = ParseGauge(*metrics, kNonceMetricName).value_or(0),
+                 .token = ParseGauge(*metrics, kTokenMetricName)};
+    }
     const std::optional<uint64_t> term = ParseGauge(*metrics, kLogTermMetricName);
     const std::optional<uint64_t> index = ParseGauge(*metrics, kLogIndexMetricName);
-    if (term && index) co_return {.node = node, .log_position = EtcdLogPosition{*term, *index}};
+    const std::optional<uint64_t> cluster_id = ParseGauge(*metrics, kClusterIdMetricName);
+    if (term && index && cluster_id)
+      co_return {.node = node, .log_position = EtcdLogPosition{*term, *index, *cluster_id}};
     co_return {.node = node};
   }
 
@@ -220,7 +242,11 @@ class MemberAdmission {
     for (const NodeConfig& node : etcd_nodes_) {
       if (node.name != node_.name) queries.push_back(QueryPeer(&node));
     }
-    return WaitForAll(std::move(queries));
+    std::vector<PeerState> peers = co_await WaitForAll(std::move(queries));
+    for (const PeerState& peer : peers) {
+      if (peer.has_answered()) answer_times_[peer.node] = runtime_.GetTime();
+    }
+    co_return peers;
   }
 
   // The majority consists of the running members, and then of those with the newest logs.
@@ -239,7 +265,16 @@ class MemberAdmission {
 
   bool IsReplacementRequired(const PeerState& peer) const {
     const Member* const member = FindOwnMember(peer);
-    return !peer.members.empty() && (member == nullptr || member->has_run || member->is_joining);
+    return !peer.members.empty() &&
+           (!token_ || member == nullptr || member->has_run || member->is_joining);
+  }
+
+  void UpdateToken(const std::vector<PeerState>& peers) {
+    if (!std::ranges::all_of(peers, &PeerState::has_no_data)) return;
+    uint64_t token = nonce_;
+    for (const PeerState& peer : peers) token ^= peer.nonce;
+    token_ = token;
+    SetGauge(kTokenMetricName, "The token of a new etcd cluster, as this member sees it.", token);
   }
 
   bool IsBootstrapAllowed(const std::vector<PeerState>& peers) const {
@@ -248,7 +283,10 @@ class MemberAdmission {
       if (IsReplacementRequired(peer)) return false;
       has_bootstrap_begun |= !peer.members.empty();
     }
-    return has_bootstrap_begun || CountPeersWithoutData(peers) == peers.size();
+    // The first member starts only once all have the token, because it then stops announcing.
+    return token_ && (has_bootstrap_begun || std::ranges::all_of(peers, [&](const PeerState& peer) {
+                        return peer.token == token_;
+                      }));
   }
 
   // Returns the state of `node` as of the acquisition. Fails with kBusy while another member joins.
@@ -281,11 +319,17 @@ class MemberAdmission {
   }
 
   // etcd compares its initial cluster with the list of any one member, which may be a follower.
-  Task<> WaitForFollowers(const InitialCluster& cluster) {
+  Task<> WaitForFollowers(const InitialCluster& cluster, const std::string& member_id) {
     const auto is_behind = [&](const PeerState& peer) {
+      // One that is about to run lists an old membership until it has replayed its log.
+      if (peer.members.empty()) {
+        const auto answer_time = answer_times_.find(peer.node);
+        return !peer.has_no_data && answer_time != answer_times_.end() &&
+               runtime_.GetTime() - answer_time->second < kMaxWaitForMinority;
+      }
       const Member* const member = FindOwnMember(peer);
-      return !peer.members.empty() && (member == nullptr || !member->is_joining ||
-                                       peer.members.size() != cluster.peer_urls.size());
+      return member == nullptr || std::to_string(member->id) != member_id ||
+             peer.members.size() != cluster.peer_urls.size();
     };
     const TimePoint deadline = runtime_.GetTime() + kMaxWaitForFollowers;
     Backoff backoff(runtime_, 20ms, 200ms);
@@ -316,7 +360,7 @@ class MemberAdmission {
     for (const Member& member : ParseMembers(response["members"])) {
       cluster.peer_urls.push_back(member.peer_url);
     }
-    co_await WaitForFollowers(cluster);
+    co_await WaitForFollowers(cluster, response.value("/member/ID"_json_pointer, ""));
     co_return cluster;
   }
 
@@ -325,6 +369,9 @@ class MemberAdmission {
   const std::vector<NodeConfig>& etcd_nodes_;
   const NodeConfig& node_;
   const std::string peer_url_ = FormatEtcdUrl(node_.peer_address);
+  const uint64_t nonce_ = runtime_.GetRandom(kGaugeModulus);
+  std::optional<uint64_t> token_;
+  std::map<const NodeConfig*, TimePoint> answer_times_;  // Of each peer's latest answer.
   std::string lock_holder_url_;
   TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
 };

@@ -4,13 +4,13 @@
 // its votes and log. A member without data therefore first asks the others:
 //  - If they have seen it run, it removes its old id and joins under a new one. That needs a
 //    quorum.
-//  - If they have never seen it run, or if no member has data, it takes part in the bootstrap of a
-//    new etcd cluster. That has the ids of any earlier one, so no earlier log may be left.
+//  - If no member has data, all bootstrap a new etcd cluster. Its token combines a random number of
+//    each, so etcd never takes a log of an earlier cluster for one of this cluster.
 //  - Otherwise it waits, and tells the others on its peer address that it has no data.
 //
 // A member with data cannot tell an old copy of its disk from the current one:
 //  - If the others have a quorum, it discards its data and continues as above.
-//  - So it does if a majority has no data, because its cluster can never have a quorum again.
+//  - So it does if a majority has no data of its cluster, which then cannot have a quorum.
 //  - Otherwise all members compare their logs, and only a bare majority starts, newest log first.
 //    Its election needs the vote of the newest log. The rest start once it has a quorum.
 #pragma once
@@ -36,6 +36,7 @@ struct EtcdMemberContext {
 struct InitialCluster {
   std::string_view state;  // "new" or "existing".
   std::vector<std::string> peer_urls;
+  uint64_t token = 0;  // Of a new cluster.
 };
 
 std::string FormatEtcdUrl(const Address& address);

@@ -28,11 +28,16 @@ bool ReadRecord(std::istream& file, pb::EtcdWalRecord& record) {
 void ApplyRecord(const pb::EtcdWalRecord& record, EtcdLogPosition& position) {
   pb::EtcdWalEntry entry;
   pb::EtcdWalSnapshot snapshot;
-  if (record.type() == pb::EtcdWalRecord::ENTRY && entry.ParseFromString(record.data())) {
-    position = {entry.term(), entry.index()};  // An entry truncates the log at its index.
+  pb::EtcdWalMetadata metadata;
+  if (record.type() == pb::EtcdWalRecord::METADATA && metadata.ParseFromString(record.data())) {
+    position.cluster_id = metadata.cluster_id();
+  } else if (record.type() == pb::EtcdWalRecord::ENTRY && entry.ParseFromString(record.data())) {
+    // An entry truncates the log at its index.
+    position = {entry.term(), entry.index(), position.cluster_id};
   } else if (record.type() == pb::EtcdWalRecord::SNAPSHOT &&
              snapshot.ParseFromString(record.data())) {
-    position = std::max(position, EtcdLogPosition{snapshot.term(), snapshot.index()});
+    position =
+        std::max(position, EtcdLogPosition{snapshot.term(), snapshot.index(), position.cluster_id});
   }
 }
 

@@ -12,6 +12,7 @@ namespace epochfs {
 struct EtcdLogPosition {
   uint64_t term = 0;
   uint64_t index = 0;
+  uint64_t cluster_id = 0;  // Positions of different etcd clusters are unrelated.
 
   auto operator<=>(const EtcdLogPosition&) const = default;
 };

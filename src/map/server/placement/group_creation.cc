@@ -42,8 +42,9 @@ class PoolPlanner {
   void CountGroupsAndRetireDuplicates() {
     for (const ReplicaGroup& group : editor_.map().groups(pool_id_)) {
       if (group.is_retired) continue;
-      if (AreEligible(group.node_ids) && group.AreAllMembersTrusted() &&
-          member_sets_.contains(SortMembers(group.node_ids))) {
+      const bool is_duplicate =
+          AreEligible(group.node_ids) && member_sets_.contains(SortMembers(group.node_ids));
+      if (group.AreAllMembersTrusted() && (is_duplicate || HasOtherDeviceClass(group))) {
         RetireGroup(group);
       } else {
         CountGroup(group.node_ids);
@@ -104,6 +105,15 @@ class PoolPlanner {
 
   bool AreEligible(const GroupMembers& node_ids) const {
     return std::ranges::all_of(node_ids, [&](NodeId id) { return loads_.contains(id); });
+  }
+
+  // Only its device class makes a node ineligible that is in and writable.
+  bool HasOtherDeviceClass(const ReplicaGroup& group) const {
+    return std::ranges::any_of(group.node_ids, [&](NodeId node_id) {
+      const pb::NodeInfo& node = *editor_.map().FindNode(node_id);
+      return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, pool_id_) &&
+             !loads_.contains(node_id);
+    });
   }
 
   void CountGroup(const GroupMembers& node_ids) {

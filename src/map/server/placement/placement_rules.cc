@@ -26,9 +26,13 @@ NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id, const MapServe
   const auto is_preferred = [&](const pb::NodeInfo& node) {
     return is_available(node) && node.device_class() == options.metadata_device_class;
   };
+  const auto is_configured = [&](const pb::NodeInfo& node) {
+    return node.membership() == pb::NodeInfo::IN &&
+           node.device_class() == options.metadata_device_class;
+  };
   const bool uses_device_class =
-      pool_id != PoolId::kData &&
-      CountFailureDomains(map, is_preferred) >= kMinDeviceClassDomainCount;
+      pool_id != PoolId::kData && CountFailureDomains(map, is_preferred) >= kReplicaCount &&
+      CountFailureDomains(map, is_configured) >= kMinDeviceClassDomainCount;
   NodeList nodes;
   for (const auto& [node_id, node] : map.nodes()) {
     if (uses_device_class ? is_preferred(node) : is_available(node)) nodes.push_back(&node);
