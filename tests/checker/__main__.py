@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     judge.add_argument(
         "--evicted-clients", type=int, nargs="+", default=[], help="indexes into --mounts"
     )
+    judge.add_argument("--may-fill-pool", action="store_true", help="accept ENOSPC")
     return parser.parse_args()
 
 
@@ -47,7 +48,10 @@ def main() -> int:
         )
         return 0
     report = judge_history(
-        arguments.history_directory, arguments.audit_files, arguments.evicted_clients
+        arguments.history_directory,
+        arguments.audit_files,
+        arguments.evicted_clients,
+        may_fill_pool=arguments.may_fill_pool,
     )
     print(json.dumps(asdict(report), indent=2))
     return 1 if report.violations else 0

@@ -125,12 +125,20 @@ def check_lock_exclusion(operations: Iterable[Operation]) -> Iterator[str]:
         holders.append((last_held_ns, lock))
 
 
+def check_space(operations: Iterable[Operation]) -> Iterator[str]:
+    """For a history during which no pool was full."""
+    for operation in operations:
+        if operation.error == "ENOSPC":
+            yield f"ENOSPC although no pool was full: {operation}"
+
+
 def judge_history(
     history_directory: Path,
     audit_paths: Sequence[Path],
     evicted_clients: Collection[int] = (),
     may_fill_feed: bool = False,
     revoked_clients: Collection[int] = (),
+    may_fill_pool: bool = False,
 ) -> Report:
     operations = read_operations(history_directory)
     entry_calls = [call for call in operations if call.object_type == "entry"]
@@ -145,6 +153,9 @@ def judge_history(
         *check_directory_times(entry_calls),
         *check_lock_exclusion(operation for operation in operations if operation.kind == "lock"),
     ]
+
+    if not may_fill_pool and not may_fill_feed:
+        violations += check_space(operations)
 
     records = list(read_json_lines(history_directory / FEED_FILE))
     summary_path = history_directory / SUMMARY_FILE

@@ -38,7 +38,8 @@ def test_longest_stall(
     job = cluster.spawn("bench", "--mounts", mount_paths, "--rate", 556, "--seconds", 15, "--json")
     time.sleep(FAULT_DELAY_S)
     inject_fault = cluster.kill_nodes if fault == "kill" else cluster.pause_nodes
-    inject_fault(f"{role}-{run_index}")
+    shard_server_name = cluster.get_status()["shards"][run_index]["server"]
+    inject_fault(shard_server_name if role == "metadata" else f"storage-{run_index}")
     report = json.loads(job.communicate()[0])
     print(f"{fault} {role}: max_ms={report['max_ms']:.0f} p99_ms={report['p99_ms']:.1f}")
     assert job.returncode == 0

@@ -119,7 +119,7 @@ def run_fill_cycle(cluster: Cluster, mount_paths: list[Path], client: epochfs.Cl
     new_mount.unmount()
     for writer in (*writers, filler):
         writer.close()
-    report = judge_history(history_directory, audit_paths=[])
+    report = judge_history(history_directory, audit_paths=[], may_fill_pool=True)
     assert report.violations == []
     outcome_counts = large_writers[0].outcome_counts + large_writers[1].outcome_counts
     return f"40 MiB writes: {dict(outcome_counts)}, recorded errors: {report.error_counts}"

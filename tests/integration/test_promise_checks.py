@@ -128,6 +128,10 @@ def test_calls_must_return_and_only_evicted_clients_may_fail() -> None:
     assert not list(judge.check_completion([replace(APPEND, error="EIO")], {0}))
 
 
+def test_enospc_without_a_full_pool_is_a_violation() -> None:
+    assert len(list(judge.check_space([APPEND, replace(APPEND, error="ENOSPC")]))) == 1
+
+
 def test_estale_is_a_violation() -> None:
     move = replace(RENAME, object_type="directory", error="ESTALE")
     assert list(judge.check_completion([move], set()))
