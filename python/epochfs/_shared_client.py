@@ -1,5 +1,6 @@
 """One client per process and cluster. Each client has its own threads, sessions and cache."""
 
+import contextlib
 import os
 import threading
 import weakref
@@ -26,8 +27,8 @@ class SharedClient:
             return self._client
 
 
-# By configuration path, user id and group id: a client keeps the credentials of its start.
-_shared_clients: weakref.WeakValueDictionary[tuple[str, int, int], SharedClient]
+# By configuration path and credentials: a client keeps the credentials of its start.
+_shared_clients: weakref.WeakValueDictionary[tuple[str, tuple[int, ...]], SharedClient]
 _shared_clients = weakref.WeakValueDictionary()
 _lock = threading.Lock()
 
@@ -40,8 +41,22 @@ def _reset_registry() -> None:
 os.register_at_fork(after_in_child=_reset_registry)
 
 
+def _get_credentials() -> tuple[int, ...]:
+    return os.geteuid(), os.getegid(), *os.getgroups()
+
+
+class ConnectionContext:
+    """A descriptor for the process state on which the result of `get_shared_client` depends."""
+
+    def __get__(self, instance: object, owner: type) -> tuple[object, ...]:
+        working_directory = None
+        with contextlib.suppress(FileNotFoundError):
+            working_directory = os.getcwd()
+        return _get_credentials(), os.environ.get("EPOCHFS_CONFIG"), working_directory
+
+
 def get_shared_client(config_path: str | None) -> SharedClient:
     absolute_path = os.path.abspath(resolve_config_path(config_path))
-    key = absolute_path, os.geteuid(), os.getegid()
+    key = absolute_path, _get_credentials()
     with _lock:
         return _shared_clients.setdefault(key, SharedClient(absolute_path))

@@ -5,10 +5,12 @@ import contextlib
 import ctypes
 import io
 import os
+import threading
 import weakref
 from collections.abc import Iterator
 from typing import IO, Any
 
+from ._file_wrappers import list_file_wrappers
 from ._library import (
     Attributes,
     Entry,
@@ -46,16 +48,26 @@ class Client(HandleOwner):
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
         self._handle = connect_handle("connect", "disconnect", config_path)
         self._open_files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
+        self._raw_files: weakref.WeakSet[RawFile] = weakref.WeakSet()
+        self._close_lock = threading.RLock()
+        self._is_closing = False
         # Without a disconnect, other clients would wait for this one's lease to expire.
         atexit.register(self._close_at_exit)
 
     def close(self) -> None:
-        """Flush and close the open files, wait for the calls in progress, and disconnect."""
+        """Close the open files and their wrappers, wait for calls in progress, and disconnect."""
         atexit.unregister(self._close_at_exit)
-        with contextlib.ExitStack() as stack:
+        with self._close_lock, contextlib.ExitStack() as stack:
+            if self._is_closing:  # The `close` method of a wrapper has called this one.
+                return
+            stack.callback(setattr, self, "_is_closing", False)
+            self._is_closing = True
             stack.callback(super().close)
             for file in list(self._open_files):
                 stack.callback(file.close)
+            raw_files = [file for file in self._raw_files if file.writable() and not file.closed]
+            for wrapper in reversed(list_file_wrappers(raw_files)):
+                stack.callback(wrapper.close)
 
     def get_instance_id(self) -> int:
         """Return the id that `epochfs client list` shows."""
@@ -98,7 +110,9 @@ class Client(HandleOwner):
     def open_raw(self, path: PathArgument, flags: int, mode: int = 0o644) -> RawFile:
         """Open an unbuffered file with the `flags` of `os.open`."""
         with _add_path_to_error(path):
-            return RawFile(self._handle, path, flags, mode)
+            file = RawFile(self._handle, path, flags, mode)
+        self._raw_files.add(file)
+        return file
 
     def stat(self, path: PathArgument, *, follow_symlinks: bool = True) -> Attributes:
         attributes = Attributes()

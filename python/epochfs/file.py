@@ -72,7 +72,10 @@ class RawFile(io.RawIOBase):
         return byte_count
 
     def readall(self) -> bytes:
-        data = self.pread(max(self.stat().size - self._position, 0), self._position)
+        """Read to the end of the file in one atomic read."""
+        length = max(self.stat().size - self._position, 0) + 1
+        while len(data := self.pread(length, self._position)) == length:  # The file has grown.
+            length = max(self.stat().size - self._position + 1, 2 * length)
         self._position += len(data)
         return data
 

@@ -16,7 +16,7 @@ from typing import Any
 from fsspec import AbstractFileSystem
 
 from ._library import Attributes
-from ._shared_client import get_shared_client
+from ._shared_client import ConnectionContext, get_shared_client
 from ._task_batch import TaskBatch
 from .client import Client
 
@@ -24,6 +24,8 @@ from .client import Client
 class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has no type hints.
     protocol = "epochfs"
     root_marker = "/"
+    _connection_context = ConnectionContext()
+    _extra_tokenize_attributes = ("_connection_context",)  # Part of fsspec's instance cache key.
 
     def __init__(self, config_path: str | None = None, **options: Any) -> None:
         super().__init__(**options)
@@ -89,6 +91,23 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], timezone.utc)
+
+    def cat_file(
+        self, path: str, start: int | None = None, end: int | None = None, **options: Any
+    ) -> bytes:
+        """Return `content[start:end]` of one version of the file."""
+        if options:  # They may select a decompression.
+            return bytes(super().cat_file(path, start, end, **options))
+        start = start or 0
+        with self.client.open_raw(self._strip_protocol(path), os.O_RDONLY) as file:
+            if start >= 0 and end is not None and end >= 0:
+                return file.pread(max(end - start, 0), start)
+            while True:
+                offset = file.seek(start if start >= 0 else max(file.stat().size + start, 0))
+                data = file.readall()
+                if start >= 0 or offset == 0 or len(data) >= -start:  # Else it was truncated.
+                    first, last, _ = slice(start, end).indices(offset + len(data))
+                    return data[first - offset:max(last - offset, 0)]
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         path = self._strip_protocol(path)

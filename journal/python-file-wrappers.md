@@ -1,0 +1,22 @@
+# Buffered text was lost when a Python client closed
+
+**Found by** an independent test of the libraries, by a model.
+
+**How it showed.** A program wrote to `fsspec.open(url, "w").open()` and ended without closing the file.
+A local file had the text; the EpochFS file was empty, and no error appeared. `Client.close`, and wrappers
+such as `gzip.open(client.open(...))`, lost data in the same way.
+
+**Cause.** The client closed the files that it had returned. fsspec and applications put their own
+buffers around those, and Python destroys them after the client's exit handler has disconnected.
+
+**Fix.** `Client.close` finds the wrappers of its writable files through the garbage collector, and closes
+them from the outside in. It closes only the kinds whose destructor would do so: `io.IOBase` and `ZipFile`.
+
+Rejected by analysis: tracking the result of the adapter's `open` misses `fsspec.open` and `gzip.open`,
+which wrap it afterwards. Staying connected at exit does not help `Client.close`, and makes other clients
+wait for the lease.
+
+**Test.** `test_python_files.py::test_wrappers_of_open_files_are_flushed`.
+
+**Cost.** Closing a client that still has writable files scans the heap twice for each layer of wrappers.
+The scan does not see objects that `gc.freeze` has moved to the permanent generation.

@@ -1,0 +1,147 @@
+"""Buffered data, whole-file reads and cached connections of the Python package."""
+
+import bz2
+import gzip
+import io
+import itertools
+import lzma
+import os
+import subprocess
+import sys
+import zipfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from epochfs import Client
+from epochfs.file import RawFile
+from epochfs.fsspec_adapter import EpochFileSystem
+from harness import Cluster
+from harness.program import REPOSITORY_DIRECTORY
+
+DECOMPRESSORS: dict[str, Callable[[bytes], bytes]] = {
+    "txt": bytes,
+    "gz": gzip.decompress,
+    "bz2": bz2.decompress,
+    "xz": lzma.decompress,
+    "zip": lambda data: zipfile.ZipFile(io.BytesIO(data)).read("file"),
+}
+WRITER_PROGRAM = """
+import gzip, io, os, sys, fsspec
+from epochfs.fsspec_adapter import EpochFileSystem
+fsspec.register_implementation("epochfs", EpochFileSystem)
+directory, ending, *extensions = sys.argv[1:]
+file_system = EpochFileSystem()
+client = file_system.client
+files = [
+    gzip.open(client.open(f"{directory}/client.gz", "wb"), "wt"),
+    io.TextIOWrapper(client.open_raw(f"{directory}/raw.txt", os.O_WRONLY | os.O_CREAT)),
+]
+for extension in extensions:
+    files.append(file_system.open(f"{directory}/method.{extension}", "w", compression="infer"))
+    url = f"epochfs://{directory}/function.{extension}"
+    files.append(fsspec.open(url, "w", compression="infer").open())
+for file in files:
+    file.write("text")
+if ending == "close":
+    client.close()
+    os._exit(0)
+"""
+
+
+@pytest.fixture
+def file_system(shared_cluster: Cluster) -> Iterator[EpochFileSystem]:
+    file_system = EpochFileSystem(str(shared_cluster.config_path))
+    with file_system.client:
+        yield file_system
+
+
+@pytest.mark.parametrize("ending", ["exit", "close"])
+def test_wrappers_of_open_files_are_flushed(
+    shared_cluster: Cluster, file_system: EpochFileSystem, ending: str
+) -> None:
+    file_system.mkdir(ending)
+    subprocess.run(
+        [sys.executable, "-c", WRITER_PROGRAM, ending, ending, *DECOMPRESSORS],
+        cwd=REPOSITORY_DIRECTORY / "python",
+        env=os.environ | {"EPOCHFS_CONFIG": str(shared_cluster.config_path)},
+        check=True,
+    )
+    contents = file_system.cat(f"{ending}/*")
+    assert len(contents) == 2 + 2 * len(DECOMPRESSORS)
+    for path, content in contents.items():
+        assert DECOMPRESSORS[path.rpartition(".")[2]](content) == b"text", path
+
+
+def test_wrapper_may_close_its_client(
+    shared_cluster: Cluster, file_system: EpochFileSystem
+) -> None:
+    class ClientOwner(io.TextIOWrapper):
+        def close(self) -> None:
+            client.close()
+            super().close()
+
+    client = Client(shared_cluster.config_path)
+    file = ClientOwner(client.open("/owner", "wb"))
+    file.write("text")
+    client.close()
+    assert client.closed and file_system.cat_file("/owner") == b"text"
+
+
+@pytest.mark.parametrize("new_size", [3, 1000])
+@pytest.mark.parametrize("start, end", [(None, None), (-5, None), (1, -1), (-8, -2)])
+def test_read_returns_one_version_of_a_file_that_changes_after_stat(
+    file_system: EpochFileSystem,
+    monkeypatch: pytest.MonkeyPatch,
+    new_size: int,
+    start: int | None,
+    end: int | None,
+) -> None:
+    new_content = (bytes(range(250)) * 4)[:new_size]
+    file_system.pipe_file("/changing", b"0123456789")
+    read_into_buffer = RawFile._read_into_buffer
+
+    def replace_and_read(*arguments: Any) -> int:
+        monkeypatch.undo()
+        file_system.pipe_file("/changing", new_content)
+        return read_into_buffer(*arguments)
+
+    monkeypatch.setattr(RawFile, "_read_into_buffer", replace_and_read)
+    if start is None:
+        with file_system.client.open("/changing", "rb") as file:
+            assert file.read() == new_content
+    else:
+        assert file_system.cat_file("/changing", start, end) == new_content[start:end]
+
+
+def test_cat_file_returns_a_slice(file_system: EpochFileSystem) -> None:
+    content = b"0123456789"
+    file_system.pipe_file("/sliced", content)
+    for start, end in itertools.product([None, -20, -10, -3, 0, 3, 10, 20], repeat=2):
+        assert file_system.cat_file("/sliced", start, end) == content[start:end], (start, end)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing credentials requires root")
+def test_new_file_system_object_has_the_current_credentials(shared_cluster: Cluster) -> None:
+    config_path, group_id = str(shared_cluster.config_path), os.getegid()
+    with EpochFileSystem(config_path).client:
+        os.setegid(1234)
+        try:
+            file_system = EpochFileSystem(config_path)
+        finally:
+            os.setegid(group_id)
+        with file_system.client as client:
+            file_system.touch("/credentials")
+            assert client.stat("/credentials").gid == 1234
+
+
+def test_new_file_system_object_uses_the_current_configuration(
+    shared_cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setenv("EPOCHFS_CONFIG", str(shared_cluster.config_path))
+    with EpochFileSystem().client:
+        monkeypatch.setenv("EPOCHFS_CONFIG", str(tmp_path / "missing.toml"))
+        with pytest.raises(FileNotFoundError, match="missing.toml"):
+            EpochFileSystem()
