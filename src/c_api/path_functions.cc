@@ -33,6 +33,25 @@ int RunOnEntry(epochfs_client* client, const char* path,
   }));
 }
 
+bool HasTrailingSlash(std::string_view path) { return path.ends_with('/'); }
+
+// Does not follow a symbolic link.
+Task<Status> CheckEntryIsDirectory(epochfs_client* client, const ParentAndName& entry) {
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await client->core->Lookup(client->caller, entry.parent, entry.name));
+  if (S_ISDIR(attributes.mode())) co_return {};
+  co_return MakeError(ErrorCode::kNotDirectory, "name={:?} is not a directory", entry.name);
+}
+
+// Resolves the parent for a new entry that is no directory, so `path` must not end with a slash.
+Task<Result<ParentAndName>> ResolveNewLink(epochfs_client* client, const char* path) {
+  CO_ASSIGN_OR_RETURN(auto entry, co_await ResolveParent(*client->core, client->caller, path));
+  if (!HasTrailingSlash(path)) co_return entry;
+  CO_RETURN_IF_ERROR(co_await client->core->Lookup(client->caller, entry.parent, entry.name));
+  co_return MakeError(ErrorCode::kAlreadyExists, "path={:?} already exists",
+                      std::string_view(path));
+}
+
 template <typename T>
 Task<Status> DiscardValue(Task<Result<T>> task) {
   CO_RETURN_IF_ERROR(co_await task);
@@ -186,8 +205,12 @@ int epochfs_rmdir(epochfs_client* client, const char* path) {
 }
 
 int epochfs_unlink(epochfs_client* client, const char* path) {
-  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
-    return client->core->Unlink(client->caller, entry.parent, entry.name);
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) -> Task<Status> {
+    if (!HasTrailingSlash(path))
+      co_return co_await client->core->Unlink(client->caller, entry.parent, entry.name);
+    CO_RETURN_IF_ERROR(co_await CheckEntryIsDirectory(client, entry));
+    co_return MakeError(ErrorCode::kIsDirectory, "path={:?} is a directory",
+                        std::string_view(path));
   });
 }
 
@@ -196,6 +219,8 @@ int epochfs_rename(epochfs_client* client, const char* path, const char* new_pat
   return RunOnEntry(client, path, [&](const ParentAndName& source) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto target,
                         co_await ResolveParent(*client->core, client->caller, new_path));
+    if (HasTrailingSlash(path) || HasTrailingSlash(new_path))
+      CO_RETURN_IF_ERROR(co_await CheckEntryIsDirectory(client, source));
     co_return co_await client->core->Rename(client->caller, source.parent, source.name,
                                             target.parent, target.name, is_no_replace != 0);
   });
@@ -204,18 +229,18 @@ int epochfs_rename(epochfs_client* client, const char* path, const char* new_pat
 int epochfs_link(epochfs_client* client, const char* path, const char* new_path) {
   return RunOnInode(
       client, path, Symlink::kNoFollow, [&](InodeId inode, const auto&) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const auto target,
-                            co_await ResolveParent(*client->core, client->caller, new_path));
+        CO_ASSIGN_OR_RETURN(const auto target, co_await ResolveNewLink(client, new_path));
         co_return co_await DiscardValue(
             client->core->Link(client->caller, inode, target.parent, target.name));
       });
 }
 
 int epochfs_symlink(epochfs_client* client, const char* target, const char* path) {
-  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
-    return DiscardValue(
+  return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await ResolveNewLink(client, path));
+    co_return co_await DiscardValue(
         client->core->MakeSymlink(client->caller, entry.parent, entry.name, target));
-  });
+  }));
 }
 
 int epochfs_readlink(epochfs_client* client, const char* path, epochfs_bytes_visitor visit_target,

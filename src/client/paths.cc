@@ -20,6 +20,7 @@ class PathWalker {
 
   // Resolves all but the last component. The name of the root is ".".
   Task<Status> WalkToLastComponent() {
+    if (remainder_.empty()) co_return MakeError(ErrorCode::kNotFound, "path is empty");
     if (symlink_count_ == 0 && remainder_.size() > kMaxPathLength) {
       co_return MakeError(ErrorCode::kNameTooLong, "path has {} bytes; the limit is {}",
                           remainder_.size(), kMaxPathLength);
@@ -125,10 +126,7 @@ Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& cal
                                           std::string_view path) {
   PathWalker walker(client, caller, path);
   CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
-  ParentAndName entry = walker.entry();
-  if (walker.has_trailing_slash())
-    CO_RETURN_IF_ERROR(co_await walker.ResolveLastComponent(/*should_follow=*/false));
-  co_return entry;
+  co_return walker.entry();
 }
 
 Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,

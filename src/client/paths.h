@@ -19,6 +19,7 @@ Task<Result<pb::Attributes>> ResolvePath(Client& client, const Credentials& call
                                          std::string_view path, bool should_follow = true);
 
 // Resolves all but the last component, for an operation that creates or removes a name.
+// The caller handles a trailing slash, whose meaning depends on the operation.
 Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& caller,
                                           std::string_view path);
 
