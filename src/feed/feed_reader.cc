@@ -182,6 +182,7 @@ Result<ShardBatch> FeedReader::TakeBatch(ShardId shard_id) {
     batch.records.erase(end, batch.records.end());
   }
   shard.cursor = batch.records.back()->record();
+  for (pb::FeedRecord* record : batch.records) options_.filter.SelectSubtreePath(*record);
   std::erase_if(batch.records, [&](const pb::FeedRecord* record) {
     return !options_.filter.MatchesType(*record) || !options_.filter.MatchesSubtree(*record);
   });

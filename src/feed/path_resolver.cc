@@ -41,7 +41,12 @@ bool PathResolver::TryAddPaths(pb::FeedRecord& record, TimePoint reply_time, Mis
            has_path;
   }
   if (record.link().parent() != 0) {
-    return build_path(record.link().parent(), record.link().name(), record.mutable_path());
+    bool is_complete =
+        build_path(record.link().parent(), record.link().name(), record.mutable_path());
+    record.clear_extra_paths();
+    for (const pb::Link& link : record.extra_links())
+      is_complete &= build_path(link.parent(), link.name(), record.add_extra_paths());
+    return is_complete;
   }
   if (record.has_attributes() && !S_ISDIR(record.attributes().mode())) return true;
   return build_path(record.inode(), "", record.mutable_path());

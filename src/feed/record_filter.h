@@ -20,8 +20,10 @@ class RecordFilter {
 
   bool has_subtree() const { return subtree_.has_value(); }
   bool MatchesType(const pb::FeedRecord& record) const;
-  // Requires the record's paths. Also matches a rename of one of the subtree's ancestors, and a
-  // record whose path is unknown.
+  // If the record's file has a hard link in the subtree, makes that the record's `path`.
+  void SelectSubtreePath(pb::FeedRecord& record) const;
+  // Requires SelectSubtreePath. Also matches a rename of one of the subtree's ancestors, and a
+  // record with an unknown path.
   bool MatchesSubtree(const pb::FeedRecord& record) const;
 
  private:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from epochfs import Feed
+from epochfs import Client, Feed
 from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY, make_environment
 from test_libraries import build_c_program
@@ -49,6 +49,8 @@ def test_indexing_service_of_the_manual(cluster: Cluster, tmp_path: Path) -> Non
         "the mount has reported three closes",
     )
     (run_directory / "b.tmp").rename(run_directory / "b.bam")
+    (run_directory / "c.tmp").touch()
+    (run_directory / "c.tmp").rename(root / "moved-out.bam")
     with open(run_directory / "open.bam", "wb", buffering=0) as file:
         file.write(b"content")
         os.utime(file.fileno())
@@ -105,6 +107,33 @@ def test_workers_share_the_selected_records(
             paths += [record["path"] for record in records]
     assert sorted(paths) == expected_paths
     assert get_lag(cluster, "workers") == 0
+
+
+@pytest.mark.parametrize("outside_link_count", [1, 40])
+def test_subtree_selects_a_file_by_any_hard_link(cluster: Cluster, outside_link_count: int) -> None:
+    with Client(cluster.config_path) as client:
+        for directory in ("/scratch", "/runs"):
+            client.mkdir(directory)
+        client.open("/scratch/0", "x").close()
+        for index in range(1, outside_link_count):
+            client.link("/scratch/0", f"/scratch/{index}")
+        client.link("/scratch/0", "/runs/file")
+        cluster.run("feed", "register", "links")
+        client.chmod("/runs/file", 0o600)
+        client.setxattr("/runs/file", "user.name", b"value")
+        with client.open("/runs/file", "a") as file:
+            file.write("content")
+        wait_until(
+            lambda: any("close_reason" in row for row in cluster.read_feed("links")),
+            "the client has reported the close",
+        )
+    records = cluster.read_feed("links", "--under", "/runs")
+    all_records = cluster.read_feed("links")
+    assert [row["record"] for row in records] == [row["record"] for row in all_records]
+    assert {row["type"] for row in records} == {"setattr", "xattr", "write"}
+    if outside_link_count == 1:
+        assert {row["path"] for row in records} == {"/runs/file"}
+        assert cluster.read_feed("links", "--under", "/absent") == []
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "metadata/files/inode_describer.h"
+#include "metadata/paths/link_table.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/permissions.h"
 
@@ -87,7 +88,7 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
     if (ClearPrivilegeBits(context.credentials(), attributes)) {
       attributes.set_ctime_ns(shard_.clock.GenerateTimestamp());
       InodeTable::Store(transaction, inode);
-      RETURN_IF_ERROR(transaction.AddFeedRecord(MakeFeedRecord(pb::FeedRecord::SETATTR, inode)));
+      RETURN_IF_ERROR(AddInodeRecord(transaction, MakeFeedRecord(pb::FeedRecord::SETATTR, inode)));
     } else {
       InodeTable::StoreSameVersion(transaction, inode);
     }

@@ -5,6 +5,7 @@
 #include "map/segment_grant.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/inode_table.h"
+#include "metadata/paths/link_table.h"
 #include "metadata/sessions/session_table.h"
 #include "protocol/limits.h"
 #include "shard/keys.h"
@@ -347,7 +348,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   record.mutable_caller()->set_uid(stream.uid());
   record.mutable_caller()->set_instance_id(stream.instance_id());
   record.set_time_ns(shard_.clock.GenerateTimestamp());  // The ctime is from the write call.
-  return transaction.AddFeedRecord(std::move(record));
+  return AddInodeRecord(transaction, std::move(record));
 }
 
 Status StreamTable::CloseStream(Transaction& transaction, const pb::StoredStream& stream,

@@ -1,6 +1,7 @@
 #include "metadata/files/unclosed_files.h"
 
 #include "base/log.h"
+#include "metadata/paths/link_table.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"
@@ -105,7 +106,7 @@ Status UnclosedFiles::AddCloseRecord(Transaction& transaction, RevocationSet& re
   record.set_time_ns(shard_.clock.GenerateTimestamp());
   record.set_close_reason(reason);
   *record.mutable_caller() = *writer;
-  return transaction.AddFeedRecord(std::move(record));
+  return AddInodeRecord(transaction, std::move(record));
 }
 
 }  // namespace epochfs

@@ -7,6 +7,7 @@
 #include "metadata/files/stream_table.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/xattr_table.h"
+#include "metadata/paths/link_table.h"
 #include "protocol/acl.h"
 #include "protocol/directory_partition.h"
 
@@ -89,7 +90,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     StoreChangedInode(transaction, inode, record);
-    RETURN_IF_ERROR(transaction.AddFeedRecord(std::move(record)));
+    RETURN_IF_ERROR(AddInodeRecord(transaction, std::move(record)));
     return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
   };
   return executor_.ExecuteMutation<pb::InodeResponse>(call, request.header(), body);
@@ -131,7 +132,7 @@ Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(Coordinator& coordina
     *response.mutable_header()->add_changed_inodes() = inode.attributes();
     record.set_xattr_name(request.name());
     if (request.has_value()) record.set_xattr_value(request.value());
-    return transaction.AddFeedRecord(std::move(record));
+    return AddInodeRecord(transaction, std::move(record));
   };
   return executor_.ExecuteMutation<pb::EmptyResponse>(call, request.header(), body);
 }

@@ -14,9 +14,17 @@ constexpr Partition kExpiryQueue{Table::kLinkState, 0};
 // The end time of a removed directory's name. A participant's record may follow the removal.
 constexpr int64_t kUnlimitedEndTime = INT64_MAX;
 constexpr size_t kMaxIntervalCount = 16;
+constexpr int kMaxRecordExtraLinkCount = 15;
 constexpr size_t kMaxDeletedLinkCount = 256;
 
 std::string EncodeLinkKey(const pb::Link& link) { return EncodeKey(link.parent()) + link.name(); }
+
+pb::Link DecodeLinkKey(std::string_view key) {
+  pb::Link link;
+  link.set_parent(DecodeKey(key));
+  link.set_name(std::string(key.substr(kKeyFieldSize)));
+  return link;
+}
 
 Partition GetExtraLinkPartition(const pb::StoredInode& inode) {
   return {Table::kExtraLink, inode.attributes().inode()};
@@ -37,8 +45,7 @@ void AddLink(Transaction& transaction, const pb::Link& link, pb::StoredInode& in
 Status PromoteExtraLink(Transaction& transaction, pb::StoredInode& inode) {
   const Partition partition = GetExtraLinkPartition(inode);
   RETURN_IF_ERROR(transaction.Scan(partition, "", [&](std::string_view key, std::string_view) {
-    inode.mutable_link()->set_parent(DecodeKey(key));
-    inode.mutable_link()->set_name(std::string(key.substr(kKeyFieldSize)));
+    *inode.mutable_link() = DecodeLinkKey(key);
     return false;
   }));
   if (inode.has_link()) transaction.Delete(partition, EncodeLinkKey(inode.link()));
@@ -92,6 +99,17 @@ void CountDirectoryRenames(const pb::ShardSteps& steps, InodeTable& inodes) {
       std::ranges::count_if(steps.inodes(), [](const pb::InodeStep& step) {
         return step.has_added_link() && S_ISDIR(step.expected_mode());
       });
+}
+
+Status AddInodeRecord(Transaction& transaction, pb::FeedRecord record) {
+  if (!S_ISDIR(record.attributes().mode()) && record.attributes().link_count() > 1) {
+    const auto add_link = [&](std::string_view key, std::string_view /*value*/) {
+      *record.add_extra_links() = DecodeLinkKey(key);
+      return record.extra_links_size() < kMaxRecordExtraLinkCount;
+    };
+    RETURN_IF_ERROR(transaction.Scan({Table::kExtraLink, record.inode()}, "", add_link));
+  }
+  return transaction.AddFeedRecord(std::move(record));
 }
 
 Result<std::vector<pb::GetDirectoryLinksResponse::Interval>> ReadDirectoryLinks(

@@ -19,6 +19,9 @@ Status RestoreLinks(Transaction& transaction, InodeTable& inodes, const pb::Shar
 // Call it before `steps` are prepared or decided. It invalidates the names that consumers cache.
 void CountDirectoryRenames(const pb::ShardSteps& steps, InodeTable& inodes);
 
+// Adds `record`, which changes an inode but no name, to the feed with the inode's extra links.
+Status AddInodeRecord(Transaction& transaction, pb::FeedRecord record);
+
 // Returns the name of `directory` at `time_ns`, and a bounded number of its later names.
 Result<std::vector<pb::GetDirectoryLinksResponse::Interval>> ReadDirectoryLinks(
     Transaction& transaction, InodeTable& inodes, InodeId directory, int64_t time_ns);

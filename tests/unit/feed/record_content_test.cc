@@ -141,6 +141,27 @@ TEST_F(RecordContentTest, SubtreeHasRenamesIntoItOutOfItAndOfItsAncestors) {
   EXPECT_THAT(TakeRecords(), IsEmpty());
 }
 
+TEST_F(RecordContentTest, DirectoryRenamesWithSkewedClocksLeaveNoRecordWithoutPath) {
+  RandomSource& random = simulator.random();
+  for (SimulatedProcess* server : fixture.cluster().metadata_servers())
+    server->SetWallClockSkew(random.DrawDuration({-60s, 60s}));
+  for (const char* name : {"e", "f", "g", "h"})
+    fixture.ExpectSuccess({MakeDirectory(std::string("/") + name)});
+  for (int count = 0; count < 1500; ++count) {
+    const NamespaceSnapshot snapshot = fixture.TakeSnapshot();
+    const auto draw_path = [&] {
+      return std::next(snapshot.begin(), random.DrawInteger(snapshot.size()))->first;
+    };
+    const std::string path = draw_path();
+    if (path.empty()) continue;
+    fixture.Execute(RenamePath(path, draw_path() + path.substr(path.rfind('/'))));
+  }
+  for (const pb::FeedRecord& record : TakeRecords()) {
+    ASSERT_NE(record.path(), "") << record.ShortDebugString();
+    if (record.new_parent() != 0) ASSERT_NE(record.new_path(), "") << record.ShortDebugString();
+  }
+}
+
 TEST_F(RecordContentTest, CachedNameEndsAfterFailoverToSlowerClock) {
   FeedReaderOptions options{.should_add_paths = true};
   ASSERT_OK(options.filter.SetTypes("create"));
