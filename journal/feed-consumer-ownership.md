@@ -30,5 +30,4 @@ that has lost its lease is refused, so two slow consumers cannot alternate witho
 ## Cost and limits
 
 A restarted library consumer's first acknowledgement on each shard waits up to 4 s; its reads do not.
-Leases are in memory, so they add nothing to the journal. Two scripts that use `feed ack` are not
-detected. `feed deregister` stays unrestricted, because it is how an operator frees the pool.
+[feed-consumer-takeover.md](feed-consumer-takeover.md) has the bugs of this design and its later changes.

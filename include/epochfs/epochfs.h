@@ -142,7 +142,8 @@ void epochfs_write_async(epochfs_client* client, int64_t file, const void* data,
 int epochfs_set_lock(epochfs_client* client, int64_t file, int type, uint64_t offset,
                      uint64_t length, int should_wait);
 
-// The change feed. A call fails if a shard stays unreachable for 60 s, and may then be repeated.
+// The change feed. A consumer belongs to the key that registered it: with another key, the calls
+// that change it fail with EPERM.
 
 typedef struct epochfs_feed epochfs_feed;
 typedef struct epochfs_feed_reader epochfs_feed_reader;
@@ -162,8 +163,8 @@ int epochfs_feed_list_last_records(epochfs_feed* feed, uint64_t* last_records, u
 int epochfs_feed_register(epochfs_feed* feed, const char* consumer);
 int epochfs_feed_deregister(epochfs_feed* feed, const char* consumer);
 // Durably releases the records of `shard` up to and including `through_record`. One connection
-// at a time may acknowledge for a consumer: this waits up to 8 s for another to become idle, and
-// then fails with EBUSY.
+// at a time may acknowledge for a consumer: this waits up to 8 s for another to end, and then
+// fails with EBUSY.
 int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t shard,
                              uint64_t through_record);
 
@@ -195,6 +196,7 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
                             epochfs_bytes_visitor visit_records, void* context);
 // Returns the last record that the latest epochfs_feed_read_batch consumed, or 0 if there is none,
 // and stores its shard. With `under` or `types`, acknowledge it even if no record was visited.
+// That call may be another thread's, so threads that share a reader hold a mutex across both.
 uint64_t epochfs_feed_get_batch_cursor(const epochfs_feed_reader* reader, uint32_t* shard);
 
 #pragma GCC visibility pop

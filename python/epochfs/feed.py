@@ -3,6 +3,8 @@
 import ctypes
 import functools
 import json
+import threading
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import Any
@@ -51,6 +53,13 @@ class FeedBatch:
         return list(self)
 
 
+def _close_handles(reader_handles: set[Handle], feed_handle: Handle) -> None:
+    for handle in list(reader_handles):
+        handle.close()
+        reader_handles.discard(handle)
+    feed_handle.close()
+
+
 class Feed(HandleOwner):
     """A thread-safe connection to the change feed."""
 
@@ -58,6 +67,8 @@ class Feed(HandleOwner):
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
         self._handle = connect_handle("feed_connect", "feed_disconnect", config_path)
         self._reader_handles: set[Handle] = set()
+        # An unreachable connection would renew its consumers' leases until the process ends.
+        weakref.finalize(self, _close_handles, self._reader_handles, self._handle).atexit = False
 
     @property
     def shard_count(self) -> int:
@@ -121,9 +132,7 @@ class Feed(HandleOwner):
 
     def close(self) -> None:
         """Close the readers and the connection."""
-        for handle in list(self._reader_handles):
-            self._close_reader_handle(handle)
-        super().close()
+        _close_handles(self._reader_handles, self._handle)
 
     def _open_reader_handle(self, consumer: str, options: FeedReaderOptions) -> Handle:
         open_reader = functools.partial(
@@ -142,7 +151,7 @@ class Feed(HandleOwner):
 
 
 class FeedReader(HandleOwner):
-    """An endless iterator over the batches of every shard, for one thread at a time."""
+    """An endless iterator over the batches of every shard. Threads take turns to read."""
 
     def __init__(
         self, feed: Feed, consumer: str, cursors: list[int], options: FeedReaderOptions
@@ -151,6 +160,7 @@ class FeedReader(HandleOwner):
         self._consumer = consumer
         self._cursors = cursors + [0] * (feed.shard_count - len(cursors))
         self._options = options
+        self._lock = threading.RLock()  # A batch and its cursor are the results of two C calls.
         self._handle = self._open_handle()
 
     @property
@@ -161,21 +171,17 @@ class FeedReader(HandleOwner):
     def read_batch(self, timeout: float = 0.2) -> FeedBatch | None:
         """Return the next batch, or None after `timeout` seconds."""
         timeout_ms = check_range("timeout in milliseconds", round(timeout * 1000), 2**32)
+        batch = None
         try:
-            texts = self._handle.collect_values("feed_read_batch", timeout_ms)
-            shard = ctypes.c_uint32()
-            last_record = self._handle.call_function("feed_get_batch_cursor", ctypes.byref(shard))
-            if not last_record:
-                return None
-            batch = FeedBatch(b"".join(texts), shard.value, last_record)
+            with self._lock:
+                previous_cursors = self.cursors
+                batch = self._consume_batch(timeout_ms)
         except BaseException:
-            # A signal handler's exception can discard a batch that the library has consumed.
-            if self._handle in self._feed._reader_handles:
-                self.close()
-                self._handle = self._open_handle()
+            if batch is not None:  # A signal handler raised at the release of the lock.
+                with self._lock:
+                    self._cursors = previous_cursors
+                    self._reopen_handle()
             raise
-        self._cursors += [0] * (batch.shard + 1 - len(self._cursors))
-        self._cursors[batch.shard] = batch.last_record
         return batch
 
     def acknowledge_batch(self, batch: FeedBatch) -> None:
@@ -189,6 +195,27 @@ class FeedReader(HandleOwner):
         while True:
             if (batch := self.read_batch()) is not None:
                 yield batch
+
+    def _consume_batch(self, timeout_ms: int) -> FeedBatch | None:
+        try:
+            texts = self._handle.collect_values("feed_read_batch", timeout_ms)
+            shard = ctypes.c_uint32()
+            last_record = self._handle.call_function("feed_get_batch_cursor", ctypes.byref(shard))
+            if not last_record:
+                return None
+            batch = FeedBatch(b"".join(texts), shard.value, last_record)
+            self._cursors += [0] * (batch.shard + 1 - len(self._cursors))
+        except BaseException:
+            # A signal handler's exception can discard a batch that the library has consumed.
+            self._reopen_handle()
+            raise
+        self._cursors[batch.shard] = batch.last_record
+        return batch
+
+    def _reopen_handle(self) -> None:
+        if self._handle in self._feed._reader_handles:
+            self.close()
+            self._handle = self._open_handle()
 
     def _open_handle(self) -> Handle:
         self._options.cursors = (ctypes.c_uint64 * len(self._cursors))(*self._cursors)

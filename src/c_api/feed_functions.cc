@@ -1,4 +1,6 @@
 // The C API's functions on the change feed.
+#include <mutex>
+
 #include "c_api/call_executor.h"
 #include "config/cluster_config.h"
 #include "epochfs/epochfs.h"
@@ -15,6 +17,7 @@ struct epochfs_feed {
 struct epochfs_feed_reader {
   epochfs::c_api::CallExecutor& executor;
   epochfs::FeedReader core;
+  mutable std::mutex batch_mutex;  // Guards the next two fields.
   epochfs::ShardId batch_shard_id{};
   uint64_t batch_cursor = 0;
 };
@@ -31,7 +34,9 @@ int epochfs_feed_connect(const char* config_path, epochfs_feed** feed) {
   auto handle = std::make_unique<epochfs_feed>();
   const Status status = handle->executor.Run([&]() -> Task<Status> {
     auto pool = std::make_unique<ConnectionPool>(handle->executor.runtime(), access->keyring);
-    CO_ASSIGN_OR_RETURN(handle->core, co_await FeedClient::Connect(*pool, access->map_addresses));
+    CO_ASSIGN_OR_RETURN(handle->core,
+                        co_await FeedClient::Connect(*pool, access->map_addresses,
+                                                     /*retry_timeout=*/Duration::max()));
     handle->pool = std::move(pool);
     handle->shard_count = handle->core->shard_count();
     co_return {};
@@ -119,9 +124,12 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
                             epochfs_bytes_visitor visit_records, void* context) {
   const auto batch = reader->executor.RunForValue<ShardBatch>(
       [&] { return reader->core.ReadBatch(std::chrono::milliseconds(timeout_ms)); });
-  reader->batch_cursor = batch ? batch->cursor : 0;
-  if (!batch) return ReportError(batch.error());
-  reader->batch_shard_id = batch->shard_id;
+  {
+    const std::scoped_lock lock(reader->batch_mutex);
+    reader->batch_cursor = batch ? batch->cursor : 0;
+    if (!batch) return ReportError(batch.error());
+    reader->batch_shard_id = batch->shard_id;
+  }
   std::string lines;
   lines.reserve(batch->records.size() * kTypicalLineSize);
   for (const pb::FeedRecord* record : batch->records)
@@ -132,6 +140,7 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
 }
 
 uint64_t epochfs_feed_get_batch_cursor(const epochfs_feed_reader* reader, uint32_t* shard) {
+  const std::scoped_lock lock(reader->batch_mutex);
   *shard = ToInteger(reader->batch_shard_id);
   return reader->batch_cursor;
 }

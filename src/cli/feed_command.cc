@@ -16,6 +16,8 @@ namespace epochfs {
 namespace {
 
 struct FeedArguments {
+  Role GetRole() const { return is_admin || !key_name.empty() ? Role::kAdmin : Role::kConsumer; }
+
   std::string config_path;
   std::string consumer_name;
   std::optional<uint32_t> shard_id;
@@ -24,6 +26,8 @@ struct FeedArguments {
   uint32_t worker_count = 1;
   std::string database_path;
   std::string subtree;
+  std::string key_name;
+  bool is_admin = false;
   std::vector<std::string> type_names;
   bool should_add_paths = false;
   bool should_print_cursors = false;
@@ -34,6 +38,8 @@ struct FeedArguments {
 
 Task<Status> RunRegister(SystemRuntime& /*runtime*/, FeedClient& client,
                          const FeedArguments& arguments) {
+  if (!arguments.key_name.empty())
+    return client.AssignConsumer(arguments.consumer_name, arguments.key_name);
   return client.RegisterConsumer(arguments.consumer_name);
 }
 
@@ -51,19 +57,20 @@ Task<Status> RunAcknowledge(SystemRuntime& /*runtime*/, FeedClient& client,
 Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,
                      const FeedArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await client.GetStatus());
-  std::map<std::string, std::map<size_t, uint64_t>> cursors_by_name;
+  std::map<std::string, std::map<size_t, pb::FeedCursor>> cursors_by_name;
   for (size_t shard_index = 0; shard_index < shards.size(); ++shard_index) {
     for (const pb::FeedCursor& cursor : shards[shard_index].cursors()) {
-      cursors_by_name[cursor.consumer_name()][shard_index] = cursor.acknowledged_record();
+      cursors_by_name[cursor.consumer_name()][shard_index] = cursor;
     }
   }
   auto consumers = nlohmann::ordered_json::array();
   std::vector<std::vector<std::string>> rows = {
-      {"CONSUMER", "SHARD", "ACKNOWLEDGED", "LAST", "LAG", "SHARD ARCHIVE"}};
+      {"CONSUMER", "SHARD", "ACKNOWLEDGED", "LAST", "LAG", "SHARD ARCHIVE", "KEY"}};
   for (const auto& [name, cursors] : cursors_by_name) {
     auto shard_cursors = nlohmann::ordered_json::array();
     uint64_t total_lag = 0;
-    for (const auto& [shard_index, acknowledged_record] : cursors) {
+    for (const auto& [shard_index, cursor] : cursors) {
+      const uint64_t acknowledged_record = cursor.acknowledged_record();
       const pb::FeedStatus& shard = shards[shard_index];
       const uint64_t lag = shard.last_record() - acknowledged_record;
       total_lag += lag;
@@ -71,10 +78,11 @@ Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,
                                {"acknowledged_record", acknowledged_record},
                                {"last_record", shard.last_record()},
                                {"lag", lag},
-                               {"archive_bytes", shard.archive_bytes()}});
+                               {"archive_bytes", shard.archive_bytes()},
+                               {"key", cursor.key_name()}});
       rows.push_back({name, std::to_string(shard_index), std::to_string(acknowledged_record),
                       std::to_string(shard.last_record()), std::to_string(lag),
-                      FormatSize(shard.archive_bytes())});
+                      FormatSize(shard.archive_bytes()), cursor.key_name()});
     }
     consumers.push_back({{"name", name}, {"lag", total_lag}, {"shards", shard_cursors}});
   }
@@ -149,6 +157,10 @@ Task<Status> RunIndex(SystemRuntime& runtime, FeedClient& client, const FeedArgu
                                                arguments.should_exit_when_current}));
 }
 
+void AddAdminFlag(Command command, FeedArguments& arguments) {
+  command.AddFlag("--admin", &arguments.is_admin, "Use the admin key, which manages any consumer");
+}
+
 // Adds NAME and --config to `command`.
 template <auto kHandler>
 FeedArguments& SetConsumerHandler(Command command) {
@@ -195,6 +207,7 @@ void AddAcknowledgeCommand(Command feed) {
   Command acknowledge = feed.AddCommand("ack", "Durably acknowledge a shard's records",
                                         "epochfs feed ack indexer --shard 0 --through 42");
   FeedArguments& arguments = SetConsumerHandler<RunAcknowledge>(acknowledge);
+  AddAdminFlag(acknowledge, arguments);
   acknowledge.AddOption("--shard", &arguments.shard_id, "The shard").SetRequired();
   acknowledge.AddOption("--through", &arguments.record, "The last record to acknowledge")
       .SetRequired();
@@ -204,16 +217,20 @@ void AddAcknowledgeCommand(Command feed) {
 
 void AddFeedCommand(Command root) {
   Command feed = root.AddCommand("feed", "Consume the change feed", "epochfs feed read indexer");
-  SetConsumerHandler<RunRegister>(
+  Command register_command =
       feed.AddCommand("register", "Add a consumer, starting at each shard's next record",
-                      "epochfs feed register indexer"));
-  SetConsumerHandler<RunDeregister>(
+                      "epochfs feed register indexer");
+  register_command.AddOption("--key", &SetConsumerHandler<RunRegister>(register_command).key_name,
+                             "Give the new or existing consumer to this key. Uses the admin key");
+  Command deregister =
       feed.AddCommand("deregister", "Remove a consumer and release its unacknowledged records",
-                      "epochfs feed deregister indexer"));
+                      "epochfs feed deregister indexer");
+  AddAdminFlag(deregister, SetConsumerHandler<RunDeregister>(deregister));
   Command list =
       feed.AddCommand("list", "Show each consumer's cursors and lag", "epochfs feed list --json");
   FeedArguments& arguments = list.SetHandler(RunWithFeedClient<FeedArguments, RunList>);
   list.AddJsonFlag(&arguments.is_json);
+  AddAdminFlag(list, arguments);
   list.AddConfigOption(&arguments.config_path);
   AddReadCommand(feed);
   AddAcknowledgeCommand(feed);

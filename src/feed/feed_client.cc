@@ -5,6 +5,8 @@
 namespace epochfs {
 namespace {
 
+constexpr Duration kLeaseRenewalInterval = kConsumerLeaseDuration / 4;
+
 pb::FeedConsumerRequest MakeConsumerRequest(std::string name) {
   pb::FeedConsumerRequest request;
   request.set_consumer_name(std::move(name));
@@ -66,6 +68,14 @@ Task<Status> FeedClient::RegisterConsumer(std::string name, bool is_temporary) {
   co_return Status{};
 }
 
+Task<Status> FeedClient::AssignConsumer(std::string name, std::string key_name) {
+  CO_RETURN_IF_ERROR(CheckKeyName(key_name));
+  pb::FeedConsumerRequest request = MakeConsumerRequest(std::move(name));
+  request.set_key_name(std::move(key_name));
+  CO_RETURN_IF_ERROR(co_await CallEveryShard(kRegisterConsumer, std::move(request)));
+  co_return Status{};
+}
+
 Task<Status> FeedClient::DeregisterConsumer(std::string name) {
   CO_ASSIGN_OR_RETURN(const std::vector<pb::FeedStatus> shards, co_await GetStatus());
   const auto has_consumer = [&](const pb::FeedStatus& shard) {
@@ -81,12 +91,27 @@ Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_
                                      AcknowledgeOptions options) {
   pb::AcknowledgeFeedRequest request;
   request.set_shard_id(ToInteger(shard_id));
-  request.set_consumer_name(std::move(name));
+  request.set_consumer_name(name);
+  request.set_has_held_lease(acquired_leases_.contains({name, shard_id}));
   request.set_through_record(through_record);
   request.set_is_transient(options.is_transient);
   request.set_index_id(options.index_id);
   CO_RETURN_IF_ERROR(co_await Call(kAcknowledgeFeed, std::move(request)));
+  if (!options.is_transient && options.index_id == 0 &&
+      acquired_leases_.emplace(name, shard_id).second) {
+    lease_renewals_.Spawn(RunLeaseRenewal(std::move(name), shard_id));
+  }
   co_return Status{};
+}
+
+Task<> FeedClient::RunLeaseRenewal(std::string name, ShardId shard_id) {
+  pb::FeedConsumerRequest request = MakeConsumerRequest(std::move(name));
+  request.set_shard_id(ToInteger(shard_id));
+  while (true) {
+    co_await rpc_.runtime().Sleep(kLeaseRenewalInterval);
+    // The next acknowledgement reports a lost lease.
+    std::ignore = co_await Call(kRenewConsumerLease, request);
+  }
 }
 
 Task<Result<std::vector<pb::FeedStatus>>> FeedClient::GetStatus() {
@@ -106,6 +131,8 @@ Task<Result<pb::GetDirectoryLinksResponse>> FeedClient::GetDirectoryLinks(
 
 Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,
                                                         Bytes* payload) {
+  request.set_has_held_lease(
+      acquired_leases_.contains({request.consumer_name(), ShardId{request.shard_id()}}));
   const Duration max_wait = request.max_wait_ms() * 1ms;
   return Call(kReadFeed, std::move(request),
               {.hold_duration = max_wait, .response_payload = payload});

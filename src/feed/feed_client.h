@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "map/map_follower.h"
 #include "map/map_service_client.h"
 #include "map/shard_call.h"
+#include "runtime/task_scope.h"
 #include "stream/storage_client.h"
 
 namespace epochfs {
@@ -42,11 +44,14 @@ class FeedClient {
   // A name has 1 to 64 letters, digits, '.', '_' and '-'. A temporary consumer is deregistered once
   // this instance is blocklisted, at most 20 minutes after its process has died.
   Task<Status> RegisterConsumer(std::string name, bool is_temporary = false);
+  // Registers `name` unless it exists, and gives it to the consumer key `key_name`. Needs kAdmin.
+  Task<Status> AssignConsumer(std::string name, std::string key_name);
   // Fails with kNotFound if no shard has `name`.
   Task<Status> DeregisterConsumer(std::string name);
   // Cumulative and durable. Fails with kOutOfRange for a record beyond the end.
-  // It acquires the consumer's lease on the shard, which this instance's reads renew. It waits for
-  // another instance's lease to expire, and fails with kBusy if that instance is still reading.
+  // It acquires the consumer's lease on the shard, which this object renews while it exists.
+  // It waits for another instance's lease to expire, and fails with kBusy if that instance still
+  // renews it.
   Task<Status> Acknowledge(std::string name, ShardId shard_id, uint64_t through_record,
                            AcknowledgeOptions options = {});
   // Returns each shard's last record and cursors, indexed by shard.
@@ -61,6 +66,7 @@ class FeedClient {
   FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> map_service,
              Registration registration, Duration retry_timeout);
 
+  Task<> RunLeaseRenewal(std::string name, ShardId shard_id);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(pb::ReadFeedRequest request, Bytes* payload);
   template <typename Request, typename Response>
   Task<Result<Response>> Call(const Method<Request, Response>& method, Request request,
@@ -74,6 +80,8 @@ class FeedClient {
   RpcClient rpc_;
   MapFollower map_follower_;
   StorageClient storage_;
+  std::set<std::pair<std::string, ShardId>> acquired_leases_;  // Including those that were lost.
+  TaskScope lease_renewals_;
 };
 
 }  // namespace epochfs

@@ -11,7 +11,8 @@ namespace epochfs {
 inline constexpr size_t kMaxConsumerNameLength = 64;
 inline constexpr size_t kMaxConsumerCount = 256;
 inline constexpr Duration kMaxFeedWait = 1s;
-// From an instance's last read or acknowledgement, until another may acknowledge for its consumer.
+// From an instance's last renewal or acknowledgement, until another may acknowledge for its
+// consumer.
 inline constexpr Duration kConsumerLeaseDuration = 4s;
 inline constexpr Duration kMaxConsumerLeaseWait = 2 * kConsumerLeaseDuration;
 inline constexpr Role kFeedRoles = Role::kConsumer | Role::kAdmin | Role::kServer;
@@ -21,6 +22,8 @@ inline std::unexpected<Error> MakeUnknownConsumerError(std::string_view consumer
 }
 
 // Starts a consumer at the shard's next record. An existing consumer keeps its cursor.
+// The consumer belongs to the caller's key, or to the key_name that an administrator passes. This
+// and the next two methods fail with kNotPermitted for any other consumer key.
 inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kRegisterConsumer{
     {500, "RegisterConsumer", kFeedRoles}};
 
@@ -30,7 +33,8 @@ inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kDere
 
 // Durably advances a cursor; it never moves back. Fails with kNotFound for an unknown consumer, or
 // kOutOfRange for a record beyond the end. Fails with kBusy if the cursor is bound to another index
-// database, or if another instance holds the consumer's lease throughout kMaxConsumerLeaseWait.
+// database, or if another instance holds the consumer's lease throughout kMaxConsumerLeaseWait
+// or has taken it from the caller.
 inline constexpr Method<pb::AcknowledgeFeedRequest, pb::FeedConsumerResponse> kAcknowledgeFeed{
     {502, "AcknowledgeFeed", kFeedRoles}};
 
@@ -41,6 +45,10 @@ inline constexpr Method<pb::GetFeedStatusRequest, pb::FeedStatus> kGetFeedStatus
 // if every consumer has acknowledged start_record or if it is beyond the next record.
 inline constexpr Method<pb::ReadFeedRequest, pb::ReadFeedResponse> kReadFeed{
     {504, "ReadFeed", kFeedRoles}};
+
+// Has no effect unless the caller holds the consumer's lease.
+inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kRenewConsumerLease{
+    {506, "RenewConsumerLease", kFeedRoles}};
 
 inline constexpr size_t kMaxLinkQueryCount = 256;
 

@@ -35,7 +35,9 @@ FeedVerifier::FeedVerifier(NamespaceFixture& fixture)
     : fixture_(fixture),
       process_(fixture.simulator().AddProcess("consumer")),
       feeds_(fixture.ReadFeeds()) {
-  EXPECT_OK(fixture.simulator().Run(fixture.feed_client().RegisterConsumer(kLiveConsumerName)));
+  for (const char* name : {kLiveConsumerName, NamespaceFixture::kConsumerName})
+    EXPECT_OK(
+        fixture.simulator().Run(fixture.feed_client().AssignConsumer(name, "shared-consumer")));
   AddCursors(feeds_.size());
   process_.Start([this](Runtime& runtime) { return RunConsumers(runtime); });
 }

@@ -10,12 +10,6 @@ Result<TimePoint> ConsumerLeases::GetAvailableTime(const std::string& consumer_n
   const auto entry = leases_.find(consumer_name);
   if (entry == leases_.end() || entry->second.holder_id == instance_id) return TimePoint::min();
   const Lease& lease = entry->second;
-  if (instance_id != InstanceId{} && instance_id == lease.previous_holder_id) {
-    return MakeError(ErrorCode::kBusy,
-                     "another process (instance_id={}) has taken over consumer {:?} and may have "
-                     "acknowledged records that this process has not read",
-                     lease.holder_id, consumer_name);
-  }
   if (lease.expiry_time <= deadline) return lease.expiry_time;
   return MakeError(ErrorCode::kBusy,
                    "consumer {:?} is in use by another process (instance_id={}); stop that process "
@@ -25,10 +19,7 @@ Result<TimePoint> ConsumerLeases::GetAvailableTime(const std::string& consumer_n
 
 void ConsumerLeases::AcquireLease(const std::string& consumer_name, InstanceId instance_id,
                                   TimePoint now) {
-  Lease& lease = leases_[consumer_name];
-  if (lease.holder_id != instance_id) {
-    lease.previous_holder_id = std::exchange(lease.holder_id, instance_id);
-  }
+  leases_[consumer_name].holder_id = instance_id;
   RenewLease(consumer_name, instance_id, now);
 }
 

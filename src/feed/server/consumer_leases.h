@@ -12,11 +12,11 @@ namespace epochfs {
 
 // Lets one instance at a time acknowledge for each consumer of a shard, so that a second process
 // with the same consumer name cannot release records that the first still needs.
-// The leases are in memory. After a failover, the first instance to acknowledge acquires each.
+// The cursor stores the holder. The expiry time is in memory, and a failover renews each lease.
 class ConsumerLeases {
  public:
   // Returns the time from which `instance_id` may acknowledge, unless the holder renews its lease.
-  // Fails with kBusy if that is after `deadline`, or if `instance_id` has lost the lease.
+  // Fails with kBusy if that is after `deadline`.
   Result<TimePoint> GetAvailableTime(const std::string& consumer_name, InstanceId instance_id,
                                      TimePoint deadline) const;
   // Requires that `now` has reached GetAvailableTime.
@@ -29,7 +29,6 @@ class ConsumerLeases {
  private:
   struct Lease {
     InstanceId holder_id{};
-    InstanceId previous_holder_id{};
     TimePoint expiry_time;
   };
 

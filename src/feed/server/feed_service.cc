@@ -31,6 +31,32 @@ Status ValidateConsumerName(std::string_view name) {
                    kMaxConsumerNameLength);
 }
 
+Status CheckCallerKey(const CallContext& context, const pb::FeedCursor& cursor) {
+  const std::string key_name = context.key->label.GetDisplayName();
+  if (context.role != Role::kConsumer || cursor.key_name().empty() || cursor.key_name() == key_name)
+    return {};
+  return MakeError(ErrorCode::kNotPermitted,
+                   "consumer {0:?} belongs to key={1}, not key={2}; an administrator can pass "
+                   "--admin, or run `epochfs feed register {0} --key {2}`",
+                   cursor.consumer_name(), cursor.key_name(), key_name);
+}
+
+// Checks the key for which an administrator registers a consumer.
+Status CheckAssignedKey(const CallContext& context, const std::string& key_name) {
+  if (context.role != Role::kConsumer) return CheckKeyName(key_name);
+  return MakeError(ErrorCode::kNotPermitted, "assigning a consumer to a key needs an admin key");
+}
+
+// Requires that `instance_id` has held the consumer's lease.
+Status CheckLeaseIsNotLost(const pb::FeedCursor& cursor, InstanceId instance_id) {
+  const InstanceId holder_id{cursor.holder_instance_id()};
+  if (holder_id == InstanceId{} || holder_id == instance_id) return {};
+  return MakeError(ErrorCode::kBusy,
+                   "another process (instance_id={}) has taken over consumer {:?} and may have "
+                   "acknowledged records that this process has not read",
+                   holder_id, cursor.consumer_name());
+}
+
 pb::FeedConsumerResponse MakeConsumerResponse(const ClusterMap& map) {
   pb::FeedConsumerResponse response;
   response.set_shard_epoch(map.shard_epoch());
@@ -41,12 +67,24 @@ pb::FeedConsumerResponse MakeConsumerResponse(const ClusterMap& map) {
 
 FeedService::FeedService(const ShardContext& shard) : shard_(shard), archiver_(shard) {}
 
-Task<Status> FeedService::Start() { return JoinOlderShards(shard_); }
+Task<Status> FeedService::Start() {
+  CO_RETURN_IF_ERROR(co_await JoinOlderShards(shard_));
+  co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(const auto cursors, FeedCursorTable(transaction).ListCursors());
+    for (const pb::FeedCursor& cursor : cursors) {
+      const InstanceId holder_id{cursor.holder_instance_id()};
+      if (holder_id != InstanceId{} && !shard_.map().IsBlocklisted(holder_id))
+        leases_.AcquireLease(cursor.consumer_name(), holder_id, shard_.runtime.GetTime());
+    }
+    return {};
+  });
+}
 
 void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
   routes.Add(kRegisterConsumer, &FeedService::RegisterConsumer);
   routes.Add(kDeregisterConsumer, &FeedService::DeregisterConsumer);
   routes.Add(kAcknowledgeFeed, &FeedService::AcknowledgeFeed);
+  routes.Add(kRenewConsumerLease, &FeedService::RenewConsumerLease);
   routes.Add(kGetFeedStatus, &FeedService::GetFeedStatus);
   routes.Add(kReadFeed, &FeedService::ReadFeed);
 }
@@ -54,11 +92,19 @@ void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
 Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
     CallContext& context, pb::FeedConsumerRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
+  const bool is_assignment = !request.key_name().empty();
+  if (is_assignment) CO_RETURN_IF_ERROR(CheckAssignedKey(context, request.key_name()));
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     FeedCursorTable table(transaction);
-    ASSIGN_OR_RETURN(const std::vector<pb::FeedCursor> cursors, table.ListCursors());
-    if (std::ranges::count(cursors, request.consumer_name(), &pb::FeedCursor::consumer_name) > 0)
+    ASSIGN_OR_RETURN(std::vector<pb::FeedCursor> cursors, table.ListCursors());
+    const auto existing =
+        std::ranges::find(cursors, request.consumer_name(), &pb::FeedCursor::consumer_name);
+    if (existing != cursors.end()) {
+      if (!is_assignment) return CheckCallerKey(context, *existing);
+      existing->set_key_name(request.key_name());
+      table.PutCursor(*existing);
       return {};
+    }
     if (cursors.size() >= kMaxConsumerCount) {
       return MakeError(ErrorCode::kTooLarge, "the limit of {} consumers is reached",
                        kMaxConsumerCount);
@@ -66,6 +112,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
     pb::FeedCursor cursor;
     cursor.set_consumer_name(request.consumer_name());
     cursor.set_acknowledged_record(shard_.feed_buffer.last_record());
+    cursor.set_key_name(is_assignment ? request.key_name() : context.key->label.GetDisplayName());
     if (request.is_temporary()) cursor.set_owner_instance_id(ToInteger(context.instance_id));
     table.PutCursor(cursor);
     transaction.AddPeekBarrier();
@@ -76,10 +123,15 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::DeregisterConsumer(
-    CallContext& /*context*/, pb::FeedConsumerRequest& request) {
+    CallContext& context, pb::FeedConsumerRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-    FeedCursorTable(transaction).DeleteCursor(request.consumer_name());
+    FeedCursorTable table(transaction);
+    const Result<pb::FeedCursor> cursor = table.GetCursor(request.consumer_name());
+    if (HasErrorCode(cursor, ErrorCode::kNotFound)) return {};
+    RETURN_IF_ERROR(cursor);
+    RETURN_IF_ERROR(CheckCallerKey(context, *cursor));
+    table.DeleteCursor(request.consumer_name());
     return {};
   }));
   archiver_.NotifyCursorChange();
@@ -93,28 +145,35 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     FeedCursorTable table(transaction);
     ASSIGN_OR_RETURN(pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
+    RETURN_IF_ERROR(CheckCallerKey(context, cursor));
     if (request.through_record() > shard_.feed_buffer.last_record()) {
       return MakeError(ErrorCode::kOutOfRange, "record={} is beyond last_record={} of shard={}",
                        request.through_record(), shard_.feed_buffer.last_record(), shard_.shard_id);
     }
     // A crashed consumer's waiting request must not take the lease from its successor.
     if (context.is_cancelled) return MakeError(ErrorCode::kUnavailable, "the call was cancelled");
+    const std::string previous_value = cursor.SerializeAsString();
     RETURN_IF_ERROR(ClaimCursor(transaction, cursor, request, context.instance_id, deadline));
-    if (request.through_record() > cursor.acknowledged_record() ||
-        request.index_id() != cursor.index_id()) {
-      cursor.set_acknowledged_record(
-          std::max(cursor.acknowledged_record(), request.through_record()));
-      cursor.set_index_id(request.index_id());
-      table.PutCursor(cursor);
-    }
+    cursor.set_acknowledged_record(
+        std::max(cursor.acknowledged_record(), request.through_record()));
+    cursor.set_index_id(request.index_id());
+    if (cursor.key_name().empty() && context.role == Role::kConsumer)
+      cursor.set_key_name(context.key->label.GetDisplayName());
+    if (cursor.SerializeAsString() != previous_value) table.PutCursor(cursor);
     return {};
   }));
   archiver_.NotifyCursorChange();
   co_return MakeConsumerResponse(shard_.map());
 }
 
+Task<Result<pb::FeedConsumerResponse>> FeedService::RenewConsumerLease(
+    CallContext& context, pb::FeedConsumerRequest& request) {
+  leases_.RenewLease(request.consumer_name(), context.instance_id, shard_.runtime.GetTime());
+  co_return MakeConsumerResponse(shard_.map());
+}
+
 // Waits for the consumer's lease and acquires it. A cursor of an index database needs no lease.
-Status FeedService::ClaimCursor(Transaction& transaction, const pb::FeedCursor& cursor,
+Status FeedService::ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor,
                                 const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
                                 TimePoint deadline) {
   const std::string& name = request.consumer_name();
@@ -126,11 +185,15 @@ Status FeedService::ClaimCursor(Transaction& transaction, const pb::FeedCursor& 
         "name or, if that database is obsolete, run `epochfs feed deregister {}`",
         name, cursor.index_id(), name);
   }
+  if (request.has_held_lease()) RETURN_IF_ERROR(CheckLeaseIsNotLost(cursor, instance_id));
   ASSIGN_OR_RETURN(const TimePoint available_time,
                    leases_.GetAvailableTime(name, instance_id, deadline));
   const TimePoint now = shard_.runtime.GetTime();
   if (now < available_time)
     return transaction.RetryAfter(shard_.runtime.Sleep(available_time - now));
+  // A transient caller is stored only to fence the previous holder.
+  if (!request.is_transient() || cursor.holder_instance_id() != 0)
+    cursor.set_holder_instance_id(ToInteger(instance_id));
   if (!request.is_transient()) {
     transaction.OnCommit(
         [this, &name, instance_id, now] { leases_.AcquireLease(name, instance_id, now); });
@@ -166,11 +229,15 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
                                                          pb::ReadFeedRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   Runtime& runtime = shard_.runtime;
-  leases_.RenewLease(request.consumer_name(), context.instance_id, runtime.GetTime());
   const Duration max_wait = std::min<Duration>(request.max_wait_ms() * 1ms, kMaxFeedWait);
   pb::ReadFeedResponse response;
   response.set_arrival_time_ns(shard_.clock.GenerateTimestamp());
-  const auto select_records = [&](Transaction& transaction) {
+  const auto select_records = [&](Transaction& transaction) -> Status {
+    if (request.start_record() == 0 && request.has_held_lease()) {
+      ASSIGN_OR_RETURN(const pb::FeedCursor cursor,
+                       FeedCursorTable(transaction).GetCursor(request.consumer_name()));
+      RETURN_IF_ERROR(CheckLeaseIsNotLost(cursor, context.instance_id));
+    }
     return SelectRecords(transaction, request, response, context.response_payload);
   };
   if (request.start_record() == 0) {

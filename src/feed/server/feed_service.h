@@ -26,11 +26,13 @@ class FeedService {
                                                             pb::FeedConsumerRequest& request);
   Task<Result<pb::FeedConsumerResponse>> AcknowledgeFeed(CallContext& context,
                                                          pb::AcknowledgeFeedRequest& request);
+  Task<Result<pb::FeedConsumerResponse>> RenewConsumerLease(CallContext& context,
+                                                            pb::FeedConsumerRequest& request);
   Task<Result<pb::FeedStatus>> GetFeedStatus(CallContext& context,
                                              pb::GetFeedStatusRequest& request);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);
 
-  Status ClaimCursor(Transaction& transaction, const pb::FeedCursor& cursor,
+  Status ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor,
                      const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
                      TimePoint deadline);
   Result<uint64_t> ResolveStartRecord(Transaction& transaction,

@@ -9,7 +9,7 @@ namespace epochfs {
 namespace {
 
 // Each comment names the key and the value. Integers are 8 bytes, big-endian.
-constexpr Partition kCursors{Table::kFeedConsumer};          // Name: record, owner, index id.
+constexpr Partition kCursors{Table::kFeedConsumer};          // Name: see PutCursor.
 constexpr Partition kRuns{Table::kFeedBlock};                // Last record: pb::FeedArchiveRun.
 constexpr Partition kSegments{Table::kFeedState, 0};         // Segment id: nothing.
 constexpr Partition kPendingSegments{Table::kFeedState, 1};  // Segment id: group id.
@@ -26,6 +26,10 @@ pb::FeedCursor DecodeCursor(std::string_view key, std::string_view value) {
   cursor.set_acknowledged_record(DecodeKey(value));
   cursor.set_owner_instance_id(DecodeKey(value, 1));
   cursor.set_index_id(DecodeKey(value, 2));
+  if (value.size() > 3 * kKeyFieldSize) {  // A cursor of 0.1.0 ends here.
+    cursor.set_holder_instance_id(DecodeKey(value, 3));
+    cursor.set_key_name(std::string(value.substr(4 * kKeyFieldSize)));
+  }
   return cursor;
 }
 
@@ -93,7 +97,8 @@ Result<pb::FeedCursor> FeedCursorTable::FindLowest(uint64_t last_record) {
 void FeedCursorTable::PutCursor(const pb::FeedCursor& cursor) {
   transaction_.Put(kCursors, cursor.consumer_name(),
                    EncodeKey(cursor.acknowledged_record()) + EncodeKey(cursor.owner_instance_id()) +
-                       EncodeKey(cursor.index_id()));
+                       EncodeKey(cursor.index_id(), cursor.holder_instance_id()) +
+                       cursor.key_name());
 }
 
 void FeedCursorTable::DeleteCursor(std::string_view consumer_name) {
@@ -114,6 +119,7 @@ Status FeedCursorTable::DeleteAbandonedCursors(const ClusterMap& map) {
 void FeedCursorTable::InheritCursors(const pb::FeedStatus& source) {
   for (pb::FeedCursor cursor : source.cursors()) {
     cursor.set_acknowledged_record(0);
+    cursor.clear_holder_instance_id();  // Another worker may read this shard.
     PutCursor(cursor);
   }
   transaction_.Put(kFlags, kInheritedKey, "");

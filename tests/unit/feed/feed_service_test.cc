@@ -142,7 +142,7 @@ TEST_F(FeedServiceTest, SecondInstanceCannotAcknowledgeWhileTheFirstReads) {
 TEST_F(FeedServiceTest, CancelledAcknowledgementsDoNotKeepTheLeaseFromASuccessor) {
   ASSERT_OK(Register("indexer"));
   ASSERT_OK(Produce(10));
-  ASSERT_OK(Acknowledge("indexer", 2));
+  ASSERT_OK(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 2)));
   for (int index = 0; index < 2; ++index) {
     ASSERT_FALSE(simulator.Run(simulator.driver().RunWithTimeout(
         ConnectClient()->Acknowledge("indexer", kShard, 3), 100ms)));
@@ -150,16 +150,15 @@ TEST_F(FeedServiceTest, CancelledAcknowledgementsDoNotKeepTheLeaseFromASuccessor
   EXPECT_OK(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)));
 }
 
-TEST_F(FeedServiceTest, SuccessorTakesOverAnIdleConsumerAndFencesItsPredecessor) {
+TEST_F(FeedServiceTest, IdleInstanceKeepsItsLeaseAcrossFailover) {
   ASSERT_OK(Register("indexer"));
   ASSERT_OK(Produce(10));
   ASSERT_OK(Acknowledge("indexer", 2));
-  ASSERT_OK(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)));
   simulator.RunFor(1min);
-  EXPECT_ERROR(Acknowledge("indexer", 10), ErrorCode::kBusy);
-  ExpectRead("indexer", /*start_record=*/0, 5, 10);
-  ASSERT_OK(simulator.Run(client->DeregisterConsumer("indexer")));
-  ASSERT_OK(Register("indexer"));
+  EXPECT_ERROR(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)), ErrorCode::kBusy);
+  cluster.GetActiveServer(kShard).Crash();
+  EXPECT_ERROR(simulator.Run(ConnectClient()->Acknowledge("indexer", kShard, 4)), ErrorCode::kBusy);
+  ExpectRead("indexer", /*start_record=*/0, 3, 10);
   EXPECT_OK(Acknowledge("indexer", 10));
 }
 

@@ -1,0 +1,41 @@
+# Another process or key released a consumer's records
+
+**Found by** a review of the documented limits against the promise of no gaps, by a model.
+
+## How it showed
+
+1. Any consumer key could run `feed deregister` or `feed ack` for any consumer, which destroyed its backlog.
+2. A library consumer that spent more than 4 s on a batch lost its name to a second process.
+3. A failover forgot the leases. The name went to whichever process acknowledged first, and a fenced
+   process could acknowledge again.
+4. A fenced process that opened a new reader started after the other's acknowledgement, without an error.
+
+## Cause
+
+A cursor had no owner. Only reads renewed a lease, and the holder was only in the shard's memory.
+
+## Fix
+
+- A cursor stores the name of the key that registered it, and refuses other consumer keys. The admin key
+  may change any cursor, or assign it to a key. A cursor of 0.1.0 goes to the first key that acknowledges.
+- A connection renews its leases every second while it exists. An unreachable Python `Feed` is closed, so
+  that it does not keep a name.
+- A cursor stores its last holder, and a takeover of the shard renews that holder's lease. A request says
+  whether its sender has held the lease, and gets `EBUSY` if the stored holder is another.
+
+The two fields follow the three of 0.1.0, which ignores them, so the format's version is unchanged.
+
+## What cannot be fixed
+
+After a process has ended, its restart and another process with the same name and key send the same
+requests. A shard that refused one would refuse the other, and the consumer could never resume. That
+covers `feed ack` scripts too. Something must differ, and a key of its own now is enough.
+
+## Tests and cost
+
+`test_feed_consumers.py` and `FeedServiceTest.IdleInstanceKeepsItsLeaseAcrossFailover`. The unit test
+that expected the takeover of an idle consumer became a test with a paused process.
+`test_known_issues_feed.py` shows the remaining case.
+
+Each connection sends one small request per second for each consumer and shard that it has acknowledged.
+Changing a consumer's key needs `feed register NAME --key KEY`.
