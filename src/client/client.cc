@@ -95,6 +95,10 @@ bool Client::HasReadGrant(const pb::Attributes& attributes) {
          supervisor_->instance().namespace_reader().HasAttributesGrant(attributes);
 }
 
+void Client::SetEvictionHandler(std::function<void()> handler) {
+  supervisor_->options().on_eviction = std::move(handler);
+}
+
 void Client::SetReadReleaseHandler(std::function<void(InodeId)> handler) {
   supervisor_->options().on_read_release = std::move(handler);
 }

@@ -41,6 +41,8 @@ class Client {
   InstanceId instance_id() const;
   // The current instance's map. An eviction replaces the object.
   MapFollower& map_follower() const;
+  // `handler`, which may be null, runs at each eviction, once all open files have become unusable.
+  void SetEvictionHandler(std::function<void()> handler);
 
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name,
@@ -118,7 +120,7 @@ class Client {
   Task<Result<std::vector<pb::Extent>>> ListExtents(FileHandle file);
 
   // A page grant lets the caller keep writable copies of a file's pages: a read or change by
-  // another client first waits for the release handler. Fails with kNoSpace on a full pool.
+  // another client first waits for the release handler. It is granted on a full pool too.
   Task<Status> AcquirePageGrant(FileHandle file);
   // Returns whether the grant covers further pages. It may end at any suspension.
   bool HasPageGrant(InodeId inode) const;

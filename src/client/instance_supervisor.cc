@@ -107,6 +107,7 @@ Task<> InstanceSupervisor::ReplaceEvictedInstances() {
     kEvictionCount.Increment();
     pool_.runtime().ReachTracePoint("client.evicted");
     CancelOperations();
+    if (options_.on_eviction) options_.on_eviction();
     instance_->ReportEviction();
     ConfirmEviction();
     while (true) {

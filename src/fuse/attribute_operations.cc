@@ -68,7 +68,7 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
         fmt::format("/proc/{}/fd/{}", request.thread_id(), static_cast<int>(call->arguments[0])),
         kWorkerDeadlockTimeout);
   } else if (call && call->number == SystemCall().number) {
-    co_await kernel_sizes.RefreshSize(GetInodePath(request.mount().mount_point, node.inode()),
+    co_await kernel_sizes.RefreshSize(GetInodePath(request.mount().mount_point, node),
                                       kRootLockTimeout);
   }
 }
@@ -81,6 +81,8 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool 
     co_await ReplyWithAttributes(request, node, *attributes);
     co_return {};
   }
+  // An eviction deletes the unlinked files, whose last reported size may be outdated.
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   auto last_attributes = request.mount().reported_attributes.Find(node.inode());
   if (attributes.error().code != ErrorCode::kStale || !last_attributes) {
     co_return std::unexpected(attributes.error());
@@ -92,8 +94,9 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool 
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
   request.AllowThreadedReply();
-  // stat sends no handle.
-  return ReplyWithCurrentAttributes(request, node, /*is_seek=*/file_info != nullptr);
+  const bool is_seek = file_info != nullptr;  // stat sends no handle.
+  if (is_seek) CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+  co_return co_await ReplyWithCurrentAttributes(request, node, is_seek);
 }
 
 // Before fallocate and copy_file_range, the kernel clears the setuid and setgid bits with the
@@ -128,6 +131,7 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
 
 Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
   MountState& mount = request.mount();
   request.RefreshCaller();
@@ -184,8 +188,10 @@ Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, s
 }
 
 // A `value` of nullopt removes the attribute.
-Task<Status> ChangeXattr(Request& request, InodeId inode, std::string name,
+Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
                          std::optional<std::string> value, int flags) {
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+  const InodeId inode = node.inode();
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   MountState& mount = request.mount();
   request.RefreshCaller();
@@ -197,6 +203,7 @@ Task<Status> ChangeXattr(Request& request, InodeId inode, std::string name,
 Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_t buffer_size) {
   if (IsAclName(name)) co_return co_await ReplyWithAcl(request, node, name, buffer_size);
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   if (name == XATTR_NAME_CAPS) {
     request.thread().trace.capability_query = node.inode();
   } else if (name.starts_with(XATTR_USER_PREFIX)) {
@@ -207,21 +214,22 @@ Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_
   co_return ReplyWithXattr(request, value, buffer_size);
 }
 
-Task<Status> ListXattrs(Request& request, fuse_ino_t inode, size_t buffer_size) {
+Task<Status> ListXattrs(Request& request, KernelNode node, size_t buffer_size) {
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await request.client().ListXattrs(request.caller(), InodeId{inode}));
+                      co_await request.client().ListXattrs(request.caller(), node.inode()));
   std::string list;
   for (const std::string& name : names) list.append(name).push_back('\0');
   co_return ReplyWithXattr(request, list, buffer_size);
 }
 
-Task<Status> SetXattr(Request& request, fuse_ino_t inode, std::string name, const char* data,
+Task<Status> SetXattr(Request& request, KernelNode node, std::string name, const char* data,
                       size_t size, int flags) {
-  return ChangeXattr(request, InodeId{inode}, std::move(name), std::string(data, size), flags);
+  return ChangeXattr(request, node, std::move(name), std::string(data, size), flags);
 }
 
-Task<Status> RemoveXattr(Request& request, fuse_ino_t inode, std::string name) {
-  return ChangeXattr(request, InodeId{inode}, std::move(name), std::nullopt, /*flags=*/0);
+Task<Status> RemoveXattr(Request& request, KernelNode node, std::string name) {
+  return ChangeXattr(request, node, std::move(name), std::nullopt, /*flags=*/0);
 }
 
 Task<Status> GetSpaceUsage(Request& request, fuse_ino_t /*inode*/) {

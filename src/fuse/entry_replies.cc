@@ -31,7 +31,8 @@ fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::
                                const pb::Attributes& attributes) {
   mount.reported_attributes.Record(attributes);
   mount.directory_nodes.RemoveLocation({parent.id, name});
-  return {.ino = attributes.inode(), .attr = ToStat(attributes)};
+  return {.ino = mount.file_nodes.GetNode(InodeId{attributes.inode()}).id,
+          .attr = ToStat(attributes)};
 }
 
 void SendFileEntry(Request& request, const fuse_entry_param& entry) {

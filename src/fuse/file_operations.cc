@@ -14,17 +14,31 @@ constexpr int kExecOpenFlag = 0x20;
 
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
   mount.kernel_sizes.RecordClose(node, flags);
+  mount.file_nodes.RecordClose(node, file);
   mount.io_uring_tracker.RecordClose(file);
   mount.page_cache.RecordClose(file, flags);
 }
 
+Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags) {
+  MountState& mount = request.mount();
+  RETURN_IF_ERROR(mount.client.GetInodeId(file));  // An eviction may have followed the open.
+  RETURN_IF_ERROR(mount.file_nodes.RecordOpen(node, file, flags,
+                                              request.thread().IsRestarted(KernelClock::now())));
+  mount.page_cache.RecordOpen(node, file, flags);
+  return {};
+}
+
 // `entry` is set for a create.
-Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, int flags,
-                     const fuse_entry_param* entry) {
+Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, int flags,
+                           const fuse_entry_param* entry) {
   MountState& mount = request.mount();
   co_await mount.kernel_sizes.PrepareOpenReply(node, file.attributes.size(), flags,
                                                request.thread_id());
-  mount.page_cache.RecordOpen(node.inode(), file.handle, flags);
+  if (const Status status = RecordOpen(request, node, file.handle, flags); !status) {
+    mount.kernel_sizes.RecordClose(node, flags);
+    std::ignore = mount.client.Close(file.handle);
+    co_return status;
+  }
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
@@ -40,6 +54,7 @@ Task<> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, 
     RecordClose(mount, node, file.handle, flags);
     std::ignore = mount.client.Close(file.handle);
   }
+  co_return {};
 }
 
 Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
@@ -57,14 +72,13 @@ Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
 
 Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_info) {
   // An alias has its own pages. ESTALE makes the kernel repeat the lookup, with a new history.
-  if (node.id != ToInteger(node.inode())) {
+  if (node.alias_index() % 2 != 0) {
     co_return MakeError(ErrorCode::kStale, "node_id={} is an alias", node.id);
   }
   const int flags = file_info->flags;
   CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await OpenInode(request, node.inode(), flags));
   request.AllowThreadedReply();
-  co_await ReplyWithFile(request, node, file, flags, /*entry=*/nullptr);
-  co_return {};
+  co_return co_await ReplyWithFile(request, node, file, flags, /*entry=*/nullptr);
 }
 
 // Another client may create or remove the name at any time after the kernel's lookup.
@@ -94,8 +108,7 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
   request.mount().kernel_sizes.RecordSize(entry.ino, file.attributes.size());
   request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id());
-  co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
-  co_return {};
+  co_return co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
 }
 
 Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
@@ -155,9 +168,10 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
 }
 
 // Every reply to a write follows its durability, so only late stores can be left.
-Task<Status> SyncFile(Request& request, fuse_ino_t inode, int /*is_data_only*/,
-                      fuse_file_info* /*file_info*/) {
-  return request.mount().page_cache.MergeLateStores(InodeId{inode});
+Task<Status> SyncFile(Request& request, KernelNode node, int /*is_data_only*/,
+                      fuse_file_info* file_info) {
+  CO_RETURN_IF_ERROR(request.client().GetInodeId(FileHandle{file_info->fh}));
+  co_return co_await request.mount().page_cache.MergeLateStores(node.inode());
 }
 
 Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, int whence,

@@ -14,7 +14,7 @@
 namespace epochfs::fuse {
 namespace {
 
-// For the mount's own threads, either prefix and an inode id name that file in the root directory.
+// For the mount's own threads, either prefix and a node id name that file in the root directory.
 constexpr const char* kInternalFilePrefix = ".epochfs-pages-";
 constexpr const char* kInodePathPrefix = ".epochfs-inode-";
 constexpr uint64_t kInternalHandle = UINT64_MAX;
@@ -22,46 +22,47 @@ constexpr uint64_t kInternalHandle = UINT64_MAX;
 constexpr int kCachestatCallNumber = 451;
 
 // A new size or mtime in a reply would drop the file's pages, so the kernel must ignore the reply.
-Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, InodeId inode) {
-  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(inode));
-  if (request.mount().session.InvalidateAttributes(ToInteger(inode))) co_return ToStat(attributes);
-  co_return MakeError(ErrorCode::kNotFound, "the kernel has forgotten inode={}", inode);
+Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, KernelNode node) {
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(node.inode()));
+  if (request.mount().session.InvalidateAttributes(node)) co_return ToStat(attributes);
+  co_return MakeError(ErrorCode::kNotFound, "the kernel has forgotten node_id={}", node.id);
 }
 
-Task<Status> LookUpInodePath(Request& request, InodeId inode) {
-  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(inode));
+Task<Status> LookUpInodePath(Request& request, KernelNode node) {
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(node.inode()));
   request.mount().reported_attributes.Record(attributes);
-  SendFileEntry(request, {.ino = ToInteger(inode), .attr = ToStat(attributes)});
+  SendFileEntry(request, {.ino = node.id, .attr = ToStat(attributes)});
   co_return {};
 }
 
-Task<Status> LookUpInternalFile(Request& request, InodeId inode) {
+Task<Status> LookUpInternalFile(Request& request, KernelNode node) {
   request.mount().internal_threads.insert(request.thread_id());
-  fuse_entry_param entry{.ino = ToInteger(inode)};
-  CO_ASSIGN_OR_RETURN(entry.attr, co_await PrepareIgnoredAttributes(request, inode));
+  fuse_entry_param entry{.ino = node.id};
+  CO_ASSIGN_OR_RETURN(entry.attr, co_await PrepareIgnoredAttributes(request, node));
   request.Reply(fuse_reply_entry, &entry);
   co_return {};
 }
 
-Task<Status> ReplyWithAttributes(Request& request, InodeId inode) {
-  CO_ASSIGN_OR_RETURN(const auto attributes, co_await PrepareIgnoredAttributes(request, inode));
+Task<Status> ReplyWithAttributes(Request& request, KernelNode node) {
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await PrepareIgnoredAttributes(request, node));
   request.Reply(fuse_reply_attr, &attributes, /*attr_timeout=*/0.0);
   co_return {};
 }
 
-void StartHandler(fuse_req_t handle, Task<Status> (*handler)(Request&, InodeId), InodeId inode) {
+void StartHandler(fuse_req_t handle, Task<Status> (*handler)(Request&, KernelNode),
+                  KernelNode node) {
   static const LatencyHistogram kLatency = MakeRequestHistogram("internal_open");
-  StartRequest(handle, kLatency, [&](Request& request) { return handler(request, inode); });
+  StartRequest(handle, kLatency, [&](Request& request) { return handler(request, node); });
 }
 
 bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view name) {
-  uint64_t inode = 0;
+  uint64_t node_id = 0;
   const bool is_internal_file = absl::ConsumePrefix(&name, kInternalFilePrefix);
   if (!(is_internal_file || absl::ConsumePrefix(&name, kInodePathPrefix)) ||
-      !absl::SimpleAtoi(name, &inode) || ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
+      !absl::SimpleAtoi(name, &node_id) || ReadProcessId(fuse_req_ctx(handle)->pid) != getpid()) {
     return false;
   }
-  StartHandler(handle, is_internal_file ? LookUpInternalFile : LookUpInodePath, InodeId{inode});
+  StartHandler(handle, is_internal_file ? LookUpInternalFile : LookUpInodePath, node_id);
   return true;
 }
 
@@ -71,7 +72,7 @@ bool InterceptGetattr(fuse_req_t handle, KernelNode node, fuse_file_info* /*file
       node.id == mount.session.root().id) {
     return false;
   }
-  StartHandler(handle, ReplyWithAttributes, node.inode());
+  StartHandler(handle, ReplyWithAttributes, node);
   return true;
 }
 
@@ -89,7 +90,7 @@ bool InterceptRead(fuse_req_t handle, fuse_ino_t inode, size_t size, off_t offse
   if (file_info->fh != kInternalHandle) return false;
   PageCache& page_cache = GetMountState(handle).page_cache;
   fuse_reply_err(handle, ENODATA);
-  page_cache.RecordMissingPages(InodeId{inode}, offset, size);
+  page_cache.RecordMissingPages(inode, offset, size);
   return true;
 }
 
@@ -128,11 +129,11 @@ std::string PageReferences::ReadContent() const {
   return content;
 }
 
-Status InternalFile::Open(const std::string& mount_point, InodeId inode) {
+Status InternalFile::Open(const std::string& mount_point, KernelNode node) {
   // A file in a clone of the mount does not make umount fail. Only root can create a clone.
   FileDescriptor root(open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | O_CLOEXEC));
   if (!root.is_valid()) root = FileDescriptor(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
-  const std::string name = fmt::format("{}{}", kInternalFilePrefix, ToInteger(inode));
+  const std::string name = fmt::format("{}{}", kInternalFilePrefix, node.id);
   const int descriptor = openat(root.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
   if (descriptor < 0) return MakeSystemError(errno, fmt::format("open {}/{}", mount_point, name));
   descriptor_ = FileDescriptor(descriptor);
@@ -168,8 +169,8 @@ PageReferences InternalFile::ReferencePages(uint64_t offset, size_t length) cons
   return {descriptor_.get(), offset, length};
 }
 
-std::string GetInodePath(const std::string& mount_point, InodeId inode) {
-  return fmt::format("{}/{}{}", mount_point, kInodePathPrefix, ToInteger(inode));
+std::string GetInodePath(const std::string& mount_point, KernelNode node) {
+  return fmt::format("{}/{}{}", mount_point, kInodePathPrefix, node.id);
 }
 
 void InterceptInternalRequests(fuse_lowlevel_ops& operations) {

@@ -32,8 +32,8 @@ class PageReferences {
 // load or change any. Neither opening nor closing it drops a page. Thread-safe once it is open.
 class InternalFile {
  public:
-  // Blocks until the mount has answered. The kernel must have `inode`, which needs no name.
-  Status Open(const std::string& mount_point, InodeId inode);
+  // Blocks until the mount has answered. The kernel must have `node`, which needs no name.
+  Status Open(const std::string& mount_point, KernelNode node);
 
   // Returns false only if the kernel lacks a page in `range`. Does not block.
   bool MayBeCached(PageRange range) const;
@@ -46,8 +46,8 @@ class InternalFile {
   FileDescriptor descriptor_;
 };
 
-// Returns a path of the regular file `inode` that only this process can resolve.
-std::string GetInodePath(const std::string& mount_point, InodeId inode);
+// Returns a path of the regular file `node` that only this process can resolve.
+std::string GetInodePath(const std::string& mount_point, KernelNode node);
 
 // Makes `operations` answer the requests of InternalFile and for GetInodePath. Call after binding
 // all other handlers.

@@ -7,7 +7,7 @@
 namespace epochfs::fuse {
 
 // The kernel's id of an inode: the inode id, with an alias index in the bits that it leaves unused.
-// lookup_history.h and directory_nodes.h say when one inode has several nodes.
+// lookup_history.h, file_nodes.h and directory_nodes.h say when one inode has several nodes.
 struct KernelNode {
   static constexpr int kAliasShift = 53;
   static constexpr uint64_t kAliasCount = uint64_t{1} << (64 - kAliasShift);
@@ -18,6 +18,7 @@ struct KernelNode {
       : id(ToInteger(inode) | alias_index << kAliasShift) {}
 
   constexpr InodeId inode() const { return InodeId{id & ((uint64_t{1} << kAliasShift) - 1)}; }
+  constexpr uint64_t alias_index() const { return id >> kAliasShift; }
 
   uint64_t id;
 };

@@ -158,13 +158,13 @@ bool KernelSession::InvalidateAttributes(KernelNode node) const {
                                           /*len=*/0) != -ENOENT;
 }
 
-bool KernelSession::QueueBarrier(InodeId inode) const {
-  return fuse_lowlevel_notify_retrieve(session_.get(), ToInteger(inode), /*size=*/0, /*offset=*/0,
+bool KernelSession::QueueBarrier(KernelNode node) const {
+  return fuse_lowlevel_notify_retrieve(session_.get(), node.id, /*size=*/0, /*offset=*/0,
                                        /*cookie=*/nullptr) == 0;
 }
 
-void KernelSession::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) const {
-  fuse_lowlevel_notify_inval_inode(session_.get(), ToInteger(inode), offset, length);
+void KernelSession::InvalidatePages(KernelNode node, uint64_t offset, uint64_t length) const {
+  fuse_lowlevel_notify_inval_inode(session_.get(), node.id, offset, length);
 }
 
 bool KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
@@ -182,13 +182,13 @@ void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) 
 
 // Linux 6.12 locks the parent of this notification before it fails with ENOTDIR, which libfuse
 // would print.
-void KernelSession::WaitForInodeLock(InodeId file) const {
+void KernelSession::WaitForInodeLock(KernelNode file) const {
   struct {
     fuse_out_header header;
     fuse_notify_inval_entry_out entry;
     std::array<char, 8> name;
   } message{.header = {.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_ENTRY},
-            .entry = {.parent = ToInteger(file), .namelen = sizeof(message.name) - 1},
+            .entry = {.parent = file.id, .namelen = sizeof(message.name) - 1},
             .name = {"unnamed"}};
   std::ignore = write(fuse_session_fd(session_.get()), &message, sizeof(message));
 }

@@ -67,16 +67,16 @@ class KernelSession {
   bool InvalidateAttributes(KernelNode node) const;
   // The same. Makes the kernel queue an empty retrieve_reply behind the requests that it has
   // queued.
-  bool QueueBarrier(InodeId inode) const;
+  bool QueueBarrier(KernelNode node) const;
   // These block until other requests are answered, so they must not run on the event loop.
   // Thread-safe.
-  void InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0) const;
+  void InvalidatePages(KernelNode node, uint64_t offset = 0, uint64_t length = 0) const;
   // Does nothing if the cached size is at least `size`, which must be positive. Returns false
   // on an error.
   bool RaiseSize(KernelNode node, uint64_t size) const;
   void InvalidateEntry(KernelNode parent, const std::string& name) const;
   // Returns once the lock of a regular file has been free.
-  void WaitForInodeLock(InodeId file) const;
+  void WaitForInodeLock(KernelNode file) const;
 
   MountState& mount() const { return mount_; }
   // The kernel calls its root FUSE_ROOT_ID. The session translates that id to and from `root`, so

@@ -260,7 +260,7 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
   OpenNode& state = AcquireNode(node);
   const uint64_t decrease_count = state.decrease_count;
   co_await runtime_.RunOnWorker([this, node, size, should_drop_pages] {
-    if (should_drop_pages) session_.InvalidatePages(node.inode());
+    if (should_drop_pages) session_.InvalidatePages(node);
     session_.RaiseSize(node, size);
   });
   if (state.decrease_count == decrease_count) state.sizes.last = std::max(state.sizes.last, size);

@@ -27,8 +27,9 @@ class LookupHistory {
   }
 
   // Returns a node id for `file` that differs from the previous name's.
-  uint64_t ChooseNodeId(InodeId file) {
-    node_id_ = KernelNode(file, /*alias_index=*/previous_node_id_ == ToInteger(file) ? 1 : 0).id;
+  uint64_t ChooseNodeId(KernelNode file) {
+    node_id_ =
+        KernelNode(file.inode(), file.alias_index() + (previous_node_id_ == file.id ? 1 : 0)).id;
     return node_id_;
   }
 

@@ -11,6 +11,7 @@
 #include "fuse/directory_gate.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/entry_invalidator.h"
+#include "fuse/file_nodes.h"
 #include "fuse/io_uring_tracker.h"
 #include "fuse/kernel_acls.h"
 #include "fuse/kernel_session.h"
@@ -27,12 +28,17 @@ struct MountState {
     client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
     client.SetDirectoryObserver(&kernel_acls);
+    client.SetEvictionHandler([this] {
+      file_nodes.RecordEviction();
+      page_cache.RecordEviction();
+    });
   }
   MountState(const MountState&) = delete;
   ~MountState() {
     client.SetRequestQueueProbe(nullptr);
     client.SetReadReleaseHandler(nullptr);
     client.SetDirectoryObserver(nullptr);
+    client.SetEvictionHandler(nullptr);
   }
 
   SystemRuntime& runtime;
@@ -50,6 +56,7 @@ struct MountState {
   ReportedAttributes reported_attributes;
   KernelAcls kernel_acls{session};
   DirectoryNodes directory_nodes;
+  FileNodes file_nodes;
   EntryInvalidator entry_invalidator{runtime, session};
   ThreadTable threads;
   KernelSizes kernel_sizes{runtime, client, session};

@@ -44,7 +44,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   LookupHistory& history = request.lookup_history();
   history.BeginLookup(parent, name);
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
-  const uint64_t node_id = is_file ? history.ChooseNodeId(InodeId{attributes->inode()}) : 0;
+  const uint64_t node_id =
+      is_file ? history.ChooseNodeId(mount.file_nodes.GetNode(InodeId{attributes->inode()})) : 0;
   request.thread().trace.lookup_history = history;
   request.thread().found_directory_name = attributes && !is_file ? name : "";
   if (is_file || !attributes)
@@ -85,10 +86,11 @@ Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
   co_return {};
 }
 
-Task<Status> MakeLink(Request& request, fuse_ino_t inode, KernelNode parent, std::string name) {
+Task<Status> MakeLink(Request& request, KernelNode node, KernelNode parent, std::string name) {
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   request.BeginDirectoryChange(parent);
   const auto attributes =
-      co_await request.client().Link(request.caller(), InodeId{inode}, parent.inode(), name);
+      co_await request.client().Link(request.caller(), node.inode(), parent.inode(), name);
   co_return ReplyWithEntry(request, parent, name, attributes);
 }
 

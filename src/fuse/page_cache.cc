@@ -46,17 +46,25 @@ Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
 
 class PageCache::File final : public PageGate::Backend, public std::enable_shared_from_this<File> {
  public:
-  File(PageCache& cache, InodeId inode) : cache(cache), inode(inode) { cache.files_[inode] = this; }
+  File(PageCache& cache, KernelNode node) : cache(cache), node(node) { cache.files_[inode] = this; }
   File(const File&) = delete;
-  ~File() override { cache.files_.erase(inode); }
+  ~File() override {
+    if (IsCurrent()) cache.files_.erase(inode);
+  }
 
-  // The handles of an evicted instance, which can write nothing back, precede all others.
+  // Is false after an eviction. The watch and the page grant then belong to another object.
+  bool IsCurrent() const {
+    const auto entry = cache.files_.find(inode);
+    return entry != cache.files_.end() && entry->second == this;
+  }
+  Status CheckNotEvicted() const {
+    if (IsCurrent()) return {};
+    return MakeError(ErrorCode::kIo, "the pages of inode={} belong to an evicted instance", inode);
+  }
   FileHandle GetMappableHandle() const {
     return mappable_handles.empty() ? FileHandle{} : *mappable_handles.rbegin();
   }
-  bool NeedsGrant() const {
-    return !mappable_handles.empty() && cache.client_.GetInodeId(GetMappableHandle());
-  }
+  bool NeedsGrant() const { return !mappable_handles.empty() && IsCurrent(); }
   bool NeedsWatch() const { return cache.features_.supports_shared_mappings && NeedsGrant(); }
   bool IsGrantMissing() const override {
     return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
@@ -69,7 +77,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   // of a revocation. A bulk writeback sends large writes concurrently.
   Task<> DropPages(PageSet pages) override {
     co_await watched_file.StartWriteback(pages);
-    co_await RunUntil(cache.dropper_.DropPages(inode, pages), RepeatBulkWriteback(pages));
+    co_await RunUntil(cache.dropper_.DropPages(node, pages), RepeatBulkWriteback(pages));
   }
   Task<> RepeatBulkWriteback(PageSet pages) {
     while (true) {
@@ -77,8 +85,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
       co_await watched_file.StartWriteback(pages);
     }
   }
-  Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(inode); }
-  Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(inode); }
+  Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(node); }
+  Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(node); }
 
   Task<> ReceiveRequestsOfThread(pid_t thread_id) {
     for (Duration delay = kMinThreadPollInterval;
@@ -137,7 +145,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     const Result<pb::Attributes> attributes = co_await cache.client_.GetAttributes(
         inode, gate.has_pages() ? Freshness::kWithMappedStores : Freshness::kExact);
     if (!attributes) co_return;  // The error concerns no caller.
-    co_await cache.kernel_sizes_.FollowGrowth(ToInteger(inode), attributes->size(),
+    co_await cache.kernel_sizes_.FollowGrowth(node, attributes->size(),
                                               /*should_drop_pages=*/true);
     if (!NeedsGrant() && page_version && *page_version != GetContentVersion(*attributes)) {
       page_version = GetContentVersion(*attributes);
@@ -146,7 +154,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   }
 
   PageCache& cache;
-  const InodeId inode;
+  const KernelNode node;
+  const InodeId inode = node.inode();
   PageGate gate{cache.runtime_, *this};
   absl::btree_set<FileHandle> mappable_handles;  // Those with O_RDWR.
   WatchedFile watched_file{{.runtime = cache.runtime_,
@@ -155,6 +164,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
                             .watch = cache.watch_,
                             .gate = gate,
                             .inode = inode,
+                            .node = node,
                             .should_reference_loads = cache.features_.drops_pages_during_writeback,
                             .get_writable_handle = [this] { return GetMappableHandle(); }}};
   uint32_t reader_count = 0;
@@ -179,9 +189,10 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
 
 PageCache::~PageCache() { client_.SetPageReleaseHandler(nullptr); }
 
-void PageCache::RecordOpen(InodeId inode, FileHandle handle, int open_flags) {
-  FilePointer file = FindFile(inode);
-  if (!file) file = std::make_shared<File>(*this, inode);
+void PageCache::RecordOpen(KernelNode node, FileHandle handle, int open_flags) {
+  FilePointer file = FindFile(node.inode());
+  // An operation can keep the file of another node after its last close.
+  if (!file || file->node.id != node.id) file = std::make_shared<File>(*this, node);
   if ((open_flags & O_ACCMODE) == O_RDWR) file->mappable_handles.insert(handle);
   if (IsReadable(open_flags) && ++file->reader_count == 1) file->SchedulePoll();
   open_files_[handle] = std::move(file);
@@ -189,7 +200,9 @@ void PageCache::RecordOpen(InodeId inode, FileHandle handle, int open_flags) {
 
 Task<> PageCache::PrepareClose(FileHandle handle) {
   const FilePointer file = open_files_.at(handle);
-  if (file->mappable_handles.size() != 1 || file->GetMappableHandle() != handle) co_return;
+  if (!file->IsCurrent() || file->mappable_handles.size() != 1 ||
+      file->GetMappableHandle() != handle)
+    co_return;
   file->watched_file.Close();  // No writable mapping is left, so every change is a late store.
   std::ignore = co_await MergeLateStores(file->inode);
 }
@@ -198,10 +211,26 @@ void PageCache::RecordClose(FileHandle handle, int open_flags) {
   const FilePointer file = std::move(open_files_.extract(handle).mapped());
   if (file->mappable_handles.erase(handle) != 0) processes_.RecordClose(handle);
   if (file->has_read_pages && file->mappable_handles.empty()) {
-    watch_.RemovePages(file->inode, GetPageRange(0));
+    if (file->IsCurrent()) watch_.RemovePages(file->inode, GetPageRange(0));
     file->watched_file.Close();
   }
   if (IsReadable(open_flags)) --file->reader_count;
+}
+
+void PageCache::RecordEviction() {
+  std::vector<FilePointer> files;
+  for (const auto& [inode, file] : files_) {
+    if (!file->has_read_pages) continue;
+    files.push_back(file->shared_from_this());
+    const PageWatch::ChangedPages pages = file->watched_file.FindLateStores(GetPageRange(0));
+    if (!pages.dropped.empty() || !pages.reloaded.empty()) {
+      std::ignore = file->SignalFailure(
+          0, MakeError(ErrorCode::kIo, "an eviction preceded the writeback of a direct read"));
+    }
+    watch_.RemovePages(inode, GetPageRange(0));
+  }
+  files_.clear();
+  for (const FilePointer& file : files) tasks_.Spawn([file] { return file->gate.ReleasePages(); });
 }
 
 bool PageCache::MayHavePages(InodeId inode) const {
@@ -212,7 +241,7 @@ bool PageCache::MayHavePages(InodeId inode) const {
 Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t length) {
   const FilePointer file = has_watched_pages() ? FindFile(inode) : nullptr;
   Status status;
-  while (file && status) {
+  while (file && file->IsCurrent() && status) {
     const PageWatch::ChangedPages pages =
         file->watched_file.FindLateStores(GetPageRange(offset, length));
     if (pages.dropped.empty() && pages.reloaded.empty()) break;
@@ -236,6 +265,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
                                              ThreadRecord& thread) {
   const FilePointer file = open_files_.at(handle);
   const PageRange range = GetPageRange(offset, length);
+  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   file->has_read_pages = true;
   if (file->mappable_handles.contains(handle))
     processes_.RecordPageRead(handle, thread.thread_id());
@@ -251,6 +281,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   if (file->NeedsGrant())
     CO_RETURN_IF_ERROR(co_await CheckSpaceForPages(*file, handle, thread.thread_id()));
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
+  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   while (!file->watched_file.FindLateStores(range).dropped.empty())
     CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
   // After a failed readahead, the kernel reads each page when it is used.
@@ -263,8 +294,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
     CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(file->inode));
     if (!file->page_version) file->page_version = GetContentVersion(attributes);
   }
-  CO_RETURN_IF_ERROR(
-      co_await kernel_sizes_.PreparePageRead(ToInteger(file->inode), offset, length));
+  CO_RETURN_IF_ERROR(co_await kernel_sizes_.PreparePageRead(file->node, offset, length));
   co_return co_await client_.Read(handle, offset, length);
 }
 
@@ -286,9 +316,9 @@ void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesLis
   });
 }
 
-void PageCache::RecordMissingPages(InodeId inode, uint64_t offset, uint64_t length) {
-  const FilePointer file = FindFile(inode);
-  if (!file) return;
+void PageCache::RecordMissingPages(KernelNode node, uint64_t offset, uint64_t length) {
+  const FilePointer file = FindFile(node.inode());
+  if (!file || file->node.id != node.id) return;
   std::ignore = file->RecordDrop(GetPageRange(offset, length));
   file->watched_file.DiscardEmptyPages(GetPageRange(offset, length));
 }
@@ -308,6 +338,7 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
 
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
+  CO_RETURN_IF_ERROR(file->SignalFailure(offset, file->CheckNotEvicted()));
   TaskScope watch_task;
   watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
@@ -322,6 +353,7 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
     co_return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
   }
   const FilePointer file = entry->second;
+  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   PageSet pages(GetPageRange(0));
   if (file->has_read_pages) {
     CO_RETURN_IF_ERROR(co_await MergeLateStores(file->inode, offset, length));

@@ -33,10 +33,12 @@ class PageCache {
 
   // RecordOpen precedes its reply. Unless the file's pages are under a page grant, that reply must
   // drop them.
-  void RecordOpen(InodeId inode, FileHandle handle, int open_flags);
+  void RecordOpen(KernelNode node, FileHandle handle, int open_flags);
   // If has_watched_pages(), this must directly precede RecordClose.
   Task<> PrepareClose(FileHandle handle);
   void RecordClose(FileHandle handle, int open_flags);
+  // Drops the pages of all open files, and fails their later reads and writebacks. See FileNodes.
+  void RecordEviction();
   // Returns whether a page was read since the file was last closed by all.
   bool MayHavePages(InodeId inode) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
@@ -57,7 +59,7 @@ class PageCache {
   // Call after the reply with the result of ReadPages.
   void RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data);
   // Call after failing a read of the InternalFile.
-  void RecordMissingPages(InodeId inode, uint64_t offset, uint64_t length);
+  void RecordMissingPages(KernelNode node, uint64_t offset, uint64_t length);
   // On failure, sends SIGBUS to the processes that may have lost a store.
   Task<Status> WriteBack(FileHandle handle, uint64_t offset, Bytes data);
   // For a write, which may turn out to be an append, or a hole. Not for a truncation, during which
@@ -86,7 +88,7 @@ class PageCache {
   KernelFeatures features_;
   bool is_trimming_watch_ = false;
   bool is_stopped_ = false;
-  // A file exists while it is open or an operation uses it.
+  // A file exists while it is open or an operation uses it. This omits the evicted ones.
   absl::flat_hash_map<InodeId, File*> files_;
   absl::flat_hash_map<FileHandle, FilePointer> open_files_;
   TaskScope tasks_;

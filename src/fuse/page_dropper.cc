@@ -24,14 +24,14 @@ bool IsWaitingForPage(pid_t thread_id) {
 
 }  // namespace
 
-Task<Result<PageDropper::InternalFilePointer>> PageDropper::OpenFile(InodeId inode) {
+Task<Result<PageDropper::InternalFilePointer>> PageDropper::OpenFile(KernelNode node) {
   // Closing the last file of a detached mount waits for the notifications in progress.
   const std::shared_ptr<InternalFile> file(new InternalFile(), [this](InternalFile* unused_file) {
     StartCall(workers_,
               [owner = std::unique_ptr<InternalFile>(unused_file)]() mutable { owner.reset(); });
   });
   const auto status = std::make_shared<Status>();
-  co_await RunCall([this, inode, file, status] { *status = file->Open(mount_point_, inode); });
+  co_await RunCall([this, node, file, status] { *status = file->Open(mount_point_, node); });
   CO_RETURN_IF_ERROR(*status);
   co_return file;
 }
@@ -79,19 +79,19 @@ Task<bool> PageDropper::MayHaveWritableMapping(pid_t thread_id, InodeId inode) {
   co_return *may_have_mapping;
 }
 
-Task<> PageDropper::DropPages(InodeId inode, PageSet pages) {
-  return RunCall([this, inode, pages = std::move(pages)] {
+Task<> PageDropper::DropPages(KernelNode node, PageSet pages) {
+  return RunCall([this, node, pages = std::move(pages)] {
     for (const PageRange& range : pages)
-      session_.InvalidatePages(inode, range.lower(), boost::icl::length(range));
+      session_.InvalidatePages(node, range.lower(), boost::icl::length(range));
   });
 }
 
-Task<> PageDropper::WaitForInodeLock(InodeId inode) {
-  return RunCall([this, inode] { session_.WaitForInodeLock(inode); });
+Task<> PageDropper::WaitForInodeLock(KernelNode node) {
+  return RunCall([this, node] { session_.WaitForInodeLock(node); });
 }
 
-Task<> PageDropper::ReceiveQueuedRequests(InodeId inode) {
-  if (is_stopped_ || !session_.QueueBarrier(inode)) co_return;
+Task<> PageDropper::ReceiveQueuedRequests(KernelNode node) {
+  if (is_stopped_ || !session_.QueueBarrier(node)) co_return;
   const uint64_t barrier_count = ++queued_barrier_count_;
   while (received_barrier_count_ < barrier_count) co_await barrier_received_.Wait();
 }

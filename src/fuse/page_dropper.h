@@ -18,7 +18,7 @@ class PageDropper {
               const std::filesystem::path& mount_point)
       : runtime_(runtime), session_(session), mount_point_(mount_point) {}
 
-  Task<Result<InternalFilePointer>> OpenFile(InodeId inode);
+  Task<Result<InternalFilePointer>> OpenFile(KernelNode node);
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
   void StartDiscard(InternalFilePointer file, PageRange range);
   // The result ends before the first page that the kernel has already dropped.
@@ -31,9 +31,9 @@ class PageDropper {
   Task<bool> MayHaveWritableMapping(pid_t thread_id, InodeId inode);
 
   // See PageGate::Backend.
-  Task<> DropPages(InodeId inode, PageSet pages);
-  Task<> WaitForInodeLock(InodeId inode);
-  Task<> ReceiveQueuedRequests(InodeId inode);
+  Task<> DropPages(KernelNode node, PageSet pages);
+  Task<> WaitForInodeLock(KernelNode node);
+  Task<> ReceiveQueuedRequests(KernelNode node);
   // Call for each request that KernelSession::QueueBarrier has caused.
   void RecordBarrier();
 

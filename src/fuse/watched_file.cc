@@ -12,7 +12,7 @@ void WatchedFile::StartOpen() {
   if (open_deadline_) return;
   open_deadline_ = context_.runtime.GetDeadline(kOpenTimeout);
   open_task_.Spawn([this]() -> Task<> {
-    const auto file = co_await context_.dropper.OpenFile(context_.inode);
+    const auto file = co_await context_.dropper.OpenFile(context_.node);
     file_ = file.value_or(nullptr);
     if (file) co_return;
     LOG(kWarning, "direct reads into mappings of inode={} are not protected: {}", context_.inode,
@@ -30,7 +30,7 @@ Task<> WatchedFile::StartWriteback(PageSet pages) {
   co_await WaitUntilOpen();
   if (!file_) co_return;
   co_await context_.dropper.StartWriteback(file_, std::move(pages));
-  co_await context_.dropper.ReceiveQueuedRequests(context_.inode);
+  co_await context_.dropper.ReceiveQueuedRequests(context_.node);
   const uint64_t part_count = part_count_;
   while (!running_parts_.empty() && *running_parts_.begin() <= part_count)
     co_await part_ended_.Wait();

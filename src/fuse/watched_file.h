@@ -21,6 +21,7 @@ class WatchedFile {
     PageWatch& watch;
     PageGate& gate;
     InodeId inode;
+    KernelNode node = 0;
     bool should_reference_loads = false;
     std::function<FileHandle()> get_writable_handle;
   };

@@ -49,6 +49,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
                            int /*flags*/) {
   const FileHandle source{source_info->fh};
   const FileHandle target{target_info->fh};
+  CO_RETURN_IF_ERROR(request.client().GetInodeId(target));
   CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
   CO_RETURN_IF_ERROR(co_await request.mount().page_cache.MergeLateStores(source_node.inode(),
                                                                          source_offset, size));

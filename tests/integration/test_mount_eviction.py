@@ -1,0 +1,152 @@
+"""Descriptors and mappings of an evicted instance fail, and neither write nor affect new opens."""
+
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.kernel import requires_shared_mappings
+from harness.mount import Mount
+
+FILE_SIZE = mmap.PAGESIZE
+# Runs each line of its input.
+MAPPER_SCRIPT = """
+import mmap, os, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+for line in sys.stdin:
+    exec(line)
+    print("done", flush=True)
+"""
+
+
+@contextmanager
+def start_mapper(path: Path, expected_exit_code: int) -> Iterator[Callable[[str], bool]]:
+    """Yields a function that runs a statement, and returns whether the process has survived it."""
+    environment = {name: "handle_sigbus=0" for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")}
+    with subprocess.Popen(
+        [sys.executable, "-c", MAPPER_SCRIPT, str(path)],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        env=os.environ | environment,
+    ) as process:
+
+        def run_statement(statement: str) -> bool:
+            assert process.stdin is not None and process.stdout is not None
+            os.write(process.stdin.fileno(), f"{statement}\n".encode())
+            return bool(process.stdout.readline())
+
+        assert run_statement("pass")
+        yield run_statement
+    assert process.returncode == expected_exit_code
+
+
+def evict_mount(cluster: Cluster, mount: Mount) -> None:
+    wait_until(lambda: cluster.list_instance_ids(mount.path), "the client is listed")
+    instance_ids = cluster.list_instance_ids(mount.path)
+    cluster.run("client", "evict", *instance_ids)
+    wait_until(
+        lambda: set(cluster.list_instance_ids(mount.path)) - set(instance_ids),
+        "the client has rejoined",
+    )
+
+
+def get_errno(function: Callable[[], object]) -> int | None:
+    try:
+        function()
+    except OSError as error:
+        return error.errno
+    return None
+
+
+@requires_shared_mappings
+def test_evicted_mapping_cannot_write_through_a_new_one(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    (first / "file").write_bytes(bytes(FILE_SIZE))
+    for content in b"one", b"two":
+        with start_mapper(first / "file", -signal.SIGBUS) as run_old:
+            assert run_old("mapping = mmap.mmap(descriptor, 0); mapping[0]")
+            evict_mount(cluster, first)
+            with start_mapper(first / "file", 0) as run_new:
+                assert run_new(f"mapping = mmap.mmap(descriptor, 0); mapping[:3] = {content!r}")
+                run_old("mapping[:3] = b'old'; mapping.close()")
+            assert (second / "file").read_bytes()[:3] == content
+    assert (first / "file").read_bytes()[:3] == b"two"
+
+
+@requires_shared_mappings
+def test_mapping_an_evicted_descriptor_keeps_new_stores(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    (first / "file").write_bytes(bytes(FILE_SIZE))
+    with start_mapper(first / "file", 0) as run_old:
+        evict_mount(cluster, first)
+        with start_mapper(first / "file", 0) as run_new:
+            assert run_new("mapping = mmap.mmap(descriptor, 0)")
+            assert run_old("mapping = mmap.mmap(descriptor, 0)")
+            assert run_new("mapping[:3] = b'new'; mapping.flush()")
+            assert (second / "file").read_bytes()[:3] == b"new"
+            (second / "file").write_bytes(b"two".ljust(FILE_SIZE))
+            assert run_new("os.fstat(descriptor); assert mapping[:3] == b'two'")
+
+
+@pytest.mark.parametrize("is_unlinked", [False, True])
+def test_calls_on_an_evicted_descriptor_give_eio(cluster: Cluster, is_unlinked: bool) -> None:
+    mount = cluster.mount()
+    with ExitStack() as stack:
+        descriptor, path = tempfile.mkstemp(dir=mount.path)
+        stack.callback(os.close, descriptor)
+        if is_unlinked:
+            os.unlink(path)
+        os.write(descriptor, b"x" * FILE_SIZE)
+        evict_mount(cluster, mount)
+        output = stack.enter_context(open(mount / "output", "w+b", 0))
+        output.write(b"y")
+        calls: dict[str, Callable[[], object]] = {
+            "pread": lambda: os.pread(descriptor, 1, 0),
+            "pwrite": lambda: os.pwrite(descriptor, b"y", 0),
+            "sendfile": lambda: os.sendfile(output.fileno(), descriptor, 0, 1),
+            "copy_from": lambda: os.copy_file_range(descriptor, output.fileno(), 1, 0),
+            "copy_to": lambda: os.copy_file_range(output.fileno(), descriptor, 1, 0, 0),
+            "seek_end": lambda: os.lseek(descriptor, 0, os.SEEK_END),
+            "seek_data": lambda: os.lseek(descriptor, 0, os.SEEK_DATA),
+            "fsync": lambda: os.fsync(descriptor),
+            "ftruncate": lambda: os.ftruncate(descriptor, 0),
+            "fchmod": lambda: os.fchmod(descriptor, 0o644),
+            "futimens": lambda: os.utime(descriptor, (1, 1)),
+            "fsetxattr": lambda: os.setxattr(descriptor, "user.name", b"value"),
+            "fgetxattr": lambda: os.getxattr(descriptor, "user.name"),
+            "flistxattr": lambda: os.listxattr(descriptor),
+        }
+        if is_unlinked:
+            wait_until(lambda: get_errno(lambda: os.fstat(descriptor)), "the file is deleted")
+            calls["fstat"] = lambda: os.fstat(descriptor)
+        else:
+            os.chmod(path, 0o640)
+            assert Path(path).read_bytes() == b"x" * FILE_SIZE
+            assert os.path.samestat(os.stat(path), os.fstat(descriptor))
+        error_numbers = {name: get_errno(call) for name, call in calls.items()}
+        assert error_numbers == dict.fromkeys(calls, errno.EIO)
+
+
+def test_path_descriptor_reopens_its_file_after_an_eviction(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"content")
+    with open(os.open(mount / "file", os.O_PATH), "rb", 0) as reference:
+        path = Path(f"/proc/self/fd/{reference.fileno()}")
+        with open(path, "rb"):
+            evict_mount(cluster, mount)
+            assert path.read_bytes() == b"content"
+        with open(path, "r+b"):
+            evict_mount(cluster, mount)
+            assert (mount / "file").read_bytes() == b"content"
+        wait_until(lambda: get_errno(path.read_bytes) is None, "the mount has received the close")
+        assert path.read_bytes() == b"content"
