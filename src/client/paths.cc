@@ -88,10 +88,14 @@ class PathWalker {
       co_return MakeError(ErrorCode::kSymlinkLoop, "more than {} symbolic links at name={:?}",
                           kMaxSymlinkCount, entry_.name);
     }
-    CO_ASSIGN_OR_RETURN(const std::string target,
-                        co_await client_.ReadSymlink(InodeId{symlink.inode()}));
-    if (target.starts_with('/')) entry_.parent = kRootInodeId;
-    remainder_.insert(0, target);
+    Result<std::string> target = co_await client_.ReadSymlink(InodeId{symlink.inode()});
+    if (HasErrorCode(target, ErrorCode::kStale)) {  // It was replaced, so repeat the lookup.
+      --symlink_count_;
+      target = entry_.name;
+    }
+    CO_RETURN_IF_ERROR(target);
+    if (target->starts_with('/')) entry_.parent = kRootInodeId;
+    remainder_.insert(0, *target);
     co_return {};
   }
 

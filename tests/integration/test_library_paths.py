@@ -1,9 +1,10 @@
-"""The libraries treat empty paths and trailing slashes as Linux does."""
+"""The libraries resolve paths as Linux does."""
 
 import errno
 import itertools
 import os
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -46,3 +47,27 @@ def test_results_equal_those_of_a_local_file_system(
             expected[paths] = run_in_new_tree(os, f"{tmp_path}/{index}", operation, paths)
             actual[paths] = run_in_new_tree(client, f"/{operation}{index}", operation, paths)
     assert actual == expected
+
+
+def test_paths_resolve_while_a_symbolic_link_is_replaced(shared_cluster: Cluster) -> None:
+    config_path = shared_cluster.config_path
+    with Client(config_path) as writer, Client(config_path) as reader:
+        writer.mkdir("/release")
+        writer.open("/release/file", "x").close()
+        writer.symlink("release", "/current")
+
+        def replace_link() -> None:
+            for _ in range(500):
+                writer.symlink("release", "/next")
+                writer.rename("/next", "/current")
+
+        def resolve_paths() -> None:
+            while not replacements.done():
+                assert reader.listdir("/current") == ["file"]
+                reader.open("/current/file").close()
+
+        with ThreadPoolExecutor() as executor:
+            replacements = executor.submit(replace_link)
+            resolutions = executor.submit(resolve_paths)
+        replacements.result()
+        resolutions.result()
