@@ -31,6 +31,7 @@ class Indexer {
 
  private:
   Task<Status> RegisterConsumer();
+  Task<Status> CheckConsumerIsBound();
   Task<Status> SkipToEndOfFeed();
   FeedReader OpenReader(bool should_stop_at_end);
   Task<Status> ScanShard(ShardId shard_id);
@@ -55,7 +56,7 @@ class Indexer {
 };
 
 Task<Status> Indexer::Run() {
-  if (progress_.empty()) CO_RETURN_IF_ERROR(co_await RegisterConsumer());
+  CO_RETURN_IF_ERROR(co_await (progress_.empty() ? RegisterConsumer() : CheckConsumerIsBound()));
   if (progress_.size() > client_.shard_count()) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "database={:?} has {} shards; expected at most {}", options_.database_path,
@@ -80,6 +81,19 @@ Task<Status> Indexer::RegisterConsumer() {
     progress_[index].scan_end_inode = listing.end_inode();
   }
   co_return co_await CommitChanges();
+}
+
+// The database's cursors are valid only for the registration that RegisterConsumer has bound.
+Task<Status> Indexer::CheckConsumerIsBound() {
+  const std::string& name = options_.consumer_name;
+  CO_ASSIGN_OR_RETURN(const pb::FeedStatus shard, co_await client_.GetShardStatus(ShardId{0}));
+  const auto cursor = std::ranges::find(shard.cursors(), name, &pb::FeedCursor::consumer_name);
+  if (cursor == shard.cursors().end()) co_return MakeUnknownConsumerError(name);
+  if (cursor->index_id() == database_->index_id()) co_return {};
+  co_return MakeError(ErrorCode::kInvalidArgument,
+                      "consumer {:?} is not bound to database={:?}, which belongs to another "
+                      "cluster or an earlier registration; check --config, or use a new database",
+                      name, options_.database_path);
 }
 
 // The shards report their ends at different instants, so those may include a record without its

@@ -11,6 +11,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from epochfs import Client
 from harness import Cluster, wait_until
 
 KILL_COUNT = 50
@@ -137,4 +138,24 @@ def test_index_refuses_unrelated_databases_and_lost_records(
     shared_cluster.run("feed", "deregister", "first")
     assert "not registered" in run_indexer("first", "index")
     shared_cluster.run("feed", "register", "first")
-    assert "is not retained" in run_indexer("first", "index")
+    assert "is not bound to database" in run_indexer("first", "index")
+
+
+def test_index_refuses_the_database_of_another_cluster(
+    shared_cluster: Cluster, cluster: Cluster, tmp_path: Path
+) -> None:
+    command = "feed", "index", "moved", "--until-current", "--database", tmp_path / "index"
+    with Client(cluster.config_path) as client:
+        client.symlink("target", "/original")
+    cluster.run(*command)
+    expected_rows = query_rows(tmp_path / "index", "SELECT * FROM paths")
+    shared_cluster.run("feed", "register", "moved")
+    with Client(shared_cluster.config_path) as client:
+        for index in range(3):
+            client.symlink("target", f"/foreign-{index}")
+    records = shared_cluster.read_feed("moved")
+    result = shared_cluster.run(*command, check=False)
+    assert result.returncode != 0 and "is not bound to database" in result.stderr
+    assert shared_cluster.read_feed("moved") == records
+    assert query_rows(tmp_path / "index", "SELECT * FROM paths") == expected_rows
+    shared_cluster.run("feed", "deregister", "moved")
