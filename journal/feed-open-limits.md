@@ -1,0 +1,26 @@
+# Limits of the feed that stay open
+
+A review of the documented limits against the promises, by a model, listed these.
+`test_known_issues_feed.py` shows them.
+
+**A backlog that fills the storage gives `ENOSPC`.** No fix is possible. Each change adds a record, a stopped
+consumer releases none, and storage is finite. So the cluster must eventually drop a record or refuse a
+change, and it refuses the change. The `feed` pool has no quota by default. Before that point, a change
+waits only while the shard produces records faster than it archives them.
+
+**An ended process is not protected from another with its name and key.** No fix is possible; see
+[feed-consumer-takeover.md](feed-consumer-takeover.md).
+
+**A file that was only created or truncated has no `close_reason`.** Its `create` and `setattr` records
+arrive, so no change is missing. Reporting the close needs a stored row for each such open and one more
+request at the close. That was not built.
+
+**With skewed clocks, a change just after a directory's rename can have the old path.** The path is right
+for the record's `time`, but that time precedes the rename's. It needs a client that has heard from none of
+the rename's shards since, as with a file that is already open. A fix would have each rename of a directory
+exchange clocks with every shard before and after it, so that one unavailable shard stops them all. That was not built.
+
+A review also suspected that skewed renames could form a cycle, and leave a record without a path. That
+did not occur in 2,770 random renames by four clients on real processes with one clock 60 s ahead, nor in
+the simulation (`RecordContentTest`).
+A rename prepares the shards of the destination's ancestors, and so observes their clocks.
