@@ -19,4 +19,5 @@ wait for the lease.
 **Test.** `test_python_files.py::test_wrappers_of_open_files_are_flushed`.
 
 **Cost.** Closing a client that still has writable files scans the heap twice for each layer of wrappers.
-The scan does not see objects that `gc.freeze` has moved to the permanent generation.
+A first version missed wrappers after `gc.freeze`. The scan now unfreezes the heap and freezes it again,
+which also freezes newer objects.

@@ -13,14 +13,25 @@ from typing import Any
 _CLOSED_BY_DESTRUCTOR = io.IOBase, zipfile.ZipFile
 
 
+def _list_referrers(objects: list[Any]) -> list[Any]:
+    """Return the referrers of `objects`, also those that refer to them through a dictionary."""
+    is_frozen = gc.get_freeze_count() > 0
+    gc.unfreeze()  # `get_referrers` omits frozen objects.
+    try:
+        referrers = gc.get_referrers(*objects)
+        return referrers + gc.get_referrers(*(item for item in referrers if type(item) is dict))
+    finally:
+        if is_frozen:
+            gc.freeze()
+
+
 def list_file_wrappers(files: Iterable[io.IOBase]) -> list[Any]:
     """Return the direct and indirect wrappers of `files`, each before the objects that it wraps."""
     inner_layers: list[Any] = list(files)
     layers = {id(file): file for file in inner_layers}
     file_count = len(layers)
     while inner_layers:
-        referrers = gc.get_referrers(*inner_layers)
-        referrers += gc.get_referrers(*(item for item in referrers if type(item) is dict))
+        referrers = _list_referrers(inner_layers)
         inner_layers = [
             item for item in referrers if hasattr(type(item), "write") and id(item) not in layers
         ]

@@ -29,7 +29,7 @@ DECOMPRESSORS: dict[str, Callable[[bytes], bytes]] = {
     "zip": lambda data: zipfile.ZipFile(io.BytesIO(data)).read("file"),
 }
 WRITER_PROGRAM = """
-import gzip, io, os, sys, fsspec
+import gc, gzip, io, os, sys, fsspec
 from epochfs.fsspec_adapter import EpochFileSystem
 fsspec.register_implementation("epochfs", EpochFileSystem)
 directory, ending, *extensions = sys.argv[1:]
@@ -45,6 +45,8 @@ for extension in extensions:
     files.append(fsspec.open(url, "w", compression="infer").open())
 for file in files:
     file.write("text")
+if ending == "freeze":
+    gc.freeze()
 if ending == "close":
     client.close()
     os._exit(0)
@@ -58,7 +60,7 @@ def file_system(shared_cluster: Cluster) -> Iterator[EpochFileSystem]:
         yield file_system
 
 
-@pytest.mark.parametrize("ending", ["exit", "close"])
+@pytest.mark.parametrize("ending", ["exit", "close", "freeze"])
 def test_wrappers_of_open_files_are_flushed(
     shared_cluster: Cluster, file_system: EpochFileSystem, ending: str
 ) -> None:
