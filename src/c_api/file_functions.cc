@@ -111,6 +111,8 @@ int epochfs_fstat(epochfs_client* client, int64_t file, epochfs_attributes* attr
 int epochfs_ftruncate(epochfs_client* client, int64_t file, uint64_t size) {
   return ToReturnValue(client->executor.Run([&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const InodeId inode, client->core->GetInodeId(ToHandle(file)));
+    if (const Status status = client->core->CheckAccessMode(ToHandle(file), W_OK); !status)
+      co_return MakeError(ErrorCode::kInvalidArgument, "{}", status.error().message);
     pb::AttributeChanges changes;
     changes.set_size(size);
     CO_RETURN_IF_ERROR(

@@ -227,6 +227,11 @@ Result<InodeId> Client::GetInodeId(FileHandle file) const {
   return open_file->inode().id;
 }
 
+Status Client::CheckAccessMode(FileHandle file, uint32_t access_mask) const {
+  ASSIGN_OR_RETURN(const FilePointer open_file, supervisor_->FindFile(file));
+  return open_file->CheckAccessMode(access_mask);
+}
+
 Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t length) {
   return supervisor_->RunQuery(
       BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {
@@ -289,9 +294,14 @@ Task<Result<std::vector<pb::Extent>>> Client::ListExtents(FileHandle file) {
 
 Task<Status> Client::SetLock(FileHandle file, const pb::FileLock& lock) {
   return supervisor_->RunMutation(
-      BindFile(*supervisor_, file, [&lock](ClientInstance& instance, const FilePointer& open_file) {
-        return SetFileLock(instance.sessions(), open_file, lock);
+      BindFile(*supervisor_, file, [&](ClientInstance& instance, const FilePointer& open_file) {
+        return SetFileLock(instance.sessions(), supervisor_->abandoned_mutations(), open_file,
+                           lock);
       }));
+}
+
+PendingOperations::Guard Client::RecordAbandonedMutation() {
+  return supervisor_->abandoned_mutations().Add();
 }
 
 Task<Status> Client::WaitForLock(FileHandle file, const pb::FileLock& lock) {

@@ -20,6 +20,7 @@
 #include "client/client_types.h"
 #include "proto/metadata.pb.h"
 #include "rpc/rpc_client.h"
+#include "runtime/pending_operations.h"
 
 namespace epochfs {
 
@@ -108,6 +109,8 @@ class Client {
   Status Close(FileHandle file);
   Result<InodeId> GetInodeId(FileHandle file) const;
 
+  // Fails with kBadDescriptor unless `file` is open for the R_OK and W_OK bits of `access_mask`.
+  Status CheckAccessMode(FileHandle file, uint32_t access_mask) const;
   // The result is shorter than `length` only at the end of the file.
   Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
   // Applies all of `data` or, on kNoSpace or kQuotaExceeded, none of it. An `offset` of nullopt
@@ -136,6 +139,8 @@ class Client {
   // that has none costs no request. A blocking lock alternates SetLock and WaitForLock. A
   // nonblocking one alternates SetLock and TestLock, because the holder may have closed its file.
   Task<Status> SetLock(FileHandle file, const pb::FileLock& lock);
+  // For a mutation that continues after the end of its caller. Later unlocks wait for the guard.
+  PendingOperations::Guard RecordAbandonedMutation();
   // Waits until `lock` has no conflict. Changes nothing, so an interrupt may cancel it.
   Task<Status> WaitForLock(FileHandle file, const pb::FileLock& lock);
   // Returns a lock that conflicts with `lock`, if any, and whose file was not closed before this

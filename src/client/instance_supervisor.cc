@@ -65,7 +65,8 @@ Result<std::shared_ptr<OpenFile>> InstanceSupervisor::FindFile(FileHandle handle
 Status InstanceSupervisor::CloseFile(FileHandle handle) {
   const auto entry = files_.extract(handle);
   if (!entry) return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
-  if (entry.mapped()) StartLockRemoval(instance_->sessions(), entry.mapped(), mutations_);
+  if (entry.mapped())
+    StartLockRemoval(instance_->sessions(), abandoned_mutations_, entry.mapped(), mutations_);
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <type_traits>
 
+#include "client/abandoned_mutations.h"
 #include "client/client_instance.h"
 #include "map/map_service_client.h"
 
@@ -63,6 +64,7 @@ class InstanceSupervisor {
   // Fails with kIo for a file that an evicted instance opened.
   Result<std::shared_ptr<OpenFile>> FindFile(FileHandle handle) const;
   Status CloseFile(FileHandle handle);
+  AbandonedMutations& abandoned_mutations() { return abandoned_mutations_; }
 
  private:
   template <typename T>
@@ -70,12 +72,16 @@ class InstanceSupervisor {
     struct Outcome {
       std::optional<Result<T>> result;
       Event ended;
+      PendingOperations::Guard abandonment;
     };
     const auto outcome = std::make_shared<Outcome>();
     mutations_.Spawn([](Task<Result<T>> mutation, std::shared_ptr<Outcome> shared) -> Task<> {
       const absl::Cleanup notify_caller = [&] { shared->ended.Set(); };
       shared->result = co_await mutation;
     }(std::move(task), outcome));
+    const absl::Cleanup record_cancellation = [&] {
+      if (!outcome->ended.is_set()) outcome->abandonment = abandoned_mutations_.Add();
+    };
     co_await outcome->ended.Wait();
     if (!outcome->result) co_return MakeEvictionError();
     co_return *std::move(outcome->result);
@@ -92,6 +98,7 @@ class InstanceSupervisor {
 
   ConnectionPool& pool_;
   ClientOptions options_;
+  AbandonedMutations abandoned_mutations_;
   MapServiceClient map_service_;
   bool is_running_ = false;
   Status key_status_;  // An error from a refusal of the key until the next instance starts.

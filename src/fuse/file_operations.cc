@@ -115,6 +115,8 @@ Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_i
   const FileHandle file{file_info->fh};
   const int flags = file_info->flags;
   PageCache& page_cache = request.mount().page_cache;
+  // The kernel keeps a file open only until a request's answer, but its handler may still use it.
+  co_await request.mount().abandoned_requests.WaitForEnd(ToInteger(file), ToInteger(file));
   if (page_cache.has_watched_pages()) co_await page_cache.PrepareClose(file);
   RecordClose(request.mount(), node, file, flags);
   co_return request.client().Close(file);

@@ -62,11 +62,26 @@ void Request::ScheduleFatalSignalCheck() {
   runtime.StartTimer(signal_check_timer_, runtime.GetDeadline(kSignalCheckInterval), [this] {
     if (handle_ == nullptr) return;
     if (HasFatalSignalPending(fuse_req_ctx(handle_)->pid)) {
-      Reply(fuse_reply_err, EINTR);
+      Abandon();
     } else {
       ScheduleFatalSignalCheck();
     }
   });
+}
+
+void Request::Abandon() {
+  if (is_mutation_) abandonment_guards_.push_back(client().RecordAbandonedMutation());
+  for (const uint64_t file_handle : file_handles_)
+    abandonment_guards_.push_back(mount_.abandoned_requests.Begin(file_handle));
+  Reply(fuse_reply_err, EINTR);
+}
+
+bool IsMutation(std::string_view operation_name) {
+  // An open can truncate.
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"copy_file_range", "create", "fallocate", "link", "mkdir", "mknod", "open", "removexattr",
+       "rename", "rmdir", "setattr", "setxattr", "symlink", "unlink", "write"});
+  return std::ranges::count(kNames, operation_name) > 0;
 }
 
 void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,

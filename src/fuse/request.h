@@ -1,6 +1,7 @@
 // Runs libfuse's callbacks as coroutines.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "base/metrics.h"
@@ -28,6 +29,14 @@ class Request {
   ThreadRecord& thread() const { return *thread_; }
   pid_t thread_id() const { return thread_->thread_id(); }
   bool is_answered() const { return handle_ == nullptr; }
+  // These two tell what must wait for the handler if a fatal signal ends the call early.
+  void MarkAsMutation() { is_mutation_ = true; }
+  template <typename Argument>
+  void RecordFileHandle(Argument argument) {
+    if constexpr (std::is_same_v<Argument, fuse_file_info*>) {
+      if (argument != nullptr) file_handles_.push_back(argument->fh);
+    }
+  }
 
   // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
   template <typename Function, typename... Arguments>
@@ -60,6 +69,7 @@ class Request {
  private:
   static void HandleInterrupt(fuse_req_t handle, void* request);
   void ScheduleFatalSignalCheck();
+  void Abandon();
 
   fuse_req_t handle_;  // Null once the request is answered.
   MountState& mount_;
@@ -68,6 +78,9 @@ class Request {
   ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(KernelClock::now());
   std::optional<BytesList> threaded_reply_data_;
   DirectoryGate::Guard directory_change_;
+  bool is_mutation_ = false;
+  absl::InlinedVector<uint64_t, 2> file_handles_;
+  std::vector<PendingOperations::Guard> abandonment_guards_;
   Event interrupted_;
   Timer signal_check_timer_;
 };
@@ -76,6 +89,9 @@ inline LatencyHistogram MakeRequestHistogram(const char* operation_name) {
   return LatencyHistogram("epochfs_mount_request_seconds",
                           "Time to answer a request of the kernel.", {"operation", operation_name});
 }
+
+// Returns whether the operation can change a file or a name.
+bool IsMutation(std::string_view operation_name);
 
 // Runs `handler` until its first suspension. Unless it replies itself, its Status is the reply.
 void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
@@ -96,9 +112,13 @@ Task<Status> CallHandler(Request& request, First first, Rest... rest) {
 template <auto Handler, typename... Arguments>
 void BindHandler(void (*&callback)(fuse_req_t, Arguments...), const char* operation_name) {
   static const LatencyHistogram kLatency = MakeRequestHistogram(operation_name);
+  static const bool kIsMutation = IsMutation(operation_name);
   callback = [](fuse_req_t handle, Arguments... arguments) {
-    StartRequest(handle, kLatency,
-                 [&](Request& request) { return CallHandler<Handler>(request, arguments...); });
+    StartRequest(handle, kLatency, [&](Request& request) {
+      if (kIsMutation) request.MarkAsMutation();
+      (request.RecordFileHandle(arguments), ...);
+      return CallHandler<Handler>(request, arguments...);
+    });
   };
 }
 

@@ -13,8 +13,8 @@ constexpr int kMaxDrainIterationCount = 512;
 
 }  // namespace
 
-Task<Status> SetFileLock(ShardSessions& sessions, std::shared_ptr<OpenFile> file,
-                         pb::FileLock lock) {
+Task<Status> SetFileLock(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
+                         std::shared_ptr<OpenFile> file, pb::FileLock lock) {
   CachedInode& inode = file->inode();
   const std::pair owner(lock.owner(), lock.is_flock());
   if (lock.type() != pb::FileLock::UNLOCK) {
@@ -25,6 +25,11 @@ Task<Status> SetFileLock(ShardSessions& sessions, std::shared_ptr<OpenFile> file
     inode.lock_owners.erase(owner);
     lock.set_end(UINT64_MAX);  // No range beyond the largest offset may outlast the entry.
   }
+  // This wait is outside lock_mutex, for which a revocation waits.
+  Task<> earlier_mutations = abandoned_mutations.WaitForEarlier();
+  Semaphore::Permit queue_permit = co_await inode.lock_queue_mutex.Acquire();
+  if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
+  queue_permit.reset();
   const Semaphore::Permit permit = co_await inode.lock_mutex.Acquire();
   auto request = MakeInodeRequest<pb::LockRequest>(file->opener(), inode.id);
   *request.mutable_lock() = lock;
@@ -33,17 +38,17 @@ Task<Status> SetFileLock(ShardSessions& sessions, std::shared_ptr<OpenFile> file
   co_return {};
 }
 
-void StartLockRemoval(ShardSessions& sessions, const std::shared_ptr<OpenFile>& file,
-                      TaskScope& scope) {
+void StartLockRemoval(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
+                      const std::shared_ptr<OpenFile>& file, TaskScope& scope) {
   std::vector<pb::FileLock> unlocks;
   for (const auto& [owner, owner_file] : file->inode().lock_owners) {
     if (owner_file == file.get())
       unlocks.push_back(MakeWholeFileLock(pb::FileLock::UNLOCK, owner.first, owner.second));
   }
   for (const pb::FileLock& unlock : unlocks) {
-    scope.Spawn([&sessions, file, unlock]() -> Task<> {
+    scope.Spawn([&sessions, &abandoned_mutations, file, unlock]() -> Task<> {
       // It fails only after an eviction, which has removed the locks.
-      std::ignore = co_await SetFileLock(sessions, file, unlock);
+      std::ignore = co_await SetFileLock(sessions, abandoned_mutations, file, unlock);
     });
   }
 }

@@ -8,17 +8,18 @@
 #include <memory>
 #include <optional>
 
+#include "client/abandoned_mutations.h"
 #include "client/files/open_file.h"
 
 namespace epochfs {
 
 // Only the end of the instance may cancel the task.
-Task<Status> SetFileLock(ShardSessions& sessions, std::shared_ptr<OpenFile> file,
-                         pb::FileLock lock);
+Task<Status> SetFileLock(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
+                         std::shared_ptr<OpenFile> file, pb::FileLock lock);
 
 // Spawns in `scope` an unlock for each owner whose latest lock request used `file`.
-void StartLockRemoval(ShardSessions& sessions, const std::shared_ptr<OpenFile>& file,
-                      TaskScope& scope);
+void StartLockRemoval(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
+                      const std::shared_ptr<OpenFile>& file, TaskScope& scope);
 
 // Returns a conflict that its holder has confirmed or, with `should_wait`, waits for its end.
 Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessions,

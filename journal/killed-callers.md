@@ -1,0 +1,22 @@
+# The request of a killed caller outlived its locks and its file
+
+**Found by** an independent test of mounts with killed processes, by a model.
+
+**Symptoms.** A lock holder was killed during a slow write. The next holder, on another mount, wrote and synced, and the dead
+process's write then overwrote that: 8 of 20 rounds with one storage node paused for 0.6 s. And killing a process during a write
+to a mapped file aborted the mount, with `std::out_of_range` in `KernelSizes`.
+
+**Cause.** A killed caller gets its answer after 100 ms, while the handler continues. The kernel then flushes and releases the file,
+which removed the locks and the mount's state of the open file under the running handler. An interrupted library call has the same shape.
+
+**Fix.** Two rules restore what the kernel guarantees for a call that it waits for.
+
+- An unlock or downgrade waits for every mutation of the client that was abandoned before it, on any file, because a lock file
+  commonly protects other files. The wait is outside `lock_mutex`, so the holder still answers the shard's check and is not evicted.
+- A release waits for the abandoned requests that carry its handle.
+
+Waiting for all writes in flight on the file was rejected: it misses lock files, and it would keep a `flock` after an ordinary `close`.
+
+**Tests.** `test_mount_killed_callers.py`; its three mount cases fail on 7726553.
+
+**Cost.** While an abandoned mutation waits for a failed server, so do that client's unlocks, and the exit of a process with `fcntl` locks.

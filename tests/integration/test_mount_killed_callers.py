@@ -1,0 +1,81 @@
+"""A killed caller gets its answer at once, while the mount still works on its request."""
+
+import fcntl
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from subprocess import PIPE
+
+from harness import Cluster
+from test_mount_locks import LockFunction, each_lock_function, open_lock_file
+
+
+@contextmanager
+def start_caller(directory: Path, setup_code: str, call_code: str) -> Iterator[Callable[[], None]]:
+    """Yield a function that starts `call_code` on `descriptor`, and kills its process meanwhile."""
+    script = (
+        "import fcntl, mmap, os\n"
+        "descriptor = os.open('data', os.O_RDWR)\n"
+        f"{setup_code}\n"
+        "print(flush=True)\n"
+        "input()\n"
+        f"{call_code}\n"
+        "input()\n"
+    )
+    command = [sys.executable, "-c", script]
+    with subprocess.Popen(command, cwd=directory, stdin=PIPE, stdout=PIPE, bufsize=0) as caller:
+
+        def kill_during_call() -> None:
+            assert caller.stdin is not None
+            caller.stdin.write(b"\n")
+            time.sleep(0.3)
+            caller.kill()
+            time.sleep(0.5)
+
+        assert caller.stdout is not None and caller.stdout.readline()
+        yield kill_during_call
+
+
+@each_lock_function
+def test_lock_outlasts_the_call_of_its_killed_holder(
+    cluster: Cluster, set_lock: LockFunction
+) -> None:
+    first, second, third = cluster.mount(), cluster.mount(), cluster.mount()
+    (first / "data").write_bytes(b"000")
+    setup_code = f"lock = open('lock', 'a'); fcntl.{set_lock.__name__}(lock, fcntl.LOCK_EX)"
+    was_lock_free = False
+    with (
+        open_lock_file(second.path) as lock_file,
+        start_caller(first.path, setup_code, "os.ftruncate(descriptor, 1)") as kill_during_call,
+        open(third / "data", "r+b", buffering=0) as third_file,
+    ):
+        third_file.write(b"111")
+        third.pause()  # The truncation waits for its stream.
+        try:
+            kill_during_call()
+            with suppress(BlockingIOError):
+                set_lock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                was_lock_free = True
+        finally:
+            third.resume()
+        set_lock(lock_file, fcntl.LOCK_EX)
+        content = (second / "data").read_bytes()
+        assert not was_lock_free or content == b"111", "the truncation followed its unlock"
+
+
+def test_mount_survives_the_release_of_a_killed_writers_file(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    (second / "data").write_bytes(bytes(8192))
+    server_names = cluster.list_node_names("metadata")
+    setup_code = "mapping = mmap.mmap(descriptor, 8192, prot=mmap.PROT_READ); mapping[0]"
+    with start_caller(first.path, setup_code, "os.pwrite(descriptor, b'A', 0)") as kill_during_call:
+        (second / "data").chmod(0o600)  # The write has to fetch the attributes again.
+        cluster.pause_nodes(*server_names)
+        kill_during_call()
+        cluster.resume_nodes(*server_names)
+    for _ in range(10):
+        assert (first / "data").read_bytes()[1:] == bytes(8191)
+        time.sleep(0.1)
