@@ -26,3 +26,6 @@ All fail without the fixes.
 **Cost.** If a client dies while the map service is down, its shards return the space of unlinked files only once the map
 service is back. The first query of a session waits for one journal write. A file that is created read-only costs one
 more release message.
+
+The test also showed the opposite mistake. A client that fetched the attributes of an unlinked file without having it open
+kept the `READ` grant, and with it the file's space and its count under a quota. It now declines that grant.

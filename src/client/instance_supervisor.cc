@@ -86,7 +86,8 @@ Task<Status> InstanceSupervisor::WaitForInstance() {
 Task<Status> InstanceSupervisor::StartInstance() {
   CO_ASSIGN_OR_RETURN(Registration registration, co_await map_service_.RegisterInstance());
   MapFollowerOptions map_options{.source = MapSource::kRelays,
-                                 .source_addresses = std::move(registration.relay_addresses)};
+                                 .source_addresses = std::move(registration.relay_addresses),
+                                 .map_service_addresses = options_.map_addresses};
   map_options.description.set_host(options_.host_name);
   map_options.description.set_process_id(options_.process_id);
   map_options.description.set_software_version(options_.software_version);

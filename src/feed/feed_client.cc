@@ -21,7 +21,8 @@ FeedClient::FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> m
       retry_timeout_(retry_timeout),
       rpc_(pool, std::move(registration.identity)),
       map_follower_(rpc_, {.source = MapSource::kRelays,
-                           .source_addresses = std::move(registration.relay_addresses)}),
+                           .source_addresses = std::move(registration.relay_addresses),
+                           .map_service_addresses = map_service_->addresses()}),
       storage_(rpc_, map_follower_) {}
 
 Task<Result<std::unique_ptr<FeedClient>>> FeedClient::Connect(ConnectionPool& pool,

@@ -18,6 +18,8 @@ constexpr Duration kFirstReplyTimeout = 10s;
 // How long the long poll has to deliver an awaited epoch before a fetch starts.
 constexpr Duration kInitialFetchDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+// Long enough that a restart of the metadata servers puts no load on the map service.
+constexpr Duration kMapServiceFetchInterval = 10s;
 
 const Gauge kEpoch("epochfs_map_epoch", "The map epoch that this process applied last.");
 const Counter kFetchCount("epochfs_map_fetches_total", "Map requests made outside the long poll.");
@@ -121,9 +123,24 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
         options_.get_activity ? options_.get_activity() : pb::ClientActivity();
   }
   const bool is_first_snapshot = epoch() == Epoch{} && options_.source == MapSource::kRelays;
-  co_return co_await rpc_.Call(
+  auto update = co_await rpc_.Call(
       kWatchMap, source, request,
       {.timeout = is_first_snapshot ? kFirstReplyTimeout : max_wait + kReplyTimeout});
+  if (update) {
+    map_service_fetch_time_.reset();
+  } else {
+    HandleRelayFailure();
+  }
+  co_return update;
+}
+
+void MapFollower::HandleRelayFailure() {
+  const bool is_due = map_service_fetch_time_ && runtime().GetTime() >= *map_service_fetch_time_;
+  if (!map_service_fetch_time_ || is_due)
+    map_service_fetch_time_ = runtime().GetDeadline(kMapServiceFetchInterval);
+  if (!is_due) return;
+  for (const Address& address : options_.map_service_addresses)
+    fetches_.Spawn(FetchUpdate(address));
 }
 
 void MapFollower::StartLongPoll(Address source) {
@@ -134,14 +151,14 @@ void MapFollower::StartLongPoll(Address source) {
 
 Task<> MapFollower::RunLongPoll() {
   const bool uses_relays = options_.source == MapSource::kRelays;
+  const Duration poll_duration = uses_relays ? kMaxWatchDuration : kMapServicePollDuration;
   Backoff backoff(runtime(), 2ms, kMaxRetryDelay);
   bool is_activity_requested = false;
   while (true) {
     while (is_suspended_) co_await resumed_.Wait();
     const Epoch known_epoch = epoch();
-    const Result<pb::MapUpdate> update = co_await RequestUpdate(
-        poll_source_, uses_relays ? kMaxWatchDuration : kMapServicePollDuration,
-        is_activity_requested);
+    const Result<pb::MapUpdate> update =
+        co_await RequestUpdate(poll_source_, poll_duration, is_activity_requested);
     if (HasErrorCode(update, ErrorCode::kBlocklisted)) {
       if (options_.on_key_revoked) options_.on_key_revoked();
       co_return;
@@ -150,7 +167,10 @@ Task<> MapFollower::RunLongPoll() {
         !std::exchange(has_logged_key_mismatch_, true)) {
       LOG(kError, "{}", update.error().message);
     }
-    if (update) has_logged_key_mismatch_ = false;
+    if (update) {
+      has_logged_key_mismatch_ = false;
+      next_response_deadline_ = runtime().GetDeadline(poll_duration + kReplyTimeout);
+    }
     is_activity_requested = update && update->is_activity_requested();
     if (update) Apply(*update);
     if (update && (epoch() > known_epoch || is_activity_requested || update->ByteSizeLong() == 0)) {

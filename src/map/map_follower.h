@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "map/cluster_map.h"
@@ -21,6 +22,8 @@ struct MapFollowerOptions {
   // The map servers, or Registration::relay_addresses (used until the map names the relays).
   // Without any, the map advances only through Apply.
   std::vector<Address> source_addresses;
+  // For kRelays: asked once no known relay answers, because all of them may have been replaced.
+  std::vector<Address> map_service_addresses;
   pb::InstanceDescription description;               // Shown by `epochfs client list`.
   std::function<pb::ClientActivity()> get_activity;  // The same. May be null.
   // Runs if a source reports that the key is revoked, which ends the long poll. May be null.
@@ -45,6 +48,8 @@ class MapFollower {
   const ClusterMap& map() const { return history_.map(); }
   MapHistory& history() { return history_; }
   const Address& poll_source() const { return poll_source_; }
+  // Whether the source has answered the long poll on schedule, so that the map is up to date.
+  bool IsSourceResponsive() const { return runtime().GetTime() < next_response_deadline_; }
 
   // Waits until epoch() >= `epoch`. While any task waits, one shared fetch tries the other sources,
   // so a paused or lagging source delays it only briefly.
@@ -75,6 +80,7 @@ class MapFollower {
   Task<Result<pb::MapUpdate>> RequestUpdate(Address source, Duration max_wait,
                                             bool should_send_activity = false);
   void StartLongPoll(Address source);
+  void HandleRelayFailure();
   Task<> RunLongPoll();
   Task<> RunFetches();
   Task<> FetchUpdate(Address source);
@@ -84,6 +90,8 @@ class MapFollower {
   MapHistory history_;
   std::vector<std::weak_ptr<Observer>> observers_;
   Address poll_source_;
+  TimePoint next_response_deadline_;
+  std::optional<TimePoint> map_service_fetch_time_;  // Set while no source has answered.
   size_t next_source_index_ = 0;
   size_t waiter_count_ = 0;
   bool is_refresh_requested_ = false;

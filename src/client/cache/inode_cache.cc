@@ -87,7 +87,10 @@ InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp sta
     } else if (grant.capability() == pb::CAPABILITY_TIMES) {
       AcceptGrant(*inode, key, inode->times_grant, grant, stamp, inode->locked_names.empty());
     } else {
-      AcceptGrant(*inode, key, inode->attributes_grant, grant, stamp, /*can_acquire=*/true);
+      // CAPABILITY_READ would keep the shard from deleting an unlinked file.
+      const bool is_needed =
+          inode->is_directory() || inode->attributes.link_count() > 0 || inode->open_count > 0;
+      AcceptGrant(*inode, key, inode->attributes_grant, grant, stamp, is_needed);
     }
   }
   return inode;

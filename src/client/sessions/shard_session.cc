@@ -17,6 +17,7 @@ constexpr Duration kPollTimeout = 30s;
 constexpr Duration kPollReplyMargin = 200ms;
 
 constexpr Duration kSlowCallInterval = 500ms;
+constexpr Duration kMinReportedDelay = 100ms;
 constexpr Duration kMaxCallDeferral = 5ms;
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kMinRetryDelay = 5ms;
@@ -31,7 +32,6 @@ bool ShouldRetry(const Status& status) {
 }
 
 pb::PollSessionRequest::StorageDelay GetStorageDelay(const ConnectionPool& pool) {
-  constexpr Duration kMinReportedDelay = 100ms;
   if (pool.GetDataCallDelay() < kMinReportedDelay) return pb::PollSessionRequest::NONE;
   return pool.HasUnresponsiveDataServer() ? pb::PollSessionRequest::UNREACHABLE_NODES
                                           : pb::PollSessionRequest::OVERLOADED_NODES;
@@ -120,7 +120,8 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method
     while (last_request_id_ - GetConfirmedRequestId() >= kRequestWindowSize)
       co_await request_answered_.Wait();
     header.set_request_id(++last_request_id_);
-    unanswered_requests_.emplace_hint(unanswered_requests_.end(), last_request_id_, &method);
+    unanswered_requests_.emplace_hint(unanswered_requests_.end(), last_request_id_,
+                                      UnansweredRequest{method.id, context_.runtime.GetTime()});
   }
   last_use_time_ = context_.runtime.GetTime();
   const uint32_t uid = header.has_credentials() ? header.credentials().uid() : kUnattributedUid;
@@ -249,6 +250,19 @@ uint64_t ShardSession::GetConfirmedRequestId() const {
   return unanswered_requests_.empty() ? last_request_id_ : unanswered_requests_.begin()->first - 1;
 }
 
+bool ShardSession::HasDelayedStreamRequest() const {
+  const TimePoint max_start_time = context_.runtime.GetTime() - kMinReportedDelay;
+  for (const auto& [request_id, request] : unanswered_requests_) {
+    if (request.start_time > max_start_time) break;
+    if (request.method_id == metadata_methods::kAddSegments.id ||
+        request.method_id == metadata_methods::kReserveQuota.id ||
+        request.method_id == metadata_methods::kCommitStream.id) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // A paused server may also be this client's map relay, which would hide the failover.
 void ShardSession::WatchOldestCall() {
   const uint64_t call_number = calls_.GetOldestCall();
@@ -287,8 +301,9 @@ Task<Status> ShardSession::Open() {
   request.set_shard(ToInteger(shard_id_));
   request.set_confirmed_request_id(GetConfirmedRequestId());
   for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
-  for (const auto& [request_id, method] : unanswered_requests_) {
-    if (method->id == metadata_methods::kCreate.id) request.add_create_request_ids(request_id);
+  for (const auto& [request_id, unanswered] : unanswered_requests_) {
+    if (unanswered.method_id == metadata_methods::kCreate.id)
+      request.add_create_request_ids(request_id);
   }
 
   Backoff backoff(context_.runtime, kMinRetryDelay, kMaxRetryDelay);
@@ -354,6 +369,7 @@ Task<std::optional<Status>> ShardSession::SendPoll(pb::PollSessionRequest& reque
   request.set_is_immediate(is_renewal_overdue);
   request.set_held_operation_count(context_.gate.CountLongHeldOperations());
   request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
+  request.set_has_delayed_stream_request(HasDelayedStreamRequest());
   request.set_is_passive(!is_home && !is_renewal_overdue && CanBePassive());
   const auto call_shard = [&](Duration timeout) {
     return CallWithQueuedReleases(metadata_methods::kPollSession, request,

@@ -129,6 +129,7 @@ class ShardSession {
   // Returns a lower bound of the server's wall clock at `time`.
   int64_t GetMinWallTimeNs(TimePoint time) const;
   uint64_t GetConfirmedRequestId() const;
+  bool HasDelayedStreamRequest() const;
   void WatchOldestCall();
   // Waits for `delay`, or until the session or its server changes.
   Task<bool> WaitToRetry(Duration delay);
@@ -170,7 +171,11 @@ class ShardSession {
   };
   ServerClock server_clock_;
   uint64_t last_request_id_ = 0;
-  absl::btree_map<uint64_t, const MethodInfo*> unanswered_requests_;  // By request id.
+  struct UnansweredRequest {
+    uint16_t method_id = 0;
+    TimePoint start_time;
+  };
+  absl::btree_map<uint64_t, UnansweredRequest> unanswered_requests_;  // By request id.
   CallTracker calls_;
   ReleaseQueue releases_;
   Condition state_changed_;  // The session id or the server.

@@ -189,7 +189,7 @@ void CapabilityTable::ApplyRelease(GrantHolder& holder, const pb::Release& relea
 void CapabilityTable::RevokeGrant(HeldGrant& grant) {
   if (std::exchange(grant.is_revoked, true)) return;
   GrantHolder& holder = *grant.holder;
-  grant.revocation_age = {};
+  grant.revocation_age = grant.delivery_duration = {};
   grant.unlink();
   holder.revoked_grants.push_back(grant);
   pb::Revocation& revocation = holder.revocations.emplace_back();
@@ -197,6 +197,7 @@ void CapabilityTable::RevokeGrant(HeldGrant& grant) {
   revocation.set_inode(ToInteger(grant.key->inode_id));
   if (!grant.key->name.empty()) revocation.set_name(grant.key->name);
   revocation.set_sequence(grant.sequence);
+  grant.revocation_number = holder.confirmed_revocation_count + holder.revocations.size();
   holder.poll_wakeup.NotifyAll();
   kRevocationCount.Increment();
 }

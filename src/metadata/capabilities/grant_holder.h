@@ -23,6 +23,9 @@ struct HeldGrant
   uint64_t sequence = 0;  // For a write grant, the stream id.
   // How long the holder has been responsible for an unanswered revocation.
   Duration revocation_age{};
+  // How long the revocation was in transit before that.
+  Duration delivery_duration{};
+  uint64_t revocation_number = 0;  // Compares with GrantHolder::confirmed_revocation_count.
   pb::Capability capability{};
   bool is_revoked = false;
   bool is_page_stream = false;

@@ -25,8 +25,9 @@ bool IsFinalError(ErrorCode code) {
 Result<SessionPointer> RequestExecutor::AdmitRequest(const CallContext& call,
                                                      const pb::RequestHeader& header) {
   SessionPointer session = sessions_.FindSession(call.instance_id);
+  // A client whose responses are delayed still uses a session id that has ended.
+  if (session != nullptr) session->idle_duration = {};
   RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), header.session_id()));
-  session->idle_duration = {};
   session->is_established = true;
   ObserveClientTimestamp(shard_, header.clock_ns());
   session->results.ConfirmThrough(header.confirmed_request_id());

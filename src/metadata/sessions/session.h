@@ -33,6 +33,8 @@ struct Session {
   TimePoint confirmed_lease_expiry;
   // How long the shard has been responsive without a request from the client.
   Duration idle_duration{};
+  // The same time since the session was restored or expired, which such a request does not reset.
+  Duration disconnected_duration{};
   // False until the first request under the session. A late duplicate may have opened it.
   bool is_established = false;
   // The journal has acknowledged is_established, so the shard's next server knows it too.
@@ -44,6 +46,7 @@ struct Session {
   uint32_t held_operation_count = 0;
   pb::PollSessionRequest::StorageDelay storage_delay{};
   bool was_server_overloaded = false;
+  bool has_delayed_stream_request = false;
   // Of the instance's sessions on other shards, until a poll's response delivers them.
   absl::btree_map<ShardId, pb::LeaseRenewal> confirmed_renewals;
 

@@ -6,16 +6,23 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kTickInterval = 500ms;
-constexpr Duration kEvictionTimeout = kSessionLease + 2s;
-// For a writer whose last writes do not finish: it asks for segments, or reports a storage delay.
-constexpr Duration kActiveWriterTimeout = 60s;
+constexpr Duration kLeaseMargin = 2s;
+constexpr Duration kEvictionTimeout = kSessionLease + kLeaseMargin;
+// For a client that sends requests but gets no responses, and for a writer whose last writes do
+// not finish: it asks for segments, or reports a storage delay.
+constexpr Duration kActiveClientTimeout = 60s;
 constexpr Duration kOverdueRevocationAge = 3s;
 
 bool HasHeldGrants(const Session& session) { return session.held_operation_count > 0; }
 
 bool HasOverdueRevocation(const Session& session) {
   const GrantList& grants = session.grants.revoked_grants;
-  return !grants.empty() && grants.front().revocation_age >= kOverdueRevocationAge;
+  return !grants.empty() &&
+         grants.front().delivery_duration + grants.front().revocation_age >= kOverdueRevocationAge;
+}
+
+bool HasReceivedRevocation(const HeldGrant& grant) {
+  return grant.revocation_number <= grant.holder->confirmed_revocation_count;
 }
 
 }  // namespace
@@ -27,16 +34,14 @@ Task<> SessionMonitor::Run() {
     if (sessions_.sessions().empty()) continue;
     std::ignore = co_await shard_.store.Execute([](Transaction&) { return Status{}; });
 
-    const ClusterMap& map = shard_.map();
-    const bool is_storage_available =
-        map.pool(PoolId::kData).is_full() ||
-        map.ChooseWritableGroup(shard_.runtime, PoolId::kData) != nullptr;
+    const StorageOutage outage = GetStorageOutage();
     std::vector<InstanceId> overdue_ids;
     for (const auto& [instance_id, session] : sessions_.sessions()) {
       if (session->is_evicted) continue;
       capabilities_.RecallGrants(session->grants);
       const bool has_missed_lease = AdvanceLeaseTimer(*session);
-      if (AdvanceRevocationTimers(*session, is_storage_available) || has_missed_lease) {
+      const bool is_unreachable = AdvanceDeliveryTimers(*session);
+      if (AdvanceRevocationTimers(*session, outage) || has_missed_lease || is_unreachable) {
         overdue_ids.push_back(instance_id);
       }
     }
@@ -70,32 +75,71 @@ void SessionMonitor::AddProblems(pb::ShardReport& report) const {
               "wait for its automatic eviction");
 }
 
-bool SessionMonitor::AdvanceLeaseTimer(Session& session) {
-  session.idle_duration += kTickInterval;
-  if (session.idle_duration <= kEvictionTimeout) return false;
-  // The cache grants end without the map service, which may be unavailable.
-  if (session.state != SessionState::kExpired) {
-    shard_.runtime.ReachTracePoint("session.lease_expired");
-    LOG(kWarning, "instance_id={} missed its lease on shard={}", session.instance_id(),
-        shard_.shard_id);
-    sessions_.SuspendSession(session);
-  }
-  return true;
+SessionMonitor::StorageOutage SessionMonitor::GetStorageOutage() const {
+  // An outdated map does not show the nodes that have failed since.
+  if (!shard_.map_follower.IsSourceResponsive())
+    return {.blocks_writes = true, .blocks_reads = true};
+  const ClusterMap& map = shard_.map();
+  const auto is_unreadable = [&](const ReplicaGroup& group) {
+    return map.CountAvailableReplicas(group) == 0;
+  };
+  return {.blocks_writes = !map.pool(PoolId::kData).is_full() &&
+                           map.ChooseWritableGroup(shard_.runtime, PoolId::kData) == nullptr,
+          .blocks_reads = std::ranges::any_of(map.groups(PoolId::kData), is_unreadable)};
 }
 
-bool SessionMonitor::AdvanceRevocationTimers(Session& session, bool is_storage_available) {
+bool SessionMonitor::AdvanceLeaseTimer(Session& session) {
+  session.idle_duration += kTickInterval;
+  session.disconnected_duration = session.state == SessionState::kConnected
+                                      ? Duration{}
+                                      : session.disconnected_duration + kTickInterval;
+  const bool is_silent = session.idle_duration > kEvictionTimeout;
+  if (is_silent || session.disconnected_duration > kEvictionTimeout) SuspendSession(session);
+  return is_silent || session.disconnected_duration > kActiveClientTimeout;
+}
+
+bool SessionMonitor::AdvanceDeliveryTimers(Session& session) {
+  bool is_overdue = false;
+  bool has_late_cache_revocation = false;
+  for (HeldGrant& grant : session.grants.revoked_grants) {
+    if (HasReceivedRevocation(grant)) continue;
+    grant.delivery_duration += kTickInterval;
+    is_overdue |= grant.delivery_duration > kActiveClientTimeout;
+    has_late_cache_revocation |=
+        IsCacheCapability(grant.capability) && grant.delivery_duration > kEvictionTimeout;
+  }
+  if (has_late_cache_revocation && shard_.runtime.GetTime() > session.lease_expiry + kLeaseMargin)
+    SuspendSession(session);
+  return is_overdue;
+}
+
+// The cache grants end without the map service, which may be unavailable.
+void SessionMonitor::SuspendSession(Session& session) {
+  if (session.state == SessionState::kExpired) return;
+  shard_.runtime.ReachTracePoint("session.lease_expired");
+  LOG(kWarning, "instance_id={} missed its lease on shard={}", session.instance_id(),
+      shard_.shard_id);
+  sessions_.SuspendSession(session);
+}
+
+bool SessionMonitor::AdvanceRevocationTimers(Session& session, StorageOutage outage) {
   // To release a write grant, the client needs the storage nodes and a commit by this shard.
   const bool is_delayed_by_servers =
-      !is_storage_available || session.was_server_overloaded ||
+      session.was_server_overloaded || session.has_delayed_stream_request ||
       session.storage_delay == pb::PollSessionRequest::OVERLOADED_NODES;
   bool is_overdue = false;
   for (HeldGrant& grant : session.grants.revoked_grants) {
+    if (!HasReceivedRevocation(grant)) continue;
     if (IsWriteCapability(grant.capability)) {
       grant.is_writer_stalled |= session.storage_delay != pb::PollSessionRequest::NONE;
-      if (!is_storage_available) grant.revocation_age = {};
+      // A kernel drops a page only once the read of it has ended.
+      if (outage.blocks_writes || (grant.is_page_stream && outage.blocks_reads)) {
+        grant.revocation_age = {};
+        continue;
+      }
       if (is_delayed_by_servers) continue;
     }
-    const Duration timeout = grant.is_writer_stalled ? kActiveWriterTimeout : kEvictionTimeout;
+    const Duration timeout = grant.is_writer_stalled ? kActiveClientTimeout : kEvictionTimeout;
     if (grant.revocation_age == timeout && !is_overdue) {
       LOG(kWarning, "instance_id={} ignores the revocation of {} on inode={}",
           session.instance_id(), pb::Capability_Name(grant.capability), grant.key->inode_id);

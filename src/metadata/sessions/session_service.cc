@@ -90,6 +90,7 @@ Task<Result<pb::PollSessionResponse>> SessionService::PollSession(
   session->is_passive = request.is_passive();
   session->held_operation_count = request.held_operation_count();
   session->storage_delay = request.storage_delay();
+  session->has_delayed_stream_request = request.has_delayed_stream_request();
   session->was_server_overloaded = call.is_server_overloaded;
   grants.poll_wakeup.NotifyAll();
   // The client gets the epochs that follow the poll's arrival from its relay, not from each shard.

@@ -104,6 +104,26 @@ TEST_F(RecordContentTest, EachFileOfADeadWriterIsReportedOnce) {
                                    "EVICTED /a/committed 1", "EVICTED /a/uncommitted 1"));
 }
 
+TEST_F(RecordContentTest, UnlinkedFileIsDeletedOnlyAfterItsCloseIsReported) {
+  std::vector<InodeId> inode_ids;
+  std::vector<FileHandle> files;
+  for (const char* path : {"/a/closed", "/a/failover", "/a/evicted"}) {
+    AppendByte(writer, files.emplace_back(OpenFile(writer, path)));
+    inode_ids.push_back(InodeId{fixture.GetAttributes(path).inode()});  // Revokes the stream.
+    fixture.ExpectSuccess({UnlinkPath(path)});
+  }
+  EXPECT_THAT(TakeCloses(), IsEmpty());
+  ASSERT_OK(writer.Close(files[0]));
+  EXPECT_THAT(TakeCloses(), ElementsAre(testing::StartsWith("CLOSED")));
+  fixture.cluster().GetActiveServer(GetShard(inode_ids[1])).Crash();
+  ASSERT_OK(writer.Close(files[1]));
+  EXPECT_THAT(TakeCloses(), ElementsAre(testing::StartsWith("CLOSED")));
+  fixture.cluster().CrashClient(writer);
+  EXPECT_THAT(TakeCloses(), ElementsAre(testing::StartsWith("EVICTED")));
+  for (const InodeId inode_id : inode_ids)
+    EXPECT_ERROR(simulator.Run(other_client.GetAttributes(inode_id)), ErrorCode::kStale);
+}
+
 TEST_F(RecordContentTest, EveryRecordHasItsCallerAndPath) {
   TakeRecords();
   Credentials caller;

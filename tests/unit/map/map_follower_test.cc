@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "unit/map/fake_cluster.h"
 
 namespace epochfs {
@@ -41,6 +43,20 @@ TEST_F(MapFollowerTest, ClientsLeaveAKilledRelayAtOnce) {
   const Epoch epoch = SetDataQuota(kGiB);
   simulator.RunFor(20ms);
   for (const auto& client : clients) EXPECT_GE(client->follower->epoch(), epoch);
+}
+
+TEST_F(MapFollowerTest, ClientFindsANewRelayAfterAllKnownOnesHaveFailed) {
+  const auto client = StartClient();
+  MapFollower follower(RpcClient(client->pool),
+                       {.source = MapSource::kRelays,
+                        .source_addresses = client->follower->map().ListRelayAddresses(),
+                        .map_service_addresses = service.addresses()});
+  simulator.Run(follower.WaitForEpoch(client->follower->epoch()));
+  for (const char* name : {"m1", "m2"}) GetProcess(name).Crash();
+  AddMetadataServers(1);
+  simulator.RunFor(15s);
+  EXPECT_OK(simulator.Run(follower.WaitForEpoch(SetDataQuota(kGiB), 100ms)));
+  EXPECT_THAT(follower.poll_source(), testing::StartsWith("m3"));
 }
 
 TEST_F(MapFollowerTest, RefreshMovesClientsOffAPausedRelay) {

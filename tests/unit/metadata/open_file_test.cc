@@ -38,6 +38,7 @@ class OpenFileTest : public SingleShardFixture {
 
   void ExpectDeletionAtClose(FileHandle file) {
     ASSERT_OK_AND_ASSIGN(const InodeId inode_id, opener.GetInodeId(file));
+    EXPECT_OK(RunTask(other.GetAttributes(inode_id)));  // This does not keep the file.
     ASSERT_OK(opener.Close(file));
     simulator.RunFor(1s);
     EXPECT_ERROR(RunTask(other.GetAttributes(inode_id)), ErrorCode::kStale);
