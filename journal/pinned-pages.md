@@ -46,6 +46,7 @@ No request reports a pin or its end, a pinned page is dirty like any other, and 
 count of a page that has left its file. So the mount cannot know when to stop watching a page. A referenced
 page cannot be reclaimed, so watching every page would exhaust a job's memory, and signalling at the limit would end
 every program that writes a large mapping. The limits in `docs/mappings.md` therefore remain silent.
+`active-reads.md` has since removed them for synchronous reads.
 
 One queue would let a large writeback displace a pinned page. A pinned page usually comes back with its last bytes
 unchanged, so such pages have their own queue. The mount also fails readahead over them, after which the kernel

@@ -10,6 +10,7 @@
 #include <array>
 
 #include "fuse/entry_replies.h"
+#include "fuse/process_mappings.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -36,7 +37,6 @@ Task<Status> LookUpInodePath(Request& request, KernelNode node) {
 }
 
 Task<Status> LookUpInternalFile(Request& request, KernelNode node) {
-  request.mount().internal_threads.insert(request.thread_id());
   fuse_entry_param entry{.ino = node.id};
   CO_ASSIGN_OR_RETURN(entry.attr, co_await PrepareIgnoredAttributes(request, node));
   request.Reply(fuse_reply_entry, &entry);
@@ -68,7 +68,7 @@ bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view
 
 bool InterceptGetattr(fuse_req_t handle, KernelNode node, fuse_file_info* /*file_info*/) {
   const MountState& mount = GetMountState(handle);
-  if (!mount.internal_threads.contains(fuse_req_ctx(handle)->pid) ||
+  if (!mount.page_dropper.FindOpeningNode(fuse_req_ctx(handle)->pid) ||
       node.id == mount.session.root().id) {
     return false;
   }
@@ -76,8 +76,13 @@ bool InterceptGetattr(fuse_req_t handle, KernelNode node, fuse_file_info* /*file
   return true;
 }
 
-bool InterceptOpen(fuse_req_t handle, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
-  if (!GetMountState(handle).internal_threads.contains(fuse_req_ctx(handle)->pid)) return false;
+bool InterceptOpen(fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file_info) {
+  const auto node = GetMountState(handle).page_dropper.FindOpeningNode(fuse_req_ctx(handle)->pid);
+  if (!node) return false;
+  if (node->id != node_id) {  // The thread also has the file open from before an eviction.
+    fuse_reply_err(handle, ENOENT);
+    return true;
+  }
   file_info->fh = kInternalHandle;
   file_info->keep_cache = 1;
   file_info->noflush = 1;
@@ -134,8 +139,28 @@ Status InternalFile::Open(const std::string& mount_point, KernelNode node) {
   FileDescriptor root(open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | O_CLOEXEC));
   if (!root.is_valid()) root = FileDescriptor(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   const std::string name = fmt::format("{}{}", kInternalFilePrefix, node.id);
-  const int descriptor = openat(root.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
-  if (descriptor < 0) return MakeSystemError(errno, fmt::format("open {}/{}", mount_point, name));
+  return OpenAt(root.get(), name, O_NOFOLLOW);
+}
+
+bool InternalFile::TryOpenThroughThread(pid_t thread_id, dev_t device, InodeId inode) {
+  for (const char* directory : {"fd", "map_files"}) {
+    for (const auto& link : ListProcEntries(fmt::format("/proc/{}/{}", thread_id, directory))) {
+      // The thread can replace its descriptor, but not this one.
+      const FileDescriptor reference(open(link.c_str(), O_PATH | O_CLOEXEC));
+      const std::string path = fmt::format("/proc/self/fd/{}", reference.get());
+      const Result<FileIdentity> file = ReadFileIdentity(path);
+      if (file && file->device == device && file->inode_number == ToInteger(inode) &&
+          OpenAt(AT_FDCWD, path, /*flags=*/0)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+Status InternalFile::OpenAt(int directory, const std::string& path, int flags) {
+  const int descriptor = openat(directory, path.c_str(), O_RDONLY | O_CLOEXEC | flags);
+  if (descriptor < 0) return MakeSystemError(errno, "open " + path);
   descriptor_ = FileDescriptor(descriptor);
   posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
   return {};

@@ -34,6 +34,8 @@ class InternalFile {
  public:
   // Blocks until the mount has answered. The kernel must have `node`, which needs no name.
   Status Open(const std::string& mount_point, KernelNode node);
+  // The same through a descriptor or a mapping that `thread_id` has of the file.
+  bool TryOpenThroughThread(pid_t thread_id, dev_t device, InodeId inode);
 
   // Returns false only if the kernel lacks a page in `range`. Does not block.
   bool MayBeCached(PageRange range) const;
@@ -43,6 +45,8 @@ class InternalFile {
   PageReferences ReferencePages(uint64_t offset, size_t length) const;
 
  private:
+  Status OpenAt(int directory, const std::string& path, int flags);
+
   FileDescriptor descriptor_;
 };
 

@@ -44,6 +44,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
       mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true));
   mount.session.set_root(root);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
+  CO_RETURN_IF_ERROR(mount.page_dropper.RecordDevice());
   if (const Status started = watchdog.Start(options.mount_point); !started) {
     LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
         started.error().message);

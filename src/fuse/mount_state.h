@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <filesystem>
 
@@ -63,7 +62,6 @@ struct MountState {
   IoUringTracker io_uring_tracker;
   PageDropper page_dropper{runtime, session, mount_point};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
-  absl::flat_hash_set<pid_t> internal_threads;  // Those that have opened an InternalFile.
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

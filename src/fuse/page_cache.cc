@@ -37,7 +37,8 @@ PageWatch::Limits GetWatchLimits() {
           .max_loaded_size = 32 * kMiB,
           .max_filled_size = 16 * kMiB,
           .max_unfilled_size = 64 * kMiB,
-          .max_reload_count = 64};
+          .max_reload_count = 64,
+          .max_pinned_record_count = static_cast<size_t>(sysconf(_SC_OPEN_MAX)) / 4};
 }
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
@@ -102,9 +103,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   }
 
   Task<> WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
-    if (NeedsWatch()) watched_file.StartOpen();
     co_await watched_file.WatchPages(offset, std::move(data), is_writeback);
-    if (!cache.is_trimming_watch_) cache.tasks_.Spawn(cache.TrimWatch());
+    cache.StartTrim();
   }
 
   Task<Status> MergeDroppedPages(PageRange range) {
@@ -158,15 +158,17 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   const InodeId inode = node.inode();
   PageGate gate{cache.runtime_, *this};
   absl::btree_set<FileHandle> mappable_handles;  // Those with O_RDWR.
-  WatchedFile watched_file{{.runtime = cache.runtime_,
-                            .client = cache.client_,
-                            .dropper = cache.dropper_,
-                            .watch = cache.watch_,
-                            .gate = gate,
-                            .inode = inode,
-                            .node = node,
-                            .should_reference_loads = cache.features_.drops_pages_during_writeback,
-                            .get_writable_handle = [this] { return GetMappableHandle(); }}};
+  WatchedFile watched_file{
+      {.runtime = cache.runtime_,
+       .client = cache.client_,
+       .dropper = cache.dropper_,
+       .watch = cache.watch_,
+       .gate = gate,
+       .inode = inode,
+       .node = node,
+       .should_reference_loads = cache.features_.drops_pages_during_writeback,
+       .get_writable_handle = [this] { return GetMappableHandle(); },
+       .wait_for_watch_capacity = [this] { return cache.WaitForWatchCapacity(); }}};
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;
@@ -184,6 +186,7 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
         const FilePointer file = FindFile(inode);
         return file && file->watched_file.MayBeCached(range);
       }) {
+  watch_.RecordScan(/*last_record_number=*/0, /*buffers=*/{});
   client_.SetPageReleaseHandler([this](InodeId inode) { return StartRelease(inode); });
 }
 
@@ -269,7 +272,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   file->has_read_pages = true;
   if (file->mappable_handles.contains(handle))
     processes_.RecordPageRead(handle, thread.thread_id());
-  if (file->NeedsWatch()) file->watched_file.StartOpen();
+  if (file->NeedsWatch()) file->watched_file.StartOpen(thread.thread_id());
   std::ignore = file->RecordDrop(range);
   // Any other read is of one page, and its thread waits for it.
   const auto is_readahead = [&, read_count = ++thread.page_read_count] {
@@ -279,7 +282,7 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   if (!is_readahead() && thread.thread_id() != 0 && watch_.ExpectsLateStore(file->inode, range))
     co_await file->ReceiveRequestsOfThread(thread.thread_id());
   if (file->NeedsGrant())
-    CO_RETURN_IF_ERROR(co_await CheckSpaceForPages(*file, handle, thread.thread_id()));
+    CO_RETURN_IF_ERROR(co_await CheckStoresAllowed(*file, handle, thread.thread_id()));
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   while (!file->watched_file.FindLateStores(range).dropped.empty())
@@ -298,14 +301,15 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   co_return co_await client_.Read(handle, offset, length);
 }
 
-// Another process can store to a page that this admits. Its writeback then uses the reserve.
-Task<Status> PageCache::CheckSpaceForPages(const File& file, FileHandle handle, pid_t thread_id) {
+// Another process can store to a page that this admits. On a full pool, that uses the reserve.
+Task<Status> PageCache::CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id) {
+  if (!file.mappable_handles.contains(handle)) co_return {};
+  Status status = co_await file.watched_file.CheckOpen();
   const ClusterMap& map = client_.map_follower().map();
-  const bool is_full = map.pool(PoolId::kData).is_full() || map.pool(PoolId::kFeed).is_full();
-  if (!is_full || !file.mappable_handles.contains(handle)) co_return {};
-  if (!co_await dropper_.MayHaveWritableMapping(thread_id, file.inode)) co_return {};
-  co_return MakeError(ErrorCode::kNoSpace, "the pool has no space for stores to inode={}",
-                      file.inode);
+  if (map.pool(PoolId::kData).is_full() || map.pool(PoolId::kFeed).is_full())
+    status = MakeError(ErrorCode::kNoSpace, "the pool is too full to map inode={}", file.inode);
+  if (status || !co_await dropper_.MayHaveWritableMapping(thread_id, file.inode)) co_return {};
+  co_return status;
 }
 
 void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data) {
@@ -339,6 +343,7 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
   CO_RETURN_IF_ERROR(file->SignalFailure(offset, file->CheckNotEvicted()));
+  if (file->NeedsWatch()) file->watched_file.StartOpen(/*thread_id=*/0);
   TaskScope watch_task;
   watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
@@ -378,13 +383,47 @@ Task<> PageCache::Stop() {
   co_await RunUntil(writebacks.Join(), runtime_.Sleep(deadline - runtime_.GetTime()));
 }
 
+void PageCache::StartTrim() {
+  if (!std::exchange(is_trimming_watch_, true)) tasks_.Spawn(TrimWatch());
+}
+
 Task<> PageCache::TrimWatch() {
-  is_trimming_watch_ = true;
-  while (const auto pages = watch_.RemoveExcessPages()) {
-    const auto [inode, range] = *pages;
-    std::ignore = co_await MergeLateStores(inode, range.lower(), boost::icl::length(range));
+  while (true) {
+    while (const auto pages = watch_.RemoveExcessPages()) {
+      const auto [inode, range] = *pages;
+      std::ignore = co_await MergeLateStores(inode, range.lower(), boost::icl::length(range));
+    }
+    while (const auto pages = watch_.RemoveExcessPinnedPages()) {
+      const FilePointer file = FindFile(pages->first);
+      if (!file) continue;
+      std::ignore = file->SignalFailure(
+          pages->second.lower(),
+          MakeError(ErrorCode::kIo, "watching the direct reads needs a higher RLIMIT_NOFILE"));
+    }
+    if (!watch_.NeedsScan()) break;
+    co_await ScanForActiveReads();
   }
   is_trimming_watch_ = false;
+  if (!watch_.HasPinnedPages() || scan_timer_.is_armed()) co_return;
+  runtime_.StartTimer(scan_timer_, runtime_.GetDeadline(kPollInterval), [this] {
+    watch_.RequestScan();
+    StartTrim();
+  });
+}
+
+// After a timeout, the previous result stays in use, because the watch must not grow without bound.
+Task<> PageCache::ScanForActiveReads() {
+  is_scanning_ = true;
+  const uint64_t last_record_number = watch_.last_record_number();
+  watch_.RecordScan(last_record_number, co_await dropper_.ScanForActiveReads());
+  is_scanning_ = false;
+  scan_ended_.NotifyAll();
+}
+
+Task<> PageCache::WaitForWatchCapacity() {
+  if (!watch_.IsOverloaded()) co_return;
+  StartTrim();
+  if (is_scanning_) co_await scan_ended_.Wait();
 }
 
 PageCache::FilePointer PageCache::FindFile(InodeId inode) const {

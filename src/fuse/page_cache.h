@@ -75,9 +75,12 @@ class PageCache {
   using FilePointer = std::shared_ptr<File>;
 
   FilePointer FindFile(InodeId inode) const;
-  Task<Status> CheckSpaceForPages(const File& file, FileHandle handle, pid_t thread_id);
+  Task<Status> CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id);
   Task<> StartRelease(InodeId inode);
+  void StartTrim();
   Task<> TrimWatch();
+  Task<> ScanForActiveReads();
+  Task<> WaitForWatchCapacity();
 
   Runtime& runtime_;
   Client& client_;
@@ -87,6 +90,9 @@ class PageCache {
   PageWatch watch_;
   KernelFeatures features_;
   bool is_trimming_watch_ = false;
+  bool is_scanning_ = false;
+  Condition scan_ended_;
+  Timer scan_timer_;
   bool is_stopped_ = false;
   // A file exists while it is open or an operation uses it. This omits the evicted ones.
   absl::flat_hash_map<InodeId, File*> files_;

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/text_file.h"
+#include "fuse/active_reads.h"
 #include "fuse/process_mappings.h"
 
 namespace epochfs::fuse {
@@ -15,6 +16,8 @@ constexpr Duration kWorkerCheckInterval = 20ms;
 constexpr Duration kReferenceTimeout = 2s;
 // Reading a process's mappings can wait for the page fault that caused the request.
 constexpr Duration kMappingReadTimeout = 5s;
+// Writebacks can wait for a scan, and a revocation for those.
+constexpr Duration kScanTimeout = 4s;
 
 bool IsWaitingForPage(pid_t thread_id) {
   const std::string function =
@@ -24,16 +27,49 @@ bool IsWaitingForPage(pid_t thread_id) {
 
 }  // namespace
 
-Task<Result<PageDropper::InternalFilePointer>> PageDropper::OpenFile(KernelNode node) {
+Status PageDropper::RecordDevice() {
+  ASSIGN_OR_RETURN(const FileIdentity root, ReadFileIdentity(mount_point_));
+  device_ = root.device;
+  return {};
+}
+
+Task<Result<PageDropper::InternalFilePointer>> PageDropper::OpenFile(KernelNode node,
+                                                                     pid_t thread_id) {
   // Closing the last file of a detached mount waits for the notifications in progress.
   const std::shared_ptr<InternalFile> file(new InternalFile(), [this](InternalFile* unused_file) {
     StartCall(workers_,
               [owner = std::unique_ptr<InternalFile>(unused_file)]() mutable { owner.reset(); });
   });
   const auto status = std::make_shared<Status>();
-  co_await RunCall([this, node, file, status] { *status = file->Open(mount_point_, node); });
+  co_await RunCall([=, this] { *status = OpenOnWorker(*file, node, thread_id); });
   CO_RETURN_IF_ERROR(*status);
   co_return file;
+}
+
+Status PageDropper::OpenOnWorker(InternalFile& file, KernelNode node, pid_t thread_id) {
+  std::unique_lock lock(opening_nodes_mutex_);
+  opening_nodes_[gettid()] = node.id;
+  lock.unlock();
+  Status status = file.Open(mount_point_, node);
+  if (!status && file.TryOpenThroughThread(thread_id, device_, node.inode())) status = {};
+  lock.lock();
+  opening_nodes_.erase(gettid());
+  return status;
+}
+
+std::optional<KernelNode> PageDropper::FindOpeningNode(pid_t thread_id) const {
+  const std::scoped_lock lock(opening_nodes_mutex_);
+  const auto entry = opening_nodes_.find(thread_id);
+  return entry == opening_nodes_.end() ? std::nullopt : std::optional<KernelNode>(entry->second);
+}
+
+Task<std::optional<PagesByInode>> PageDropper::ScanForActiveReads() {
+  if (scan_ended_ && !scan_ended_->is_set()) co_return std::nullopt;  // The last one is blocked.
+  const auto buffers = std::make_shared<PagesByInode>();
+  scan_ended_ = StartCall(
+      workers_, [device = device_, buffers] { *buffers = FindActiveReadBuffers(device); });
+  if (!co_await RunUntil(scan_ended_->Wait(), runtime_.Sleep(kScanTimeout))) co_return std::nullopt;
+  co_return std::move(*buffers);
 }
 
 Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {

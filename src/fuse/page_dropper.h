@@ -1,10 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 
 #include "fuse/internal_file.h"
+#include "fuse/page_watch.h"
 #include "runtime/system/worker_pool.h"
 
 namespace epochfs::fuse {
@@ -18,7 +23,13 @@ class PageDropper {
               const std::filesystem::path& mount_point)
       : runtime_(runtime), session_(session), mount_point_(mount_point) {}
 
-  Task<Result<InternalFilePointer>> OpenFile(KernelNode node);
+  // Call directly after mounting.
+  Status RecordDevice();
+
+  // If the mount point is gone, this uses a descriptor or a mapping of `thread_id`.
+  Task<Result<InternalFilePointer>> OpenFile(KernelNode node, pid_t thread_id);
+  // Returns the node that the thread is opening for OpenFile, if any.
+  std::optional<KernelNode> FindOpeningNode(pid_t thread_id) const;
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
   void StartDiscard(InternalFilePointer file, PageRange range);
   // The result ends before the first page that the kernel has already dropped.
@@ -29,6 +40,9 @@ class PageDropper {
 
   // Returns false only if the thread's process has no shared mapping of `inode` with PROT_WRITE.
   Task<bool> MayHaveWritableMapping(pid_t thread_id, InodeId inode);
+
+  // See FindActiveReadBuffers. Returns nullopt after a timeout.
+  Task<std::optional<PagesByInode>> ScanForActiveReads();
 
   // See PageGate::Backend.
   Task<> DropPages(KernelNode node, PageSet pages);
@@ -43,11 +57,16 @@ class PageDropper {
  private:
   // The call continues if its caller is cancelled. It is skipped after Stop.
   std::shared_ptr<Event> StartCall(WorkerPool& workers, std::move_only_function<void()> call);
+  Status OpenOnWorker(InternalFile& file, KernelNode node, pid_t thread_id);
   Task<> RunCall(std::move_only_function<void()> call);
 
   SystemRuntime& runtime_;
   const KernelSession& session_;
   const std::filesystem::path& mount_point_;
+  dev_t device_ = 0;
+  mutable std::mutex opening_nodes_mutex_;
+  absl::flat_hash_map<pid_t, uint64_t> opening_nodes_;
+  std::shared_ptr<Event> scan_ended_;  // Null before the first scan.
   bool is_stopped_ = false;
   uint64_t queued_barrier_count_ = 0;
   uint64_t received_barrier_count_ = 0;

@@ -95,10 +95,17 @@ bool PageWatch::RecordDrop(InodeId inode, PageRange range) {
 }
 
 void PageWatch::RecordLoad(InodeId inode, PageRange range) {
-  RemovePagesIf(inode, range, [this](Page& page) {
-    page.state = State::kReloaded;
-    return ++page.reload_count > limits_.max_reload_count || page.content.empty();
-  });
+  for (const RecordIterator record : FindRecords(inode, range)) {
+    RemovePagesIf(record, range, [&](Page& page) {
+      page.state = State::kReloaded;
+      if (++page.reload_count <= limits_.max_reload_count || page.content.empty())
+        return page.content.empty();
+      const bool is_removable =
+          record->number <= scanned_record_number_ && !IsInReadBuffer(inode, page.range);
+      needs_scan_ |= !is_removable;
+      return is_removable;
+    });
+  }
 }
 
 bool PageWatch::ExpectsLateStore(InodeId inode, PageRange range) {
@@ -149,11 +156,42 @@ void PageWatch::IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()>
   });
 }
 
+void PageWatch::RecordScan(uint64_t last_record_number, std::optional<PagesByInode> buffers) {
+  scanned_record_number_ = last_record_number;
+  if (buffers) read_buffers_ = *std::move(buffers);
+  needs_scan_ = false;
+  for (auto next = pinned_queue_.records.begin(); next != pinned_queue_.records.end();) {
+    const auto record = next++;
+    if (!IsInReadBuffer(record->inode, record->range)) MoveRecord(record, filled_queue_);
+  }
+}
+
+std::optional<std::pair<InodeId, PageRange>> PageWatch::RemoveExcessPinnedPages() {
+  if (pinned_queue_.records.size() <= limits_.max_pinned_record_count) return std::nullopt;
+  const auto record = pinned_queue_.records.begin();
+  const std::pair pages(record->inode, record->range);
+  RemoveRecord(record);
+  return pages;
+}
+
+bool PageWatch::IsInReadBuffer(InodeId inode, PageRange range) const {
+  const auto entry = read_buffers_.find(inode);
+  return entry != read_buffers_.end() && intersects(entry->second, range);
+}
+
 std::optional<std::pair<InodeId, PageRange>> PageWatch::RemoveExcessPages() {
   for (Queue& queue :
        {std::ref(loaded_queue_), std::ref(filled_queue_), std::ref(unfilled_queue_)}) {
     while (queue.size > queue.max_size || queue.records.size() > limits_.max_record_count) {
       Record& record = queue.records.front();
+      if (record.number > scanned_record_number_) {
+        needs_scan_ = true;
+        break;
+      }
+      if (IsInReadBuffer(record.inode, record.range)) {
+        MoveRecord(queue.records.begin(), pinned_queue_);
+        continue;
+      }
       bool has_late_store = false;
       VisitChanges(record, record.range, [&](Page&, std::string_view) { has_late_store = true; });
       if (has_late_store) return std::pair(record.inode, record.range);

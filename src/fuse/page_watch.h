@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -14,6 +15,8 @@
 #include "fuse/page_gate.h"
 
 namespace epochfs::fuse {
+
+using PagesByInode = absl::flat_hash_map<InodeId, PageSet>;
 
 // A change of one page after the kernel dropped it from its file.
 struct LateStore {
@@ -33,6 +36,7 @@ struct LateStore {
 // meanwhile. Pinning makes a page dirty, so a writeback precedes that drop. This class therefore
 // keeps a reference to each page that was recently written back, with the content that was written.
 // Linux 6.12 can drop a page before its writeback arrives, so recently loaded pages have one too.
+// A page is kept beyond the limits until a later scan has found it in no buffer of an active read.
 class PageWatch {
  public:
   struct Limits {
@@ -44,6 +48,7 @@ class PageWatch {
     size_t max_unfilled_size = 0;
     // Each load compares all earlier pages at its offset, so only this many are kept.
     uint32_t max_reload_count = 0;
+    size_t max_pinned_record_count = 0;  // Of those beyond the limits above.
   };
   // Returns the current content of referenced pages.
   using ContentReader = std::move_only_function<std::string() const>;
@@ -87,6 +92,19 @@ class PageWatch {
   // Ignores the late stores that `store` makes to the pages added after `old_version`.
   void IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()> store);
 
+  // Increases with each record. Read it before a scan for active reads.
+  uint64_t last_record_number() const { return record_count_; }
+  // Reports the `buffers` that a scan has found, or nullopt to keep the previous ones. Before the
+  // first call, no page needs a scan.
+  void RecordScan(uint64_t last_record_number, std::optional<PagesByInode> buffers);
+  // Returns whether a page beyond the limits is newer than the last scan.
+  bool NeedsScan() const { return needs_scan_; }
+  void RequestScan() { needs_scan_ = true; }
+  bool HasPinnedPages() const { return !pinned_queue_.records.empty(); }
+  // Returns whether new references should wait for the scan in progress.
+  bool IsOverloaded() const { return index_.size() > 4 * limits_.max_record_count; }
+  // Removes a record beyond max_pinned_record_count, and returns it. Its read may then be lost.
+  std::optional<std::pair<InodeId, PageRange>> RemoveExcessPinnedPages();
   // Removes the oldest pages beyond the limits. Stops at those with a late store, and returns them.
   std::optional<std::pair<InodeId, PageRange>> RemoveExcessPages();
   void RemovePages(InodeId inode, PageRange range);
@@ -133,6 +151,7 @@ class PageWatch {
   void RemovePagesIf(InodeId inode, PageRange range, absl::FunctionRef<bool(Page&)> predicate);
   void RemovePagesIf(RecordIterator record, PageRange range,
                      absl::FunctionRef<bool(Page&)> predicate);
+  bool IsInReadBuffer(InodeId inode, PageRange range) const;
   static void MoveRecord(RecordIterator record, Queue& queue);
   void RemoveRecord(RecordIterator record);
 
@@ -143,6 +162,10 @@ class PageWatch {
   Queue loaded_queue_{.max_size = limits_.max_loaded_size};
   Queue filled_queue_{.max_size = limits_.max_filled_size};
   Queue unfilled_queue_{.max_size = limits_.max_unfilled_size};  // Each has an unfilled page.
+  Queue pinned_queue_;  // Beyond the limits, but in read_buffers_.
+  uint64_t scanned_record_number_ = UINT64_MAX;
+  PagesByInode read_buffers_;
+  bool needs_scan_ = false;
   absl::btree_map<RecordKey, RecordIterator> index_;
   // A direct-mapped table. A collision only puts a record in the wrong queue.
   std::vector<uint32_t> fingerprints_;

@@ -1,9 +1,10 @@
-// The shared file mappings of other processes, read from /proc.
+// The shared mappings and the open files of other processes, read from /proc. Thread-safe.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,10 @@
 namespace epochfs::fuse {
 
 struct SharedMapping {
+  uint64_t start_address = 0;
+  uint64_t end_address = 0;
+  uint64_t offset = 0;
+  dev_t device = 0;
   uint64_t inode_number = 0;
   bool is_writable = false;
 };
@@ -19,5 +24,17 @@ struct SharedMapping {
 // Blocks while the process holds its address space lock. Fails for a thread that this process
 // cannot inspect.
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id);
+
+struct FileIdentity {
+  dev_t device = 0;
+  uint64_t inode_number = 0;
+  mode_t mode = 0;  // Only the file type.
+};
+
+// Follows a link in /proc, and sends no request to the file system of its target.
+Result<FileIdentity> ReadFileIdentity(const std::string& path);
+
+// Ends the list at an error, as when the directory's process exits.
+std::vector<std::filesystem::path> ListProcEntries(const std::string& directory);
 
 }  // namespace epochfs::fuse

@@ -18,22 +18,6 @@ namespace {
 
 constexpr int kMaxAttemptCount = 100;
 
-// Returns none for a call such as sendfile, or without ptrace access.
-std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
-  void* address = std::bit_cast<void*>(call.arguments[1]);
-  if (call.number == SYS_read || call.number == SYS_pread64) {
-    return {{.iov_base = address, .iov_len = call.arguments[2]}};
-  }
-  if (call.number != SYS_readv && call.number != SYS_preadv && call.number != SYS_preadv2)
-    return {};
-  std::vector<iovec> buffers(std::min<uint64_t>(call.arguments[2], IOV_MAX));
-  const iovec local{.iov_base = buffers.data(), .iov_len = buffers.size() * sizeof(iovec)};
-  const iovec remote{.iov_base = address, .iov_len = local.iov_len};
-  if (std::cmp_not_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
-    return {};
-  return buffers;
-}
-
 // This copy pins the page too, so it counts only once the data can be read back.
 bool StoreInPage(pid_t thread_id, char* address, std::string_view data) {
   std::string stored_data(data.size(), '\0');
@@ -87,6 +71,25 @@ Task<Result<bool>> StoreInCurrentPages(Request& request, InodeId inode, uint64_t
 }
 
 }  // namespace
+
+bool IsReadCall(const SystemCall& call) {
+  return std::ranges::count(std::array{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2},
+                            call.number) != 0;
+}
+
+std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
+  void* address = std::bit_cast<void*>(call.arguments[1]);
+  if (call.number == SYS_read || call.number == SYS_pread64) {
+    return {{.iov_base = address, .iov_len = call.arguments[2]}};
+  }
+  if (!IsReadCall(call)) return {};
+  std::vector<iovec> buffers(std::min<uint64_t>(call.arguments[2], IOV_MAX));
+  const iovec local{.iov_base = buffers.data(), .iov_len = buffers.size() * sizeof(iovec)};
+  const iovec remote{.iov_base = address, .iov_len = local.iov_len};
+  if (std::cmp_not_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
+    return {};
+  return buffers;
+}
 
 Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
                             absl::FunctionRef<void()> reply) {

@@ -1,8 +1,18 @@
 #pragma once
 
+#include <sys/uio.h>
+
+#include <vector>
+
 #include "fuse/request.h"
+#include "fuse/system_call.h"
 
 namespace epochfs::fuse {
+
+// Returns whether `call` is read, pread or a vector form.
+bool IsReadCall(const SystemCall& call);
+// Returns none for any other call, or without ptrace access. Can block on a page. Thread-safe.
+std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call);
 
 // Answers a read call by calling `reply`, which must send the `data` at `offset` of `inode` at
 // once.

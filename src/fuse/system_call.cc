@@ -29,6 +29,8 @@ constexpr size_t kDescriptorArgumentCount = 3;
 
 uint64_t ParseField(const std::string& field) { return std::stoull(field, nullptr, 0); }
 
+}  // namespace
+
 SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode) {
   using enum SystemCall::Type;
   const std::vector<std::string> fields = absl::StrSplit(text, ' ');
@@ -54,8 +56,6 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
                          call.arguments.begin(), ParseField);
   return call;
 }
-
-}  // namespace
 
 std::optional<SystemCall> TryReadSystemCall(Request& request, InodeId inode) {
   const std::string text = request.mount().system_call_files.ReadText(request.thread_id());

@@ -31,6 +31,9 @@ Task<Result<SystemCall>> ReadSystemCall(Request& request, InodeId inode);
 // The same, but returns nullopt instead of waiting for a thread that has yet to block.
 std::optional<SystemCall> TryReadSystemCall(Request& request, InodeId inode);
 
+// `text` is that of /proc/TID/syscall. Thread-safe.
+SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode);
+
 // Returns nullopt unless `descriptor` of `thread_id` refers to `inode`. Thread-safe.
 std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor, InodeId inode);
 

@@ -8,21 +8,29 @@ constexpr Duration kOpenTimeout = 3s;
 
 }  // namespace
 
-void WatchedFile::StartOpen() {
-  if (open_deadline_) return;
+void WatchedFile::StartOpen(pid_t thread_id) {
+  if (open_deadline_ && (open_status_ || !open_task_.empty())) return;
   open_deadline_ = context_.runtime.GetDeadline(kOpenTimeout);
-  open_task_.Spawn([this]() -> Task<> {
-    const auto file = co_await context_.dropper.OpenFile(context_.node);
+  open_task_.Spawn([this, thread_id]() -> Task<> {
+    const auto file = co_await context_.dropper.OpenFile(context_.node, thread_id);
     file_ = file.value_or(nullptr);
-    if (file) co_return;
-    LOG(kWarning, "direct reads into mappings of inode={} are not protected: {}", context_.inode,
-        file.error().message);
+    if (!file && open_status_) {
+      LOG(kError, "refusing writable mappings of inode={}, which the mount cannot open: {}",
+          context_.inode, file.error().message);
+    }
+    open_status_ = file ? Status() : std::unexpected(file.error());
   });
+}
+
+Task<Status> WatchedFile::CheckOpen() {
+  co_await WaitUntilOpen();
+  co_return open_status_;
 }
 
 void WatchedFile::Close() {
   open_task_.Cancel();
   open_deadline_.reset();
+  open_status_ = {};
   file_.reset();
 }
 
@@ -52,7 +60,10 @@ Task<> WatchedFile::WatchPart(uint64_t offset, Bytes data, bool is_writeback) {
   running_parts_.insert(part_number);
   co_await WaitUntilOpen();
   Semaphore::Permit writeback_permit;
-  if (is_writeback) writeback_permit = co_await context_.dropper.writeback_permits().Acquire();
+  if (is_writeback) {
+    writeback_permit = co_await context_.dropper.writeback_permits().Acquire();
+    co_await context_.wait_for_watch_capacity();
+  }
   PageReferences references;
   if (file_ && (is_writeback || context_.should_reference_loads))
     references = co_await context_.dropper.ReferencePages(file_, offset, data.size());

@@ -24,12 +24,16 @@ class WatchedFile {
     KernelNode node = 0;
     bool should_reference_loads = false;
     std::function<FileHandle()> get_writable_handle;
+    std::function<Task<>()> wait_for_watch_capacity;
   };
 
   explicit WatchedFile(Context context) : context_(std::move(context)) {}
 
   // Between these, the mount has its InternalFile. Without it, no page is referenced.
-  void StartOpen();
+  // `thread_id` has the file open or mapped, or is 0.
+  void StartOpen(pid_t thread_id);
+  // Returns the error of the last StartOpen, which a later one then repeats.
+  Task<Status> CheckOpen();
   void Close();
 
   // Is false for every range while the file is not open.
@@ -58,6 +62,7 @@ class WatchedFile {
   Context context_;
   PageDropper::InternalFilePointer file_;
   std::optional<TimePoint> open_deadline_;  // Set from StartOpen to Close.
+  Status open_status_;
   uint64_t part_count_ = 0;
   absl::btree_set<uint64_t> running_parts_;  // The numbers of the unfinished calls of WatchPart.
   Condition part_ended_;

@@ -4,6 +4,7 @@ import mmap
 import os
 import random
 import signal
+import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -205,6 +206,60 @@ def test_read_is_kept_after_more_writeback_than_the_mount_watches(target: Mapped
             other_mapping[stride - 1::stride] = b"x" * store_count
             other_mapping.flush()
     assert target.mapping[:] == CONTENT
+
+
+def store_to_separate_pages(path: Path, page_count: int, value: bytes) -> None:
+    """Cause `page_count` writebacks."""
+    stride = 2 * mmap.PAGESIZE
+    with open(path, "w+b") as file:
+        file.truncate(page_count * stride)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[stride - 1::stride] = value * page_count
+            mapping.flush()
+
+
+@pytest.mark.parametrize("has_earlier_stores", [False, True])
+def test_read_is_kept_beyond_each_limit_of_the_watch(
+    target: MappedFile, has_earlier_stores: bool
+) -> None:
+    if has_earlier_stores:
+        target.mapping[BUFFER_SLICE] = b"-" * len(DATA)
+    with target.run_during_read():
+        map_again(target)
+        for value in b"x", b"\0":
+            store_to_separate_pages(target.path.with_name("other"), 3 * MAX_RANGE_COUNT, value)
+    assert close_and_read_remotely(target) == CONTENT
+
+
+def test_read_is_kept_after_many_reloads_of_its_page(target: MappedFile) -> None:
+    with target.run_during_read():
+        for _ in range(70):
+            map_again(target)
+            assert target.mapping[0] == 0
+    wait_until(lambda: target.signals, "the mount has sent SIGBUS")
+    assert sync_and_read_remotely(target) == CONTENT
+    target.signals.clear()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount requires root")
+def test_read_is_kept_without_the_mount_point(
+    shared_cluster: Cluster,
+    mounted_directories: tuple[Path, Path],
+    source_mount: Mount,
+    tmp_path: Path,
+) -> None:
+    mount, remote_path = shared_cluster.mount(), mounted_directories[0] / "file"
+    subprocess.run(["mount", "--bind", mount / remote_path.parent.name, tmp_path], check=True)
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+        subprocess.run(["umount", mount.path], check=True)
+        file = stack.enter_context(open(tmp_path / "file", "w+b", 0))
+        file.truncate(len(CONTENT))
+        mapping = stack.enter_context(mmap.mmap(file.fileno(), 0))
+        target = MappedFile(tmp_path / "file", remote_path, file, mapping, source_mount, [])
+        with target.run_during_read():
+            read_on_other_client(target)
+        assert sync_and_read_remotely(target) == CONTENT
 
 
 def test_page_that_is_loaded_again_during_the_read_gives_sigbus(target: MappedFile) -> None:

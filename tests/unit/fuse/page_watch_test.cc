@@ -139,5 +139,23 @@ TEST_F(PageWatchTest, ExcessPageStaysUntilItsLateStoreIsTaken) {
   EXPECT_EQ(page.use_count(), 1);
 }
 
+TEST_F(PageWatchTest, KeepsExcessPagesUntilALaterScanFindsNoReadOfThem) {
+  watch_.RecordScan(watch_.last_record_number(), PagesByInode());
+  const auto page = WriteBackPage(0, 'a');
+  for (uint64_t page_index = 1; page_index < 4; ++page_index) WriteBackPage(page_index, 'a');
+  EXPECT_FALSE(watch_.RemoveExcessPages());
+  EXPECT_TRUE(watch_.NeedsScan());
+
+  watch_.RecordScan(watch_.last_record_number(),
+                    PagesByInode{{kInode, PageSet(GetPageRange(0, 1))}});
+  EXPECT_FALSE(watch_.RemoveExcessPages());
+  EXPECT_FALSE(watch_.NeedsScan());
+  EXPECT_TRUE(watch_.HasPinnedPages());
+  page->front() = 'b';
+  EXPECT_EQ(MergeInto("a"), "b");
+  EXPECT_EQ(watch_.RemoveExcessPinnedPages(), std::pair(kInode, GetPageRange(0, 1)));
+  EXPECT_FALSE(watch_.HasPinnedPages());
+}
+
 }  // namespace
 }  // namespace epochfs::fuse

@@ -1,0 +1,117 @@
+#include "fuse/active_reads.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <bit>
+#include <thread>
+
+#include "base/text_file.h"
+#include "fuse/process_mappings.h"
+#include "fuse/read_buffer.h"
+#include "fuse/system_call.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A direct read blocks long before its thread has used this much CPU time.
+constexpr Duration kMaxReadCpuTime = 10ms;
+constexpr Duration kThreadPollInterval = 1ms;
+constexpr int kMaxPollCount = 10'000;
+
+// Returns the numeric entries of a directory in /proc.
+std::vector<pid_t> ListIds(const std::string& directory) {
+  std::vector<pid_t> ids;
+  for (const std::filesystem::path& path : ListProcEntries(directory)) {
+    if (pid_t id = 0; absl::SimpleAtoi(path.filename().string(), &id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+Duration ReadCpuTime(pid_t thread_id) {
+  const auto text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
+  return text ? Duration(std::strtoll(text->c_str(), nullptr, 10)) : Duration::max();
+}
+
+// Returns the calls of those threads that block. /proc does not show that of a runnable thread.
+std::vector<std::pair<pid_t, SystemCall>> ReadBlockedCalls(const std::vector<pid_t>& thread_ids) {
+  std::vector<std::pair<pid_t, SystemCall>> calls;
+  absl::flat_hash_map<pid_t, Duration> start_cpu_times;
+  for (const pid_t thread_id : thread_ids) start_cpu_times[thread_id] = ReadCpuTime(thread_id);
+  for (int poll_count = 0; poll_count < kMaxPollCount && !start_cpu_times.empty(); ++poll_count) {
+    if (poll_count > 0) std::this_thread::sleep_for(kThreadPollInterval);
+    absl::erase_if(start_cpu_times, [&](const auto& entry) {
+      const auto [thread_id, start_cpu_time] = entry;
+      const std::string text =
+          ReadTextFile(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
+      if (text.starts_with("running"))
+        return ReadCpuTime(thread_id) - start_cpu_time > kMaxReadCpuTime;
+      calls.emplace_back(thread_id, ParseSystemCall(text, thread_id, InodeId{}));
+      return true;
+    });
+  }
+  return calls;
+}
+
+// A pipe, a socket and a local disk's page cache copy their data without pinning the buffer.
+bool MayPinBuffer(pid_t thread_id, int descriptor, dev_t device) {
+  const auto file = ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
+  if (!file || file->device == device) return false;
+  if (file->mode == 0) return true;  // Another user's FUSE mount hides the type.
+  if (!S_ISREG(file->mode) && !S_ISBLK(file->mode)) return false;
+  if (S_ISREG(file->mode) && major(file->device) == 0) return true;  // Includes FUSE.
+  constexpr std::string_view kField = "\nflags:";
+  const std::string info =
+      ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor)).value_or("");
+  const size_t offset = info.find(kField);
+  return offset != std::string::npos &&
+         (std::strtoul(&info[offset + kField.size()], nullptr, 8) & O_DIRECT) != 0;
+}
+
+// Returns no mapping for a process that has exited.
+std::vector<SharedMapping> ReadProcessMappings(pid_t process_id, dev_t device) {
+  std::vector<SharedMapping> mappings =
+      ReadSharedMappings(process_id).value_or(std::vector<SharedMapping>());
+  std::erase_if(mappings, [&](const SharedMapping& mapping) { return mapping.device != device; });
+  return mappings;
+}
+
+void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByInode& pages) {
+  const auto address = std::bit_cast<uintptr_t>(buffer.iov_base);
+  const uint64_t start_address = std::max(address, mapping.start_address);
+  const uint64_t end_address = std::min(address + buffer.iov_len, mapping.end_address);
+  if (start_address >= end_address) return;
+  pages[InodeId{mapping.inode_number}] += GetPageRange(
+      mapping.offset + start_address - mapping.start_address, end_address - start_address);
+}
+
+}  // namespace
+
+// A process can use pages that another has loaded, without any request, so this reads all of them.
+PagesByInode FindActiveReadBuffers(dev_t device) {
+  absl::flat_hash_map<pid_t, std::shared_ptr<std::vector<SharedMapping>>> mappings_by_thread;
+  std::vector<pid_t> thread_ids;
+  for (const pid_t process_id : ListIds("/proc")) {
+    const auto mappings =
+        std::make_shared<std::vector<SharedMapping>>(ReadProcessMappings(process_id, device));
+    if (std::ranges::none_of(*mappings, &SharedMapping::is_writable)) continue;
+    for (const pid_t thread_id : ListIds(fmt::format("/proc/{}/task", process_id))) {
+      mappings_by_thread[thread_id] = mappings;
+      thread_ids.push_back(thread_id);
+    }
+  }
+  PagesByInode pages;
+  for (const auto& [thread_id, call] : ReadBlockedCalls(thread_ids)) {
+    if (!IsReadCall(call) || !MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), device))
+      continue;
+    for (const iovec& buffer : ReadBufferList(thread_id, call)) {
+      for (const SharedMapping& mapping : *mappings_by_thread.at(thread_id))
+        AddBufferPages(buffer, mapping, pages);
+    }
+  }
+  return pages;
+}
+
+}  // namespace epochfs::fuse
