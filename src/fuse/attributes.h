@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <optional>
+#include <string>
 
 #include "base/generational_map.h"
 #include "base/ids.h"
@@ -24,8 +25,16 @@ class ReportedAttributes {
   // Finds only recently recorded inodes.
   std::optional<pb::Attributes> Find(InodeId inode) const { return attributes_.Find(inode); }
   bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
+  // A target never changes.
+  void RecordSymlinkTarget(InodeId inode, const std::string& target) {
+    symlink_targets_.Store(inode, target);
+  }
+  std::optional<std::string> FindSymlinkTarget(InodeId inode) const {
+    return symlink_targets_.Find(inode);
+  }
 
  private:
+  GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;
   GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;
   absl::flat_hash_set<InodeId> set_id_inodes_;
 };

@@ -3,13 +3,13 @@
 // rename(a, b) looks up a, then b. If another client moves a to b in between, both lookups return
 // one inode, and the kernel reports success without a request, as it does for two hard links. So
 // the second of a thread's consecutive lookups of one file gets another node id for that inode.
-// That alias is never opened. For directories, see directory_nodes.h.
+// That alias is never opened. It detaches the name from its users and its bind mounts, so
+// LookUpName avoids it where it can. For directories, see directory_nodes.h.
 #pragma once
 
-#include <absl/hash/hash.h>
 #include <sys/types.h>
 
-#include <string_view>
+#include <string>
 #include <utility>
 
 #include "fuse/kernel_node.h"
@@ -19,24 +19,29 @@ namespace epochfs::fuse {
 // The last two names that a thread looked up since its last request of another type.
 class LookupHistory {
  public:
+  struct Lookup {
+    uint64_t parent_node_id = 0;
+    std::string name;
+    uint64_t node_id = 0;  // 0 if the name is missing or a directory.
+    uint64_t inode_version = 0;
+  };
+
   // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
-  void BeginLookup(KernelNode parent, std::string_view name) {
-    const size_t name_hash = absl::HashOf(parent.id, name);
-    if (std::exchange(name_hash_, name_hash) != name_hash) previous_node_id_ = node_id_;
-    node_id_ = 0;
+  void BeginLookup(KernelNode parent, const std::string& name) {
+    if (last_.parent_node_id != parent.id || last_.name != name) previous_ = std::move(last_);
+    last_ = {.parent_node_id = parent.id, .name = name};
   }
 
-  // Returns a node id for `file` that differs from the previous name's.
-  uint64_t ChooseNodeId(KernelNode file) {
-    node_id_ =
-        KernelNode(file.inode(), file.alias_index() + (previous_node_id_ == file.id ? 1 : 0)).id;
-    return node_id_;
+  void RecordFile(KernelNode node, uint64_t inode_version) {
+    last_.node_id = node.id;
+    last_.inode_version = inode_version;
   }
+
+  const Lookup& previous() const { return previous_; }
 
  private:
-  size_t name_hash_ = 0;
-  uint64_t node_id_ = 0;
-  uint64_t previous_node_id_ = 0;
+  Lookup last_;
+  Lookup previous_;
 };
 
 }  // namespace epochfs::fuse

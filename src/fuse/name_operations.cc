@@ -4,6 +4,7 @@
 
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
+#include "fuse/path_calls.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -18,6 +19,27 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
   const auto file = co_await mount.client.Open(GetRootCredentials(), inode, O_RDONLY);
   if (file) mount.delayed_closes.Spawn(CloseAfterRestartTimeout(mount, file->handle));
   co_return !HasErrorCode(file, ErrorCode::kStale);
+}
+
+// Keeps the target for the request that follows the lookup. Returns false if the link is deleted.
+Task<bool> TryRetainSymlink(MountState& mount, InodeId inode) {
+  const Result<std::string> target = co_await mount.client.ReadSymlink(inode);
+  if (target) mount.reported_attributes.RecordSymlinkTarget(inode, *target);
+  co_return !HasErrorCode(target, ErrorCode::kStale);
+}
+
+// For a lookup that has found the same file as `previous`. See lookup_history.h.
+Task<bool> NeedsAlias(Request& request, const LookupHistory::Lookup& previous) {
+  const InodeId inode = KernelNode(previous.node_id).inode();
+  // A rename changes the inode's version, so both names have then existed at once.
+  const auto attributes = co_await request.client().Lookup(
+      request.caller(), KernelNode(previous.parent_node_id).inode(), previous.name,
+      Freshness::kDirectoryPermissions);
+  if (attributes && InodeId{attributes->inode()} == inode &&
+      attributes->version() == previous.inode_version) {
+    co_return false;
+  }
+  co_return MayBeRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall()));
 }
 
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
@@ -35,8 +57,12 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   };
   const bool is_restarted = request.thread().IsRestarted(KernelClock::now());
   auto attributes = co_await look_up();
-  while (is_restarted && attributes && S_ISREG(attributes->mode()) &&
-         !co_await TryRetainFile(mount, InodeId{attributes->inode()})) {
+  while (attributes) {
+    const InodeId inode{attributes->inode()};
+    bool exists = true;
+    if (S_ISLNK(attributes->mode())) exists = co_await TryRetainSymlink(mount, inode);
+    if (is_restarted && S_ISREG(attributes->mode())) exists = co_await TryRetainFile(mount, inode);
+    if (exists) break;
     attributes = co_await look_up();
   }
   // A deleted directory is empty.
@@ -44,8 +70,12 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   LookupHistory& history = request.lookup_history();
   history.BeginLookup(parent, name);
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
-  const uint64_t node_id =
-      is_file ? history.ChooseNodeId(mount.file_nodes.GetNode(InodeId{attributes->inode()})) : 0;
+  KernelNode node = is_file ? mount.file_nodes.GetNode(InodeId{attributes->inode()}) : 0;
+  if (is_file) {
+    if (history.previous().node_id == node.id && co_await NeedsAlias(request, history.previous()))
+      node = KernelNode(node.inode(), node.alias_index() + 1);
+    history.RecordFile(node, attributes->version());
+  }
   request.thread().trace.lookup_history = history;
   request.thread().found_directory_name = attributes && !is_file ? name : "";
   if (is_file || !attributes)
@@ -53,7 +83,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   request.AllowThreadedReply();
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
-  entry.ino = node_id;
+  entry.ino = node.id;
   SendFileEntry(request, entry);
   co_return {};
 }
@@ -80,9 +110,11 @@ Task<Status> MakeSymlink(Request& request, std::string target, KernelNode parent
 }
 
 Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
-  CO_ASSIGN_OR_RETURN(const std::string target,
-                      co_await request.client().ReadSymlink(InodeId{inode}));
-  request.Reply(fuse_reply_readlink, target.c_str());
+  auto target = request.mount().reported_attributes.FindSymlinkTarget(InodeId{inode});
+  if (!target) {
+    CO_ASSIGN_OR_RETURN(target, co_await request.client().ReadSymlink(InodeId{inode}));
+  }
+  request.Reply(fuse_reply_readlink, target->c_str());
   co_return {};
 }
 

@@ -83,6 +83,13 @@ bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path
 
 bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
 
+bool MayBeRename(const SystemCall& call) {
+  if (call.number == SystemCall().number) return true;
+  const PathCall* path_call = FindPathCall(call);
+  return path_call != nullptr && path_call->effect == Effect::kRemove &&
+         path_call->second_path_index != 0;
+}
+
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
   MountState& mount = request.mount();
   // A link that the kernel has followed back to `directory` may have been removed since.

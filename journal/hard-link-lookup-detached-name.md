@@ -1,0 +1,16 @@
+# A lookup of two hard links detached the second name
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** After `realpath first second` on two links of one file, `/proc/PID/exe` of a program that ran
+from `second` ended in "(deleted)", and a container's bind mount on that name was gone.
+
+**Cause.** The kernel answers a rename by itself if both names have one node. So that it does not when another
+client moves the file between the two lookups, the second of any two consecutive lookups of one file got an alias
+node. The kernel detaches a name whose node changes.
+
+**Fix.** `NeedsAlias` looks the first name up again. If the inode's version is unchanged, both names existed at
+once, and the kernel's own answer is right. Otherwise it reads the system call, and uses the alias only for a rename
+or an unreadable call. The system call alone was not enough: a mount may have no ptrace access.
+
+**Test.** `test_lookup_of_two_hard_links_detaches_neither`. **Cost.** One more lookup, usually cached, in that case.

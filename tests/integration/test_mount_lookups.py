@@ -1,0 +1,44 @@
+"""A lookup leaves other names alone, and its result outlasts a concurrent removal."""
+
+import os
+import random
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+Directories = tuple[Path, Path]
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
+def test_lookup_of_two_hard_links_detaches_neither(
+    paths_without_ptrace: tuple[Path, Path], mount_index: int
+) -> None:
+    first = paths_without_ptrace[mount_index]
+    second = first.with_name("second")
+    first.touch()
+    os.link(first, second)
+    directory = os.open(first.parent, os.O_DIRECTORY)
+    with second.open() as file:
+        for path in (first, second, first, second):
+            # As in realpath, this needs no other request about the file.
+            os.close(os.open(path.name, os.O_PATH, dir_fd=directory))
+            with suppress(OSError):
+                os.readlink(path)
+        os.close(directory)
+        assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(second)
+
+
+def test_paths_resolve_while_symbolic_links_are_removed(mounted_directories: Directories) -> None:
+    def use_links(seed: int) -> None:
+        generator = random.Random(seed)
+        path = mounted_directories[seed % 2] / "link"
+        calls: list[Callable[[], object]] = [path.unlink, path.stat, lambda: path.symlink_to(".")]
+        for _ in range(1500):
+            with suppress(FileNotFoundError, FileExistsError):
+                generator.choice(calls)()
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(use_links, range(8)))
