@@ -278,6 +278,11 @@ void Client::SetPageReleaseHandler(PageReleaseHandler handler) {
   supervisor_->options().release_pages = std::move(handler);
 }
 
+void Client::SetKernelCacheObserver(KernelCacheObserver* observer) {
+  supervisor_->options().kernel_cache_observer = observer;
+  if (supervisor_->IsInstanceUsable()) supervisor_->instance().CancelKernelCacheUpdates();
+}
+
 Task<Result<uint64_t>> Client::Seek(FileHandle file, uint64_t offset, int whence) {
   return supervisor_->RunQuery(
       BindFile(*supervisor_, file, [=](ClientInstance& instance, const FilePointer& open_file) {

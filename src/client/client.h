@@ -134,6 +134,8 @@ class Client {
   Task<Status> WriteBackPages(FileHandle file, uint64_t offset, Bytes data);
   // `handler`, which may be null, runs before each end of a page grant other than an eviction.
   void SetPageReleaseHandler(PageReleaseHandler handler);
+  // `observer` may be null. Cancels the tasks of the previous one.
+  void SetKernelCacheObserver(KernelCacheObserver* observer);
 
   // Sets or removes a lock; fails with kWouldBlock on a conflict. Removing the locks of an owner
   // that has none costs no request. A blocking lock alternates SetLock and WaitForLock. A

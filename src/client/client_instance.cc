@@ -15,7 +15,9 @@ ClientInstance::ClientInstance(RpcClient rpc, MapFollowerOptions map_options,
       context_(std::move(rpc), std::move(map_options)),
       cache_(context_.gate, sessions_, options),
       file_reader_(context_.storage, namespace_reader_, context_.activity,
-                   options.data_cache_bytes) {}
+                   options.data_cache_bytes) {
+  context_.is_mount = !options.mount_point.empty();
+}
 
 Task<Result<ClientInstance::OpenResult>> ClientInstance::Open(Credentials caller, InodeId inode_id,
                                                               int flags) {
@@ -91,6 +93,7 @@ Task<Status> ClientInstance::Shutdown() {
   co_await file_writer_.CloseAllStreams();
   is_closing_sessions_ = true;
   check_answers_.Cancel();
+  CancelKernelCacheUpdates();
   co_await sessions_.CloseAll();
   co_return {};
 }
@@ -105,13 +108,28 @@ void ClientInstance::HandleRevocation(const pb::Revocation& revocation) {
 
 void ClientInstance::HandleCheck(const pb::Revocation& check) {
   if (is_closing_sessions_) return;
-  check_answers_.Spawn(AnswerCheck(check));
+  (check.check() == pb::Revocation::KERNEL_CACHE ? kernel_cache_updates_ : check_answers_)
+      .Spawn(AnswerCheck(check));
+}
+
+Task<> ClientInstance::UpdateKernelCache(const pb::Revocation& check) {
+  KernelCacheObserver* const observer = options_.kernel_cache_observer;
+  const InodeReference inode = cache_.GetInode(InodeId{check.inode()});
+  if (observer == nullptr || inode->open_count == 0) co_return;
+  if (check.has_attributes()) inode->UpdateAttributes(check.attributes(), /*read_time=*/{});
+  if (check.should_drop_pages()) co_await observer->DropPages(inode->id);
+  if (!check.has_attributes()) co_return;
+  co_await observer->UpdateAttributes(inode->id, [inode] {
+    return inode->IsSettled() ? inode->GetVisibleAttributes() : inode->attributes;
+  });
 }
 
 Task<> ClientInstance::AnswerCheck(pb::Revocation check) {
   const InodeId inode_id{check.inode()};
   if (check.check() == pb::Revocation::UNLOCKS) {
     co_await WaitForUnlocks(context_.runtime, options_, cache_.GetInode(inode_id));
+  } else if (check.check() == pb::Revocation::KERNEL_CACHE) {
+    co_await UpdateKernelCache(check);
   } else {
     co_await file_writer_.CommitAcknowledgedWrites(inode_id);
   }

@@ -33,7 +33,11 @@ class ClientInstance final : private SessionObserver {
   Task<Result<SpaceUsage>> GetSpaceUsage();
   // Closes the streams and sessions. Requires that no operation is in progress.
   Task<Status> Shutdown();
-  void ReportEviction() { cache_.ReportEviction(); }
+  void ReportEviction() {
+    CancelKernelCacheUpdates();
+    cache_.ReportEviction();
+  }
+  void CancelKernelCacheUpdates() { kernel_cache_updates_.Cancel(); }
 
  private:
   // Makes the shard check `access_mask` and keep the file while it is open.
@@ -42,6 +46,7 @@ class ClientInstance final : private SessionObserver {
   void HandleRevocation(const pb::Revocation& revocation) override;
   void HandleCheck(const pb::Revocation& check) override;
   Task<> AnswerCheck(pb::Revocation check);
+  Task<> UpdateKernelCache(const pb::Revocation& check);
   void HandleSessionEnd(ShardId shard_id) override { cache_.HandleSessionEnd(shard_id); }
   void HandleSessionStart(const std::vector<InodeId>& open_inodes) override {
     cache_.HandleSessionStart(open_inodes);
@@ -64,6 +69,7 @@ class ClientInstance final : private SessionObserver {
                                     file_writer_};
   bool is_closing_sessions_ = false;
   TaskScope check_answers_;
+  TaskScope kernel_cache_updates_;
 };
 
 }  // namespace epochfs

@@ -32,6 +32,18 @@ class DirectoryObserver {
 // Writes back and drops the pages of a file. It must continue if the client cancels the task.
 using PageReleaseHandler = std::function<Task<>(InodeId)>;
 
+// Updates a kernel's cache of an open file during another client's change, which waits for that.
+// Its tasks must end within seconds, and may be cancelled.
+class KernelCacheObserver {
+ public:
+  virtual ~KernelCacheObserver() = default;
+
+  virtual Task<> DropPages(InodeId inode) = 0;
+  // `get_attributes` returns the newest that the client has seen.
+  virtual Task<> UpdateAttributes(InodeId inode,
+                                  std::function<pb::Attributes()> get_attributes) = 0;
+};
+
 struct ClientOptions {
   std::vector<Address> map_addresses;
   std::string host_name;                   // Shown by `client list`.
@@ -44,7 +56,8 @@ struct ClientOptions {
   std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
   std::function<bool()> has_queued_requests;     // See Client::SetRequestQueueProbe.
   DirectoryObserver* directory_observer = nullptr;
-  PageReleaseHandler release_pages;  // See Client::SetPageReleaseHandler.
+  KernelCacheObserver* kernel_cache_observer = nullptr;  // Needs a mount_point.
+  PageReleaseHandler release_pages;                      // See Client::SetPageReleaseHandler.
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.

@@ -29,6 +29,7 @@ struct InstanceContext {
   EpochGate gate{map_follower, rpc.instance_id()};
   StorageClient storage{rpc, map_follower};
   HybridClock clock{runtime};
+  bool is_mount = false;
   // Once set, Client cancels every task of the instance and replaces it.
   Event evicted;
 };

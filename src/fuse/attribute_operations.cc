@@ -15,8 +15,6 @@ namespace {
 constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
 // The C library sizes the buffer of readdir by st_blksize, and each read takes the lock.
 constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
-// An unlink in the root directory can hold its lock while it waits for the lock that lseek holds.
-constexpr Duration kRootLockTimeout = 1s;
 // After this time, a stat whose path is still unread also fetches the directory's times.
 constexpr Duration kTimesFetchDelay = 20ms;
 

@@ -34,6 +34,9 @@ Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& 
   MountState& mount = request.mount();
   co_await mount.kernel_sizes.PrepareOpenReply(node, file.attributes.size(), flags,
                                                request.thread_id());
+  // Until now, KernelCacheUpdater may have missed another client's writes.
+  if (const auto attributes = co_await mount.client.GetAttributes(node.inode()))
+    co_await mount.kernel_sizes.EnsureSize(node, attributes->size());
   if (const Status status = RecordOpen(request, node, file.handle, flags); !status) {
     mount.kernel_sizes.RecordClose(node, flags);
     std::ignore = mount.client.Close(file.handle);

@@ -8,6 +8,10 @@
 
 namespace epochfs::fuse {
 
+// For a call on GetInodePath. An unlink in the root directory can hold that directory's lock while
+// it waits for a lock that the waiting call holds.
+inline constexpr Duration kRootLockTimeout = 1s;
+
 // References to pages of the kernel's page cache. They show every later store to those pages, also
 // after the kernel has dropped them from their file. The kernel cannot reclaim a referenced page.
 class PageReferences {

@@ -11,18 +11,21 @@ namespace {
 
 // A notification may block on a page that stays locked until the calling request is answered.
 constexpr Duration kNotificationTimeout = 200ms;
+// The same, for a notification that another client awaits. The size changes before it blocks.
+constexpr Duration kRemoteNotificationTimeout = 1s;
+constexpr Duration kMinThreadPollInterval = 50us;
 constexpr int kMaxFetchCount = 100;
 
 // A failure leaves the cached size to the reply that follows.
 void FetchSizeUntilCached(const std::string& path) {
-  const auto get_size = [&](int flags) {
+  const auto get_size_and_owner = [&](int flags) {
     struct statx attributes{};
-    statx(AT_FDCWD, path.c_str(), flags, STATX_SIZE, &attributes);
-    return attributes.stx_size;
+    statx(AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS, &attributes);
+    return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
   };
   for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
-    const uint64_t size = get_size(AT_STATX_FORCE_SYNC);
-    if (get_size(AT_STATX_DONT_SYNC) == size) return;
+    const auto size_and_owner = get_size_and_owner(AT_STATX_FORCE_SYNC);
+    if (get_size_and_owner(AT_STATX_DONT_SYNC) == size_and_owner) return;
   }
 }
 
@@ -54,7 +57,9 @@ void KernelSizes::RecordClose(KernelNode node, int open_flags) {
 }
 
 void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id) {
-  AcquireNode(node).sizes.changing_thread = thread_id;
+  OpenNode& state = AcquireNode(node);
+  state.sizes.changing_thread = thread_id;
+  state.is_changing_thread_busy = false;
   ReleaseNode(node);
 }
 
@@ -196,6 +201,26 @@ Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t end_offset)
   const OpenNode* state = FindNode(node);
   if (state == nullptr || end_offset < state->sizes.last) co_return {};
   co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/true);
+}
+
+Task<> KernelSizes::WaitForChangingThread(KernelNode node) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const pid_t thread_id = state.sizes.changing_thread.value_or(0);
+  if (thread_id == 0 || state.is_changing_thread_busy) co_return;
+  for (Duration delay = kMinThreadPollInterval; delay < kNotificationTimeout; delay *= 2) {
+    if (IsSleepingOrExited(thread_id)) co_return;
+    co_await runtime_.Sleep(delay);
+  }
+  state.is_changing_thread_busy = true;
+}
+
+Task<> KernelSizes::EnsureSize(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr) co_return;
+  if (state->sizes.possible.HasValueBelow(size))
+    StartRaise(node, size, /*should_drop_pages=*/false);
+  co_await WaitForNotifications(node, kRemoteNotificationTimeout);
 }
 
 Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages) {

@@ -58,7 +58,7 @@ class KernelSizes {
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
-  // Makes the kernel cache the current size through `path`, even if that is lower.
+  // Makes the kernel cache the current size and owner through `path`, even if the size is lower.
   Task<> RefreshSize(std::string path, Duration timeout);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
@@ -66,6 +66,10 @@ class KernelSizes {
   Task<Status> PreparePageRead(KernelNode node, uint64_t offset, uint64_t length);
   // The same before the reply to a direct read that was not short.
   Task<Status> PrepareReadReply(KernelNode node, uint64_t end_offset);
+  // Waits briefly until the kernel has applied the last reply to a setattr or a create.
+  Task<> WaitForChangingThread(KernelNode node);
+  // Raises the cached size of an open node if it may be below the file's `size`.
+  Task<> EnsureSize(KernelNode node, uint64_t size);
   // Raises the cached size if `size` exceeds the last that the kernel was told.
   Task<> FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages);
 
@@ -92,6 +96,7 @@ class KernelSizes {
     uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.
     uint64_t decrease_count = 0;  // Of the replies with a size below raised_size.
     std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
+    bool is_changing_thread_busy = false;   // It did not sleep during WaitForChangingThread.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
     std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
   };

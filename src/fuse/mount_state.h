@@ -13,6 +13,7 @@
 #include "fuse/file_nodes.h"
 #include "fuse/io_uring_tracker.h"
 #include "fuse/kernel_acls.h"
+#include "fuse/kernel_cache_updater.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
@@ -62,6 +63,8 @@ struct MountState {
   IoUringTracker io_uring_tracker;
   PageDropper page_dropper{runtime, session, mount_point};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
+  KernelCacheUpdater kernel_cache_updater{*this};
+  absl::flat_hash_set<pid_t> internal_threads;  // Those that have opened an InternalFile.
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

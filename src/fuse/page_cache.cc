@@ -369,6 +369,13 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
   co_return Guard(nullptr, [file](void*) { file->gate.EndChange(); });
 }
 
+// A needless release would cancel the request for a page grant.
+Task<> PageCache::DropOutdatedPages(InodeId inode) {
+  const FilePointer file = FindFile(inode);
+  if (!file || !file->has_read_pages || client_.HasPageGrant(inode)) co_return;
+  if (file->gate.has_pages() || !file->NeedsGrant()) co_await StartRelease(inode);
+}
+
 Task<> PageCache::Stop() {
   const TimePoint deadline = runtime_.GetDeadline(kStopTimeout);
   TaskScope writebacks;

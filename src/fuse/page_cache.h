@@ -18,7 +18,8 @@ namespace epochfs::fuse {
 //
 // No request announces a mapping or a store. So while a file is open with O_RDWR on this mount, all
 // of its pages count as writable, and the kernel has them only under the client's page grant. The
-// pages and the size of any other open file follow its changes within about a second.
+// pages of any other open file are dropped before another client's change returns. In case that
+// client dies first, they and the size are also checked once a second.
 // See journal/shared-mappings.md.
 class PageCache {
  public:
@@ -65,6 +66,9 @@ class PageCache {
   // For a write, which may turn out to be an append, or a hole. Not for a truncation, during which
   // the kernel holds back writebacks, and after which it drops the pages itself.
   Task<Result<Guard>> BeginChange(FileHandle handle, uint64_t offset, uint64_t length);
+
+  // Drops the pages that another client has outdated. Continues if it is cancelled.
+  Task<> DropOutdatedPages(InodeId inode);
 
   // Writes back and drops all writable pages, and fails later reads of them. Call before
   // unmounting.

@@ -7,6 +7,7 @@ void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   FileService::RegisterMethods(routes.Select(&ActiveShard::file_service_));
   UnclosedFiles::RegisterMethods(routes.Select(&ActiveShard::unclosed_files_));
   LockService::RegisterMethods(routes.Select(&ActiveShard::lock_service_));
+  MountRefreshService::RegisterMethods(routes.Select(&ActiveShard::mount_refresh_service_));
   SegmentReferenceService::RegisterMethods(routes.Select(&ActiveShard::segment_reference_service_));
   SpaceUsageService::RegisterMethods(routes.Select(&ActiveShard::space_usage_service_));
   NamespaceService::RegisterMethods(routes.Select(&ActiveShard::namespace_service_));

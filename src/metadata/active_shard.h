@@ -3,6 +3,7 @@
 #include "feed/server/feed_service.h"
 #include "metadata/files/file_service.h"
 #include "metadata/files/lock_service.h"
+#include "metadata/files/mount_refresh_service.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/segment_reference_service.h"
 #include "metadata/files/space_usage_service.h"
@@ -49,6 +50,7 @@ class ActiveShard : public ShardServices {
                             {inodes_, capabilities_, executor_, streams_, files_, compactor_}};
   LockService lock_service_{shard_.runtime, inodes_, sessions_,
                             executor_,      locks_,  capabilities_.holder_checks()};
+  MountRefreshService mount_refresh_service_{shard_.runtime, inodes_, capabilities_, executor_};
   SegmentReferenceService segment_reference_service_{shard_, inodes_};
   SpaceUsageService space_usage_service_{shard_, executor_};
   NamespaceService namespace_service_{shard_,        inodes_, executor_,

@@ -35,6 +35,8 @@ inline constexpr Method<pb::GetXattrRequest, pb::GetXattrResponse> kGetXattr{
     {313, "GetXattr", kCallers}};
 inline constexpr Method<pb::LockRequest, pb::TestLockResponse> kTestLock{
     {314, "TestLock", kCallers}};
+inline constexpr Method<pb::RefreshMountsRequest, pb::EmptyResponse> kRefreshMounts{
+    {318, "RefreshMounts", kCallers}};
 inline constexpr Method<pb::AnswerCheckRequest, pb::EmptyResponse> kAnswerCheck{
     {319, "AnswerCheck", kCallers}};
 

@@ -74,7 +74,7 @@ def test_copy_at_the_end_follows_appends(mounted_directories: Directories, copy:
         with open(second / "source", "rb", 0) as source:
             for data in (b"first ", b"second"):
                 writer.write(data)
-                wait_until(lambda: copy(source.fileno(), target.fileno()) > 0, "a call copies data")
+                assert copy(source.fileno(), target.fileno()) == len(data)
     assert (first / "target").read_bytes() == b"first second"
 
 
@@ -141,7 +141,11 @@ def test_seek_to_the_end_is_exact_after_a_late_size_notification(
     library_path, marker_path = tmp_path / "delayed_notification.so", tmp_path / "marker"
     source_path = Path(__file__).with_name("delayed_notification.c")
     subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-    environment = {"LD_PRELOAD": str(library_path), "DELAY_MARKER_PATH": str(marker_path)}
+    environment = {
+        "LD_PRELOAD": str(library_path),
+        "DELAY_MARKER_PATH": str(marker_path),
+        "DELAYED_SIZE": "1000",
+    }
     first = cluster.mount()
     second = cluster.mount(environment=environment, command_prefix=command_prefix)
     with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:

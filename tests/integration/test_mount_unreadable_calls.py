@@ -34,14 +34,19 @@ def open_descriptor(path: Path, flags: int = 0) -> Iterator[int]:
 
 
 @with_and_without_direct_io
-@pytest.mark.parametrize(
-    "write_flags, expected", [(os.RWF_APPEND, b"abcdefX"), (0, b"abcXef")], ids=["append", "offset"]
-)
+def test_append_follows_a_remote_append(mounted_directories: Directories, open_flags: int) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as other:
+        other.write(b"abc")
+        with open_descriptor(second / "file", open_flags) as file:
+            other.write(b"def")
+            assert write_with_aio(file, b"X", 3, os.RWF_APPEND) == 1
+    assert (first / "file").read_bytes() == b"abcdefX"
+
+
+@with_and_without_direct_io
 def test_write_at_an_outdated_end_fails_once(
-    mounted_directories: Directories,
-    open_flags: int,
-    write_flags: int,
-    expected: bytes,
+    mounted_directories: Directories, open_flags: int
 ) -> None:
     first, second = mounted_directories
     with open(first / "file", "wb", 0) as other:
@@ -50,26 +55,21 @@ def test_write_at_an_outdated_end_fails_once(
             other.write(b"def")
             mtime_ns = os.fstat(other.fileno()).st_mtime_ns
             with pytest.raises(InterruptedError):
-                write_with_aio(file, b"X", 3, write_flags)
+                write_with_aio(file, b"X", 3, 0)
             assert os.fstat(other.fileno()).st_mtime_ns == mtime_ns
             assert (first / "file").read_bytes() == b"abcdef"
-            assert write_with_aio(file, b"X", 3, write_flags) == 1
-    assert (first / "file").read_bytes() == expected
+            assert write_with_aio(file, b"X", 3, 0) == 1
+    assert (first / "file").read_bytes() == b"abcXef"
 
 
 @with_and_without_direct_io
-def test_append_after_a_remote_truncation_needs_a_stat(
+def test_append_follows_a_remote_truncation(
     mounted_directories: Directories, open_flags: int
 ) -> None:
     first, second = mounted_directories
     (first / "file").write_bytes(b"abcdef")
     with open_descriptor(second / "file", open_flags) as file:
         os.truncate(first / "file", 2)
-        for expected_error in (errno.EINTR, errno.ESTALE):
-            with pytest.raises(OSError) as error:
-                write_with_aio(file, b"X", 0, os.RWF_APPEND)
-            assert error.value.errno == expected_error
-        assert os.fstat(file).st_size == 2
         write_with_aio(file, b"X", 0, os.RWF_APPEND)
     assert (first / "file").read_bytes() == b"abX"
 

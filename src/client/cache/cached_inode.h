@@ -78,6 +78,8 @@ struct CachedInode : RecencyListEntry {
   // Regular files.
   FileLayout layout;
   std::optional<uint64_t> version_before_commit;  // Set while an exclusive stream commits.
+  // Counts this client's changes that another mount's kernel may lack; see RefreshMountsRequest.
+  uint64_t shared_change_count = 0;
   uint32_t open_count = 0;
   uint32_t writable_open_count = 0;
   uint64_t open_sequence = 0;  // Of CAPABILITY_OPEN, which the shard may hold if this is not 0.

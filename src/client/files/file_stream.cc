@@ -78,7 +78,6 @@ Task<Status> FileStream::RenewReservation(uint64_t min_bytes, uint64_t min_filla
                       co_await session_.Mutate(metadata_methods::kReserveQuota, request));
   reserved_bytes_ = reply.message.reserved_bytes();
   fillable_bytes_ = filled_bytes + reserved_bytes_;
-  if (!is_page_grant_started_) open_time_ = context_.runtime.GetTime();
   co_return {};
 }
 
@@ -91,6 +90,7 @@ Task<Status> FileStream::ReserveMorePages() {
 Task<Status> FileStream::StartPageGrant() {
   if (hole_bytes_ > 0) CO_RETURN_IF_ERROR(co_await UseReservation(kMinPageGrantReservation));
   is_page_grant_started_ = true;
+  open_time_ = context_.runtime.GetTime();
   co_return {};
 }
 
@@ -179,7 +179,7 @@ Task<> FileStream::ReleasePages() {
 }
 
 Task<> FileStream::Close() {
-  is_close_requested_ = true;
+  close_requested_.Set();
   if (is_page_stream()) co_await ReleasePages();
   is_closing_ = true;
   while (use_count_ > 0) co_await use_ended_.Wait();

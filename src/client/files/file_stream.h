@@ -27,13 +27,14 @@ class FileStream final : private SegmentAllocator {
 
   StreamId id() const { return id_; }
   bool is_page_stream() const { return release_pages_ != nullptr; }
+  bool is_page_grant_started() const { return is_page_grant_started_; }
   // Also false once the loaded pages could fill more holes than the stream has reserved.
   bool AcceptsPages() const;
   void RecordPageRead(uint64_t length) { page_read_bytes_ += length; }
   // Call before a truncation or a hole punch. Under a quota, later pages then need a new stream.
   void InvalidateHoleCount() { accepts_pages_ &= !has_quota(); }
   // A page stream takes writes between these two states, while its pages are released.
-  bool is_close_requested() const { return is_close_requested_; }
+  bool is_close_requested() const { return close_requested_.is_set(); }
   bool is_closing() const { return is_closing_; }
 
   // Requires !is_closing().
@@ -67,6 +68,7 @@ class FileStream final : private SegmentAllocator {
   void MarkFileClosed() { is_file_closed_ = true; }
   bool is_file_closed() const { return is_file_closed_; }
   bool has_reported_file_close() const { return has_reported_file_close_; }
+  Task<> WaitForCloseRequest() { return close_requested_.Wait(); }
   Task<> WaitUntilClosed() { return closed_.Wait(); }
 
  private:
@@ -103,12 +105,12 @@ class FileStream final : private SegmentAllocator {
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
   bool is_page_grant_started_ = false;
-  bool is_close_requested_ = false;
   bool is_closing_ = false;
   bool is_file_closed_ = false;
   bool has_reported_file_close_ = false;
   Condition use_ended_;
   Event failed_;  // writer_ accepts no more writes.
+  Event close_requested_;
   Event closed_;
   Semaphore commit_mutex_{1};
   Timer commit_timer_;

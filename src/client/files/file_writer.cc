@@ -11,6 +11,8 @@ namespace {
 
 // The release can block on a page whose read waits for the write.
 constexpr Duration kPageReleaseTimeout = 10s;
+constexpr Duration kMinPageDropGracePeriod = 20ms;
+constexpr Duration kMaxPageDropGracePeriod = 2s;
 
 const Counter kWrittenBytes("epochfs_client_written_bytes_total", "Bytes of successful writes.");
 const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
@@ -23,15 +25,64 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
                                          WriteCondition condition) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   if (data.empty()) co_return offset.value_or(0);
-  const Result<uint64_t> result = co_await TryWrite(*file, offset, data, condition);
+  CachedInode& inode = file->inode();
+  const uint64_t shared_change_count = inode.shared_change_count;
+  CO_ASSIGN_OR_RETURN(const uint64_t written_offset,
+                      co_await WriteWithinQuota(*file, offset, std::move(data), condition));
+  if (inode.shared_change_count != shared_change_count) {
+    co_await CommitAcknowledgedWrites(inode.id);
+    CO_RETURN_IF_ERROR(co_await RefreshMounts(inode.id, /*has_content_change=*/true));
+  }
+  co_return written_offset;
+}
+
+// Under a page grant, other mounts have no pages. Dropping them could also deadlock: it waits for
+// their page reads, those for the grant's release, and that for the end of a truncation.
+Task<Status> FileWriter::RefreshMounts(InodeId inode_id, bool has_content_change) {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  const bool has_page_grant = stream && stream->is_page_grant_started();
+  return SendMountRefresh(inode_id, /*should_drop_pages=*/has_content_change && !has_page_grant,
+                          /*should_send_attributes=*/true);
+}
+
+Task<Status> FileWriter::SendMountRefresh(InodeId inode_id, bool should_drop_pages,
+                                          bool should_send_attributes) {
+  pb::RefreshMountsRequest request;
+  request.set_inode(ToInteger(inode_id));
+  request.set_should_drop_pages(should_drop_pages);
+  request.set_should_send_attributes(should_send_attributes);
+  const auto reply =
+      co_await sessions_.GetSession(inode_id).Query(metadata_methods::kRefreshMounts, request);
+  if (reply || reply.error().code == ErrorCode::kStale) co_return {};  // Nobody has it open.
+  co_return std::unexpected(reply.error());
+}
+
+// A mount cannot drop a page whose read waits for the end of `stream`.
+Task<Result<bool>> FileWriter::TryDropPagesOfOtherMounts(InodeId inode_id, FileStream& stream,
+                                                         Duration grace_period) {
+  const auto wait_for_revocation = [&]() -> Task<> {
+    co_await stream.WaitForCloseRequest();
+    co_await context_.runtime.Sleep(grace_period);
+  };
+  const std::optional<Status> status = co_await RunUntil(
+      SendMountRefresh(inode_id, /*should_drop_pages=*/true, /*should_send_attributes=*/false),
+      wait_for_revocation());
+  CO_RETURN_IF_ERROR(status.value_or(Status()));
+  co_return status.has_value();
+}
+
+Task<Result<uint64_t>> FileWriter::WriteWithinQuota(const OpenFile& file,
+                                                    std::optional<uint64_t> offset, Bytes data,
+                                                    WriteCondition condition) {
+  const Result<uint64_t> result = co_await TryWrite(file, offset, data, condition);
   if (!HasErrorCode(result, ErrorCode::kQuotaExceeded)) co_return result;
   // The end of a page grant frees the quota that is reserved for loaded holes without a store.
-  const std::shared_ptr<FileStream> stream = FindStream(file->inode().id);
+  const std::shared_ptr<FileStream> stream = FindStream(file.inode().id);
   if (!stream || !stream->is_page_stream()) co_return result;
-  CloseStream(file->inode().id);
+  CloseStream(file.inode().id);
   if (!co_await RunUntil(stream->WaitUntilClosed(), context_.runtime.Sleep(kPageReleaseTimeout)))
     co_return result;
-  co_return co_await TryWrite(*file, offset, std::move(data), condition);
+  co_return co_await TryWrite(file, offset, std::move(data), condition);
 }
 
 Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, std::optional<uint64_t> offset,
@@ -50,6 +101,10 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, std::optional<
     CloseStream(inode_id);
     co_return MakeError(ErrorCode::kNoSpace, "the data pool has no space for inode={}", inode_id);
   }
+  // Another mount can open the file without ending a page grant.
+  if (used.stream->is_page_stream() && (!used.stream->is_page_grant_started() ||
+                                        offset.value_or(*end_offset) + data.size() > *end_offset))
+    ++file.inode().shared_change_count;
   CO_RETURN_IF_ERROR(co_await used.stream->ReserveBesidePages(offset, data.size()));
   co_return co_await WriteToStream(file, std::move(used), offset, std::move(data),
                                    should_check_at_shard, std::move(permit));
@@ -59,13 +114,23 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
                                           const PageReleaseHandler& release_pages) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   const InodeId inode_id = file->inode().id;
+  Duration grace_period = kMinPageDropGracePeriod;
   while (true) {
     Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
     if (HasPageGrant(inode_id)) co_return {};
     const std::shared_ptr<FileStream> stream = FindStream(inode_id);
     if (!stream) {
+      const uint64_t shared_change_count = file->inode().shared_change_count;
       CO_ASSIGN_OR_RETURN(const UsedStream used, co_await OpenStream(*file, &release_pages));
-      const Status status = co_await used.stream->StartPageGrant();
+      Result<bool> has_only_pages = file->inode().shared_change_count == shared_change_count;
+      if (!*has_only_pages)
+        has_only_pages = co_await TryDropPagesOfOtherMounts(inode_id, *used.stream, grace_period);
+      if (has_only_pages == false) {
+        grace_period = std::min(2 * grace_period, kMaxPageDropGracePeriod);
+        continue;
+      }
+      const Status status = has_only_pages ? co_await used.stream->StartPageGrant()
+                                           : std::unexpected(has_only_pages.error());
       if (!status) CloseStream(inode_id);
       co_return status;
     }

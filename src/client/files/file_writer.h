@@ -36,6 +36,9 @@ class FileWriter {
   // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
   UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp,
                        const PageReleaseHandler* release_pages = nullptr);
+  // Call after a change that has increased the file's shared_change_count, without its write_mutex
+  // or a use of its stream. Waits until the other mounts' kernels have the change.
+  Task<Status> RefreshMounts(InodeId inode_id, bool has_content_change);
   // Commits every write that has started. The caller holds the file's write_mutex.
   Task<> CommitWrites(InodeId inode_id);
   // See FileStream.
@@ -53,6 +56,13 @@ class FileWriter {
 
  private:
   std::shared_ptr<FileStream> FindStream(InodeId inode_id) const;
+  Task<Status> SendMountRefresh(InodeId inode_id, bool should_drop_pages,
+                                bool should_send_attributes);
+  // Returns false if the new page `stream` has been revoked for `grace_period` before the end.
+  Task<Result<bool>> TryDropPagesOfOtherMounts(InodeId inode_id, FileStream& stream,
+                                               Duration grace_period);
+  Task<Result<uint64_t>> WriteWithinQuota(const OpenFile& file, std::optional<uint64_t> offset,
+                                          Bytes data, WriteCondition condition);
   Task<Result<uint64_t>> TryWrite(const OpenFile& file, std::optional<uint64_t> offset, Bytes data,
                                   WriteCondition condition);
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);

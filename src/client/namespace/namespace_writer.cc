@@ -97,6 +97,20 @@ Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const Entry
 
 Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesRequest request) {
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
+  const bool has_content_change = HasContentChange(request.changes());
+  const bool is_cached_by_kernels =
+      has_content_change || request.changes().has_uid() || request.changes().has_gid();
+  const uint64_t shared_change_count = inode->shared_change_count;
+  auto attributes = co_await CommitAndSendAttributes(inode, std::move(request));
+  if (!attributes || !is_cached_by_kernels || inode->shared_change_count == shared_change_count)
+    co_return attributes;
+  CO_RETURN_IF_ERROR(co_await file_writer_.RefreshMounts(inode->id, has_content_change));
+  // A kernel caches the size in this result, even if it has a newer one by now.
+  co_return co_await reader_.WaitUntilUsable(*inode);
+}
+
+Task<Result<pb::Attributes>> NamespaceWriter::CommitAndSendAttributes(
+    InodeReference inode, pb::SetAttributesRequest request) {
   const Semaphore::Permit permit = co_await inode->write_mutex.Acquire();
   const pb::AttributeChanges& changes = request.changes();
   if (HasContentChange(changes)) file_writer_.InvalidateHoleCount(inode->id);

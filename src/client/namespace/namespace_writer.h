@@ -38,6 +38,8 @@ class NamespaceWriter {
   std::invoke_result_t<Sender, const EntryName&> SendToPartition(Request& request, Sender send);
   Task<Status> SendRename(pb::RenameRequest& request, const EntryName& source,
                           const EntryName& destination);
+  Task<Result<pb::Attributes>> CommitAndSendAttributes(InodeReference inode,
+                                                       pb::SetAttributesRequest request);
   Task<Result<pb::Attributes>> SendAttributes(InodeReference inode,
                                               pb::SetAttributesRequest request);
   Task<Result<pb::Attributes>> GetNewAttributes(CachedInode& inode,

@@ -79,6 +79,7 @@ void PendingMutation::ApplyResult(const pb::ResponseHeader& header, const pb::In
     entry.directory->attributes_time = {};
   }
   for (const InodeReference& inode : changed_inodes_) {
+    if (header.has_other_mounts()) ++inode->shared_change_count;
     if (!update_attributes(inode) ||
         (inode->attributes.link_count() == 0 && inode->open_count == 0)) {
       cache_.ReleaseGrants(*inode);

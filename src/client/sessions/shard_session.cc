@@ -300,6 +300,7 @@ Task<Status> ShardSession::Open() {
   pb::OpenSessionRequest request;
   request.set_shard(ToInteger(shard_id_));
   request.set_confirmed_request_id(GetConfirmedRequestId());
+  request.set_is_mount(context_.is_mount);
   for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
   for (const auto& [request_id, unanswered] : unanswered_requests_) {
     if (unanswered.method_id == metadata_methods::kCreate.id)

@@ -267,6 +267,16 @@ bool CapabilityTable::HasOtherWriter(InstanceId instance_id, InodeId inode_id) {
   return writers != nullptr && writers->size() > writers->count(instance_id);
 }
 
+std::vector<InstanceId> CapabilityTable::ListOtherMounts(InstanceId instance_id, InodeId inode_id) {
+  std::vector<InstanceId> mount_ids;
+  if (const Holders* holders = FindHolders({pb::CAPABILITY_OPEN, inode_id})) {
+    for (const auto& [holder_id, grant] : *holders) {
+      if (holder_id != instance_id && grant.holder->is_mount) mount_ids.push_back(holder_id);
+    }
+  }
+  return mount_ids;
+}
+
 bool CapabilityTable::IsInUse(InodeId inode_id) {
   const auto writer = unclosed_writers_.lower_bound({inode_id, InstanceId{}});
   if (writer != unclosed_writers_.end() && writer->first == inode_id) return true;

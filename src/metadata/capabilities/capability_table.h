@@ -81,6 +81,12 @@ class CapabilityTable {
     return writers == nullptr ? pb::CAPABILITY_NONE : writers->begin()->second.capability;
   }
   bool HasOtherWriter(InstanceId instance_id, InodeId inode_id);
+  // Returns the mounts other than `instance_id` that have CAPABILITY_OPEN. After a revocation of
+  // the readers, those are all that have the file open, except for the unknown holders.
+  std::vector<InstanceId> ListOtherMounts(InstanceId instance_id, InodeId inode_id);
+  bool MayHaveOtherMounts(InstanceId instance_id, InodeId inode_id) {
+    return has_unknown_holders() || !ListOtherMounts(instance_id, inode_id).empty();
+  }
   // Returns whether a client may have the file open.
   bool IsInUse(InodeId inode_id);
   // A file is also in use while the feed lacks the close record of one of its writers.
@@ -96,6 +102,7 @@ class CapabilityTable {
   // The reconnect window lasts while a session may hold grants of the shard's previous instance.
   void AddUnknownHolder() { ++unknown_holder_count_; }
   void RemoveUnknownHolder();
+  bool has_unknown_holders() const { return unknown_holder_count_ > 0; }
   Task<> WaitForReconnectWindow();
   // Every file is in use while a holder has open files for which the table has no grants. Unlike
   // the reconnect window, that does not end with the holder's lease.

@@ -40,6 +40,7 @@ struct GrantHolder {
   std::vector<HeldGrant*> ListWriteGrants();
 
   InstanceId instance_id{};
+  bool is_mount = false;
   uint64_t last_sequence = 1;
 
   GrantList cache_grants;  // Least recently granted first.

@@ -15,6 +15,8 @@ class HolderChecks {
   // Returns whether `holder` answers before `deadline`. It is not used after the first suspension.
   Task<bool> QueryHolder(GrantHolder& holder, pb::Revocation::Check type, InodeId inode_id,
                          TimePoint deadline);
+  // The same for a `check` that is complete except for its sequence.
+  Task<bool> QueryHolder(GrantHolder& holder, pb::Revocation check, TimePoint deadline);
   void RecordAnswer(InstanceId holder_id, uint64_t check_id);
 
  private:

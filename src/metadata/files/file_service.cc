@@ -92,6 +92,9 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
     } else {
       InodeTable::StoreSameVersion(transaction, inode);
     }
+    response.mutable_header()->set_has_other_mounts(
+        request.is_page_stream() &&
+        capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id));
     if (capability == pb::CAPABILITY_SHARED_WRITE) {
       *response.mutable_state()->mutable_attributes() = attributes;
       return {};
@@ -118,6 +121,8 @@ Result<pb::Capability> FileService::AcquireWriteCapability(Transaction& transact
   }
   context.revocations.RevokeReaders(inode_id);
   RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+  if (capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id))
+    capabilities_.contention().MarkContended(inode_id);
   if (!capabilities_.HasOtherWriter(context.instance_id(), inode_id) &&
       (must_be_exclusive || !capabilities_.contention().IsContended(inode_id))) {
     return pb::CAPABILITY_EXCLUSIVE_WRITE;
@@ -202,7 +207,10 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
     if (!request.extents().empty()) {
       context.revocations.RevokeReaders(inode_id);
       RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
-      if (capabilities_.HasOtherWriter(context.instance_id(), inode_id)) {
+      response.mutable_header()->set_has_other_mounts(
+          capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id));
+      if (capabilities_.HasOtherWriter(context.instance_id(), inode_id) ||
+          !capabilities_.ListOtherMounts(context.instance_id(), inode_id).empty()) {
         capabilities_.contention().MarkContended(inode_id);
       }
     }

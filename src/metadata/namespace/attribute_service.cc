@@ -91,6 +91,9 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     StoreChangedInode(transaction, inode, record);
     RETURN_IF_ERROR(AddInodeRecord(transaction, std::move(record)));
+    response.mutable_header()->set_has_other_mounts(
+        S_ISREG(attributes.mode()) &&
+        capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id));
     return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
   };
   return executor_.ExecuteMutation<pb::InodeResponse>(call, request.header(), body);

@@ -96,6 +96,7 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
   transaction.OnCommit([this, instance_id, session_id, &request,
                         open_inodes = ListOpenInodes(transaction, session.get(), request)] {
     Session& connected = FindOrAddSession(instance_id);
+    connected.grants.is_mount = request.is_mount();
     ConnectSession(connected, session_id, open_inodes);
     connected.results.ConfirmThrough(request.confirmed_request_id());
   });

@@ -1,0 +1,65 @@
+# Stale pages and sizes of open files
+
+## Found by
+
+Listed as exceptions in `posix-exceptions.md`, and reproduced on real processes by a model's independent test of the known bugs.
+
+## How it showed
+
+For up to a second after another client's change had returned:
+
+- `copy_file_range`, `sendfile`, `splice` and AIO reads ended at the old size, or returned old bytes.
+- A read-only mapping showed old bytes, and a load from an appended page gave `SIGBUS`.
+
+Until the next `stat`, the position after an append was too low, and `fchmod` gave the new owner `EPERM`.
+
+## Cause
+
+The kernel answers these calls from its cache. Nothing told a mount of a change, so it polled once a second.
+The exact fix had been rejected because it lets a reader's kernel block a writer.
+
+## Fix
+
+The shard already knows who has a file open: `READ` turns into `OPEN` at its revocation. A session now says whether it is a mount.
+
+1. While another mount has the file open, a writer gets a shared stream, so each write is a commit.
+2. The response to the commit, or to a setattr, says whether there is such a mount. The writer then sends `RefreshMounts`.
+3. The shard sends each mount a check with the attributes. The mount drops the pages, raises the size, and calls `statx` if the
+   size must fall or the owner has changed. Then it answers.
+
+A page grant stays exclusive. Before it starts, the other mounts drop their pages; their next load revokes it. A write that
+extends the file under it commits and sends `RefreshMounts` too. An open fetches the size once more, after it is registered.
+The poll remains for a writer that dies between its commit and `RefreshMounts`.
+
+## Designs that deadlock
+
+These were rejected by reasoning, not built.
+
+- **Update the kernel at the revocation of `READ`.** The new size is not known yet, and a contended file has no grant.
+- **Wait inside the commit.** The writer then holds its stream, which a reader's page fault may have to revoke, while the drop
+  waits for that fault. A new page grant has the same cycle. It gives up 20 ms after its revocation, and doubles that for each attempt.
+- **Let the mount fetch the attributes.** That waits for a revoked page grant, whose writebacks wait for the holder's
+  `ftruncate`, which waits for the answer. So the check carries them.
+
+## What remains
+
+- The waits for the kernel have timeouts: 5 s for a drop and 1 s for the size. They end the cycle of two mounts that both
+  write a file and fault on it, and apply in a storage outage. The notification still takes effect afterwards.
+- A mount that is stopped or cut off cannot update its kernel. No FUSE setting gives pages or sizes a timeout.
+- While a change is in progress, one mount can see it before another mount's cached pages do.
+- The position after an append is the cached size plus the count. The reply has no offset, and no request sets the position,
+  so it is wrong if another client's append falls between the start of the call and its commit.
+- `fchmod` of a directory still checks the cached owner. A shard does not know which directories are open.
+
+## Tests
+
+`test_mount_open_files.py`; every test failed before. `test_mount_unreadable_calls.py` now expects success from two appends
+that used to be refused.
+
+## Cost
+
+- A write to a file that another mount has open takes a commit and a round trip to that mount, and drops all of the file's
+  pages there. That includes a mount that only writes the file.
+- A dead or paused mount with the file open blocks its writers until its eviction.
+- After a failover, shared streams wait for the reconnect window, even if no mount has the file open.
+- The open of a contended file takes one more query, and an extending write under a page grant one more commit.

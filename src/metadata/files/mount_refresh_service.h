@@ -1,0 +1,31 @@
+#pragma once
+
+#include "metadata/inode_table.h"
+#include "metadata/sessions/request_executor.h"
+#include "shard/shard_router.h"
+
+namespace epochfs {
+
+// Serves RefreshMounts of proto/metadata.proto.
+class MountRefreshService {
+ public:
+  MountRefreshService(Runtime& runtime, InodeTable& inodes, CapabilityTable& capabilities,
+                      RequestExecutor& executor)
+      : runtime_(runtime), inodes_(inodes), capabilities_(capabilities), executor_(executor) {}
+
+  static void RegisterMethods(const ShardRoutes<MountRefreshService>& routes);
+
+ private:
+  Task<Result<pb::EmptyResponse>> RefreshMounts(CallContext& call,
+                                                const pb::RefreshMountsRequest& request);
+  // Ends when the mount has answered `check`, or no longer has the file open. Without an
+  // answer, it clears `is_answered`.
+  Task<> RefreshMount(InstanceId mount_id, pb::Revocation check, bool& is_answered);
+
+  Runtime& runtime_;
+  InodeTable& inodes_;
+  CapabilityTable& capabilities_;
+  RequestExecutor& executor_;
+};
+
+}  // namespace epochfs
