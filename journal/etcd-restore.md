@@ -43,4 +43,4 @@ On an idle local cluster on disk, with old and new map servers alternately:
 | `pool set-quota`, the whole command | 32.7, 32.6, 32.2 | 40.8, 41.8, 37.4 |
 
 The cost with a large map or saturated disks was not measured. Versions are only counters, so a leader that runs
-while every storage node is down can still overtake a loss of a few epochs. Closing that needs a term id in each record.
+while every storage node is down can still overtake a loss of a few epochs. map-lineage.md closes that with a term id in each record.

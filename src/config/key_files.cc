@@ -29,7 +29,10 @@ Result<Keyring> ParseKeyFile(std::string_view content, Role role) {
   const bool is_named = fields.size() == 5 && FindRole(fields[0]) && CheckKeyName(fields[1]) &&
                         absl::SimpleAtoi(fields[2], &creation_epoch) &&
                         absl::SimpleAtoi(fields[3], &label.salt);
-  if ((!is_named && fields.size() != 1) || digits.size() != 2 * kKeySize ||
+  uint64_t cluster_id = 0;
+  const bool has_cluster_id =
+      role == Role::kServer && fields.size() == 2 && absl::SimpleHexAtoi(fields[0], &cluster_id);
+  if ((!is_named && !has_cluster_id && fields.size() != 1) || digits.size() != 2 * kKeySize ||
       !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "expected a key of {} hexadecimal digits or the line that `epochfs key "
@@ -44,7 +47,9 @@ Result<Keyring> ParseKeyFile(std::string_view content, Role role) {
     label.name = fields[1];
     label.creation_epoch = Epoch{creation_epoch};
   }
-  return Keyring(std::move(label), absl::HexStringToBytes(digits));
+  Keyring keyring(std::move(label), absl::HexStringToBytes(digits));
+  if (has_cluster_id) keyring.set_cluster_id(cluster_id);
+  return keyring;
 }
 
 }  // namespace
@@ -52,6 +57,9 @@ Result<Keyring> ParseKeyFile(std::string_view content, Role role) {
 std::string FormatKeyFile(const Keyring& keyring) {
   const KeyLabel& label = keyring.label();
   const std::string digits = absl::BytesToHexString(keyring.key());
+  if (label.role == Role::kServer && keyring.GetClusterId() != keyring.ComputeFingerprint()) {
+    return fmt::format("{:016x}:{}\n", keyring.GetClusterId(), digits);
+  }
   if (label.is_shared()) return digits + "\n";
   return fmt::format("{}:{}:{}:{}:{}\n", GetRoleName(label.role), label.name,
                      ToInteger(label.creation_epoch), label.salt, digits);
@@ -60,8 +68,9 @@ std::string FormatKeyFile(const Keyring& keyring) {
 Status WriteKeyFiles(const std::string& directory, const Keyring& server_keyring) {
   RETURN_IF_ERROR(CreateDirectoryTree(directory));
   for (const Role role : kAllRoles) {
-    RETURN_IF_ERROR(ReplaceTextFile(GetKeyPath(directory, role),
-                                    FormatKeyFile(server_keyring.DeriveKeyring(role)), 0600));
+    const Keyring keyring =
+        role == Role::kServer ? server_keyring : server_keyring.DeriveKeyring(role);
+    RETURN_IF_ERROR(ReplaceTextFile(GetKeyPath(directory, role), FormatKeyFile(keyring), 0600));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 // Key files. A host needs only its role's file, <role>.key, which has one line:
 //   HEX_KEY                                 the role's shared key
+//   CLUSTER_ID:HEX_KEY                      a server key that has replaced the cluster's first
 //   ROLE:NAME:CREATION_EPOCH:SALT:HEX_KEY   a named key
 #pragma once
 

@@ -1,6 +1,7 @@
 #include "map/backup_mirror.h"
 
 #include "base/log.h"
+#include "map/lineage.h"
 #include "map/map_methods.h"
 #include "runtime/disk.h"
 
@@ -13,12 +14,33 @@ void BackupMirror::RegisterMethods(RpcServer& server) {
                   [this](CallContext&, pb::GetBackupRecordsRequest&) { return GetRecords(); });
 }
 
+Task<Status> BackupMirror::Clear() {
+  const Semaphore::Permit permit = co_await write_mutex_.Acquire();
+  is_lineage_loaded_ = false;
+  co_return co_await runtime_.disk().RemoveAll(directory_);
+}
+
 Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(
     const pb::BackupRecords& request) {
   BackupRecordSet received;
   CO_RETURN_IF_ERROR(received.Merge(request));
   const Semaphore::Permit permit = co_await write_mutex_.Acquire();
-  CO_RETURN_IF_ERROR(co_await runtime_.disk().CreateDirectories(directory_));
+  const pb::Lineage& lineage = request.lineage();
+  if (cluster_id_file_.history_id() != lineage.history_id()) {
+    co_return MakeError(ErrorCode::kUnavailable, "the node has not joined history_id={:016x}",
+                        lineage.history_id());
+  }
+  if (!is_lineage_loaded_) {
+    CO_ASSIGN_OR_RETURN(const pb::BackupRecords stored, co_await GetRecords());
+    lineage_ = stored.has_lineage() ? std::optional(stored.lineage()) : std::nullopt;
+    is_lineage_loaded_ = true;
+  }
+  if (lineage_ && !IncludesLineage(lineage, *lineage_)) {
+    co_return MakeError(ErrorCode::kStale,
+                        "a storage node holds commit_number={}, but etcd has its commits only up "
+                        "to commit_number={}",
+                        GetCommitNumber(*lineage_), FindLastCommonCommit(lineage, *lineage_));
+  }
   // Checks every record first, so that a leader with rolled-back state overwrites none.
   std::vector<std::pair<std::string, std::string>> files;
   for (const auto& [key, record] : received.records()) {
@@ -33,10 +55,12 @@ Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(
     }
     if (stored.GetVersion(key) == record.version()) continue;
     stored.Add(key, record.version(), record.value());
+    stored.set_lineage(lineage);
     files.emplace_back(std::move(path), stored.ToMessage().SerializeAsString());
   }
   for (auto& [path, content] : files) {
     CO_RETURN_IF_ERROR(co_await runtime_.disk().ReplaceFile(path, std::move(content)));
+    lineage_ = lineage;
   }
   co_return {};
 }
@@ -45,17 +69,25 @@ Task<Result<pb::BackupRecords>> BackupMirror::GetRecords() {
   CO_RETURN_IF_ERROR(co_await runtime_.disk().CreateDirectories(directory_));
   CO_ASSIGN_OR_RETURN(const auto names, co_await runtime_.disk().ListDirectory(directory_));
   BackupRecordSet records;
-  for (const std::string& name : names) co_await MergeFile(directory_ + "/" + name, records);
-  co_return records.ToMessage();
+  bool is_complete = true;
+  for (const std::string& name : names) {
+    if (name.contains('.')) continue;  // The temporary file of an interrupted replacement.
+    is_complete &= co_await MergeFile(directory_ + "/" + name, records);
+  }
+  pb::BackupRecords response = records.ToMessage();
+  if (is_complete) *response.mutable_disk() = describe_disk_();
+  co_return response;
 }
 
-Task<> BackupMirror::MergeFile(std::string path, BackupRecordSet& records) {
+Task<bool> BackupMirror::MergeFile(std::string path, BackupRecordSet& records) {
   const Result<std::string> content = co_await runtime_.disk().ReadFile(path);
-  if (HasErrorCode(content, ErrorCode::kNotFound)) co_return;
+  if (HasErrorCode(content, ErrorCode::kNotFound)) co_return true;
   pb::BackupRecords message;
   if (!content || !message.ParseFromString(*content) || !records.Merge(message)) {
     LOG(kWarning, "ignoring the unreadable map backup file {}", path);
+    co_return false;
   }
+  co_return true;
 }
 
 }  // namespace epochfs

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "map/backup_records.h"
+#include "map/cluster_id_file.h"
 #include "rpc/rpc_server.h"
 
 namespace epochfs {
@@ -11,8 +13,16 @@ namespace epochfs {
 // etcd disk loses nothing. The leader writes to the mirrors of five nodes.
 class BackupMirror {
  public:
-  BackupMirror(Runtime& runtime, const std::string& data_directory)
-      : runtime_(runtime), directory_(data_directory + "/map-backup") {}
+  // The mirror accepts only records of the history that `cluster_id_file` names.
+  BackupMirror(Runtime& runtime, const std::string& data_directory,
+               const ClusterIdFile& cluster_id_file, std::function<pb::MirrorDisk()> describe_disk)
+      : runtime_(runtime),
+        directory_(data_directory + "/map-backup"),
+        cluster_id_file_(cluster_id_file),
+        describe_disk_(std::move(describe_disk)) {}
+
+  // Deletes the records of a history that the node leaves.
+  Task<Status> Clear();
 
   // Registers kPutBackupRecords and kGetBackupRecords. `server` must listen also while the map
   // service refuses to start the node, and must be destroyed before the mirror.
@@ -22,10 +32,15 @@ class BackupMirror {
   Task<Result<pb::PutBackupRecordsResponse>> PutRecords(const pb::BackupRecords& request);
   Task<Result<pb::BackupRecords>> GetRecords();
   // Ignores a missing or damaged file: other nodes have the record, and the next put replaces it.
-  Task<> MergeFile(std::string path, BackupRecordSet& records);
+  // Returns false for a damaged one.
+  Task<bool> MergeFile(std::string path, BackupRecordSet& records);
 
   Runtime& runtime_;
   std::string directory_;
+  const ClusterIdFile& cluster_id_file_;
+  std::function<pb::MirrorDisk()> describe_disk_;
+  bool is_lineage_loaded_ = false;
+  std::optional<pb::Lineage> lineage_;  // That of the newest file.
   Semaphore write_mutex_{1};
 };
 

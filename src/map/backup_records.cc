@@ -1,6 +1,7 @@
 #include "map/backup_records.h"
 
 #include "base/checksum.h"
+#include "map/lineage.h"
 
 namespace epochfs {
 namespace {
@@ -34,6 +35,12 @@ Status BackupRecordSet::Merge(const pb::BackupRecords& message) {
       return MakeError(ErrorCode::kCorrupt, "backup record with key={} is damaged", record.key());
     }
   }
+  if (message.lineage_checksum() != ComputeCrc32c(message.lineage().SerializeAsString())) {
+    return MakeError(ErrorCode::kCorrupt, "the backup's lineage is damaged");
+  }
+  if (message.has_lineage() && epochfs::GetCommitNumber(message.lineage()) >= GetCommitNumber()) {
+    lineage_ = message.lineage();
+  }
   for (const pb::BackupRecord& record : message.records()) {
     Add(ShardId{record.key()}, record.version(), record.value());
   }
@@ -44,7 +51,15 @@ pb::BackupRecords BackupRecordSet::ToMessage() const {
   pb::BackupRecords message;
   message.set_format_version(kBackupFormatVersion);
   for (const auto& [key, record] : records_) *message.add_records() = record;
+  if (lineage_) {
+    *message.mutable_lineage() = *lineage_;
+    message.set_lineage_checksum(ComputeCrc32c(lineage_->SerializeAsString()));
+  }
   return message;
+}
+
+uint64_t BackupRecordSet::GetCommitNumber() const {
+  return lineage_ ? epochfs::GetCommitNumber(*lineage_) : 0;
 }
 
 uint64_t BackupRecordSet::GetVersion(ShardId key) const {

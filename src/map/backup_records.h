@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
+
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/map_state.pb.h"
@@ -19,12 +21,18 @@ class BackupRecordSet {
   Status Merge(const pb::BackupRecords& message);
   pb::BackupRecords ToMessage() const;
 
+  // That of the newest record. It is absent if a release before 0.2.0 wrote them all.
+  const std::optional<pb::Lineage>& lineage() const { return lineage_; }
+  void set_lineage(pb::Lineage lineage) { lineage_ = std::move(lineage); }
+  uint64_t GetCommitNumber() const;
+
   const Records& records() const { return records_; }
   // Returns 0 for a missing key.
   uint64_t GetVersion(ShardId key) const;
 
  private:
   Records records_;
+  std::optional<pb::Lineage> lineage_;
 };
 
 }  // namespace epochfs

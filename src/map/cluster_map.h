@@ -62,6 +62,14 @@ class ClusterMap {
 
   Epoch epoch() const { return epoch_; }
 
+  // Random, and set in epoch 1, so it differs after etcd has started empty. A restore keeps it.
+  // It is 0 if a release before 0.2.0 created the cluster.
+  uint64_t history_id() const { return history_id_; }
+  // Increases whenever an operator accepts that shards may have lost the ends of their journals.
+  uint64_t rollback_count() const { return rollback_count_; }
+  // False until enough storage nodes have joined to hold data.
+  bool HasGroups() const { return !groups(PoolId::kMetadata).empty(); }
+
   const InstanceSet& blocklist() const { return blocklist_; }
   bool IsBlocklisted(InstanceId instance_id) const { return blocklist_.Contains(instance_id); }
 
@@ -138,6 +146,8 @@ class ClusterMap {
   void RemoveGroup(GroupId group_id);
 
   Epoch epoch_{};
+  uint64_t history_id_ = 0;
+  uint64_t rollback_count_ = 0;
   Nodes nodes_;
   std::array<pb::PoolInfo, kPoolCount> pools_;
   std::array<std::vector<ReplicaGroup>, kPoolCount> groups_;

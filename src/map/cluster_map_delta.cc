@@ -164,6 +164,8 @@ pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
   pb::MapDelta delta;
   delta.set_format_version(kMapFormatVersion);
   delta.set_epoch(ToInteger(epoch_));
+  delta.set_history_id(history_id_);
+  delta.set_rollback_count(rollback_count_);
   AddNodeDifferences(base, *this, delta);
   AddGroupDifferences(base, *this, delta);
   AddKeyDifferences(base, *this, delta);
@@ -205,6 +207,8 @@ Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
 Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
   RETURN_IF_ERROR(ValidateDelta(delta));
   epoch_ = Epoch{delta.epoch()};
+  history_id_ = delta.history_id();
+  rollback_count_ = delta.rollback_count();
   for (const pb::NodeInfo& node : delta.nodes()) nodes_[NodeId{node.node_id()}] = node;
   for (const uint32_t node_id : delta.removed_node_ids()) nodes_.erase(NodeId{node_id});
   for (const pb::PoolInfo& pool : delta.pools()) pools_[pool.pool_id()] = pool;

@@ -85,6 +85,9 @@ class Keyring {
   std::string SignMessage(std::string_view purpose, std::string_view message) const;
 
   // The remaining methods require Role::kServer.
+  // The fingerprint of the cluster's first server key. A later key is given it by set_cluster_id.
+  uint64_t GetClusterId() const { return cluster_id_ ? *cluster_id_ : ComputeFingerprint(); }
+  void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
   Keyring DeriveKeyring(Role role) const;
   Keyring DeriveKeyring(const KeyLabel& label) const;
   // Returns kSignatureSize bytes of HMAC-SHA256 over `purpose` and `fields`.
@@ -96,6 +99,7 @@ class Keyring {
  private:
   KeyLabel label_;
   Hmac hmac_;
+  std::optional<uint64_t> cluster_id_;
 };
 
 }  // namespace epochfs

@@ -43,7 +43,8 @@ struct CallContext {
 class RpcServer {
  public:
   // `keyring` must have Role::kServer.
-  RpcServer(Runtime& runtime, Keyring keyring);
+  // `name` is the response to kPing.
+  RpcServer(Runtime& runtime, Keyring keyring, const std::string& name = "");
   ~RpcServer();
 
   // `handler` has the signature Task<Result<Response>>(CallContext&, Request&). Both arguments

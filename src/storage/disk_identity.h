@@ -30,6 +30,7 @@ class DiskIdentity {
   Task<Status> RecordStart(uint64_t disk_id, Epoch epoch);
   Task<Status> RecordEpoch(Epoch epoch);
 
+  uint64_t disk_id() const { return content_.disk_id(); }
   uint64_t boot_count() const { return content_.boot_count(); }
   Epoch epoch() const { return Epoch{content_.epoch()}; }
 

@@ -36,6 +36,7 @@ class NodeInstance {
       : runtime_(runtime), server_options_(server_options), options_(options) {}
 
   Task<Status> Run(bool is_index_rebuild) {
+    CO_RETURN_IF_ERROR(co_await cluster_id_file_.Load());
     CO_RETURN_IF_ERROR(co_await disk_identity_.Load(server_options_.name));
     CO_RETURN_IF_ERROR(co_await store_.Open());
     co_await key_enforcer_.UseMarkerFile(server_options_.data_directory + "/has-keys");
@@ -50,8 +51,69 @@ class NodeInstance {
   }
 
  private:
+  // Whether the map lists this disk. Disk ids are random, so they identify the cluster too.
+  bool IsDiskInMap() const {
+    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
+    return node != nullptr &&
+           (node->disk_id() == disk_identity_.disk_id() || node->disk_id() == store_.disk_id());
+  }
+
+  // Whether the disk has the history of the map. A cluster from a release before 0.2.0 adopts its
+  // disks by their ids.
+  bool HasHistoryOfMap() const {
+    const std::optional<uint64_t> history_id = cluster_id_file_.history_id();
+    return history_id ? *history_id == follower_.map().history_id() : IsDiskInMap();
+  }
+
+  // For a disk with another history: whether the map is the wrong one, because etcd has lost state.
+  bool IsMapReplaced() const {
+    const ClusterMap& map = follower_.map();
+    if (disk_identity_.epoch() == Epoch{}) return false;
+    return !map.HasGroups() ||
+           (cluster_id_file_.history_id() && map.FindNodeByName(server_options_.name) == nullptr &&
+            map.epoch() < disk_identity_.epoch());
+  }
+
+  // Assigns the disk to the map's history. Fails if it has records that may be of another.
+  Task<Status> AdoptDisk() {
+    pb::HeartbeatRequest request;
+    request.set_has_other_history(true);
+    for (bool is_first = true; !HasHistoryOfMap() && IsMapReplaced(); is_first = false) {
+      if (is_first) LOG(kError, "the map service lacks this node's history; waiting for a restore");
+      request.set_epoch(ToInteger(follower_.epoch()));
+      std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
+      co_await follower_.WaitForChange(1s);
+    }
+    const std::string marker_path = server_options_.data_directory + "/adopt-disk";
+    if (!HasHistoryOfMap()) {
+      if (store_.usage().record_count() > 0 && !co_await runtime_.disk().ReadFile(marker_path)) {
+        co_return MakeError(
+            ErrorCode::kInvalidArgument,
+            "data_directory={} has records that may belong to another cluster, because the map "
+            "does not list its disk_id={:016x}; empty it, or create the file {} if they are this "
+            "cluster's",
+            server_options_.data_directory, store_.disk_id(), marker_path);
+      }
+      CO_RETURN_IF_ERROR(co_await backup_mirror_.Clear());
+      if (disk_identity_.epoch() != Epoch{})
+        CO_RETURN_IF_ERROR(co_await disk_identity_.RecordEpoch(Epoch{}));
+    }
+    CO_RETURN_IF_ERROR(co_await cluster_id_file_.Write(follower_.map().history_id()));
+    service_.MarkDiskAdopted();
+    co_return co_await runtime_.disk().RemoveAll(marker_path);
+  }
+
+  pb::MirrorDisk DescribeDisk() const {
+    pb::MirrorDisk disk;
+    disk.set_node_name(server_options_.name);
+    disk.set_disk_id(disk_identity_.disk_id());
+    disk.set_boot_count(disk_identity_.boot_count());
+    return disk;
+  }
+
   Task<Status> JoinCluster(bool is_index_rebuild) {
     co_await follower_.WaitForEpoch(Epoch{1});
+    CO_RETURN_IF_ERROR(co_await AdoptDisk());
     if (follower_.epoch() < disk_identity_.epoch()) {
       LOG(kError, "the map service is at epoch={}, behind this node's epoch={}; waiting for it",
           follower_.epoch(), disk_identity_.epoch());
@@ -81,6 +143,8 @@ class NodeInstance {
     runtime_.ReachTracePoint("storage.start_committed");
     CO_RETURN_IF_ERROR(co_await disk_identity_.RecordStart(store_.disk_id(), registration->epoch));
     co_await follower_.WaitForEpoch(registration->epoch);
+    // A restore may have replaced the map since the first call.
+    if (!HasHistoryOfMap()) CO_RETURN_IF_ERROR(co_await AdoptDisk());
     node_epoch_.Start(*registration);
     LOG(kInfo, "started as node_id={} at epoch={} with used_bytes={}", registration->node_id,
         registration->epoch, store_.GetUsedBytes());
@@ -173,6 +237,8 @@ class NodeInstance {
   const StorageNodeOptions& options_;
   uint64_t buffer_bytes_ = options_.memory_budget_bytes / kBufferDivisor;
 
+  ClusterIdFile cluster_id_file_{runtime_, server_options_.data_directory,
+                                 server_options_.keyring.GetClusterId()};
   DiskIdentity disk_identity_{runtime_, server_options_.data_directory};
   LocalStore store_{
       runtime_,
@@ -183,7 +249,8 @@ class NodeInstance {
   MapServiceClient map_client_{connections_, server_options_.map_addresses};
   MapFollower follower_{rpc_, {.source_addresses = server_options_.map_addresses}};
   MapRelay relay_{runtime_, follower_.history()};
-  BackupMirror backup_mirror_{runtime_, server_options_.data_directory};
+  BackupMirror backup_mirror_{runtime_, server_options_.data_directory, cluster_id_file_,
+                              [this] { return DescribeDisk(); }};
   NodeEpoch node_epoch_{follower_};
   HeartbeatSender heartbeats_{map_client_, [this] { return BuildHeartbeat(); }};
 
@@ -198,9 +265,9 @@ class NodeInstance {
 
   AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
                                 heartbeats_, repair_throttle_};
-  StorageService service_{runtime_,        node_epoch_,    store_,
-                          append_handler_, group_tracker_, buffer_bytes_};
-  RpcServer server_{runtime_, server_options_.keyring};
+  StorageService service_{runtime_,       node_epoch_,      store_,       append_handler_,
+                          group_tracker_, cluster_id_file_, buffer_bytes_};
+  RpcServer server_{runtime_, server_options_.keyring, server_options_.name};
   KeyEnforcer key_enforcer_{follower_, server_};
 };
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/metrics.h"
+#include "map/cluster_map.h"
 #include "runtime/backoff.h"
 #include "stream/storage_methods.h"
 #include "stream/stream_types.h"
@@ -132,6 +133,7 @@ Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) 
   request.set_group_id(extent.group_id());
   request.set_segment_offset(extent.segment_offset());
   request.set_length(extent.length());
+  request.set_history_id(storage.map().history_id());
   const TimePoint start_time = storage.runtime().GetTime();
   Backoff backoff(storage.runtime(), 10ms, 500ms);
   while (true) {

@@ -85,6 +85,7 @@ class StorageClient {
     co_return response;
   }
 
+  const ClusterMap& map() const;
   Epoch GetEpoch() const;
   Task<> WaitForEpoch(Epoch epoch);
   // Returns nullptr for an unknown group. The pointer is valid until the next suspension.
@@ -114,7 +115,6 @@ class StorageClient {
   RetryBudget& retry_budget() { return retry_budget_; }
 
  private:
-  const ClusterMap& map() const;
   const Address* FindAddress(NodeId node_id) const;
   void ReportFailure(NodeId node_id, ErrorCode error_code) const;
   Task<Status> DeleteFromNode(NodeId node_id, std::vector<SegmentLocation> segments,

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 
 #include <cerrno>
+#include <filesystem>
+#include <set>
 
 #include "base/file_descriptor.h"
 #include "base/size.h"
@@ -11,6 +13,7 @@
 #include "cli/cluster/node_process.h"
 #include "config/cluster_layout.h"
 #include "config/key_files.h"
+#include "map/cluster_id_file.h"
 
 namespace epochfs {
 namespace {
@@ -74,10 +77,34 @@ Status CheckExistingSize(const ClusterConfig& config, const LocalClusterSize& si
 }
 
 Status GenerateKeyFiles(Runtime& runtime, const ClusterConfig& config,
-                        const std::string& key_directory) {
-  RETURN_IF_ERROR(
-      WriteKeyFiles(key_directory, Keyring(Role::kServer, runtime.GetSecureRandomBytes(kKeySize))));
+                        const std::string& key_directory,
+                        std::optional<uint64_t> cluster_id = std::nullopt) {
+  Keyring keyring(Role::kServer, runtime.GetSecureRandomBytes(kKeySize));
+  if (cluster_id) keyring.set_cluster_id(*cluster_id);
+  RETURN_IF_ERROR(WriteKeyFiles(key_directory, keyring));
   return GenerateTlsFiles(GetEtcdTlsFiles(key_directory), config.GetAddresses(NodeRole::kEtcd));
+}
+
+// Reads the id from the server key, or from this host's data directories if that key is lost.
+Result<uint64_t> FindClusterId(const ClusterConfig& config) {
+  const Result<Keyring> keyring =
+      LoadKeyring(config.ResolvePath(config.key_directory), Role::kServer);
+  if (keyring) return keyring->GetClusterId();
+  std::set<uint64_t> cluster_ids;
+  for (const NodeConfig& node : config.nodes) {
+    std::error_code error;
+    for (const auto& entry :
+         std::filesystem::directory_iterator(config.ResolvePath(node.data_directory), error)) {
+      if (const auto stored = ParseClusterIdFileName(entry.path().filename())) {
+        cluster_ids.insert(stored->cluster_id);
+      }
+    }
+  }
+  if (cluster_ids.size() == 1) return *cluster_ids.begin();
+  return MakeError(keyring.error().code,
+                   "{}; without it, the data directories on this host must name one cluster, but "
+                   "they name {}",
+                   keyring.error().message, cluster_ids.size());
 }
 
 }  // namespace
@@ -111,7 +138,8 @@ Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory) {
     return MakeError(ErrorCode::kBusy, "{} is running; run `epochfs cluster down {}` first",
                      node.name, directory);
   }
-  return GenerateKeyFiles(runtime, config, config.ResolvePath(config.key_directory));
+  ASSIGN_OR_RETURN(const uint64_t cluster_id, FindClusterId(config));
+  return GenerateKeyFiles(runtime, config, config.ResolvePath(config.key_directory), cluster_id);
 }
 
 Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,

@@ -153,7 +153,8 @@ Task<Result<pb::BackupRecords>> AdminService::GetBackup(
 
 Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*context*/,
                                                            const pb::RestoreRequest& request) {
-  CO_ASSIGN_OR_RETURN(MapServiceState state, co_await RebuildState(rpc_, request));
+  CO_ASSIGN_OR_RETURN(MapServiceState state,
+                      co_await RebuildState(rpc_, request, committer_.state().lineage));
   if (committer_.CheckNotHalted() && !committer_.state().map.nodes().empty()) {
     co_return MakeError(ErrorCode::kBusy,
                         "etcd holds a working cluster at epoch={}; there is nothing to restore",

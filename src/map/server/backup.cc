@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "map/map_methods.h"
+#include "map/server/restore_sources.h"
 #include "map/server/state_store.h"
 
 namespace epochfs {
@@ -29,39 +30,49 @@ Result<MapServiceState> DecodeBackup(const BackupRecordSet& records) {
   }
   ASSIGN_OR_RETURN(state.map, ClusterMap::ParseSnapshot(map_backup.snapshot()));
   state.counters = map_backup.counters();
+  state.lineage.set_history_id(state.map.history_id());
+  // Supersedes the commits that only a silent node may have.
+  state.lineage.set_base_commit_number(records.GetCommitNumber() + kCounterMargin);
   RaiseSegmentCounter(state);
   return state;
 }
 
-// Whether each queried address has answered.
-using Answers = absl::btree_map<Address, bool>;
-
-Task<> MergeMirrors(RpcClient rpc, std::vector<Address> addresses, BackupRecordSet& records,
-                    Answers& answers) {
+Task<> QueryMirrors(RpcClient rpc, std::vector<Address> addresses,
+                    std::vector<pb::BackupRecords>& mirrors) {
   TaskScope queries;
   for (const Address& address : addresses) {
     queries.Spawn([&]() -> Task<> {
-      const auto response = co_await rpc.Call(kGetBackupRecords, address, {}, {.timeout = 3s});
-      answers[address] = response && records.Merge(*response);
+      auto response = co_await rpc.Call(kGetBackupRecords, address, {}, {.timeout = 3s});
+      if (response && BackupRecordSet().Merge(*response)) mirrors.push_back(*std::move(response));
     });
   }
   co_await queries.Join();
 }
 
-// A record was acknowledged by three nodes, so two may be silent.
-Status CheckEnoughAnswers(const ClusterMap& map, const Answers& answers) {
+// A record was acknowledged by three nodes, so two may be silent. An answer from an empty, old or
+// damaged disk, or from another node at the same address, says nothing about the node's records.
+Status CheckEnoughAnswers(const ClusterMap& map, std::span<const pb::BackupRecords> mirrors) {
   std::vector<std::string_view> silent_names;
   for (const auto& [node_id, node] : map.nodes()) {
-    if (!node.is_lost() && !answers.at(node.address())) silent_names.emplace_back(node.name());
+    const bool has_answered = std::ranges::any_of(mirrors, [&](const pb::BackupRecords& mirror) {
+      const pb::MirrorDisk& disk = mirror.disk();
+      return disk.node_name() == node.name() && disk.disk_id() == node.disk_id() &&
+             disk.boot_count() >= node.boot_count();
+    });
+    if (!node.is_lost() && !has_answered) silent_names.emplace_back(node.name());
   }
   if (silent_names.size() < kReplicaCount) return {};
   return MakeError(ErrorCode::kBusy,
-                   "the storage nodes {} do not answer and may hold the newest state; start them, "
+                   "the storage nodes {} do not answer from their latest disks, which may hold the "
+                   "newest state; start them with those, "
                    "or pass --force to accept the loss of data",
                    fmt::join(silent_names, ", "));
 }
 
-Status FenceEarlierInstances(MapServiceState& state) {
+Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits) {
+  for (auto& [shard_id, manifest] : state.manifests) {
+    manifest.set_change_count(manifest.change_count() + kCounterMargin);
+  }
   pb::IdCounters& counters = state.counters;
   counters.set_instance_id(counters.instance_id() + kCounterMargin);
   counters.set_segment_counter(counters.segment_counter() + kCounterMargin);
@@ -70,6 +81,7 @@ Status FenceEarlierInstances(MapServiceState& state) {
 
   pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
   delta.set_epoch(delta.epoch() + kCounterMargin);
+  if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
   for (pb::NodeInfo& node : *delta.mutable_nodes()) node.set_is_up(false);
   for (pb::MetadataServerInfo& server : *delta.mutable_metadata_servers()) server.set_is_up(false);
   for (pb::ShardAssignment& shard : *delta.mutable_shards()) {
@@ -91,6 +103,7 @@ BackupKeys ListBackupKeys(const MapServiceState& state) {
 
 BackupRecordSet EncodeBackup(const MapServiceState& state, const BackupKeys& keys) {
   BackupRecordSet records;
+  records.set_lineage(state.lineage);
   for (const ShardId key : keys) {
     if (key == kMapServiceAuthority) {
       pb::MapBackup backup;
@@ -105,23 +118,28 @@ BackupRecordSet EncodeBackup(const MapServiceState& state, const BackupKeys& key
   return records;
 }
 
-Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreRequest& request) {
-  BackupRecordSet records;
-  if (request.has_backup()) CO_RETURN_IF_ERROR(records.Merge(request.backup()));
-  std::vector<Address> addresses(request.storage_addresses().begin(),
-                                 request.storage_addresses().end());
-  Answers answers;
+Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreRequest& request,
+                                           pb::Lineage etcd_lineage) {
+  absl::btree_set<Address> queried(request.storage_addresses().begin(),
+                                   request.storage_addresses().end());
+  std::vector<Address> addresses(queried.begin(), queried.end());
+  std::vector<pb::BackupRecords> mirrors;
   MapServiceState state;
   // A newer map may name further nodes, which may hold a still newer one.
   do {
-    co_await MergeMirrors(rpc, std::exchange(addresses, {}), records, answers);
+    co_await QueryMirrors(rpc, std::exchange(addresses, {}), mirrors);
+    CO_ASSIGN_OR_RETURN(
+        const BackupRecordSet records,
+        MergeRestoreSources(mirrors, request.has_backup() ? &request.backup() : nullptr,
+                            etcd_lineage, request.should_force()));
     CO_ASSIGN_OR_RETURN(state, DecodeBackup(records));
     for (const auto& [node_id, node] : state.map.nodes()) {
-      if (!answers.contains(node.address())) addresses.push_back(node.address());
+      if (queried.insert(node.address()).second) addresses.push_back(node.address());
     }
   } while (!addresses.empty());
-  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(state.map, answers));
-  CO_RETURN_IF_ERROR(FenceEarlierInstances(state));
+  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(state.map, mirrors));
+  state.lineage.set_cluster_id(etcd_lineage.cluster_id());
+  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force()));
   co_return state;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "map/lineage.h"
 
 namespace epochfs {
 namespace {
@@ -16,6 +17,7 @@ StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet
   batch.head.set_format_version(kMapFormatVersion);
   batch.head.set_epoch(ToInteger(state.map.epoch()));
   *batch.head.mutable_counters() = state.counters;
+  *batch.head.mutable_lineage() = state.lineage;
   batch.head.set_halt_reason(state.halt_reason);
   for (const auto& [key, record] : changed_records.records()) {
     if (key != kMapServiceAuthority) batch.manifests.emplace_back(key, record.value());
@@ -27,6 +29,8 @@ StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet
 
 Committer::Committer(const RpcClient& rpc, Leadership leadership)
     : runtime_(rpc.runtime()),
+      cluster_id_(rpc.pool().keyring().GetClusterId()),
+      term_id_(runtime_.GetRandom(UINT64_MAX)),
       store_(std::move(leadership)),
       mirror_writer_(rpc, [this](std::string reason) { Halt(std::move(reason)); }) {
   history_.RetainDeltas();
@@ -34,6 +38,15 @@ Committer::Committer(const RpcClient& rpc, Leadership leadership)
 
 Task<Status> Committer::Load() {
   CO_ASSIGN_OR_RETURN(state_, co_await store_.Load(history_));
+  if (const uint64_t stored_id = state_.lineage.cluster_id(); stored_id == 0) {
+    state_.lineage.set_cluster_id(cluster_id_);
+    state_.lineage.set_base_commit_number(1);  // Stands for the state of an earlier release.
+  } else if (stored_id != cluster_id_) {
+    co_return MakeError(ErrorCode::kCorrupt,
+                        "etcd holds another cluster: it has cluster_id={:016x}, but server.key has "
+                        "cluster_id={:016x}",
+                        stored_id, cluster_id_);
+  }
   mirror_writer_.Update(state_.map, EncodeBackup(state_, ListBackupKeys(state_)));
   co_await mirror_writer_.WaitUntilMirrored();  // Detects a rollback before any request is served.
   co_return {};
@@ -59,6 +72,11 @@ Task<Error> Committer::Run() {
 }
 
 pb::ShardManifest& Committer::EditManifest(ShardId shard_id) {
+  has_manifest_edits_ = true;
+  return AdvanceManifestVersion(shard_id);
+}
+
+pb::ShardManifest& Committer::AdvanceManifestVersion(ShardId shard_id) {
   changed_keys_.insert(shard_id);
   pb::ShardManifest& manifest = state_.manifests[shard_id];
   manifest.set_change_count(manifest.change_count() + 1);
@@ -72,7 +90,7 @@ uint64_t Committer::AllocateSegmentCounter() {
 
 InstanceId Committer::AllocateInstanceId() {
   // An id needs no epoch, but the mirrors detect its loss only if a record's version advances.
-  EditManifest(ShardId{0});
+  AdvanceManifestVersion(ShardId{0});
   return editor_.AllocateInstanceId();
 }
 
@@ -128,10 +146,20 @@ Task<Result<pb::EpochResponse>> Committer::CommitAndGetEpoch() {
   co_return response;
 }
 
+Task<Status> Committer::WaitForCopies(Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await mirror_writer_.WaitForCopies(backup().GetCommitNumber(), timeout));
+  co_return CheckNotHalted();
+}
+
 Task<Status> Committer::WriteBatch() {
   std::optional<pb::MapDelta> delta;
   if (editor_.has_edits()) delta = editor_.TakeDelta();
   if (delta) changed_keys_.insert(kMapServiceAuthority);
+  state_.lineage.set_history_id(state_.map.history_id());
+  if (!changed_keys_.empty()) AppendCommit(state_.lineage, term_id_);
+  if (std::exchange(has_manifest_edits_, false)) {
+    state_.lineage.set_shard_commit_number(GetCommitNumber(state_.lineage));
+  }
   const BackupRecordSet changed_records = EncodeBackup(state_, std::exchange(changed_keys_, {}));
   StateStore::Batch batch = BuildBatch(state_, changed_records);
   if (delta) {

@@ -40,6 +40,8 @@ class Committer {
   Status CheckNotHalted() const;
   // Halts the service and fails if a server has seen `epoch` but etcd has not.
   Status CheckNotBehind(Epoch epoch);
+  // `reason` is the evidence that etcd has lost state.
+  void Halt(std::string reason);
   // Makes the next batch store `state` instead of the current state, and end the term.
   void ReplaceState(MapServiceState state);
 
@@ -49,21 +51,27 @@ class Committer {
   // was still the leader when the call started, which makes a read linearizable.
   Task<Status> Commit();
   Task<Result<pb::EpochResponse>> CommitAndGetEpoch();
+  // Fails with kUnavailable unless three storage nodes have, or within `timeout` get, every edit
+  // that is committed now. Only then is a restore certain to keep those edits.
+  Task<Status> WaitForCopies(Duration timeout = 1s);
   uint64_t started_batch_count() const { return started_batch_count_; }
   uint64_t committed_batch_count() const { return committed_batch_count_; }
 
  private:
-  void Halt(std::string reason);
+  pb::ShardManifest& AdvanceManifestVersion(ShardId shard_id);
   Task<Status> WriteBatch();
   Task<Status> WriteReplacement(MapServiceState state);
   void PublishDelta(const pb::MapDelta& delta);
 
   Runtime& runtime_;
+  uint64_t cluster_id_;
+  uint64_t term_id_;
   StateStore store_;
   MapHistory history_;
   MapServiceState state_;
   MapEditor editor_{state_};
   BackupKeys changed_keys_;
+  bool has_manifest_edits_ = false;
   std::optional<MapServiceState> replacement_;
   uint64_t started_batch_count_ = 0;
   uint64_t committed_batch_count_ = 0;

@@ -73,6 +73,16 @@ pb::ShardAssignment& MapEditor::EditShard(ShardId shard_id) {
   return map_.shards_.at(ToInteger(shard_id));
 }
 
+void MapEditor::SetHistoryId(uint64_t history_id) {
+  StartEdit();
+  map_.history_id_ = history_id;
+}
+
+void MapEditor::IncrementRollbackCount() {
+  StartEdit();
+  ++map_.rollback_count_;
+}
+
 void MapEditor::PutKey(const pb::KeyInfo& key) {
   StartEdit().key_names.insert(key.name());
   map_.keys_[key.name()] = key;
@@ -90,6 +100,8 @@ pb::MapDelta MapEditor::TakeDelta() {
   pb::MapDelta delta;
   delta.set_format_version(kMapFormatVersion);
   delta.set_epoch(next_epoch());
+  delta.set_history_id(map_.history_id_);
+  delta.set_rollback_count(map_.rollback_count_);
   map_.epoch_ = Epoch{delta.epoch()};
   for (const NodeId node_id : edits.node_ids) {
     if (const pb::NodeInfo* node = map_.FindNode(node_id)) {

@@ -36,6 +36,8 @@ class MapEditor {
   void RemoveMetadataServer(const std::string& name);
   void AddShard();
   pb::ShardAssignment& EditShard(ShardId shard_id);
+  void SetHistoryId(uint64_t history_id);
+  void IncrementRollbackCount();
   void PutKey(const pb::KeyInfo& key);
   // Ignores InstanceId{0} and an instance that is blocklisted already.
   void Blocklist(InstanceId instance_id);

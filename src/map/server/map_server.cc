@@ -65,7 +65,7 @@ class MapServer::Impl {
         options_(std::move(options)),
         store_(std::move(store)),
         pool_(runtime, server_options_.keyring),
-        server_(runtime, server_options_.keyring) {
+        server_(runtime, server_options_.keyring, server_options_.name) {
     server_.Register(kProbeServer, std::bind_front(&Impl::ProbeServer, this));
     server_.Register(kGetServerVersion, std::bind_front(&Impl::GetServerVersion, this));
     server_.SetKeyPolicy(std::bind_front(&Impl::GetCurrentKeyState, this));
@@ -190,6 +190,7 @@ class MapServer::Impl {
         committer.history().epoch());
     rpc_.runtime().ReachTracePoint("map.leader_elected");
     if (committer.history().epoch() == Epoch{}) {
+      committer.editor().SetHistoryId(1 + rpc_.runtime().GetRandom(UINT64_MAX));
       for (uint32_t index = 0; index < options_.shard_count; ++index) {
         committer.editor().AddShard();
         committer.EditManifest(ShardId{index});

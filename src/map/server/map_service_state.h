@@ -14,6 +14,7 @@ struct MapServiceState {
   ClusterMap map;
   pb::IdCounters counters;
   absl::btree_map<ShardId, pb::ShardManifest> manifests;
+  pb::Lineage lineage;
   std::string halt_reason;  // See pb::MapHeadRecord.
 };
 

@@ -29,6 +29,7 @@ absl::btree_map<InstanceId, Address> ChooseMirrors(const ClusterMap& map) {
 }  // namespace
 
 void MirrorWriter::Update(const ClusterMap& map, const BackupRecordSet& changed_records) {
+  if (changed_records.lineage()) records_.set_lineage(*changed_records.lineage());
   for (const auto& [key, record] : changed_records.records()) {
     records_.Add(key, record.version(), record.value());
     for (auto& [instance_id, target] : targets_) target.is_current = false;
@@ -58,10 +59,26 @@ Task<> MirrorWriter::WaitUntilMirrored() {
   }
 }
 
+Task<Status> MirrorWriter::WaitForCopies(uint64_t commit_number, Duration timeout) {
+  const auto count_copies = [&]() -> size_t {
+    return std::ranges::count_if(
+        targets_, [&](const auto& entry) { return entry.second.commit_number >= commit_number; });
+  };
+  const TimePoint deadline = rpc_.runtime().GetDeadline(timeout);
+  while (count_copies() < kReplicaCount) {
+    if (timeout > 0s && co_await rpc_.runtime().WaitUntil(put_finished_, deadline)) continue;
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "{} storage nodes have a copy of commit_number={}; {} are needed",
+                        count_copies(), commit_number, kReplicaCount);
+  }
+  co_return {};
+}
+
 Task<> MirrorWriter::RunSender(Address address, Target& target) {
   Backoff backoff(rpc_.runtime(), 20ms, 1s);
   while (true) {
     BackupRecordSet missing;
+    if (records_.lineage()) missing.set_lineage(*records_.lineage());
     for (const auto& [key, record] : records_.records()) {
       if (target.stored_versions[key] < record.version())
         missing.Add(key, record.version(), record.value());
@@ -77,6 +94,7 @@ Task<> MirrorWriter::RunSender(Address address, Target& target) {
     if (response) {
       for (const auto& [key, record] : missing.records())
         target.stored_versions[key] = record.version();
+      target.commit_number = missing.GetCommitNumber();
       backoff.Reset();
     } else {
       if (response.error().code == ErrorCode::kStale) report_rollback_(response.error().message);

@@ -24,10 +24,13 @@ class MirrorWriter {
   // Waits until three nodes have every record. The wait is short and ends without an error, because
   // the map service must work while storage nodes do not; the nodes get the records later.
   Task<> WaitUntilMirrored();
+  // Fails with kUnavailable unless three nodes get the commit `commit_number` within `timeout`.
+  Task<Status> WaitForCopies(uint64_t commit_number, Duration timeout);
 
  private:
   struct Target {
     absl::btree_map<ShardId, uint64_t> stored_versions;
+    uint64_t commit_number = 0;
     bool is_current = false;
     bool has_failed = false;
     TaskScope sender;

@@ -11,9 +11,12 @@ constexpr Duration kWitnessTimeout = 2s;
 
 }  // namespace
 
-Task<Status> PingServer(RpcClient rpc, Address address) {
-  CO_RETURN_IF_ERROR(co_await rpc.Call(kPing, address, {}, {.timeout = kPingTimeout}));
-  co_return {};
+Task<Status> PingServer(RpcClient rpc, Address address, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await rpc.Call(kPing, address, {}, {.timeout = kPingTimeout}));
+  if (name.empty() || response.value() == name) co_return {};
+  co_return MakeError(ErrorCode::kConnectionRefused, "address={} is served by {}, not by {}",
+                      address, response.value(), name);
 }
 
 Task<Reachability> PingServerIndirectly(RpcClient rpc, std::vector<Address> witness_addresses,

@@ -25,6 +25,8 @@ bool IsSwapApplied(const pb::ShardManifest& manifest, const pb::SwapManifestRequ
 Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegments(
     const CallContext& context, const pb::RegisterShardSegmentsRequest& request) {
   const ShardId shard_id{request.shard_id()};
+  // While the mirrors fail, each retry would otherwise register more segments.
+  const Status mirror_status = co_await committer_.WaitForCopies();
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest* current, FindManifest(shard_id));
   CO_RETURN_IF_ERROR(CheckWriter(shard_id, context.instance_id));
   if (request.count() == 0 || request.count() > kMaxRegistrationCount) {
@@ -43,6 +45,7 @@ Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegmen
   if (groups.empty()) {
     co_return MakeError(ErrorCode::kUnavailable, "the metadata pool has no writable group");
   }
+  CO_RETURN_IF_ERROR(mirror_status);
 
   pb::RegisterShardSegmentsResponse response;
   pb::ShardManifest& manifest = committer_.EditManifest(shard_id);
@@ -60,6 +63,7 @@ Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegmen
   }
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   runtime_.ReachTracePoint("map.segments_registered");
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForCopies());
   co_return response;
 }
 
@@ -104,6 +108,8 @@ Task<Result<pb::SwapManifestResponse>> SegmentAuthority::SwapManifest(
   runtime_.ReachTracePoint("map.manifest_swapped");
   pb::SwapManifestResponse response;
   response.set_version(request.expected_version() + 1);
+  // A takeover does not need three storage nodes, so this does not wait for them.
+  response.set_is_mirrored((co_await committer_.WaitForCopies(0s)).has_value());
   co_return response;
 }
 
@@ -124,7 +130,9 @@ Task<Result<pb::FindUnregisteredSegmentsResponse>> SegmentAuthority::FindUnregis
       response.add_segment_ids(id);
     }
   }
-  if (!response.segment_ids().empty()) CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  if (response.segment_ids().empty()) co_return response;
+  CO_RETURN_IF_ERROR(co_await committer_.Commit());
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForCopies());
   co_return response;
 }
 

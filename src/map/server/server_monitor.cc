@@ -55,8 +55,10 @@ Status ServerMonitor::ValidateStart(const Request& request, InstanceId instance_
 template <typename Info>
 void ServerMonitor::AddServer(const Info& info, NodeId node_id) {
   const InstanceId instance_id{info.instance_id()};
-  servers_[instance_id] = {
-      .node_id = node_id, .address = info.address(), .failure_domain = info.failure_domain()};
+  servers_[instance_id] = {.node_id = node_id,
+                           .name = info.name(),
+                           .address = info.address(),
+                           .failure_domain = info.failure_domain()};
   detector_.Add(instance_id, GetHeartbeatTiming(node_id));
 }
 
@@ -124,6 +126,10 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleMetadataStart(
 
 Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
     const CallContext& context, const pb::HeartbeatRequest& request) {
+  // The node may have compared its disk with the map that a restore has since replaced.
+  if (request.has_other_history() && Epoch{request.epoch()} == committer_.committed_map().epoch()) {
+    committer_.Halt("a storage node has data of an earlier map");
+  }
   CO_RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.epoch()}));
   const auto server = servers_.find(context.instance_id);
   if (server == servers_.end()) {
@@ -192,7 +198,8 @@ Task<> ServerMonitor::ProbeAllServers() {
 
 Task<> ServerMonitor::Probe(InstanceId instance_id) {
   if (detector_.GetLiveness(instance_id) == Liveness::kFailed) co_return;
-  const Status status = co_await PingServer(rpc_, servers_.at(instance_id).address);
+  const Server& server = servers_.at(instance_id);
+  const Status status = co_await PingServer(rpc_, server.address, server.name);
   if (HasErrorCode(status, ErrorCode::kConnectionRefused) && servers_.contains(instance_id)) {
     detector_.RecordRefusedConnection(instance_id);
   }

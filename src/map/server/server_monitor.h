@@ -47,6 +47,7 @@ class ServerMonitor {
  private:
   struct Server {
     NodeId node_id{};  // 0 for a metadata server.
+    std::string name;
     Address address;
     std::string failure_domain;
     // The observed time until which it counts as evidence for HasNetworkFault.

@@ -87,6 +87,7 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
   delta_bytes_ = update.ByteSizeLong() - update.snapshot().size();
   state.map = history.map();
   state.counters = head.counters();
+  state.lineage = head.lineage();
   state.halt_reason = head.halt_reason();
   RaiseSegmentCounter(state);
 

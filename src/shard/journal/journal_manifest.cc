@@ -204,15 +204,24 @@ Task<Status> JournalManifest::SwapManifest() {
   for (const SegmentLocation& segment : unreferenced) {
     request.add_deregistered_segment_ids(ToInteger(segment.segment_id));
   }
-  CO_RETURN_IF_ERROR(co_await writer_.map_service.Call(kSwapManifest, std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await writer_.map_service.Call(kSwapManifest, std::move(request)));
   for (const SegmentLocation& segment : unreferenced) {
     finished_segment_ids_.erase(segment.segment_id);
   }
-  deletions_.Spawn(DeleteSegments(std::move(unreferenced)));
+  deletions_.Spawn(DeleteSegments(std::move(unreferenced), response.is_mirrored()));
   co_return {};
 }
 
-Task<> JournalManifest::DeleteSegments(std::vector<SegmentLocation> segments) {
+Task<> JournalManifest::DeleteSegments(std::vector<SegmentLocation> segments, bool is_mirrored) {
+  // The map service answers this request only once a restore no longer needs the segments.
+  pb::FindUnregisteredSegmentsRequest request;
+  if (!segments.empty()) request.add_segment_ids(ToInteger(segments.front().segment_id));
+  for (Backoff backoff(writer_.runtime(), 100ms, 5s); !is_mirrored;) {
+    co_await backoff.Wait();
+    is_mirrored =
+        (co_await writer_.map_service.Call(kFindUnregisteredSegments, request)).has_value();
+  }
   // A node that misses the request collects the deregistered segments by itself.
   std::ignore = co_await writer_.storage.DeleteSegments(std::move(segments));
 }

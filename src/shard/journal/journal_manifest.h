@@ -74,7 +74,7 @@ class JournalManifest {
   std::vector<SegmentLocation> FindUnreferencedSegments(const pb::ShardManifest& manifest,
                                                         const pb::ShardImage& image) const;
   Task<Status> SwapManifest();
-  Task<> DeleteSegments(std::vector<SegmentLocation> segments);
+  Task<> DeleteSegments(std::vector<SegmentLocation> segments, bool is_mirrored);
 
   const ShardWriter& writer_;
   uint64_t journal_id_ = 0;

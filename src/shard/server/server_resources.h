@@ -40,7 +40,7 @@ struct ServerResources {
   MapRelay map_relay{runtime, map_follower.history()};
   StorageClient storage{rpc, map_follower};
   Condition readiness_changed;
-  RpcServer rpc_server{runtime, server_options.keyring};
+  RpcServer rpc_server{runtime, server_options.keyring, server_options.name};
   KeyEnforcer key_enforcer{map_follower, rpc_server};
   ShardRouter router{rpc_server, map_follower, server_options.name};
 };

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "map/cluster_id_file.h"
 #include "map/heartbeat_sender.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/shard_host.h"
@@ -24,9 +25,14 @@ class ShardServer {
     server_.application.register_methods(server_.router);
     RegisterHostMethod(kFollowJournal, &ShardHost::FollowJournal);
     RegisterHostMethod(kConfirmWriterStopped, &ShardHost::ConfirmWriterStopped);
+    CO_RETURN_IF_ERROR(co_await cluster_id_file_.Load());
     // Fails for a second process with the same configuration, before it can touch the disk.
     CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
     CO_RETURN_IF_ERROR(co_await LoadEpoch());
+    co_await server_.map_follower.WaitForEpoch(Epoch{1});
+    // The epoch of another history is evidence of lost state only against a map without data.
+    if (cluster_id_file_.history_id() != map_.history_id() && map_.HasGroups())
+      persisted_epoch_ = 0;
     while (true) {
       const Status status = co_await RunInstance();
       if (!HasErrorCode(status, ErrorCode::kRetry)) co_return status;
@@ -137,7 +143,6 @@ class ShardServer {
   // The persisted epoch keeps this server from joining a map service that has lost state.
   Task<Status> LoadEpoch() {
     Disk& disk = server_.runtime.disk();
-    CO_RETURN_IF_ERROR(co_await disk.CreateDirectories(server_.server_options.data_directory));
     const Result<std::string> content = co_await disk.ReadFile(GetEpochPath());
     if (HasErrorCode(content, ErrorCode::kNotFound)) co_return {};
     CO_RETURN_IF_ERROR(content);
@@ -155,11 +160,14 @@ class ShardServer {
       persisted_epoch_ = ToInteger(map_.epoch());
       CO_RETURN_IF_ERROR(co_await server_.runtime.disk().ReplaceFile(
           GetEpochPath(), fmt::format("{}\n", persisted_epoch_)));
+      CO_RETURN_IF_ERROR(co_await cluster_id_file_.Write(map_.history_id()));
     }
   }
 
   ServerResources& server_;
   const ClusterMap& map_;
+  ClusterIdFile cluster_id_file_{server_.runtime, server_.server_options.data_directory,
+                                 server_.server_options.keyring.GetClusterId()};
   uint64_t persisted_epoch_ = 0;
   std::deque<ShardHost> hosts_;  // Indexed by ShardId.
 };

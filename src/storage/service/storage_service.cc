@@ -89,6 +89,10 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   }
   const SegmentKey key = ToSegmentKey(request);
   CO_RETURN_IF_ERROR(CheckReadAccess(context.role, GetPool(key.group_id)));
+  if (const std::optional<uint64_t> history_id = cluster_id_file_.history_id();
+      !history_id || (request.has_history_id() && request.history_id() != *history_id)) {
+    CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
+  }
   // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.
   const bool is_trusted = group_tracker_.IsReplicaComplete(key.group_id);
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
@@ -142,6 +146,7 @@ Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
 Task<Result<pb::DeleteSegmentsResponse>> StorageService::DeleteSegments(
     CallContext& /*context*/, const pb::DeleteSegmentsRequest& request) {
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, ToSegmentKeys(request.segments()));
+  CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
   CO_RETURN_IF_ERROR(co_await DeleteUnreferencedSegments(runtime_, store_, keys));
   co_return pb::DeleteSegmentsResponse();
 }
@@ -177,6 +182,7 @@ Task<Result<pb::ListSegmentsResponse>> StorageService::ListSegments(
 Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
     CallContext& /*context*/, const pb::VerifySegmentsRequest& request) {
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentKey> keys, ToSegmentKeys(request.segments()));
+  CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
   pb::VerifySegmentsResponse response;
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       keys, kVerifyConcurrency, [&](const SegmentKey& key) -> Task<Status> {
@@ -193,6 +199,12 @@ Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
 
 Task<Status> StorageService::WaitForAdoption(Epoch epoch) {
   return node_epoch_.WaitForAdoption(epoch, runtime_.GetTime() + kParkTimeout);
+}
+
+Status StorageService::CheckDiskIsAdopted() const {
+  if (is_disk_adopted_) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the node has not checked its disk against the map yet");
 }
 
 Status StorageService::CheckTrust(GroupId group_id) const {

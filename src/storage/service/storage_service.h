@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/cluster_id_file.h"
 #include "storage/repair/group_tracker.h"
 #include "storage/service/append_handler.h"
 
@@ -11,16 +12,20 @@ class StorageService {
   // Concurrent reads and their unsent responses buffer at most `read_buffer_bytes`.
   StorageService(Runtime& runtime, NodeEpoch& node_epoch, LocalStore& store,
                  AppendHandler& append_handler, GroupTracker& group_tracker,
-                 uint64_t read_buffer_bytes)
+                 const ClusterIdFile& cluster_id_file, uint64_t read_buffer_bytes)
       : runtime_(runtime),
         node_epoch_(node_epoch),
         store_(store),
         append_handler_(append_handler),
         group_tracker_(group_tracker),
+        cluster_id_file_(cluster_id_file),
         read_buffer_(read_buffer_bytes) {}
 
   // `server` must be destroyed before the service.
   void RegisterMethods(RpcServer& server);
+  // Call it once the disk is known to have the map's history. Until then, it serves only readers
+  // with the history that its ClusterIdFile names.
+  void MarkDiskAdopted() { is_disk_adopted_ = true; }
 
  private:
   // Serves `method` only as the node and at the group version that its request names.
@@ -41,6 +46,7 @@ class StorageService {
                                                           const pb::VerifySegmentsRequest& request);
 
   Task<Status> WaitForAdoption(Epoch epoch);
+  Status CheckDiskIsAdopted() const;
   Status CheckTrust(GroupId group_id) const;
 
   Runtime& runtime_;
@@ -48,6 +54,8 @@ class StorageService {
   LocalStore& store_;
   AppendHandler& append_handler_;
   GroupTracker& group_tracker_;
+  const ClusterIdFile& cluster_id_file_;
+  bool is_disk_adopted_ = false;
   Semaphore read_buffer_;
   BusyPollPolicy read_poll_policy_{runtime_};
 };

@@ -91,11 +91,20 @@ Task<> FakeCluster::RunServer(Runtime& runtime, std::string name, bool is_storag
   MapServiceClient client(pool, options.map_addresses);
   MapFollower follower(RpcClient(pool), {.source_addresses = options.map_addresses});
   MapRelay relay(runtime, follower.history());
-  BackupMirror mirror(runtime, options.data_directory);
-  RpcServer rpc_server(runtime, options.keyring);
+  ClusterIdFile cluster_id_file(runtime, options.data_directory, options.keyring.GetClusterId());
+  CO_ASSERT_OK(co_await cluster_id_file.Load());
+  BackupMirror mirror(runtime, options.data_directory, cluster_id_file, [&] {
+    pb::MirrorDisk disk;
+    disk.set_node_name(name);
+    return disk;
+  });
+  RpcServer rpc_server(runtime, options.keyring, name);
   relay.RegisterMethods(rpc_server);
   mirror.RegisterMethods(rpc_server);
   CO_ASSERT_OK(rpc_server.Listen(options.listen_address));
+  co_await follower.WaitForEpoch(Epoch{1});
+  if (!cluster_id_file.history_id())
+    CO_ASSERT_OK(co_await cluster_id_file.Write(follower.map().history_id()));
 
   Result<Registration> registration;
   do {

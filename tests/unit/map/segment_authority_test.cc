@@ -161,6 +161,61 @@ TEST_F(RestoreTest, LostRegistrationIsDetectedBeforeItsIdIsReused) {
   EXPECT_ERROR(Call(kRegisterInstance), ErrorCode::kUnavailable);
 }
 
+TEST_F(RestoreTest, RollbackIsDetectedAfterEtcdHasOvertakenTheLostVersions) {
+  const SimulatedEtcd::Contents old_contents = service.etcd().contents();
+  ASSERT_OK(SwapManifest(0, "lost by etcd"));
+  SetDataQuota(kGiB);
+  for (const char* name : kServerNames) GetProcess(name).Crash();
+  service.etcd().contents() = old_contents;
+  simulator.RunFor(15s);
+  for (uint64_t count = 1; count <= 5; ++count) {
+    SetDataQuota(count * kMiB);
+    ASSERT_OK(Call(kRegisterInstance));
+  }
+  for (const char* name : kServerNames) GetProcess(name).Restart();
+  simulator.RunFor(15s);
+  ASSERT_TRUE(GetProblemCodes().contains("etcd_state_lost"));
+  pb::RestoreRequest request;
+  request.add_storage_addresses("s1:7000");
+  RestoreAndRestart(request);
+  EXPECT_EQ(Call(kReadManifest).value().body(), "lost by etcd");
+  EXPECT_EQ(map().pool(PoolId::kData).quota_bytes(), kGiB);
+}
+
+TEST_F(RestoreTest, ShardsRelyOnlyOnManifestsThatThreeMirrorsHave) {
+  ASSERT_OK_AND_ASSIGN(const pb::SegmentGrant grant, RegisterSegment());
+  const std::array paused_names = {"s1", "s2", "s3", "s4"};
+  for (const char* name : paused_names) GetProcess(name).Pause();
+  const RpcClient rpc(service.pool(), writer_);
+  const Address leader_address = service.MakeServerOptions(service.leader()->name()).address;
+  pb::RegisterShardSegmentsRequest registration;
+  registration.set_count(1);
+  EXPECT_ERROR(simulator.Run(rpc.Call(kRegisterShardSegments, leader_address, registration)),
+               ErrorCode::kUnavailable);
+  for (const char* name : paused_names) GetProcess(name).Resume();
+  ASSERT_TRUE(WaitUntilHealthy());
+
+  for (const char* name : paused_names) GetProcess(name).Pause();
+  EXPECT_FALSE(SwapManifest(0, "body", grant.segment_id()).value().is_mirrored());
+  pb::FindUnregisteredSegmentsRequest query;
+  query.add_segment_ids(grant.segment_id());
+  EXPECT_ERROR(simulator.Run(rpc.Call(kFindUnregisteredSegments, leader_address, query)),
+               ErrorCode::kUnavailable);
+  for (const char* name : paused_names) GetProcess(name).Resume();
+  EXPECT_EQ(Call(kFindUnregisteredSegments, query).value().segment_ids_size(), 1);
+}
+
+TEST_F(RestoreTest, MirrorThatMissedAForcedRestoreDoesNotHaltTheService) {
+  pb::RestoreRequest request;
+  request.set_should_force(true);
+  ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
+  for (uint64_t version = 0; version < 50; ++version) ASSERT_OK(SwapManifest(version, "lost"));
+  ReplaceEtcdContents({});
+  for (const char* name : kServerNames) GetProcess(name).Crash();
+  RestoreAndRestart(request);
+  EXPECT_EQ(map().rollback_count(), 1);
+}
+
 TEST_F(RestoreTest, DamagedBackupIsRefused) {
   pb::RestoreRequest request;
   ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));

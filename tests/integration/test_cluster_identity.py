@@ -1,0 +1,198 @@
+"""Stored state is used only by the cluster that wrote it, and a node is not taken for another."""
+
+import shutil
+import tarfile
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from checker.faults import has_problem
+from epochfs import Client
+from harness import Cluster, wait_until
+from stored_cluster import ARCHIVE_DIRECTORY, ETCD_KEY_RANGE, call_etcd
+
+CLUSTER_OPTIONS = ("--metadata-servers", 2, "--storage-nodes", 5, "--storage-quota", "128MiB")
+FILE_COUNT = 20
+
+
+def write_files(cluster: Cluster, prefix: str = "own") -> None:
+    with Client(cluster.config_path) as client:
+        for index in range(FILE_COUNT):
+            with client.open(f"/{index}", "w") as file:
+                file.write(f"{prefix}-{index}")
+
+
+def check_files(cluster: Cluster) -> None:
+    with Client(cluster.config_path) as client:
+        for index in range(FILE_COUNT):
+            with client.open(f"/{index}") as file:
+                assert file.read() == f"own-{index}"
+
+
+def fill_and_stop(cluster: Cluster) -> None:
+    """Leave other files, a backup, and an epoch above that of a new cluster."""
+    write_files(cluster, "foreign")
+    for index in range(60):
+        cluster.run("pool", "set-quota", "data", f"{index + 1}GiB")
+    cluster.stop_all()
+    cluster.start_all()  # Each server records the epoch of its start.
+    cluster.run("map", "backup", cluster.directory / "map.backup")
+    cluster.stop_all()
+
+
+@pytest.fixture(scope="module", params=["current", "0.1.0", "7726553"])
+def foreign_directory(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Path]:
+    """The `nodes` and `map.backup` of another cluster, as each release writes them."""
+    directory = tmp_path_factory.mktemp("foreign-cluster")
+    if request.param == "current":
+        with closing(Cluster(directory)) as cluster:
+            cluster.start_all(*CLUSTER_OPTIONS)
+            fill_and_stop(cluster)
+    else:
+        with tarfile.open(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz") as archive:
+            archive.extractall(directory)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    unstarted_cluster.start_all(*CLUSTER_OPTIONS)
+    write_files(unstarted_cluster)
+    return unstarted_cluster
+
+
+def start_with_disk(cluster: Cluster, name: str, source_directory: Path) -> None:
+    cluster.kill_nodes(name)
+    cluster.erase_nodes(name)
+    shutil.copytree(source_directory / name, cluster.get_node(name).data_directory)
+    cluster.run("cluster", "start", cluster.directory, name, check=False)
+
+
+def wait_for_refusal(cluster: Cluster, name: str) -> None:
+    wait_until(lambda: cluster.get_node(name).pid is None, f"{name} has exited", timeout_s=60)
+    assert "another cluster" in (cluster.log_directory / f"{name}.log").read_text()
+
+
+def check_disk_is_refused(cluster: Cluster, source_directory: Path) -> None:
+    start_with_disk(cluster, "storage-0", source_directory)
+    wait_for_refusal(cluster, "storage-0")
+    assert not has_problem(cluster, "etcd_state_lost")
+    check_files(cluster)
+    cluster.erase_nodes("storage-0")
+    cluster.start_nodes("storage-0")
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
+
+
+def erase_etcd(cluster: Cluster) -> None:
+    """Stop every node but etcd, whose keys are deleted."""
+    cluster.kill_nodes(*(node.name for node in cluster.list_nodes() if node.role != "etcd"))
+    call_etcd(cluster, "deleterange", ETCD_KEY_RANGE)
+
+
+def start_until_halted(cluster: Cluster) -> None:
+    cluster.start_nodes(*cluster.list_node_names())
+    wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+
+
+def restart_all(cluster: Cluster) -> None:
+    cluster.stop_all()
+    cluster.start_all()
+
+
+def test_storage_node_refuses_a_foreign_disk(cluster: Cluster, foreign_directory: Path) -> None:
+    check_disk_is_refused(cluster, foreign_directory / "nodes")
+
+
+def test_storage_node_refuses_a_disk_of_an_earlier_cluster_with_the_same_keys(
+    cluster: Cluster,
+) -> None:
+    fill_and_stop(cluster)
+    old_directory = (cluster.directory / "nodes").rename(cluster.directory / "old-nodes")
+    cluster.start_all()
+    write_files(cluster)
+    start_with_disk(cluster, "metadata-0", old_directory)
+    check_disk_is_refused(cluster, old_directory)
+
+
+def test_foreign_metadata_disk_does_not_halt_the_map_service(
+    cluster: Cluster, foreign_directory: Path
+) -> None:
+    start_with_disk(cluster, "metadata-0", foreign_directory / "nodes")
+    if (foreign_directory / "keys").exists():
+        wait_for_refusal(cluster, "metadata-0")
+    else:  # The server replaces the replicas of an earlier release, which have other journal ids.
+        cluster.wait_until_healthy()
+        cluster.kill_nodes("metadata-1")
+    check_files(cluster)
+    assert not has_problem(cluster, "etcd_state_lost")
+
+
+def test_restore_refuses_a_foreign_backup(cluster: Cluster, foreign_directory: Path) -> None:
+    erase_etcd(cluster)
+    start_until_halted(cluster)
+    for options in ((), ("--force",)):
+        backup_path = foreign_directory / "map.backup"
+        result = cluster.run("map", "restore", backup_path, *options, check=False)
+        assert "belongs to another cluster" in result.stderr
+    cluster.run("map", "restore")
+    restart_all(cluster)
+    check_files(cluster)
+
+
+def test_restore_does_not_count_answers_from_empty_disks(cluster: Cluster) -> None:
+    backup_path = cluster.directory / "map.backup"
+    cluster.run("map", "backup", backup_path)
+    erase_etcd(cluster)
+    cluster.erase_nodes(*cluster.list_node_names("storage"))
+    cluster.start_nodes(*cluster.list_node_names("map"), *cluster.list_node_names("metadata"))
+    wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+    cluster.start_nodes(*cluster.list_node_names("storage"))
+    result = cluster.run("map", "restore", backup_path, check=False)
+    assert "storage-0" in result.stderr and "--force" in result.stderr
+
+
+@pytest.mark.parametrize("is_server_key_lost", [False, True])
+def test_replaced_keys_keep_the_cluster_id(cluster: Cluster, is_server_key_lost: bool) -> None:
+    backup_path = cluster.directory / "map.backup"
+    cluster.run("map", "backup", backup_path)
+    cluster.stop_all()
+    for _ in range(2):
+        if is_server_key_lost:
+            (cluster.key_directory / "server.key").unlink()
+        cluster.run("cluster", "replace-keys", cluster.directory)
+    cluster.start_all()
+    erase_etcd(cluster)
+    start_until_halted(cluster)
+    cluster.run("map", "restore", backup_path)
+    restart_all(cluster)
+    check_files(cluster)
+
+
+def test_map_server_refuses_the_state_of_another_cluster(cluster: Cluster) -> None:
+    cluster.kill_nodes(*(node.name for node in cluster.list_nodes() if node.role != "etcd"))
+    (cluster.key_directory / "server.key").write_text("ab" * 32)
+    cluster.run("cluster", "start", cluster.directory, "map-0", check=False)
+    wait_for_refusal(cluster, "map-0")
+
+
+def test_node_at_the_address_of_a_dead_node_is_not_taken_for_it(cluster: Cluster) -> None:
+    cluster.run("status", "--wait")
+    dead_node, moved_node = cluster.get_node("storage-0"), cluster.get_node("storage-3")
+    map_names = cluster.list_node_names("map")
+    cluster.kill_nodes(*map_names)  # No leader sees the address refuse connections.
+    cluster.kill_nodes(dead_node.name, moved_node.name)
+    config = cluster.config_path.read_text()
+    config = config.replace(dead_node.address, "swapped").replace(
+        moved_node.address, dead_node.address
+    )
+    cluster.config_path.write_text(config.replace("swapped", moved_node.address))
+    cluster.start_nodes(moved_node.name)
+    cluster.start_nodes(*map_names)
+    messages = [problem["message"] for problem in cluster.get_status()["problems"]]
+    assert "storage node storage-0 is down" in messages
