@@ -24,8 +24,8 @@ the call of a runnable thread, so the scan waits until such a thread blocks or h
 - Keeping all pages of each process that has an AIO context or an io_uring, or that the mount cannot inspect. Nothing shows the buffers of
   those reads, so a correct program that writes a large mapping would exhaust the mount's memory or get `SIGBUS`.
 
-**What remains.** The old limits still apply to AIO and io_uring, to threads that the mount cannot inspect, and when a scan takes more than 4 s.
-`test_known_issues_mappings.py` shows the first case.
+**What remains.** The old limits still apply to io_uring, to AIO from a local disk, to threads that the mount cannot inspect, and when a scan takes more than 4 s.
+`test_known_issues_mappings.py` shows the case without ptrace access. AIO from a FUSE mount is covered, because it runs inside `io_submit`.
 
 ## No descriptor for the file
 
@@ -37,7 +37,7 @@ A permanent clone of the mount would be simpler, but would keep the file system 
 
 ## Test and cost
 
-Four cases in `test_mount_pinned_pages.py` lose the data at 7726553. Seconds in three alternating runs, at a load average of 60 to 80 on 32 cores:
+Eight cases in `test_mount_pinned_pages.py` lose the data at 7726553. Seconds in three alternating runs, at a load average of 60 to 80 on 32 cores:
 
 | Workload | 7726553 | With the scan |
 | --- | --- | --- |

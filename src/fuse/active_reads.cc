@@ -1,8 +1,9 @@
 #include "fuse/active_reads.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <bit>
@@ -20,15 +21,7 @@ namespace {
 constexpr Duration kMaxReadCpuTime = 10ms;
 constexpr Duration kThreadPollInterval = 1ms;
 constexpr int kMaxPollCount = 10'000;
-
-// Returns the numeric entries of a directory in /proc.
-std::vector<pid_t> ListIds(const std::string& directory) {
-  std::vector<pid_t> ids;
-  for (const std::filesystem::path& path : ListProcEntries(directory)) {
-    if (pid_t id = 0; absl::SimpleAtoi(path.filename().string(), &id)) ids.push_back(id);
-  }
-  return ids;
-}
+constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
 
 Duration ReadCpuTime(pid_t thread_id) {
   const auto text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
@@ -56,9 +49,9 @@ std::vector<std::pair<pid_t, SystemCall>> ReadBlockedCalls(const std::vector<pid
 }
 
 // A pipe, a socket and a local disk's page cache copy their data without pinning the buffer.
-bool MayPinBuffer(pid_t thread_id, int descriptor, dev_t device) {
+bool MayPinBuffer(pid_t thread_id, int descriptor, std::optional<dev_t> ignored_device) {
   const auto file = ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
-  if (!file || file->device == device) return false;
+  if (!file || file->device == ignored_device) return false;
   if (file->mode == 0) return true;  // Another user's FUSE mount hides the type.
   if (!S_ISREG(file->mode) && !S_ISBLK(file->mode)) return false;
   if (S_ISREG(file->mode) && major(file->device) == 0) return true;  // Includes FUSE.
@@ -70,12 +63,31 @@ bool MayPinBuffer(pid_t thread_id, int descriptor, dev_t device) {
          (std::strtoul(&info[offset + kField.size()], nullptr, 8) & O_DIRECT) != 0;
 }
 
-// Returns no mapping for a process that has exited.
-std::vector<SharedMapping> ReadProcessMappings(pid_t process_id, dev_t device) {
-  std::vector<SharedMapping> mappings =
-      ReadSharedMappings(process_id).value_or(std::vector<SharedMapping>());
-  std::erase_if(mappings, [&](const SharedMapping& mapping) { return mapping.device != device; });
-  return mappings;
+// A read from a FUSE mount runs inside io_submit.
+std::vector<iovec> ReadAioBuffers(pid_t thread_id, const SystemCall& call) {
+  std::vector<iovec> buffers;
+  for (const uint64_t address : ReadProcessArray<uint64_t>(
+           thread_id, call.arguments[2], std::min(call.arguments[1], kMaxAioRequestCount))) {
+    for (const iocb& request : ReadProcessArray<iocb>(thread_id, address, /*element_count=*/1)) {
+      if (request.aio_lio_opcode != IOCB_CMD_PREAD && request.aio_lio_opcode != IOCB_CMD_PREADV)
+        continue;
+      const SystemCall read_call{
+          .number = request.aio_lio_opcode == IOCB_CMD_PREAD ? uint64_t{SYS_read} : SYS_readv,
+          .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes}};
+      std::ranges::copy(ReadBufferList(thread_id, read_call), std::back_inserter(buffers));
+    }
+  }
+  return buffers;
+}
+
+std::vector<iovec> ReadPinnedBuffers(pid_t thread_id, const SystemCall& call,
+                                     std::optional<dev_t> ignored_device) {
+  if (call.type == SystemCall::Type::kAio) return ReadAioBuffers(thread_id, call);
+  if (!IsReadCall(call) ||
+      !MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), ignored_device)) {
+    return {};
+  }
+  return ReadBufferList(thread_id, call);
 }
 
 void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByInode& pages) {
@@ -90,24 +102,24 @@ void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByIn
 }  // namespace
 
 // A process can use pages that another has loaded, without any request, so this reads all of them.
-PagesByInode FindActiveReadBuffers(dev_t device) {
-  absl::flat_hash_map<pid_t, std::shared_ptr<std::vector<SharedMapping>>> mappings_by_thread;
+PagesByInode FindActiveReadBuffers(dev_t device,
+                                   const absl::flat_hash_set<pid_t>& known_processes) {
+  const auto mappings_by_process = FindWritableMappings(device);
+  absl::flat_hash_map<pid_t, pid_t> process_by_thread;
   std::vector<pid_t> thread_ids;
-  for (const pid_t process_id : ListIds("/proc")) {
-    const auto mappings =
-        std::make_shared<std::vector<SharedMapping>>(ReadProcessMappings(process_id, device));
-    if (std::ranges::none_of(*mappings, &SharedMapping::is_writable)) continue;
-    for (const pid_t thread_id : ListIds(fmt::format("/proc/{}/task", process_id))) {
-      mappings_by_thread[thread_id] = mappings;
+  for (const auto& [process_id, mappings] : mappings_by_process) {
+    for (const pid_t thread_id : ListThreadIds(process_id)) {
+      process_by_thread[thread_id] = process_id;
       thread_ids.push_back(thread_id);
     }
   }
   PagesByInode pages;
   for (const auto& [thread_id, call] : ReadBlockedCalls(thread_ids)) {
-    if (!IsReadCall(call) || !MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), device))
-      continue;
-    for (const iovec& buffer : ReadBufferList(thread_id, call)) {
-      for (const SharedMapping& mapping : *mappings_by_thread.at(thread_id))
+    const pid_t process_id = process_by_thread.at(thread_id);
+    std::optional<dev_t> ignored_device;
+    if (known_processes.contains(process_id)) ignored_device = device;
+    for (const iovec& buffer : ReadPinnedBuffers(thread_id, call, ignored_device)) {
+      for (const SharedMapping& mapping : mappings_by_process.at(process_id))
         AddBufferPages(buffer, mapping, pages);
     }
   }

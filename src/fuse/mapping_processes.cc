@@ -34,6 +34,12 @@ void MappingProcesses::RecordClose(FileHandle file) {
   absl::erase_if(processes_, [](const auto& entry) { return entry.second.files.empty(); });
 }
 
+absl::flat_hash_set<pid_t> MappingProcesses::GetProcessIds() const {
+  absl::flat_hash_set<pid_t> process_ids;
+  for (const auto& [process_id, process] : processes_) process_ids.insert(process_id);
+  return process_ids;
+}
+
 bool MappingProcesses::HasThread(pid_t thread_id) const {
   return !processes_.empty() && processes_.contains(ReadProcessId(thread_id));
 }

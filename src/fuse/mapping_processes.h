@@ -16,6 +16,7 @@ class MappingProcesses {
   void RecordPageRead(FileHandle file, pid_t thread_id);
   void RecordClose(FileHandle file);
   bool empty() const { return processes_.empty(); }
+  absl::flat_hash_set<pid_t> GetProcessIds() const;
   bool HasThread(pid_t thread_id) const;
   void SendSignal(FileHandle file, int signal_number) const;
 

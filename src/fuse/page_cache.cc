@@ -129,6 +129,21 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     return status;
   }
 
+  // A process can store to pages that another has loaded, such as its parent.
+  Task<Status> SignalFailedWriteback(uint64_t offset, Status status) {
+    std::ignore = SignalFailure(offset, status);
+    const Semaphore::Permit permit = co_await signal_mutex.Acquire();
+    if (std::exchange(has_failed_writeback, true)) co_return status;
+    const std::vector<pid_t> process_ids = co_await cache.dropper_.FindMappingProcesses(inode);
+    // /proc does not tell the mappings of an evicted node from those of the current one.
+    const FilePointer current_file = cache.FindFile(inode);
+    if (mappable_handles.empty() || (!IsCurrent() && current_file && current_file->NeedsGrant()))
+      co_return status;
+    for (const pid_t process_id : process_ids)
+      cache.processes_.RecordPageRead(GetMappableHandle(), process_id);
+    co_return SignalFailure(offset, status);
+  }
+
   void SchedulePoll() {
     cache.runtime_.StartTimer(poll_timer, cache.runtime_.GetDeadline(kPollInterval), [this] {
       if (reader_count == 0) return;
@@ -172,6 +187,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;
+  bool has_failed_writeback = false;  // Since the last successful one.
+  Semaphore signal_mutex{1};
   std::optional<ContentVersion> page_version;  // No cached page is older.
   Timer poll_timer;
 };
@@ -342,13 +359,16 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
 
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
-  CO_RETURN_IF_ERROR(file->SignalFailure(offset, file->CheckNotEvicted()));
+  if (!file->IsCurrent())
+    co_return co_await file->SignalFailedWriteback(offset, file->CheckNotEvicted());
   if (file->NeedsWatch()) file->watched_file.StartOpen(/*thread_id=*/0);
   TaskScope watch_task;
   watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
   const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
   co_await watch_task.Join();
-  co_return file->SignalFailure(offset, status);
+  if (!status) co_return co_await file->SignalFailedWriteback(offset, status);
+  file->has_failed_writeback = false;
+  co_return {};
 }
 
 Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_t offset,
@@ -422,7 +442,8 @@ Task<> PageCache::TrimWatch() {
 Task<> PageCache::ScanForActiveReads() {
   is_scanning_ = true;
   const uint64_t last_record_number = watch_.last_record_number();
-  watch_.RecordScan(last_record_number, co_await dropper_.ScanForActiveReads());
+  watch_.RecordScan(last_record_number,
+                    co_await dropper_.ScanForActiveReads(processes_.GetProcessIds()));
   is_scanning_ = false;
   scan_ended_.NotifyAll();
 }

@@ -63,13 +63,27 @@ std::optional<KernelNode> PageDropper::FindOpeningNode(pid_t thread_id) const {
   return entry == opening_nodes_.end() ? std::nullopt : std::optional<KernelNode>(entry->second);
 }
 
-Task<std::optional<PagesByInode>> PageDropper::ScanForActiveReads() {
+Task<std::optional<PagesByInode>> PageDropper::ScanForActiveReads(
+    absl::flat_hash_set<pid_t> known_processes) {
   if (scan_ended_ && !scan_ended_->is_set()) co_return std::nullopt;  // The last one is blocked.
   const auto buffers = std::make_shared<PagesByInode>();
-  scan_ended_ = StartCall(
-      workers_, [device = device_, buffers] { *buffers = FindActiveReadBuffers(device); });
+  scan_ended_ = StartCall(workers_, [device = device_, known_processes, buffers] {
+    *buffers = FindActiveReadBuffers(device, known_processes);
+  });
   if (!co_await RunUntil(scan_ended_->Wait(), runtime_.Sleep(kScanTimeout))) co_return std::nullopt;
   co_return std::move(*buffers);
+}
+
+Task<std::vector<pid_t>> PageDropper::FindMappingProcesses(InodeId inode) {
+  const auto process_ids = std::make_shared<std::vector<pid_t>>();
+  const auto find_processes = [device = device_, inode, process_ids] {
+    for (const auto& [process_id, mappings] : FindWritableMappings(device)) {
+      if (std::ranges::count(mappings, ToInteger(inode), &SharedMapping::inode_number) != 0)
+        process_ids->push_back(process_id);
+    }
+  };
+  if (!co_await RunUntil(RunCall(find_processes), runtime_.Sleep(kScanTimeout))) co_return {};
+  co_return std::move(*process_ids);
 }
 
 Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {

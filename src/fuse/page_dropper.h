@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <filesystem>
 #include <functional>
@@ -42,7 +43,9 @@ class PageDropper {
   Task<bool> MayHaveWritableMapping(pid_t thread_id, InodeId inode);
 
   // See FindActiveReadBuffers. Returns nullopt after a timeout.
-  Task<std::optional<PagesByInode>> ScanForActiveReads();
+  Task<std::optional<PagesByInode>> ScanForActiveReads(absl::flat_hash_set<pid_t> known_processes);
+  // Returns the processes with a writable mapping of `inode`, or none after a timeout.
+  Task<std::vector<pid_t>> FindMappingProcesses(InodeId inode);
 
   // See PageGate::Backend.
   Task<> DropPages(KernelNode node, PageSet pages);

@@ -10,6 +10,18 @@
 #include "base/text_file.h"
 
 namespace epochfs::fuse {
+namespace {
+
+// Returns the numeric entries of a directory in /proc.
+std::vector<pid_t> ListIds(const std::string& directory) {
+  std::vector<pid_t> ids;
+  for (const std::filesystem::path& path : ListProcEntries(directory)) {
+    if (pid_t id = 0; absl::SimpleAtoi(path.filename().string(), &id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
 
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(fmt::format("/proc/{}/maps", thread_id)));
@@ -36,6 +48,23 @@ Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
     mappings.push_back(mapping);
   }
   return mappings;
+}
+
+absl::flat_hash_map<pid_t, std::vector<SharedMapping>> FindWritableMappings(dev_t device) {
+  absl::flat_hash_map<pid_t, std::vector<SharedMapping>> mappings_by_process;
+  for (const pid_t process_id : ListIds("/proc")) {
+    const auto mappings = ReadSharedMappings(process_id);
+    if (!mappings) continue;
+    for (const SharedMapping& mapping : *mappings) {
+      if (mapping.is_writable && mapping.device == device)
+        mappings_by_process[process_id].push_back(mapping);
+    }
+  }
+  return mappings_by_process;
+}
+
+std::vector<pid_t> ListThreadIds(pid_t process_id) {
+  return ListIds(fmt::format("/proc/{}/task", process_id));
 }
 
 Result<FileIdentity> ReadFileIdentity(const std::string& path) {

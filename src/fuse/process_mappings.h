@@ -1,11 +1,15 @@
 // The shared mappings and the open files of other processes, read from /proc. Thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
+#include <sys/uio.h>
 
+#include <bit>
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -24,6 +28,21 @@ struct SharedMapping {
 // Blocks while the process holds its address space lock. Fails for a thread that this process
 // cannot inspect.
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id);
+
+// Returns the writable ones on `device`, for each process that has any and can be inspected.
+absl::flat_hash_map<pid_t, std::vector<SharedMapping>> FindWritableMappings(dev_t device);
+std::vector<pid_t> ListThreadIds(pid_t process_id);
+
+// Returns no element if the memory is unreadable. Can block on a page.
+template <typename Element>
+std::vector<Element> ReadProcessArray(pid_t thread_id, uint64_t address, size_t element_count) {
+  std::vector<Element> elements(element_count);
+  const iovec local{.iov_base = elements.data(), .iov_len = element_count * sizeof(Element)};
+  const iovec remote{.iov_base = std::bit_cast<void*>(address), .iov_len = local.iov_len};
+  if (std::cmp_not_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
+    return {};
+  return elements;
+}
 
 struct FileIdentity {
   dev_t device = 0;

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "fuse/process_mappings.h"
 #include "fuse/system_call.h"
 #include "runtime/compute_on_worker.h"
 
@@ -83,12 +84,8 @@ std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
     return {{.iov_base = address, .iov_len = call.arguments[2]}};
   }
   if (!IsReadCall(call)) return {};
-  std::vector<iovec> buffers(std::min<uint64_t>(call.arguments[2], IOV_MAX));
-  const iovec local{.iov_base = buffers.data(), .iov_len = buffers.size() * sizeof(iovec)};
-  const iovec remote{.iov_base = address, .iov_len = local.iov_len};
-  if (std::cmp_not_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
-    return {};
-  return buffers;
+  return ReadProcessArray<iovec>(thread_id, call.arguments[1],
+                                 std::min<uint64_t>(call.arguments[2], IOV_MAX));
 }
 
 Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,

@@ -38,7 +38,10 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
   const uint64_t number = ParseField(fields.front());
   // A worker of io_uring has no instruction pointer, and the arguments of an unrelated call.
   if (number == SYS_io_uring_enter || ParseField(fields.back()) == 0) return {.type = kIoUring};
-  if (number == SYS_io_submit) return {.type = kAio};
+  decltype(SystemCall::arguments) arguments{};
+  std::ranges::transform(std::span(fields).subspan(1, arguments.size()), arguments.begin(),
+                         ParseField);
+  if (number == SYS_io_submit) return {.type = kAio, .arguments = arguments};
   const auto refers_to_inode = [&](const std::string& argument) {
     return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
   };
@@ -52,8 +55,7 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
   if (is_synchronous && number == SYS_pwritev2)
     call.write_flags = static_cast<int>(ParseField(fields[kFlagsFieldIndex]));
   call.number = number;
-  std::ranges::transform(std::span(fields).subspan(1, call.arguments.size()),
-                         call.arguments.begin(), ParseField);
+  call.arguments = arguments;
   return call;
 }
 

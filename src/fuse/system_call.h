@@ -22,6 +22,7 @@ struct SystemCall {
   Type type = Type::kUnknown;
   int write_flags = 0;  // The RWF_ flags of a synchronous write.
   // These two are set for a synchronous call, and for an unrelated call of a 64-bit thread.
+  // The arguments are also set for kAio.
   uint64_t number = UINT64_MAX;
   std::array<uint64_t, 4> arguments{};
 };

@@ -98,6 +98,18 @@ def test_mapping_an_evicted_descriptor_keeps_new_stores(cluster: Cluster) -> Non
             assert run_new("os.fstat(descriptor); assert mapping[:3] == b'two'")
 
 
+@requires_shared_mappings
+def test_eviction_signals_a_process_that_stored_to_pages_of_another(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_bytes(bytes(FILE_SIZE))
+    with start_mapper(mount / "file", -signal.SIGBUS) as run_writer:
+        assert run_writer("mapping = mmap.mmap(descriptor, 0)")
+        # The child's exit keeps the page. A second mmap would drop it.
+        assert run_writer("os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1")
+        evict_mount(cluster, mount)
+        run_writer("import time; time.sleep(20)")
+
+
 @pytest.mark.parametrize("is_unlinked", [False, True])
 def test_calls_on_an_evicted_descriptor_give_eio(cluster: Cluster, is_unlinked: bool) -> None:
     mount = cluster.mount()

@@ -1,5 +1,6 @@
 """A direct read into a shared mapping is kept, or ends in SIGBUS, if its pages are dropped."""
 
+import io
 import mmap
 import os
 import random
@@ -27,6 +28,15 @@ DATA = random.Random(1).randbytes(100 * mmap.PAGESIZE)
 CONTENT = MARGIN + DATA + MARGIN
 MAX_RANGE_COUNT = 128
 BUFFER_SLICE = slice(len(MARGIN), len(MARGIN + DATA))
+ReadFunction = Callable[[io.FileIO, memoryview], int | None]
+
+
+def read_into_vector(file: io.FileIO, buffer: memoryview) -> int:
+    return os.readv(file.fileno(), [buffer])
+
+
+def read_with_aio(file: io.FileIO, buffer: memoryview) -> int:
+    return run_aio(IOCB_CMD_PREAD, file.fileno(), buffer, 0, 0)
 
 
 @dataclass
@@ -42,7 +52,7 @@ class MappedFile:
         return os.pread(self.file.fileno(), len(CONTENT), 0)
 
     @contextmanager
-    def run_during_read(self) -> Iterator[None]:
+    def run_during_read(self, read: ReadFunction = io.FileIO.readinto) -> Iterator[None]:
         """Run the block while a read of DATA has pinned the mapping's pages, but filled none."""
         with ExitStack() as stack:
             source = stack.enter_context(open(self.source_mount / "source", "rb", 0))
@@ -51,7 +61,7 @@ class MappedFile:
             wait_channel = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
             self.source_mount.pause()
             try:
-                read_size = executor.submit(source.readinto, buffer)
+                read_size = executor.submit(read, source, buffer)
                 wait_until(
                     lambda: wait_channel.read_text() == "request_wait_answer",
                     "the read waits for the paused mount",
@@ -218,13 +228,14 @@ def store_to_separate_pages(path: Path, page_count: int, value: bytes) -> None:
             mapping.flush()
 
 
+@pytest.mark.parametrize("read", [io.FileIO.readinto, read_into_vector, read_with_aio])
 @pytest.mark.parametrize("has_earlier_stores", [False, True])
 def test_read_is_kept_beyond_each_limit_of_the_watch(
-    target: MappedFile, has_earlier_stores: bool
+    target: MappedFile, has_earlier_stores: bool, read: ReadFunction
 ) -> None:
     if has_earlier_stores:
         target.mapping[BUFFER_SLICE] = b"-" * len(DATA)
-    with target.run_during_read():
+    with target.run_during_read(read):
         map_again(target)
         for value in b"x", b"\0":
             store_to_separate_pages(target.path.with_name("other"), 3 * MAX_RANGE_COUNT, value)
@@ -251,7 +262,7 @@ def test_read_is_kept_without_the_mount_point(
     mount, remote_path = shared_cluster.mount(), mounted_directories[0] / "file"
     subprocess.run(["mount", "--bind", mount / remote_path.parent.name, tmp_path], check=True)
     with ExitStack() as stack:
-        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+        stack.callback(lambda: subprocess.run(["umount", "--lazy", tmp_path], check=True))
         subprocess.run(["umount", mount.path], check=True)
         file = stack.enter_context(open(tmp_path / "file", "w+b", 0))
         file.truncate(len(CONTENT))

@@ -24,7 +24,7 @@ IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 # Of linux/aio_abi.h: aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset.
 IOCB_STRUCT = struct.Struct("<12xiH2xIQQq16x")
 
-Buffer = bytearray | mmap.mmap
+Buffer = bytearray | mmap.mmap | memoryview
 
 libc = ctypes.CDLL(None, use_errno=True)
 

@@ -1,0 +1,27 @@
+# A failed writeback could lose stores without `SIGBUS`
+
+**Found by** a model's audit of the documents, which stated it as a limit.
+
+## Fixed: a process that loaded no page
+
+**Symptom.** A process stored to a page that its parent or child had loaded. After an eviction, the store was lost and the process got no signal.
+
+**Cause.** The mount signalled only the processes that had sent it a page read.
+
+**Fix.** At a failed writeback, it also searches `/proc` for writable mappings of the file. An eviction now drops the pages at once, so the
+signal no longer waits for the process's `munmap` or exit. The search is ignored if the file has been opened with `O_RDWR` again,
+because `/proc` shows the same inode for old and new mappings.
+
+**Test.** `test_eviction_signals_a_process_that_stored_to_pages_of_another`. **Cost.** One scan of `/proc` per series of failures.
+
+## Open: a process that is already exiting, or is in another PID namespace
+
+No fix exists within the other guarantees. The stores must be either kept or reported:
+
+- Keeping them after an eviction is a write by an evicted instance, whose locks another client may hold by then. Marking the file as damaged is such a write too.
+- Keeping them when the reserve is exhausted means waiting for space under the page grant, which blocks every other client's access to the file.
+- Reporting needs a call that returns or a signal that is delivered. `exit` sets the status before it unmaps the file, and discards later signals.
+  A process outside the mount's PID namespace has no id there.
+- Writing each store through would need a request for it, and FUSE sends none.
+
+A local disk that fails during an exit behaves the same. A checked `msync` reports every such loss. `test_known_issues_mappings.py` shows the case.

@@ -1,0 +1,113 @@
+"""Open bugs of mapped files. Each test asserts the correct behavior."""
+
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.kernel import requires_shared_mappings
+from test_mount_eviction import start_mapper
+from test_mount_mapping_failures import PAGE_LOCK_SCRIPT, has_blocked_thread
+from test_mount_pinned_pages import (
+    BUFFER_SLICE,
+    CONTENT,
+    DATA,
+    MappedFile,
+    map_again,
+    store_to_separate_pages,
+    sync_and_read_remotely,
+)
+
+pytestmark = requires_shared_mappings
+
+EXIT_TIMEOUT_S = 5
+
+
+@pytest.mark.xfail(reason="the mount cannot see the read, and releases its pages", strict=False)
+def test_read_without_ptrace_access_is_kept_beyond_the_limits(
+    shared_cluster: Cluster, paths_without_ptrace: tuple[Path, Path]
+) -> None:
+    remote_path, path = paths_without_ptrace
+    source_mount = shared_cluster.mount()
+    (source_mount / "source").write_bytes(DATA)
+    with open(path, "w+b", 0) as file:
+        file.truncate(len(CONTENT))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            target = MappedFile(path, remote_path, file, mapping, source_mount, [])
+            mapping[BUFFER_SLICE] = b"-" * len(DATA)
+            with target.run_during_read():
+                map_again(target)
+                store_to_separate_pages(path.with_name("other"), 2500, b"x")
+            assert sync_and_read_remotely(target) == CONTENT
+
+
+@pytest.mark.xfail(reason="a signal cannot change the status of an exiting process", strict=False)
+def test_exiting_process_notices_its_failed_writeback(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    (first / "file").write_bytes(b"a")
+    wait_until(lambda: cluster.list_instance_ids(first.path), "the client is listed")
+    program = (
+        "import mmap, os, sys\n"
+        "mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)\n"
+        "mapping[:] = b'b'\n"
+        "print(flush=True)\n"
+        "sys.stdin.read()\n"
+        "os._exit(0)"
+    )
+    command = [sys.executable, "-c", program, str(first / "file")]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdin is not None and process.stdout is not None
+        process.stdout.readline()
+        instance_ids = cluster.list_instance_ids(first.path)
+        first.pause()
+        try:
+            process.stdin.close()
+            cluster.run("client", "evict", *instance_ids)
+            content = (second / "file").read_bytes()
+        finally:
+            first.resume()
+    assert content == b"b" or process.returncode != 0
+
+
+@pytest.mark.xfail(reason="FUSE does not tell a load from a store", strict=False)
+def test_load_from_a_writable_mapping_succeeds_on_a_full_pool(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3, "--storage-quota", "128MiB")
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"a")
+    cluster.run("pool", "set-quota", "data", "8MiB")
+    with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+        (mount / "filler").write_bytes(bytes(128 << 20))
+    wait_until(lambda: os.statvfs(mount.path).f_bavail == 0, "the shard reports no free space")
+    with start_mapper(mount / "file", expected_exit_code=0) as run_statement:
+        run_statement("assert mmap.mmap(descriptor, 0)[:] == b'a'")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="umount --force requires root")
+@pytest.mark.xfail(reason="only another process can abort the connection", strict=False)
+def test_mount_that_is_killed_with_its_watchdog_exits(cluster: Cluster) -> None:
+    mount, names = cluster.mount(), cluster.list_node_names("storage")
+    watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(mount.process.pid)]))
+    with ExitStack() as stack:
+        stack.callback(cluster.resume_nodes, *names)
+        command = [sys.executable, "-c", PAGE_LOCK_SCRIPT, str(mount / "file")]
+        mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        stack.enter_context(mapper)
+        unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
+        stack.callback(lambda: subprocess.run(unmount_command))
+        assert mapper.stdin is not None and mapper.stdout is not None and mapper.stdout.readline()
+        cluster.pause_nodes(*names)
+        mapper.stdin.close()
+        wait_until(lambda: has_blocked_thread(mapper.pid), "mmap waits for a writeback")
+        mount.process.terminate()
+        wait_until(lambda: has_blocked_thread(mount.process.pid), "an invalidation is blocked")
+        os.kill(watchdog_id, signal.SIGKILL)
+        mount.process.kill()
+        mount.process.wait(EXIT_TIMEOUT_S)
