@@ -224,7 +224,7 @@ int64_t ShardSession::GetMinWallTimeNs(TimePoint time) const {
 
 bool ShardSession::HasClockReached(int64_t time_ns) const {
   return time_ns <= server_clock_.clock_ns ||
-         time_ns < GetMinWallTimeNs(context_.runtime.GetTime());
+         time_ns < GetMinWallTimeNs(std::min(context_.runtime.GetTime(), server_clock_.expiry));
 }
 
 Task<> ShardSession::AdvanceClock() {
@@ -242,6 +242,7 @@ void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoi
     server_clock_.wall_time_ns = header.wall_time_ns();
     server_clock_.receive_time = now;
   }
+  server_clock_.expiry = std::max(server_clock_.expiry, send_time + HybridClock::kWallTimeValidity);
   context_.clock.ObserveTimestamp(header.clock_ns());
   if (header.has_map_update()) context_.map_follower.Apply(header.map_update());
 }

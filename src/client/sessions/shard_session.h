@@ -168,6 +168,7 @@ class ShardSession {
     int64_t clock_ns = 0;
     int64_t wall_time_ns = 0;
     TimePoint receive_time;  // Of wall_time_ns.
+    TimePoint expiry;        // The server's timestamps are certain to advance with time until then.
   };
   ServerClock server_clock_;
   uint64_t last_request_id_ = 0;

@@ -39,7 +39,7 @@ Result<SessionPointer> RequestExecutor::AdmitRequest(const CallContext& call,
 
 void RequestExecutor::FillResponseHeader(Epoch client_epoch, pb::ResponseHeader& header) {
   header.set_clock_ns(shard_.clock.latest_ns());
-  header.set_wall_time_ns(shard_.runtime.GetWallTimeNs());
+  header.set_wall_time_ns(shard_.clock.PublishWallTimeNs());
   if (client_epoch < shard_.map().epoch()) {
     *header.mutable_map_update() = shard_.map_follower.history().BuildUpdate(client_epoch);
   }

@@ -17,23 +17,35 @@ class ClockSkewTest : public testing::Test {
     ASSERT_GE(fixture_.simulator().GetTracePointCount("split.finished"), 2);
   }
 
-  // Before each creation, moves another shard's clock `skew_step` ahead of the others.
-  void ExpectCreationsAdvanceTimes(Duration skew_step) {
-    // Each file has its own client, which has seen no timestamp that it could pass to a shard.
-    std::vector<std::pair<Client*, std::string>> creations;
-    for (int index = 0; index < 30; ++index) {
+  using Creation = std::pair<Client*, std::string>;
+
+  // Each file has its own client, which has seen no timestamp that it could pass to a shard.
+  std::vector<Creation> PrepareCreations(int count) {
+    std::vector<Creation> creations;
+    for (int index = 0; index < count; ++index) {
       const auto& [client, path] =
           creations.emplace_back(&fixture_.cluster().AddClient(), fmt::format("/a/new-{}", index));
-      ASSERT_FALSE(fixture_.simulator().Run(ExecuteOperation(*client, {}, UnlinkPath(path))));
+      EXPECT_FALSE(fixture_.simulator().Run(ExecuteOperation(*client, {}, UnlinkPath(path))));
     }
+    return creations;
+  }
+
+  void CreateFile(const Creation& creation) {
+    const auto& [client, path] = creation;
+    ASSERT_OK(fixture_.simulator().Run(ExecuteOperation(*client, {}, MakeFile(path))));
+  }
+
+  // Before each creation, moves another shard's clock `skew_step` ahead of the others.
+  void ExpectCreationsAdvanceTimes(Duration skew_step) {
+    const std::vector<Creation> creations = PrepareCreations(30);
     pb::Attributes before = fixture_.GetAttributes("/a");
     uint32_t step_count = 0;
-    for (const auto& [client, path] : creations) {
+    for (const Creation& creation : creations) {
       ++step_count;
       fixture_.cluster()
           .GetActiveServer(ShardId{step_count % kShardCount})
           .SetWallClockSkew(step_count * skew_step);
-      ASSERT_OK(fixture_.simulator().Run(ExecuteOperation(*client, {}, MakeFile(path))));
+      CreateFile(creation);
       const pb::Attributes after = fixture_.GetAttributes("/a");
       EXPECT_GT(after.mtime_ns(), before.mtime_ns());
       EXPECT_GT(after.ctime_ns(), before.ctime_ns());
@@ -50,6 +62,21 @@ class ClockSkewTest : public testing::Test {
 };
 
 TEST_F(ClockSkewTest, ChangeOnALaggingShardAdvancesTheTimes) { ExpectCreationsAdvanceTimes(1min); }
+
+// The observer knows only what the server's clock was before the step.
+TEST_F(ClockSkewTest, ChangeAfterAClockStepsBackAdvancesTheTimes) {
+  const std::vector<Creation> creations = PrepareCreations(60);
+  for (uint32_t index = 0; index < creations.size(); index += 2) {
+    fixture_.simulator().RunFor(10ms);
+    CreateFile(creations[index]);
+    const pb::Attributes before = fixture_.GetAttributes("/a");
+    SimulatedProcess& server = fixture_.cluster().GetActiveServer(ShardId{index % kShardCount});
+    server.SetWallClockSkew(-1h);
+    CreateFile(creations[index + 1]);
+    server.SetWallClockSkew(0s);
+    EXPECT_GT(fixture_.GetAttributes("/a").mtime_ns(), before.mtime_ns()) << "index=" << index;
+  }
+}
 
 TEST_F(ClockSkewTest, SynchronizedClocksNeedNoExtraCalls) {
   ExpectCreationsAdvanceTimes(0s);
