@@ -5,7 +5,8 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from subprocess import PIPE
 
@@ -46,8 +47,8 @@ def test_lock_outlasts_the_call_of_its_killed_holder(
     first, second, third = cluster.mount(), cluster.mount(), cluster.mount()
     (first / "data").write_bytes(b"000")
     setup_code = f"lock = open('lock', 'a'); fcntl.{set_lock.__name__}(lock, fcntl.LOCK_EX)"
-    was_lock_free = False
     with (
+        ThreadPoolExecutor() as executor,
         open_lock_file(second.path) as lock_file,
         start_caller(first.path, setup_code, "os.ftruncate(descriptor, 1)") as kill_during_call,
         open(third / "data", "r+b", buffering=0) as third_file,
@@ -56,14 +57,37 @@ def test_lock_outlasts_the_call_of_its_killed_holder(
         third.pause()  # The truncation waits for its stream.
         try:
             kill_during_call()
-            with suppress(BlockingIOError):
-                set_lock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                was_lock_free = True
+            request = executor.submit(set_lock, lock_file, fcntl.LOCK_EX)
+            time.sleep(0.5)
+            was_lock_free = request.done()
         finally:
             third.resume()
-        set_lock(lock_file, fcntl.LOCK_EX)
+        request.result()
         content = (second / "data").read_bytes()
         assert not was_lock_free or content == b"111", "the truncation followed its unlock"
+
+
+def test_closed_lock_is_not_confirmed_behind_another_killed_caller(cluster: Cluster) -> None:
+    first, second, third = cluster.mount(), cluster.mount(), cluster.mount()
+    (first / "data").write_bytes(b"000")
+    with (
+        ThreadPoolExecutor() as executor,
+        open_lock_file(first.path) as holder,
+        open_lock_file(second.path) as successor,
+        start_caller(first.path, "", "os.ftruncate(descriptor, 1)") as kill_during_call,
+        open(third / "data", "r+b", buffering=0) as third_file,
+    ):
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        third_file.write(b"111")
+        third.pause()
+        try:
+            kill_during_call()
+            holder.close()
+            request = executor.submit(fcntl.flock, successor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            time.sleep(0.5)
+        finally:
+            third.resume()
+        assert request.exception() is None
 
 
 def test_mount_survives_the_release_of_a_killed_writers_file(cluster: Cluster) -> None:

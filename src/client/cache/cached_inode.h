@@ -86,8 +86,7 @@ struct CachedInode : RecencyListEntry {
   Semaphore write_mutex{1};    // Held to start a write, and throughout an attribute change.
   // Each (owner, is_flock) that may hold locks, and the open file of its latest lock request.
   absl::btree_map<std::pair<uint64_t, bool>, const OpenFile*> lock_owners;
-  Semaphore lock_queue_mutex{1};  // Keeps the order of the changes that wait for lock_mutex.
-  Semaphore lock_mutex{1};        // Held throughout a change of the advisory locks.
+  Semaphore lock_mutex{1};  // Held throughout a change of the advisory locks.
 };
 
 using InodeReference = boost::intrusive_ptr<CachedInode>;

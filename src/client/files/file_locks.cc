@@ -25,12 +25,9 @@ Task<Status> SetFileLock(ShardSessions& sessions, AbandonedMutations& abandoned_
     inode.lock_owners.erase(owner);
     lock.set_end(UINT64_MAX);  // No range beyond the largest offset may outlast the entry.
   }
-  // This wait is outside lock_mutex, for which a revocation waits.
   Task<> earlier_mutations = abandoned_mutations.WaitForEarlier();
-  Semaphore::Permit queue_permit = co_await inode.lock_queue_mutex.Acquire();
-  if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
-  queue_permit.reset();
   const Semaphore::Permit permit = co_await inode.lock_mutex.Acquire();
+  if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
   auto request = MakeInodeRequest<pb::LockRequest>(file->opener(), inode.id);
   *request.mutable_lock() = lock;
   CO_RETURN_IF_ERROR(
