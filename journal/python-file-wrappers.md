@@ -18,6 +18,7 @@ wait for the lease.
 
 **Test.** `test_python_files.py::test_wrappers_of_open_files_are_flushed`.
 
-**Cost.** Closing a client that still has writable files scans the heap twice for each layer of wrappers.
+**Cost.** Closing a client that still has writable files scans the heap once. With `gc.get_referrers`, an independent test
+measured 9.5 s for 1,000 files and 2.5 million objects, since that compares each reference with each file.
 A first version missed wrappers after `gc.freeze`. The scan now unfreezes the heap and freezes it again,
 which also freezes newer objects.
