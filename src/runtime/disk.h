@@ -36,8 +36,9 @@ class DiskFile {
 };
 
 struct DiskFileOptions {
-  bool should_create = false;  // Creates a missing file, with a durable directory entry.
-  bool is_direct = false;      // Bypasses the page cache (O_DIRECT).
+  bool should_create = false;      // Creates a missing file, with a durable directory entry.
+  bool is_direct = false;          // Bypasses the page cache (O_DIRECT).
+  bool is_latency_sampled = true;  // If false, Disk::monitor() sees only the file's stalls.
 };
 
 class Disk {

@@ -12,12 +12,14 @@ namespace epochfs {
 // Measures operations, including those that never end. It starts no operation of its own.
 class LatencyMonitor {
  public:
-  // Runs `task` as one operation. A cancelled operation is not counted.
+  // Runs `task` as one operation. A cancelled operation is not counted. Unless `is_sampled`,
+  // the operation does not affect the mean latency.
   template <typename T>
-  Task<T> MeasureOperation(Runtime& runtime, Task<T> task) {
+  Task<T> MeasureOperation(Runtime& runtime, Task<T> task, bool is_sampled = true) {
     Operation operation(runtime.GetTime());
     pending_operations_.push_back(operation);
     T result = co_await task;
+    if (!is_sampled) co_return result;
     total_latency_ += runtime.GetTime() - operation.start_time;
     ++completed_count_;
     co_return result;

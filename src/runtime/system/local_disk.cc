@@ -97,14 +97,15 @@ class LocalFile final : public DiskFile {
  public:
   LocalFile(Runtime& runtime, LatencyMonitor& monitor, WorkerPool& read_workers,
             WorkerPool& write_workers, AsyncWriter& async_writer,
-            AsyncWriteBalance& async_write_balance, BlockingFile file)
+            AsyncWriteBalance& async_write_balance, BlockingFile file, bool is_latency_sampled)
       : runtime_(runtime),
         monitor_(monitor),
         read_workers_(read_workers),
         write_workers_(write_workers),
         async_writer_(async_writer),
         async_write_policy_(async_write_balance),
-        file_(std::make_shared<const BlockingFile>(std::move(file))) {}
+        file_(std::make_shared<const BlockingFile>(std::move(file))),
+        is_latency_sampled_(is_latency_sampled) {}
 
   Task<Result<Bytes>> Read(uint64_t offset, size_t length) override {
     const MutableBytes buffer(length, file_->is_direct ? kDiskBlockSize : 1);
@@ -123,7 +124,8 @@ class LocalFile final : public DiskFile {
   }
 
   Task<Status> WriteAndSync(uint64_t offset, BytesList data) override {
-    return monitor_.MeasureOperation(runtime_, RunSyncedWrite(offset, std::move(data)));
+    return monitor_.MeasureOperation(runtime_, RunSyncedWrite(offset, std::move(data)),
+                                     is_latency_sampled_);
   }
 
   Task<Status> Sync() override {
@@ -163,7 +165,8 @@ class LocalFile final : public DiskFile {
 
   template <typename Function>
   Task<std::invoke_result_t<Function>> RunMeasured(WorkerPool& workers, Function function) {
-    return monitor_.MeasureOperation(runtime_, ComputeOnWorker(workers, std::move(function)));
+    return monitor_.MeasureOperation(runtime_, ComputeOnWorker(workers, std::move(function)),
+                                     is_latency_sampled_);
   }
 
   Runtime& runtime_;
@@ -173,6 +176,7 @@ class LocalFile final : public DiskFile {
   AsyncWriter& async_writer_;
   AsyncWritePolicy async_write_policy_;
   std::shared_ptr<const BlockingFile> file_;
+  bool is_latency_sampled_;
   uint64_t known_size_ = file_->initial_size;  // At most the file's size.
 };
 
@@ -187,7 +191,8 @@ class LocalDisk final : public Disk {
         BlockingFile file,
         co_await ComputeOnWorker(workers_, std::bind_front(OpenBlockingFile, path, options)));
     co_return std::make_unique<LocalFile>(runtime_, monitor(), workers_, file_write_workers_,
-                                          async_writer_, async_write_balance_, std::move(file));
+                                          async_writer_, async_write_balance_, std::move(file),
+                                          options.is_latency_sampled);
   }
 
   Task<Result<std::string>> ReadFile(std::string path) override {

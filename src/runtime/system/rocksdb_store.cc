@@ -61,7 +61,9 @@ Status ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIo;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
-  if (status.IsCorruption() || IsMediaReadError(status)) code = ErrorCode::kCorrupt;
+  if (status.IsCorruption() || status.IsPathNotFound() || IsMediaReadError(status)) {
+    code = ErrorCode::kCorrupt;
+  }
   return MakeError(code, "RocksDB: {}", status.ToString());
 }
 

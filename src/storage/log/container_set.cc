@@ -261,6 +261,11 @@ Task<Status> ContainerSet::Sync(const Container& container) {
   co_return co_await file->Sync();
 }
 
+Task<Result<std::unique_ptr<DiskFile>>> ContainerSet::OpenForCheck(const Container& container) {
+  return runtime_.disk().OpenFile(GetPath(container.file_number),
+                                  {.is_direct = true, .is_latency_sampled = false});
+}
+
 Task<Result<std::shared_ptr<DiskFile>>> ContainerSet::OpenFile(uint64_t file_number,
                                                                bool should_create) {
   if (const auto file = open_files_.find(file_number); file != open_files_.end()) {

@@ -95,6 +95,8 @@ class ContainerSet {
   // released meanwhile, they may have any content.
   Task<Result<Bytes>> ReadBlocks(ContainerRange range);
   Task<Status> Sync(const Container& container);
+  // Opens a separate handle, whose operations do not count toward the disk's mean latency.
+  Task<Result<std::unique_ptr<DiskFile>>> OpenForCheck(const Container& container);
 
   const std::map<ContainerId, Container>& containers() const { return containers_; }
   uint64_t container_size() const { return options_.container_size; }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "storage/store/container_checker.h"
 #include "storage/store/segment_defragmenter.h"
 #include "storage/store/segment_reader.h"
 #include "storage/store/space_reclaimer.h"
@@ -115,6 +116,7 @@ class LocalStore {
   ContainerCompactor compactor_{containers_, container_reader_, index_, writer_, damage_};
   SpaceReclaimer reclaimer_;
   SegmentDefragmenter defragmenter_{runtime_, limits_, containers_, index_, compactor_};
+  ContainerChecker checker_{runtime_, containers_, damage_};
   TaskScope tasks_;
 };
 

@@ -43,7 +43,10 @@ class LogReplay {
     }
     for (const auto& [id, live_bytes] : index_.usage().containers()) {
       result_.last_lsn = std::max(result_.last_lsn, ToInteger(id));
-      if (!containers_.containers().contains(id)) ReportLoss(id);
+      const auto container = containers_.containers().find(id);
+      if (container == containers_.containers().end() || container->second.size < live_bytes) {
+        ReportLoss(id);
+      }
     }
     co_return result_;
   }
@@ -101,18 +104,25 @@ class LogReplay {
     }
   }
 
-  // Keeps the intact prefix of the last commit, and returns the index of the entry after it.
+  // Keeps the intact prefix of the last commit and every later intact record, which may have been
+  // acknowledged. Returns the number of entries that must remain if the earlier commits are whole.
   Task<Result<uint32_t>> TruncateLastCommit(std::vector<ScannedEntry>& entries) {
-    uint32_t next_index = entries.empty() ? 0 : entries.back().fields.synced_entry_count;
-    auto entry = std::ranges::find_if(
-        entries, [&](const ScannedEntry& other) { return other.fields.index >= next_index; });
-    for (; entry != entries.end() && entry->fields.index == next_index; ++entry, ++next_index) {
-      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await IsPayloadIntact(*entry));
-      if (!is_intact) break;
+    const uint32_t first_index = entries.empty() ? 0 : entries.back().fields.synced_entry_count;
+    const auto begin = std::ranges::find_if(
+        entries, [&](const ScannedEntry& other) { return other.fields.index >= first_index; });
+    const std::vector<ScannedEntry> last_commit(begin, entries.end());
+    entries.erase(begin, entries.end());
+    uint32_t expected_count = first_index;
+    bool is_torn = false;
+    for (const ScannedEntry& entry : last_commit) {
+      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await IsPayloadIntact(entry));
+      is_torn |= !is_intact || entry.fields.index != expected_count;
+      if (!is_intact || (is_torn && entry.fields.type != EntryType::kRecord)) continue;
+      entries.push_back(entry);
+      ++expected_count;
     }
-    result_.has_torn_commit |= entry != entries.end();
-    entries.erase(entry, entries.end());
-    co_return next_index;
+    result_.has_torn_commit |= is_torn;
+    co_return expected_count;
   }
 
   // An unreadable block is no evidence of a torn write, so ContainerSet reports it as a loss.

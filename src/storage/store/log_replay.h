@@ -13,9 +13,9 @@ struct ReplayResult {
 
 // Applies the entries after the index's checkpoint to it, and syncs their containers.
 //
-// Damage in the last commit of a log is a torn write, which was never acknowledged: that commit
-// ends before the damage. Damage anywhere else is corruption. There, a record with a valid header
-// stays in the index until it is repaired, and a missing entry sets may_have_lost_records.
+// Damage in the last commit of a log counts as a torn write: the damaged entries are dropped,
+// and the intact records are kept. Damage anywhere else is corruption. There, a record with a valid
+// header stays in the index until it is repaired, and a missing entry sets may_have_lost_records.
 Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers, SegmentIndex& index);
 
 }  // namespace epochfs

@@ -105,5 +105,25 @@ TEST_F(ContainerCatalogTest, IgnoresTheRowsAfterACheckpointOfAnEarlierRelease) {
   EXPECT_EQ(ReopenAndCountHeaderReads(), ContainerCatalog::kUncatalogedCount);
 }
 
+TEST_F(ContainerCatalogTest, RestoresADamagedHeaderBeforeARebuildNeedsIt) {
+  SimulatedFile& file = *disk().FindFile(disk().ListFiles(kContainerDirectory).front());
+  file.CorruptByte(10);
+  file.CorruptByte((kContainerHeaderSize / 2) + 10);
+  simulator().RunFor(2 * ContainerChecker::kInterval);
+  EXPECT_TRUE(store().damage().is_scrub_needed);
+  process().Crash();
+  SimulatedDisk::Snapshot snapshot = disk().TakeSnapshot();
+  std::erase_if(snapshot, [](const auto& entry) { return entry.first.starts_with("/data/index"); });
+  disk().RestoreSnapshot(snapshot);
+  Reopen();
+  EXPECT_FALSE(store().may_have_lost_records());
+  ExpectSegments(1, kContainerCount);
+}
+
+TEST_F(ContainerCatalogTest, IntactContainersNeedNoScrub) {
+  simulator().RunFor(static_cast<int>(kContainerCount + 1) * ContainerChecker::kInterval);
+  EXPECT_FALSE(store().damage().is_scrub_needed);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -137,5 +137,37 @@ TEST_F(LogReplayTest, UnreadableBlockInTheTailLosesOnlyItsRecord) {
   EXPECT_TRUE(HasReportedLoss());
 }
 
+TEST_F(LogReplayTest, ReportsATruncatedContainerOfTheIndex) {
+  Reopen();
+  process().Crash();
+  GetContainerFile(0) = SimulatedFile(GetContainerFile(0).Read(0, kDiskBlockSize));
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::Contains(2));
+  EXPECT_TRUE(HasReportedLoss());
+  EXPECT_TRUE(store().damage().is_scrub_needed);
+}
+
+// No marker follows the commit, so its damage counts as a torn write.
+TEST_F(LogReplayTest, DamageInTheLastCommitKeepsItsIntactRecords) {
+  Reopen();
+  RunInStore([&]() -> Task<> {
+    std::vector<Task<Status>> appends;
+    for (const uint64_t number : {101, 102, 103, 104}) {
+      appends.push_back(Append(number, 0, kSegmentSize));
+    }
+    for (const Status& status : co_await WaitForAll(std::move(appends))) EXPECT_OK(status);
+  });
+  process().Crash();
+  ASSERT_EQ(disk().CorruptPattern(MakePayload(SegmentId{101}, 800, 16)), 1U);
+  ASSERT_EQ(disk().CorruptPattern(MakeRecord(SegmentId{103}, 0, 1).metadata), 1U);
+  Reopen();
+  EXPECT_FALSE(HasReportedLoss());
+  RunInStore([&]() -> Task<> {
+    for (const uint64_t number : {101, 103}) EXPECT_EQ(co_await GetLength(number), 0U);
+    for (const uint64_t number : {102, 104}) {
+      EXPECT_OK(co_await ReadAndCompare(number, 0, kSegmentSize));
+    }
+  });
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "storage/log/container_set.h"
+#include "storage/store/damage_reports.h"
+
+namespace epochfs {
+
+// Reads the first block of each container in turn. That exposes a hung disk on an idle node, and
+// damage to the cataloged files, which a start does not read.
+class ContainerChecker {
+ public:
+  // A pass over 30,000 containers takes about as long as the interval between two scrub passes.
+  static constexpr Duration kInterval = 2s;
+
+  ContainerChecker(Runtime& runtime, ContainerSet& containers, DamageReports& damage)
+      : runtime_(runtime), containers_(containers), damage_(damage) {}
+
+  // Waits for kInterval and checks the next container. If it is cataloged and damaged, requests a
+  // scrub and restores its header. Fails only if that write fails.
+  Task<Status> RunOnce();
+
+ private:
+  void ReportDamage(ContainerId id, std::string_view finding);
+
+  Runtime& runtime_;
+  ContainerSet& containers_;
+  DamageReports& damage_;
+  ContainerId last_id_{};
+  absl::flat_hash_set<ContainerId> reported_ids_;  // Each gets only one scrub.
+};
+
+}  // namespace epochfs
