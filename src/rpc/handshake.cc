@@ -77,8 +77,12 @@ Status CheckKeyState(const KeyLabel& label, KeyState state) {
                      "key={} was revoked; replace {}.key with one from `epochfs key create`",
                      label.GetDisplayName(), GetRoleName(label.role));
   }
-  return MakeError(ErrorCode::kUnavailable, "the server needs a newer cluster map to check key={}",
-                   label.GetDisplayName());
+  return MakeError(
+      ErrorCode::kUnavailable, "the server needs a newer cluster map to check key={}{}",
+      label.GetDisplayName(),
+      label.role == Role::kAdmin
+          ? "; if etcd has lost its state, run `epochfs map restore` on a host that has server.key"
+          : "");
 }
 
 ConnectionSigners CreateSigners(const Keyring& keyring, std::string_view transcript) {

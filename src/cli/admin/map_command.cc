@@ -20,7 +20,17 @@ Task<Status> RunBackup(AdminConnection& connection, const MapArguments& argument
   co_return ReplaceTextFile(arguments.backup_path, backup.SerializeAsString(), 0600);
 }
 
-Task<Status> RunRestore(AdminConnection& connection, const MapArguments& arguments) {
+// A map service without its state cannot tell whether a named admin key was revoked.
+Result<ClusterAccess> LoadRestoreAccess(const std::string& config_path) {
+  Result<ClusterAccess> access = LoadClusterAccess(config_path, Role::kAdmin);
+  if (access && access->keyring.label().is_shared()) return access;
+  Result<ClusterAccess> server_access = LoadClusterAccess(config_path, Role::kServer);
+  return server_access ? server_access : access;
+}
+
+Task<Status> RunRestore(SystemRuntime& runtime, const MapArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess access, LoadRestoreAccess(arguments.config_path));
+  AdminConnection connection(runtime, access);
   pb::RestoreRequest request;
   request.set_should_force(arguments.should_force);
   if (!arguments.backup_path.empty()) {
@@ -53,7 +63,8 @@ void AddMapCommand(Command root) {
   Command restore = map.AddCommand(
       "restore", "Rebuild etcd's lost state from the running storage nodes and a backup of any age",
       "epochfs map restore map.backup");
-  MapArguments& arguments = SetAdminHandler(restore, RunRestore);
+  MapArguments& arguments = restore.SetHandler(RunRestore);
+  restore.AddConfigOption(&arguments.config_path);
   restore.AddOption("FILE", &arguments.backup_path, "From `epochfs map backup`; optional");
   restore.AddFlag("--force", &arguments.should_force,
                   "Proceed although three or more storage nodes do not answer; may lose data");

@@ -13,6 +13,10 @@ constexpr Duration kStabilityDelay = 1s;
 constexpr Duration kUnconfirmedSilenceGrace = 20s;
 constexpr int kLateIntervalCount = 2;
 
+constexpr int kHeartbeatsPerAddressCheck = 4;
+// If no address has answered for this long, the map servers' own network is at fault.
+constexpr Duration kAnswerLifetime = 10s;
+
 constexpr Duration kPeerReportLifetime = 5s;
 constexpr Duration kMinPeerReportSpan = 10s;
 constexpr int kMinReportingDomainCount = 2;
@@ -51,6 +55,20 @@ void FailureDetector::RecordRefusedConnection(InstanceId instance_id) {
   Server& server = servers_.at(instance_id);
   server.failure_time = observed_time_;
   server.is_silence_confirmed = true;
+  server.is_address_silent = true;
+}
+
+void FailureDetector::RecordAddressCheck(InstanceId instance_id, bool has_answered) {
+  Server& server = servers_.at(instance_id);
+  server.next_address_check_time =
+      observed_time_ + kHeartbeatsPerAddressCheck * server.timing.interval;
+  if (has_answered) {
+    server.has_ever_answered = true;
+    server.is_address_silent = false;
+    last_answer_time_ = observed_time_;
+  } else if (IsHeartbeatRecent(server)) {
+    server.is_address_silent = true;
+  }
 }
 
 void FailureDetector::ConfirmSilence(InstanceId instance_id) {
@@ -76,7 +94,8 @@ Liveness FailureDetector::GetLiveness(InstanceId instance_id) const {
     return observed_time_ - reports.last_time <= kPeerReportLifetime &&
            reports.last_time - reports.first_time >= kMinPeerReportSpan;
   });
-  if (HasTimedOut(server) || IsDiskHung(instance_id) || domain_count >= kMinReportingDomainCount) {
+  if (HasTimedOut(server) || IsDiskHung(instance_id) || IsUnreachable(instance_id) ||
+      domain_count >= kMinReportingDomainCount) {
     return Liveness::kFailed;
   }
   return IsHeartbeatRecent(server) ? Liveness::kAlive : Liveness::kUnknown;
@@ -88,8 +107,21 @@ bool FailureDetector::IsDiskHung(InstanceId instance_id) const {
          entry->second.disk_stall_duration >= kDiskHangTimeout;
 }
 
+bool FailureDetector::IsUnreachable(InstanceId instance_id) const {
+  const auto entry = servers_.find(instance_id);
+  return entry != servers_.end() && entry->second.is_address_silent &&
+         !HasTimedOut(entry->second) && last_answer_time_ &&
+         observed_time_ - *last_answer_time_ <= kAnswerLifetime;
+}
+
+bool FailureDetector::IsAddressUnverified(InstanceId instance_id) const {
+  const auto entry = servers_.find(instance_id);
+  return entry != servers_.end() && !entry->second.has_ever_answered &&
+         entry->second.next_address_check_time > 0s;
+}
+
 bool FailureDetector::IsStable(InstanceId instance_id) const {
-  return GetLiveness(instance_id) == Liveness::kAlive &&
+  return GetLiveness(instance_id) == Liveness::kAlive && !IsAddressUnverified(instance_id) &&
          observed_time_ >= servers_.at(instance_id).stable_time;
 }
 
@@ -98,6 +130,17 @@ std::vector<InstanceId> FailureDetector::TakeInstancesToProbe() {
   for (auto& [instance_id, server] : servers_) {
     if (observed_time_ >= server.next_probe_time && !HasTimedOut(server)) {
       server.next_probe_time = observed_time_ + server.timing.interval;
+      instance_ids.push_back(instance_id);
+    }
+  }
+  return instance_ids;
+}
+
+std::vector<InstanceId> FailureDetector::TakeAddressesToCheck() {
+  std::vector<InstanceId> instance_ids;
+  for (auto& [instance_id, server] : servers_) {
+    if (observed_time_ >= server.next_address_check_time && IsHeartbeatRecent(server)) {
+      server.next_address_check_time = Duration::max();
       instance_ids.push_back(instance_id);
     }
   }

@@ -45,19 +45,28 @@ class FailureDetector {
   // Another map server cannot reach the instance either. Applies until its next heartbeat.
   void ConfirmSilence(InstanceId instance_id);
   void RecordPeerTimeout(InstanceId instance_id, const std::string& reporter_failure_domain);
+  // Ends a check of the instance's address. Heartbeats do not prove that it accepts connections.
+  void RecordAddressCheck(InstanceId instance_id, bool has_answered);
 
-  // kFailed after a refused connection, after the heartbeat timeout, with a hung disk, or while
-  // peers in two failure domains have been reporting timeouts for several seconds. Without
-  // ConfirmSilence the heartbeat timeout is much longer, because the leader's own network may be at
-  // fault. kUnknown while a heartbeat is late.
+  // kFailed after a refused connection, after the heartbeat timeout, with a hung disk, while
+  // IsUnreachable, or while peers in two failure domains have been reporting timeouts for several
+  // seconds. Without ConfirmSilence the heartbeat timeout is much longer, because the leader's own
+  // network may be at fault. kUnknown while a heartbeat is late.
   Liveness GetLiveness(InstanceId instance_id) const;
   // True if the instance sends heartbeats, but one of its disk operations does not end.
   bool IsDiskHung(InstanceId instance_id) const;
-  // True if the instance has been sending heartbeats for long enough that any other server which
-  // became reachable with it has been heard too.
+  // True if the instance sends heartbeats, but its address does not answer while others do.
+  bool IsUnreachable(InstanceId instance_id) const;
+  // True from the start of the first check of the instance's address until an answer.
+  bool IsAddressUnverified(InstanceId instance_id) const;
+  // True if the instance's address is verified, and it has been sending heartbeats for long enough
+  // that any other server which became reachable with it has been heard too.
   bool IsStable(InstanceId instance_id) const;
   // Returns the instances whose heartbeat is late, each at most once per heartbeat interval.
   std::vector<InstanceId> TakeInstancesToProbe();
+  // Returns the instances that send heartbeats and whose address is due for a check. Each must get
+  // a RecordAddressCheck.
+  std::vector<InstanceId> TakeAddressesToCheck();
 
  private:
   struct PeerReports {
@@ -72,6 +81,9 @@ class FailureDetector {
     std::optional<Duration> heartbeat_time;
     bool is_silence_confirmed = false;
     Duration disk_stall_duration{};
+    Duration next_address_check_time{};  // Duration::max() during a check.
+    bool has_ever_answered = false;
+    bool is_address_silent = false;
     absl::btree_map<std::string, PeerReports> reports_by_domain;
   };
 
@@ -79,6 +91,7 @@ class FailureDetector {
   bool IsHeartbeatRecent(const Server& server) const;
 
   Duration observed_time_{};
+  std::optional<Duration> last_answer_time_;  // Of any address.
   absl::btree_map<InstanceId, Server> servers_;
 };
 

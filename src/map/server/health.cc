@@ -56,6 +56,24 @@ void CheckReplicas(const std::string& node_name, const pb::StorageReport& report
   }
 }
 
+// Reports a server that sends heartbeats but has not answered at its address. Returns whether it
+// did.
+template <typename ServerInfo>
+bool CheckAddress(const ServerInfo& server, std::string_view role,
+                  pb::HealthProblem::Code down_code, const FailureDetector& detector,
+                  ProblemList& problems) {
+  const InstanceId instance_id{server.instance_id()};
+  const bool is_unreachable = detector.IsUnreachable(instance_id);
+  if (!is_unreachable && !(server.is_up() && detector.IsAddressUnverified(instance_id)))
+    return false;
+  problems.AddWarning(
+      is_unreachable ? down_code : pb::HealthProblem::REPORTS_MISSING,
+      fmt::format("{} {} sends heartbeats, but does not answer at address={}", role, server.name(),
+                  server.address()),
+      "if this persists, check its `address` in epochfs.toml and its host's firewall");
+  return true;
+}
+
 void CheckNodes(const ClusterMap& map, const ServerMonitor& monitor, ProblemList& problems) {
   const UsageTracker& usage = monitor.usage();
   if (!usage.HasAllReports(map)) {
@@ -75,6 +93,9 @@ void CheckNodes(const ClusterMap& map, const ServerMonitor& monitor, ProblemList
                       name));
       continue;
     }
+    if (CheckAddress(node, "storage node", pb::HealthProblem::NODE_DOWN, monitor.detector(),
+                     problems))
+      continue;
     const uint64_t capacity_bytes = used_bytes + usage.GetReport(node_id).available_bytes();
     if (node.membership() != pb::NodeInfo::IN && map.CountGroupsNeedingNode(node_id) == 0) {
       continue;  // Its data has three replicas elsewhere.
@@ -221,9 +242,13 @@ void CheckPools(const ClusterMap& map, const UsageTracker& usage, ProblemList& p
   }
 }
 
-void CheckShards(const ClusterMap& map, const ShardAssigner& assigner, ProblemList& problems) {
+void CheckShards(const ClusterMap& map, const ServerMonitor& monitor, ProblemList& problems) {
+  const ShardAssigner& assigner = monitor.shard_assigner();
   for (const auto& [name, server] : map.metadata_servers()) {
-    if (server.is_up()) continue;
+    if (CheckAddress(server, "metadata server", pb::HealthProblem::METADATA_SERVER_DOWN,
+                     monitor.detector(), problems) ||
+        server.is_up())
+      continue;
     problems.AddWarning(
         pb::HealthProblem::METADATA_SERVER_DOWN, fmt::format("metadata server {} is down", name),
         fmt::format("{}; to remove it: `epochfs node remove {}`", DescribeStart(name), name));
@@ -267,7 +292,7 @@ std::vector<pb::HealthProblem> FindHealthProblems(const ClusterMap& map,
     problems.AddError(pb::HealthProblem::ETCD_STATE_LOST, "etcd has lost state: " + halt_reason,
                       "with the storage nodes running: `epochfs map restore`");
   } else {
-    CheckShards(map, monitor.shard_assigner(), problems);
+    CheckShards(map, monitor, problems);
     CheckPools(map, monitor.usage(), problems);
     CheckGroups(map, problems);
     CheckFailureDomains(map, problems);

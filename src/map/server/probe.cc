@@ -6,14 +6,13 @@
 namespace epochfs {
 namespace {
 
-constexpr Duration kPingTimeout = 500ms;
 constexpr Duration kWitnessTimeout = 2s;
 
 }  // namespace
 
-Task<Status> PingServer(RpcClient rpc, Address address, std::string name) {
+Task<Status> PingServer(RpcClient rpc, Address address, std::string name, Duration timeout) {
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await rpc.Call(kPing, address, {}, {.timeout = kPingTimeout}));
+                      co_await rpc.Call(kPing, address, {}, {.timeout = timeout}));
   if (name.empty() || response.value() == name) co_return {};
   co_return MakeError(ErrorCode::kConnectionRefused, "address={} is served by {}, not by {}",
                       address, response.value(), name);

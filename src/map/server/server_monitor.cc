@@ -13,6 +13,8 @@ constexpr Duration kNetworkFaultWindow = 1min;
 // Fewer affected failure domains are more likely at fault themselves than the leader is.
 constexpr size_t kMinAffectedDomainCount = 2;
 constexpr size_t kAffectedDomainDivisor = 3;
+// Above the heartbeat timeout of a metadata server, so that slowness alone fails no check.
+constexpr Duration kAddressCheckTimeout = 2s;
 
 constexpr HeartbeatTiming GetHeartbeatTiming(NodeId node_id) {
   return node_id == NodeId{} ? kMetadataHeartbeatTiming : kStorageHeartbeatTiming;
@@ -80,6 +82,7 @@ Task<> ServerMonitor::Run() {
       probes_.Spawn(Probe(id));
       probes_.Spawn(ProbeIndirectly(id));
     }
+    for (const InstanceId id : detector_.TakeAddressesToCheck()) probes_.Spawn(CheckAddress(id));
     if (detector_.observed_time() % SlownessDetector::kWindowDuration == 0s) {
       slow_disks_.EndWindow();
       slow_servers_.EndWindow();
@@ -218,6 +221,22 @@ Task<> ServerMonitor::ProbeIndirectly(InstanceId instance_id) {
   if (has_network_fault) {
     servers_.at(instance_id).network_fault_expiry = detector_.observed_time() + kNetworkFaultWindow;
   }
+}
+
+Task<> ServerMonitor::CheckAddress(InstanceId instance_id) {
+  const Server server = servers_.at(instance_id);
+  const auto ping = [&] {
+    return PingServer(rpc_, server.address, server.name, kAddressCheckTimeout);
+  };
+  Status status = co_await ping();
+  // A server that only this leader cannot reach serves its clients. The second ping excludes a
+  // pause of either process.
+  if (!status && status.error().code != ErrorCode::kConnectionRefused) {
+    const Reachability reachability =
+        co_await PingServerIndirectly(rpc_, witness_addresses_, server.address);
+    status = reachability == Reachability::kReachable ? Status() : co_await ping();
+  }
+  if (servers_.contains(instance_id)) detector_.RecordAddressCheck(instance_id, status.has_value());
 }
 
 bool ServerMonitor::HasNetworkFault() const {

@@ -61,6 +61,7 @@ class ServerMonitor {
   void RemoveServer(InstanceId instance_id);
   Task<> Probe(InstanceId instance_id);
   Task<> ProbeIndirectly(InstanceId instance_id);
+  Task<> CheckAddress(InstanceId instance_id);
   void Reconcile();
 
   RpcClient rpc_;
