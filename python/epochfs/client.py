@@ -109,6 +109,8 @@ class Client(HandleOwner):
 
     def open_raw(self, path: PathArgument, flags: int, mode: int = 0o644) -> RawFile:
         """Open an unbuffered file with the `flags` of `os.open`."""
+        check_range("flags", flags, 2**31)
+        check_range("mode", mode, 2**32)
         with _add_path_to_error(path):
             file = RawFile(self._handle, path, flags, mode)
         self._raw_files.add(file)
@@ -137,13 +139,14 @@ class Client(HandleOwner):
         return self._collect_strings("listxattr", path)
 
     def setxattr(self, path: PathArgument, name: str, value: bytes, flags: int = 0) -> None:
+        check_range("flags", flags, 2**31)
         self._call_with_path("setxattr", path, encode_string(name), value, len(value), flags)
 
     def removexattr(self, path: PathArgument, name: str) -> None:
         self._call_with_path("removexattr", path, encode_string(name))
 
     def mkdir(self, path: PathArgument, mode: int = 0o755) -> None:
-        self._call_with_path("mkdir", path, mode)
+        self._call_with_path("mkdir", path, check_range("mode", mode, 2**32))
 
     def rmdir(self, path: PathArgument) -> None:
         self._call_with_path("rmdir", path)

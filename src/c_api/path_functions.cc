@@ -35,6 +35,18 @@ int RunOnEntry(epochfs_client* client, const char* path,
 
 bool HasTrailingSlash(std::string_view path) { return path.ends_with('/'); }
 
+bool IsDotEntry(const ParentAndName& entry) { return entry.name == "." || entry.name == ".."; }
+
+std::unexpected<Error> MakeExistingPathError(std::string_view path) {
+  return MakeError(ErrorCode::kAlreadyExists, "path={:?} already exists", path);
+}
+
+// Returns the error for the creation of a `path` that ends with "." or "..".
+Task<std::unexpected<Error>> RefuseDotEntry(epochfs_client* client, const char* path) {
+  CO_RETURN_IF_ERROR(co_await ResolvePath(*client->core, client->caller, path));
+  co_return MakeExistingPathError(path);
+}
+
 // Does not follow a symbolic link.
 Task<Status> CheckEntryIsDirectory(epochfs_client* client, const ParentAndName& entry) {
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
@@ -46,10 +58,10 @@ Task<Status> CheckEntryIsDirectory(epochfs_client* client, const ParentAndName& 
 // Resolves the parent for a new entry that is no directory, so `path` must not end with a slash.
 Task<Result<ParentAndName>> ResolveNewLink(epochfs_client* client, const char* path) {
   CO_ASSIGN_OR_RETURN(auto entry, co_await ResolveParent(*client->core, client->caller, path));
+  if (IsDotEntry(entry)) co_return co_await RefuseDotEntry(client, path);
   if (!HasTrailingSlash(path)) co_return entry;
   CO_RETURN_IF_ERROR(co_await client->core->Lookup(client->caller, entry.parent, entry.name));
-  co_return MakeError(ErrorCode::kAlreadyExists, "path={:?} already exists",
-                      std::string_view(path));
+  co_return MakeExistingPathError(path);
 }
 
 template <typename T>
@@ -192,9 +204,10 @@ int epochfs_removexattr(epochfs_client* client, const char* path, const char* na
 }
 
 int epochfs_mkdir(epochfs_client* client, const char* path, uint32_t mode) {
-  return RunOnEntry(client, path, [&](const ParentAndName& entry) {
-    return DiscardValue(client->core->MakeNode(client->caller, entry.parent, entry.name,
-                                               S_IFDIR | (mode & ALLPERMS)));
+  return RunOnEntry(client, path, [&](const ParentAndName& entry) -> Task<Status> {
+    if (IsDotEntry(entry)) co_return co_await RefuseDotEntry(client, path);
+    co_return co_await DiscardValue(client->core->MakeNode(client->caller, entry.parent, entry.name,
+                                                           S_IFDIR | (mode & ALLPERMS)));
   });
 }
 
@@ -228,8 +241,17 @@ int epochfs_rename(epochfs_client* client, const char* path, const char* new_pat
 
 int epochfs_link(epochfs_client* client, const char* path, const char* new_path) {
   return RunOnInode(
-      client, path, Symlink::kNoFollow, [&](InodeId inode, const auto&) -> Task<Status> {
+      client, path, Symlink::kNoFollow,
+      [&](InodeId inode, const pb::Attributes& file) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(const auto target, co_await ResolveNewLink(client, new_path));
+        if (const Status status =
+                client->core->path_protections().CheckMayLink(client->caller, file);
+            !status) {
+          // Linux reports an existing name first.
+          if (co_await client->core->Lookup(client->caller, target.parent, target.name))
+            co_return MakeExistingPathError(new_path);
+          co_return status;
+        }
         co_return co_await DiscardValue(
             client->core->Link(client->caller, inode, target.parent, target.name));
       });

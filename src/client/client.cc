@@ -52,6 +52,10 @@ InstanceId Client::instance_id() const {
 
 MapFollower& Client::map_follower() const { return supervisor_->instance().context().map_follower; }
 
+const PathProtections& Client::path_protections() const {
+  return supervisor_->options().path_protections;
+}
+
 Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId parent,
                                             std::string_view name, Freshness freshness) {
   return supervisor_->RunQuery([=, &caller](ClientInstance& instance) {

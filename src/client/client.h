@@ -42,6 +42,8 @@ class Client {
   InstanceId instance_id() const;
   // The current instance's map. An eviction replaces the object.
   MapFollower& map_follower() const;
+  // Client itself does not apply them; see paths.h.
+  const PathProtections& path_protections() const;
   // `handler`, which may be null, runs at each eviction, once all open files have become unusable.
   void SetEvictionHandler(std::function<void()> handler);
 

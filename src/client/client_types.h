@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "client/path_protections.h"
 #include "proto/inode.pb.h"
 #include "proto/metadata.pb.h"
 #include "protocol/grant_key.h"
@@ -58,6 +59,7 @@ struct ClientOptions {
   DirectoryObserver* directory_observer = nullptr;
   KernelCacheObserver* kernel_cache_observer = nullptr;  // Needs a mount_point.
   PageReleaseHandler release_pages;                      // See Client::SetPageReleaseHandler.
+  PathProtections path_protections;
 };
 
 enum class FileHandle : uint64_t {};  // Positive, and never reused by a Client.

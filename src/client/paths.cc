@@ -12,6 +12,18 @@ namespace {
 
 constexpr int kMaxSymlinkCount = 40;
 
+// Applies the rule for following the symbolic link `entry`, or for O_CREAT of the file `entry`.
+Task<Status> CheckProtectedEntry(Client& client, const Credentials& caller, InodeId parent,
+                                 const pb::Attributes& entry) {
+  if (entry.uid() == caller.uid()) co_return {};
+  auto directory = co_await client.GetAttributes(parent, Freshness::kDirectoryPermissions);
+  if (HasErrorCode(directory, ErrorCode::kStale)) directory.error().code = ErrorCode::kNotFound;
+  CO_RETURN_IF_ERROR(directory);
+  const PathProtections& protections = client.path_protections();
+  co_return S_ISLNK(entry.mode()) ? protections.CheckMayFollow(caller, *directory, entry)
+                                  : protections.CheckMayOpenExisting(caller, *directory, entry);
+}
+
 // The state of one path resolution: a directory and the path that remains below it.
 class PathWalker {
  public:
@@ -49,6 +61,9 @@ class PathWalker {
         if (has_trailing_slash()) CO_RETURN_IF_ERROR(CheckIsDirectory(*attributes));
         co_return *std::move(attributes);
       }
+      if (client_.path_protections().symlinks != 0)
+        CO_RETURN_IF_ERROR(
+            co_await CheckProtectedEntry(client_, caller_, entry_.parent, *attributes));
       CO_RETURN_IF_ERROR(co_await ExpandSymlink(*attributes));
       CO_RETURN_IF_ERROR(co_await WalkToLastComponent());
     }
@@ -133,6 +148,12 @@ Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& cal
   co_return walker.entry();
 }
 
+Task<Status> CheckMayOpenExisting(Client& client, const Credentials& caller, InodeId parent,
+                                  const pb::Attributes& file) {
+  if (client.path_protections().regular == 0 || !S_ISREG(file.mode())) co_return {};
+  co_return co_await CheckProtectedEntry(client, caller, parent, file);
+}
+
 Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
                                   int flags, uint32_t mode) {
   PathWalker walker(client, caller, path);
@@ -151,6 +172,9 @@ Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std
     if (!attributes && !should_create) co_return MakeMissingPathError(path);
     if (attributes && S_ISLNK(attributes->mode()))
       co_return MakeError(ErrorCode::kSymlinkLoop, "path={:?} is a symbolic link", path);
+    if (attributes && should_create)
+      CO_RETURN_IF_ERROR(
+          co_await CheckMayOpenExisting(client, caller, walker.entry().parent, *attributes));
     auto file = co_await (attributes ? client.Open(caller, InodeId{attributes->inode()}, flags)
                                      : create_file());
     if (!HasErrorCode(file, attributes ? ErrorCode::kStale : ErrorCode::kAlreadyExists))

@@ -27,4 +27,8 @@ Task<Result<ParentAndName>> ResolveParent(Client& client, const Credentials& cal
 Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std::string_view path,
                                   int flags, uint32_t mode = 0644);
 
+// Applies fs.protected_regular to an open with O_CREAT that has found `file` in `parent`.
+Task<Status> CheckMayOpenExisting(Client& client, const Credentials& caller, InodeId parent,
+                                  const pb::Attributes& file);
+
 }  // namespace epochfs

@@ -20,7 +20,8 @@ inline ClientOptions MakeProcessClientOptions(std::vector<Address> map_addresses
   return {.map_addresses = std::move(map_addresses),
           .host_name = GetHostName(),
           .process_id = static_cast<uint32_t>(getpid()),
-          .software_version = std::string(GetVersion())};
+          .software_version = std::string(GetVersion()),
+          .path_protections = ReadHostPathProtections()};
 }
 
 inline Credentials GetProcessCredentials() {

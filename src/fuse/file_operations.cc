@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "client/paths.h"
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/read_buffer.h"
@@ -66,11 +67,7 @@ Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
       (flags & kExecOpenFlag) != 0 ? GetRootCredentials() : request.caller();
   CO_ASSIGN_OR_RETURN(OpenedFile file, co_await request.client().Open(caller, inode, flags));
   request.mount().reported_attributes.Record(file.attributes);
-  if ((flags & O_TRUNC) == 0) co_return file;
-  const Status status = co_await ClearSetIdBits(request, inode);
-  if (status) co_return file;
-  std::ignore = request.client().Close(file.handle);
-  co_return std::unexpected(status.error());
+  co_return file;
 }
 
 Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_info) {
@@ -96,6 +93,9 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
     if (!S_ISREG(existing->mode())) {  // ESTALE makes the kernel resolve the path again.
       co_return MakeError(ErrorCode::kStale, "name={} is not a regular file", name);
     }
+    // The kernel makes no check of its own, because it takes the file for a new one.
+    CO_RETURN_IF_ERROR(
+        co_await CheckMayOpenExisting(request.client(), request.caller(), parent, *existing));
     file = co_await OpenInode(request, InodeId{existing->inode()}, flags);
     if (!HasErrorCode(file, ErrorCode::kStale)) co_return file;
   }

@@ -6,7 +6,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/generational_map.h"
+#include "client/client_types.h"
 #include "fuse/directory_gate.h"
 #include "fuse/lookup_history.h"
 
@@ -31,6 +33,13 @@ class ThreadRecord {
     DirectoryGate::Admission admission{};
   };
 
+  // What a copy_file_range has written, but the kernel has yet to repeat as writes.
+  struct AppliedCopy {
+    FileHandle target{};
+    uint64_t offset = 0;
+    Bytes data;
+  };
+
   explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}
 
   pid_t thread_id() const { return thread_id_; }
@@ -48,6 +57,7 @@ class ThreadRecord {
   void FinishRestartedCall();
 
   RequestTrace trace;
+  std::optional<AppliedCopy> applied_copy;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.
   bool has_found_symlink = false;                   // In its last lookup that found no directory.

@@ -1,5 +1,8 @@
+#include <sys/syscall.h>
+
 #include "fuse/end_of_file_calls.h"
 #include "fuse/operations.h"
+#include "fuse/system_call.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -11,6 +14,22 @@ void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, si
   if (request.Reply(fuse_reply_write, size) && size > 0) {
     request.mount().kernel_sizes.RecordWrite(node, offset + size);
   }
+}
+
+// Returns how many leading bytes of a write repeat the thread's applied copy. Writing them again
+// would undo the changes that followed the copy.
+Task<size_t> TakeAppliedCopy(Request& request, InodeId inode, FileHandle file, uint64_t offset,
+                             Bytes data) {
+  std::optional<ThreadRecord::AppliedCopy> copy = std::exchange(request.thread().applied_copy, {});
+  if (!copy || copy->target != file || copy->offset != offset) co_return 0;
+  const size_t size = std::min(data.size(), copy->data.size());
+  if (data.view().substr(0, size) != copy->data.view().substr(0, size)) co_return 0;
+  // A signal can end the fallback early.
+  const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+  if (call.type != SystemCall::Type::kUnknown && call.number != SYS_copy_file_range) co_return 0;
+  if (size < copy->data.size())
+    request.thread().applied_copy = {file, offset + size, copy->data.Slice(size)};
+  co_return size;
 }
 
 Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
@@ -28,10 +47,16 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
                                                      {file, flags, /*is_write=*/true, offset}));
     CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
                         co_await page_cache.BeginChange(file, offset, size));
-    CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
-                                              (flags & O_APPEND) != 0));
+    const size_t applied_size =
+        request.thread().applied_copy
+            ? co_await TakeAppliedCopy(request, node.inode(), file, offset, data)
+            : 0;
+    if (applied_size == 0) {
+      CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
+                                                (flags & O_APPEND) != 0));
+    }
     if (!page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
-    ReplyWithWrittenSize(request, node, offset, size);
+    ReplyWithWrittenSize(request, node, offset, applied_size == 0 ? size : applied_size);
   }
   co_return {};
 }
@@ -49,22 +74,31 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
                            int /*flags*/) {
   const FileHandle source{source_info->fh};
   const FileHandle target{target_info->fh};
+  request.thread().applied_copy.reset();
   CO_RETURN_IF_ERROR(request.client().GetInodeId(target));
   CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
   CO_RETURN_IF_ERROR(co_await request.mount().page_cache.MergeLateStores(source_node.inode(),
                                                                          source_offset, size));
   CO_ASSIGN_OR_RETURN(
-      const BytesList data,
+      const BytesList parts,
       co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
-  const size_t copied_size = GetTotalSize(data);
-  if (copied_size > 0) {
+  const Bytes data = Concatenate(parts);
+  if (!data.empty()) {
+    CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
+    // A page that is loaded meanwhile must have the new content.
+    CO_ASSIGN_OR_RETURN(
+        const PageCache::Guard change,
+        co_await request.mount().page_cache.BeginChange(target, target_offset, data.size()));
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, target_node.inode()));
-    CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, Concatenate(data)));
+    CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, data));
   }
-  // The copy has taken effect, so only a later call may report an error. The fallback repeats it.
+  // The copy has taken effect, so only a later call may report an error.
   std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);
-  CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
-  ReplyWithWrittenSize(request, target_node, target_offset, copied_size);
+  if (const Status status = CheckCopyTarget(request.mount(), target_node.inode()); !status) {
+    if (!data.empty()) request.thread().applied_copy = {target, target_offset, data};
+    co_return status;
+  }
+  ReplyWithWrittenSize(request, target_node, target_offset, data.size());
   co_return {};
 }
 

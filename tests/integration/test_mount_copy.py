@@ -1,0 +1,58 @@
+"""copy_file_range writes each byte once, although the kernel may have to repeat it as writes."""
+
+import mmap
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Cluster, fetch_url
+
+COPY_SIZE = 300 * 1024
+LOAD_SCRIPT = """
+import mmap
+with open("target", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+    print(flush=True)
+    input()
+    mapping[0]
+    input()
+    print(mapping[0])
+"""
+
+
+def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(cluster: Cluster) -> None:
+    address = cluster.get_node("map-0").address.partition(":")[0] + ":19999"
+    mount = cluster.mount("--metrics-address", address)
+    content = b"\x01" + os.urandom(COPY_SIZE - 1)
+    (mount / "source").write_bytes(content)
+    with open(mount / "source", "rb") as source, open(mount / "target", "wb") as target:
+        assert source.read() == content  # The copy then needs the storage nodes only to write.
+        target.truncate(mmap.PAGESIZE)
+        with (
+            subprocess.Popen(
+                [sys.executable, "-c", LOAD_SCRIPT],
+                cwd=mount.path,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                bufsize=0,
+            ) as loader,
+            ThreadPoolExecutor(1) as executor,
+        ):
+            assert loader.stdin is not None and loader.stdout is not None
+            loader.stdout.readline()
+            storage_nodes = cluster.list_node_names("storage")
+            cluster.pause_nodes(*storage_nodes)
+            try:
+                arguments = source.fileno(), target.fileno(), COPY_SIZE, 0, 0
+                copy = executor.submit(os.copy_file_range, *arguments)
+                time.sleep(0.3)
+                loader.stdin.write(b"\n")
+                time.sleep(0.3)
+            finally:
+                cluster.resume_nodes(*storage_nodes)
+            assert copy.result() == COPY_SIZE
+            assert loader.communicate(b"\n")[0] == b"1\n"
+    assert (cluster.mount() / "target").read_bytes() == content
+    metrics = fetch_url(f"http://{address}/metrics")
+    assert f"epochfs_client_written_bytes_total {2 * COPY_SIZE}\n" in metrics
