@@ -39,3 +39,9 @@ that expected the takeover of an idle consumer became a test with a paused proce
 
 Each connection sends one small request per second for each consumer and shard that it has acknowledged.
 Changing a consumer's key needs `feed register NAME --key KEY`.
+
+## Workers on several hosts
+
+An independent test of this fix, by a model, found that workers with a key per host could no longer share a consumer. `--key` now
+takes a list (`test_workers_with_different_keys_share_a_consumer`). It also found that a connected process does not hold a shard on
+which it has not yet acknowledged, such as a new one. That remains: workers share a name, so a process cannot claim every shard.

@@ -220,8 +220,9 @@ void AddFeedCommand(Command root) {
   Command register_command =
       feed.AddCommand("register", "Add a consumer, starting at each shard's next record",
                       "epochfs feed register indexer");
-  register_command.AddOption("--key", &SetConsumerHandler<RunRegister>(register_command).key_name,
-                             "Give the new or existing consumer to this key. Uses the admin key");
+  register_command.AddOption(
+      "--key", &SetConsumerHandler<RunRegister>(register_command).key_name,
+      "Give the new or existing consumer to these comma-separated keys. Uses the admin key");
   Command deregister =
       feed.AddCommand("deregister", "Remove a consumer and release its unacknowledged records",
                       "epochfs feed deregister indexer");

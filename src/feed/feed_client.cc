@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "feed/consumer_keys.h"
+
 namespace epochfs {
 namespace {
 
@@ -70,7 +72,7 @@ Task<Status> FeedClient::RegisterConsumer(std::string name, bool is_temporary) {
 }
 
 Task<Status> FeedClient::AssignConsumer(std::string name, std::string key_name) {
-  CO_RETURN_IF_ERROR(CheckKeyName(key_name));
+  CO_RETURN_IF_ERROR(CheckKeyNames(key_name));
   pb::FeedConsumerRequest request = MakeConsumerRequest(std::move(name));
   request.set_key_name(std::move(key_name));
   CO_RETURN_IF_ERROR(co_await CallEveryShard(kRegisterConsumer, std::move(request)));

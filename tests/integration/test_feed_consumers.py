@@ -72,6 +72,16 @@ def test_only_its_key_or_an_administrator_changes_a_consumer(cluster: Cluster) -
     assert cluster.run_json("feed", "list") == []
 
 
+def test_workers_with_different_keys_share_a_consumer(cluster: Cluster) -> None:
+    configs = [cluster.create_key(name, "consumer") for name in ("host1", "host2", "host")]
+    cluster.run("feed", "register", "shared", "--key", "host1,host2")
+    add_records(cluster, "shared")
+    assert not run_acknowledge(cluster, "shared", 1, "--config", configs[0])
+    assert not run_acknowledge(cluster, "shared", 2, "--config", configs[1])
+    assert "belongs to" in run_acknowledge(cluster, "shared", 3, "--config", configs[2])
+    assert cluster.run("feed", "register", "shared", "--key", "a,", check=False).returncode == 1
+
+
 def test_paused_consumer_is_fenced_across_a_restart_of_the_shard(cluster: Cluster) -> None:
     cluster.run("feed", "register", "paused")
     records = add_records(cluster, "paused")

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/size.h"
+#include "feed/consumer_keys.h"
 #include "feed/server/feed_tables.h"
 #include "feed/server/shard_addition.h"
 #include "map/health_problem.h"
@@ -33,17 +34,18 @@ Status ValidateConsumerName(std::string_view name) {
 
 Status CheckCallerKey(const CallContext& context, const pb::FeedCursor& cursor) {
   const std::string key_name = context.key->label.GetDisplayName();
-  if (context.role != Role::kConsumer || cursor.key_name().empty() || cursor.key_name() == key_name)
+  if (context.role != Role::kConsumer || cursor.key_name().empty() ||
+      std::ranges::count(SplitKeyNames(cursor.key_name()), key_name) > 0)
     return {};
   return MakeError(ErrorCode::kNotPermitted,
                    "consumer {0:?} belongs to key={1}, not key={2}; an administrator can pass "
-                   "--admin, or run `epochfs feed register {0} --key {2}`",
+                   "--admin, or run `epochfs feed register {0} --key {1},{2}`",
                    cursor.consumer_name(), cursor.key_name(), key_name);
 }
 
 // Checks the key for which an administrator registers a consumer.
 Status CheckAssignedKey(const CallContext& context, const std::string& key_name) {
-  if (context.role != Role::kConsumer) return CheckKeyName(key_name);
+  if (context.role != Role::kConsumer) return CheckKeyNames(key_name);
   return MakeError(ErrorCode::kNotPermitted, "assigning a consumer to a key needs an admin key");
 }
 
