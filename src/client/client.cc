@@ -244,12 +244,13 @@ Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t 
 }
 
 Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
-                                     WriteCondition condition) {
-  return supervisor_->RunMutation(
-      BindFile(*supervisor_, file,
-               [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
-                 return instance.file_writer().Write(open_file, offset, data, condition);
-               }));
+                                     WriteCondition condition, const Credentials* writer) {
+  return supervisor_->RunMutation(BindFile(
+      *supervisor_, file,
+      [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_writer().Write(
+            open_file, writer != nullptr ? *writer : open_file->opener(), offset, data, condition);
+      }));
 }
 
 Task<Status> Client::AcquirePageGrant(FileHandle file) {

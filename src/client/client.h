@@ -117,8 +117,10 @@ class Client {
   Task<Result<BytesList>> Read(FileHandle file, uint64_t offset, uint64_t length);
   // Applies all of `data` or, on kNoSpace or kQuotaExceeded, none of it. An `offset` of nullopt
   // appends atomically. Returns the offset of the first byte. A `condition` requires an `offset`.
+  // `writer` decides which privileges the file loses. Null stands for the file's opener.
   Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
-                               WriteCondition condition = WriteCondition::kNone);
+                               WriteCondition condition = WriteCondition::kNone,
+                               const Credentials* writer = nullptr);
   // `whence` is SEEK_DATA or SEEK_HOLE.
   Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
   // Returns all extents in ascending order.

@@ -111,6 +111,16 @@ bool IsSetIdRemovalByWriter(const Request& request, InodeId inode,
          changes.mode() == (attributes->mode() & ALLPERMS & ~GetSetIdBits(attributes->mode()));
 }
 
+Task<Status> ClearSetIdBits(Client& client, InodeId inode) {
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(inode));
+  const uint32_t set_id_bits = GetSetIdBits(attributes.mode());
+  if (set_id_bits == 0) co_return {};
+  pb::AttributeChanges changes;
+  changes.set_mode(attributes.mode() & ALLPERMS & ~set_id_bits);
+  CO_RETURN_IF_ERROR(co_await client.SetAttributes(GetRootCredentials(), inode, changes));
+  co_return {};
+}
+
 Task<Status> TruncateFile(Request& request, KernelNode node, const pb::AttributeChanges& changes,
                           std::optional<FileHandle> file) {
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
@@ -135,7 +145,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   request.RefreshCaller();
   mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
   if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
-    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
+    CO_RETURN_IF_ERROR(co_await ClearSetIdBits(mount.client, node.inode()));
     co_return co_await ReplyWithCurrentAttributes(request, node, /*is_seek=*/false);
   }
   if (changes.has_size()) {
@@ -193,9 +203,20 @@ Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   MountState& mount = request.mount();
   request.RefreshCaller();
-  CO_RETURN_IF_ERROR(co_await mount.client.SetXattr(request.caller(), inode, name, value, flags));
+  // The kernel removes the capabilities with the credentials of a caller who changes the content or
+  // the owner. It has checked any other removal.
+  const Credentials& caller =
+      !value && name == kFileCapabilitiesName ? GetRootCredentials() : request.caller();
+  CO_RETURN_IF_ERROR(co_await mount.client.SetXattr(caller, inode, name, value, flags));
   if (IsAclName(name)) mount.kernel_acls.InvalidateAcls(inode);
   co_return {};
+}
+
+// For a deleted inode that the kernel still uses, such as a working directory.
+bool HadNoXattrs(const Request& request, KernelNode node) {
+  const auto attributes = request.mount().reported_attributes.Find(node.inode());
+  return attributes && attributes->xattr_count() == 0 && attributes->access_acl().empty() &&
+         attributes->default_acl().empty();
 }
 
 Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_t buffer_size) {
@@ -207,17 +228,20 @@ Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_
   } else if (name.starts_with(XATTR_USER_PREFIX)) {
     request.RefreshCaller();
   }
-  CO_ASSIGN_OR_RETURN(const std::string value,
-                      co_await request.client().GetXattr(request.caller(), node.inode(), name));
-  co_return ReplyWithXattr(request, value, buffer_size);
+  auto value = co_await request.client().GetXattr(request.caller(), node.inode(), name);
+  if (HasErrorCode(value, ErrorCode::kStale) && HadNoXattrs(request, node))
+    value.error().code = ErrorCode::kNoAttribute;
+  CO_RETURN_IF_ERROR(value);
+  co_return ReplyWithXattr(request, *value, buffer_size);
 }
 
 Task<Status> ListXattrs(Request& request, KernelNode node, size_t buffer_size) {
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await request.client().ListXattrs(request.caller(), node.inode()));
+  auto names = co_await request.client().ListXattrs(request.caller(), node.inode());
+  if (HasErrorCode(names, ErrorCode::kStale) && HadNoXattrs(request, node)) names.emplace();
+  CO_RETURN_IF_ERROR(names);
   std::string list;
-  for (const std::string& name : names) list.append(name).push_back('\0');
+  for (const std::string& name : *names) list.append(name).push_back('\0');
   co_return ReplyWithXattr(request, list, buffer_size);
 }
 
@@ -244,20 +268,6 @@ Task<Status> GetSpaceUsage(Request& request, fuse_ino_t /*inode*/) {
 }
 
 }  // namespace
-
-Task<Status> ClearSetIdBits(Request& request, InodeId inode) {
-  ReportedAttributes& reported_attributes = request.mount().reported_attributes;
-  if (request.caller().uid() == 0 || !reported_attributes.HasSetIdBits(inode)) co_return {};
-  CO_ASSIGN_OR_RETURN(pb::Attributes attributes, co_await request.client().GetAttributes(inode));
-  if (const uint32_t set_id_bits = GetSetIdBits(attributes.mode()); set_id_bits != 0) {
-    pb::AttributeChanges changes;
-    changes.set_mode(attributes.mode() & ALLPERMS & ~set_id_bits);
-    CO_ASSIGN_OR_RETURN(
-        attributes, co_await request.client().SetAttributes(GetRootCredentials(), inode, changes));
-  }
-  reported_attributes.Record(attributes);
-  co_return {};
-}
 
 void BindAttributeOperations(fuse_lowlevel_ops& operations) {
   BindHandler<GetAttributes>(operations.getattr, "getattr");

@@ -41,10 +41,9 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
   const KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const bool is_below_cached_size = kernel_sizes.IsBelowCachedSize(node, offset);
   const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);
-  CO_RETURN_IF_ERROR(co_await ClearSetIdBits(request, node.inode()));
   const auto write = [&](bool is_append, WriteCondition condition = WriteCondition::kNone) {
     return request.client().Write(file, is_append ? std::nullopt : std::optional(offset), data,
-                                  condition);
+                                  condition, &request.caller());
   };
   if (!has_append_flag && is_below_cached_size) co_return co_await write(/*is_append=*/false);
   Result<uint64_t> result =

@@ -18,10 +18,6 @@ void BindPollOperation(fuse_lowlevel_ops& operations);
 // Fails if `transfer` comes from io_uring, and the kernel would give that call a wrong result.
 Task<Status> CheckIoUringTransfer(Request& request, InodeId inode, Transfer transfer);
 
-// Clears the set-user-ID and set-group-ID bits of a file whose content a caller other than root
-// changes.
-Task<Status> ClearSetIdBits(Request& request, InodeId inode);
-
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);
 

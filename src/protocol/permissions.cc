@@ -78,6 +78,23 @@ Status CheckAccess(const pb::Credentials& credentials, const pb::Attributes& att
                    attributes.uid(), attributes.gid());
 }
 
+bool MayKeepSetgid(const pb::Credentials& caller, const pb::Attributes& attributes) {
+  return IsPrivileged(caller, attributes.uid(), attributes.gid()) ||
+         IsGroupMember(caller, attributes.gid());
+}
+
+uint32_t GetModeWithoutPrivileges(const pb::Credentials& caller, const pb::Attributes& attributes) {
+  uint32_t mode = attributes.mode();
+  if (S_ISDIR(mode)) return mode;
+  if ((mode & S_IXGRP) != 0 || !MayKeepSetgid(caller, attributes)) mode &= ~S_ISGID;
+  return mode & ~S_ISUID;
+}
+
+bool HasPrivilegesToRemove(const pb::Credentials& writer, const pb::Attributes& file) {
+  return MayHaveFileCapabilities(file) ||
+         (writer.uid() != 0 && GetModeWithoutPrivileges(writer, file) != file.mode());
+}
+
 uint32_t GetSetIdBits(uint32_t mode) {
   if (!S_ISREG(mode)) return 0;
   return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));

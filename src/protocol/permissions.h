@@ -17,7 +17,25 @@ bool HasOwnerRights(const pb::Credentials& credentials, const pb::Attributes& at
 Status CheckAccess(const pb::Credentials& credentials, const pb::Attributes& attributes,
                    uint32_t access_mask);
 
-// Returns the bits of `mode` that an unprivileged write clears.
+inline constexpr std::string_view kFileCapabilitiesName = "security.capability";
+
+inline bool MayHaveFileCapabilities(const pb::Attributes& attributes) {
+  return attributes.has_is_capability_xattr_set() ? attributes.is_capability_xattr_set()
+                                                  : attributes.xattr_count() > 0;
+}
+
+bool MayKeepSetgid(const pb::Credentials& caller, const pb::Attributes& attributes);
+// Returns the mode after a change of the owner or content by `caller`.
+uint32_t GetModeWithoutPrivileges(const pb::Credentials& caller, const pb::Attributes& attributes);
+
+// Any write removes the file capabilities, and one by another user than root the set-ID bits too.
+bool HasPrivilegesToRemove(const pb::Credentials& writer, const pb::Attributes& file);
+// A request with a write_token and no changes does that before a write.
+inline bool IsPrivilegeRemoval(const pb::SetAttributesRequest& request) {
+  return !request.write_token().empty() && request.changes().ByteSizeLong() == 0;
+}
+
+// Returns the bits of `mode` that every unprivileged write clears.
 uint32_t GetSetIdBits(uint32_t mode);
 
 // Returns whether `changes` count as a write: they need write access and set the mtime.

@@ -42,3 +42,14 @@ def test_paths_resolve_while_symbolic_links_are_removed(mounted_directories: Dir
 
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(use_links, range(8)))
+
+
+def test_removed_directory_has_no_xattrs(mounted_directories: Directories) -> None:
+    descriptor = os.open(mounted_directories[0], os.O_DIRECTORY)
+    try:
+        mounted_directories[1].rmdir()
+        assert os.listxattr(descriptor) == []
+        with pytest.raises(OSError, match="No data available"):
+            os.getxattr(descriptor, "user.name")
+    finally:
+        os.close(descriptor)

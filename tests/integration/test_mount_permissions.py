@@ -3,15 +3,21 @@
 import os
 import shutil
 import stat
+import struct
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from epochfs import Client
+from harness import Cluster
+
 Directories = tuple[Path, Path]
 USER_ID = 61001
 PROJECT_GROUP_ID = 61100
+CAPABILITY_NAME = "security.capability"
+CAP_NET_RAW_VALUE = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
 
@@ -57,7 +63,7 @@ def test_execution_needs_no_read_permission(mounted_directories: Directories) ->
     assert not succeeds_as_user("cat program", second)
 
 
-@pytest.mark.parametrize(
+each_content_change = pytest.mark.parametrize(
     "command",
     [
         "echo x >> file",
@@ -67,6 +73,9 @@ def test_execution_needs_no_read_permission(mounted_directories: Directories) ->
         "/usr/bin/python3 -c 'import os; os.copy_file_range(0, 1, 1, 0, 1)' <file 1<>file",
     ],
 )
+
+
+@each_content_change
 def test_content_change_clears_set_id_bits(mounted_directories: Directories, command: str) -> None:
     first, second = mounted_directories
     (first / "file").write_text("content")
@@ -92,3 +101,78 @@ for group_id in range({PROJECT_GROUP_ID}, {PROJECT_GROUP_ID} + 5):
     os.chown(path, USER_ID, USER_ID)
     subprocess.run([sys.executable, "-c", script], cwd=path.parent, check=True)
     assert path.stat().st_gid == PROJECT_GROUP_ID + 4
+
+
+@each_content_change
+def test_content_change_removes_capabilities(
+    mounted_directories: Directories, command: str
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_text("content")
+    (first / "file").chmod(0o777)
+    os.setxattr(first / "file", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    os.setxattr(first / "file", "user.name", b"value")
+    assert succeeds_as_user(command, second)
+    assert os.listxattr(first / "file") == ["user.name"]
+
+
+def test_chgrp_by_the_owner_removes_capabilities(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").touch()
+    os.chown(first / "file", USER_ID, USER_ID)
+    os.setxattr(first / "file", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+    script = f"import os; os.removexattr('file', '{CAPABILITY_NAME}')"
+    assert not succeeds_as_user(f'/usr/bin/python3 -c "{script}"', second)
+    assert succeeds_as_user(f"chgrp {PROJECT_GROUP_ID} file", second, (PROJECT_GROUP_ID,))
+    assert os.listxattr(first / "file") == []
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["other_mount", "same_mount"])
+@pytest.mark.parametrize("mode", [0o4755, 0o2744], ids=oct)
+def test_write_removes_privileges_that_were_added_after_the_open(
+    mounted_directories: Directories, mount_index: int, mode: int
+) -> None:
+    path = mounted_directories[mount_index] / "file"
+    with open(mounted_directories[1] / "file", "wb", buffering=0) as file:
+        file.write(b"root")
+        path.chmod(mode)
+        file.write(b"root")
+        os.setxattr(path, CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+        file.write(b"root")
+        assert (stat.S_IMODE(path.stat().st_mode), os.listxattr(path)) == (mode, [])
+        subprocess.check_call(["echo"], stdout=file, user=USER_ID, group=USER_ID, extra_groups=[])
+    assert stat.S_IMODE(path.stat().st_mode) == mode & 0o777
+
+
+@pytest.mark.parametrize("operation", ["write", "truncate", "chown"])
+def test_library_removes_capabilities(
+    shared_cluster: Cluster, mounted_directories: Directories, operation: str
+) -> None:
+    path = f"/{mounted_directories[0].name}/file"
+    with Client(shared_cluster.config_path) as client, client.open(path, "wb") as file:
+        client.setxattr(path, CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+        if operation == "write":
+            file.write(b"content")
+        elif operation == "truncate":
+            file.truncate(1)
+        else:
+            client.chown(path, USER_ID, -1)
+    assert os.listxattr(mounted_directories[0] / "file") == []
+
+
+def test_root_of_a_user_namespace_sets_capabilities(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    if not succeeds_as_user("unshare --map-root-user true", second):
+        pytest.skip("user namespaces are unavailable")
+    (first / "file").touch()
+    os.chown(first / "file", USER_ID, USER_ID)
+    value = f"bytes.fromhex('{CAP_NET_RAW_VALUE.hex()}')"
+    script = f"import os; os.setxattr('file', '{CAPABILITY_NAME}', {value})"
+    assert succeeds_as_user(f'unshare --map-root-user /usr/bin/python3 -c "{script}"', second)
+    assert os.listxattr(first / "file") == [CAPABILITY_NAME]
+
+
+def test_user_creates_a_whiteout_but_no_other_device(mounted_directories: Directories) -> None:
+    mounted_directories[0].chmod(0o777)
+    assert succeeds_as_user("mknod whiteout c 0 0", mounted_directories[1])
+    assert not succeeds_as_user("mknod null c 1 3", mounted_directories[1])

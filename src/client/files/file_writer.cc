@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "client/namespace/pending_mutation.h"
 #include "client/requests.h"
+#include "protocol/permissions.h"
 
 namespace epochfs {
 namespace {
@@ -20,7 +21,7 @@ const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
 
 }  // namespace
 
-Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
+Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file, const Credentials& writer,
                                          std::optional<uint64_t> offset, Bytes data,
                                          WriteCondition condition) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
@@ -28,7 +29,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file,
   CachedInode& inode = file->inode();
   const uint64_t shared_change_count = inode.shared_change_count;
   CO_ASSIGN_OR_RETURN(const uint64_t written_offset,
-                      co_await WriteWithinQuota(*file, offset, std::move(data), condition));
+                      co_await WriteWithinQuota(*file, writer, offset, std::move(data), condition));
   if (inode.shared_change_count != shared_change_count) {
     co_await CommitAcknowledgedWrites(inode.id);
     CO_RETURN_IF_ERROR(co_await RefreshMounts(inode.id, /*has_content_change=*/true));
@@ -71,10 +72,10 @@ Task<Result<bool>> FileWriter::TryDropPagesOfOtherMounts(InodeId inode_id, FileS
   co_return status.has_value();
 }
 
-Task<Result<uint64_t>> FileWriter::WriteWithinQuota(const OpenFile& file,
+Task<Result<uint64_t>> FileWriter::WriteWithinQuota(const OpenFile& file, const Credentials& writer,
                                                     std::optional<uint64_t> offset, Bytes data,
                                                     WriteCondition condition) {
-  const Result<uint64_t> result = co_await TryWrite(file, offset, data, condition);
+  const Result<uint64_t> result = co_await TryWrite(file, writer, offset, data, condition);
   if (!HasErrorCode(result, ErrorCode::kQuotaExceeded)) co_return result;
   // The end of a page grant frees the quota that is reserved for loaded holes without a store.
   const std::shared_ptr<FileStream> stream = FindStream(file.inode().id);
@@ -82,13 +83,20 @@ Task<Result<uint64_t>> FileWriter::WriteWithinQuota(const OpenFile& file,
   CloseStream(file.inode().id);
   if (!co_await RunUntil(stream->WaitUntilClosed(), context_.runtime.Sleep(kPageReleaseTimeout)))
     co_return result;
-  co_return co_await TryWrite(file, offset, std::move(data), condition);
+  co_return co_await TryWrite(file, writer, offset, std::move(data), condition);
 }
 
-Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, std::optional<uint64_t> offset,
-                                            Bytes data, WriteCondition condition) {
+Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credentials& writer,
+                                            std::optional<uint64_t> offset, Bytes data,
+                                            WriteCondition condition) {
   Semaphore::Permit permit = co_await file.inode().write_mutex.Acquire();
   CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(file));
+  // Another client ends the stream before it adds a privilege, so these attributes show them all.
+  while (HasPrivilegesToRemove(writer, file.inode().attributes)) {
+    used.use.reset();  // The removal revokes other writers, which may be waiting for this stream.
+    CO_RETURN_IF_ERROR(co_await RemovePrivileges(file, writer));
+    CO_ASSIGN_OR_RETURN(used, co_await AcquireStream(file));
+  }
   CO_RETURN_IF_ERROR(co_await used.stream->UseReservation(data.size()));
   const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
   const bool should_check_at_shard = condition == WriteCondition::kAtEnd && !end_offset;
@@ -209,6 +217,15 @@ Task<Result<uint64_t>> FileWriter::WriteToStream(const OpenFile& file, UsedStrea
   co_await used.stream->WaitUntilClosed();
   kCancelledWriteCount.Increment();
   co_return result;
+}
+
+Task<Status> FileWriter::RemovePrivileges(const OpenFile& file, const Credentials& writer) {
+  auto request = MakeInodeRequest<pb::SetAttributesRequest>(writer, file.inode().id);
+  request.set_write_token(file.write_token());
+  PendingMutation mutation(cache_, sessions_.GetSession(file.inode().id));
+  mutation.DeclareChangedInode(&file.inode());
+  CO_RETURN_IF_ERROR(co_await mutation.Send(metadata_methods::kSetAttributes, request));
+  co_return {};
 }
 
 Task<Result<FileWriter::UsedStream>> FileWriter::AcquireStream(const OpenFile& file) {

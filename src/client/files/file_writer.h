@@ -24,8 +24,9 @@ class FileWriter {
       : context_(context), sessions_(sessions), cache_(cache) {}
 
   // See Client::Write. Only the end of the instance may cancel the task.
-  Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, std::optional<uint64_t> offset,
-                               Bytes data, WriteCondition condition);
+  Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, const Credentials& writer,
+                               std::optional<uint64_t> offset, Bytes data,
+                               WriteCondition condition);
   // See Client. The same rule of cancellation applies. `release_pages` must outlive the instance.
   Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
                                 const PageReleaseHandler& release_pages);
@@ -61,10 +62,13 @@ class FileWriter {
   // Returns false if the new page `stream` has been revoked for `grace_period` before the end.
   Task<Result<bool>> TryDropPagesOfOtherMounts(InodeId inode_id, FileStream& stream,
                                                Duration grace_period);
-  Task<Result<uint64_t>> WriteWithinQuota(const OpenFile& file, std::optional<uint64_t> offset,
-                                          Bytes data, WriteCondition condition);
-  Task<Result<uint64_t>> TryWrite(const OpenFile& file, std::optional<uint64_t> offset, Bytes data,
+  Task<Result<uint64_t>> WriteWithinQuota(const OpenFile& file, const Credentials& writer,
+                                          std::optional<uint64_t> offset, Bytes data,
+                                          WriteCondition condition);
+  Task<Result<uint64_t>> TryWrite(const OpenFile& file, const Credentials& writer,
+                                  std::optional<uint64_t> offset, Bytes data,
                                   WriteCondition condition);
+  Task<Status> RemovePrivileges(const OpenFile& file, const Credentials& writer);
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
   Task<Result<UsedStream>> OpenStream(const OpenFile& file,
                                       const PageReleaseHandler* release_pages);

@@ -14,19 +14,6 @@ namespace {
 
 constexpr uint64_t kDirectorySize = 4096;
 
-bool MayKeepSetgid(const pb::Credentials& caller, const pb::Attributes& attributes) {
-  return IsPrivileged(caller, attributes.uid(), attributes.gid()) ||
-         IsGroupMember(caller, attributes.gid());
-}
-
-// Returns the mode after a change of the owner or content by `caller`.
-uint32_t GetModeWithoutPrivileges(const pb::Credentials& caller, const pb::Attributes& attributes) {
-  uint32_t mode = attributes.mode();
-  if (S_ISDIR(mode)) return mode;
-  if ((mode & S_IXGRP) != 0 || !MayKeepSetgid(caller, attributes)) mode &= ~S_ISGID;
-  return mode & ~S_ISUID;
-}
-
 void InitializeDirectory(pb::Attributes& attributes, uint32_t permissions, uint64_t parent) {
   attributes.set_mode(S_IFDIR | permissions);
   attributes.set_link_count(2);
@@ -144,7 +131,8 @@ Result<pb::StoredInode> MakeNewInode(const pb::CreateRequest& request,
       return inode;
     case S_IFCHR:
     case S_IFBLK:
-      if (caller.uid() != 0) {
+      // Anyone may create the whiteout of overlayfs.
+      if (caller.uid() != 0 && (S_ISBLK(mode) || request.device() != 0)) {
         return MakeError(ErrorCode::kNotPermitted, "uid={} may not create a device", caller.uid());
       }
       attributes.set_device(request.device());

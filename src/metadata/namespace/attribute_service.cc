@@ -10,6 +10,7 @@
 #include "metadata/paths/link_table.h"
 #include "protocol/acl.h"
 #include "protocol/directory_partition.h"
+#include "protocol/permissions.h"
 
 namespace epochfs {
 namespace {
@@ -43,6 +44,21 @@ Status PlanPartitionChanges(OperationPlan& plan, const pb::StoredInode& director
     CopyReplicatedAttributes(changed, *step.mutable_replicated_attributes());
     return Status();
   });
+}
+
+// ApplyAttributeChanges clears the set-ID bits for a change of the content or the owner.
+Status RemovePrivileges(Transaction& transaction, const pb::SetAttributesRequest& request,
+                        pb::Attributes& attributes) {
+  const pb::AttributeChanges& changes = request.changes();
+  const pb::Credentials& caller = request.header().credentials();
+  const bool is_write = IsPrivilegeRemoval(request);
+  if (is_write && caller.uid() != 0)
+    attributes.set_mode(GetModeWithoutPrivileges(caller, attributes));
+  if (S_ISDIR(attributes.mode()) ||
+      !(is_write || HasContentChange(changes) || changes.has_uid() || changes.has_gid())) {
+    return {};
+  }
+  return RemoveFileCapabilities(transaction, attributes);
 }
 
 void StoreChangedInode(Transaction& transaction, pb::StoredInode& inode, pb::FeedRecord& record) {
@@ -88,6 +104,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
 
     pb::Attributes& attributes = *inode.mutable_attributes();
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
+    RETURN_IF_ERROR(RemovePrivileges(transaction, request, attributes));
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     StoreChangedInode(transaction, inode, record);
     RETURN_IF_ERROR(AddInodeRecord(transaction, std::move(record)));
@@ -122,6 +139,9 @@ Task<Result<pb::EmptyResponse>> AttributeService::SetXattr(Coordinator& coordina
       RETURN_IF_ERROR(CheckNotPartition(inode.attributes()));
       RETURN_IF_ERROR(WriteXattr(transaction, request, *inode.mutable_attributes()));
       RevokeCachedAttributes(context.revocations, inode.attributes());
+      // A writer must see the capabilities to remove them.
+      if (request.name() == kFileCapabilitiesName && S_ISREG(inode.attributes().mode()))
+        context.revocations.RevokeWriters(InodeId{request.inode()});
       RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
       plan.record().set_type(pb::FeedRecord::XATTR);
       plan.record().set_inode(request.inode());

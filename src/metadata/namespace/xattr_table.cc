@@ -49,6 +49,9 @@ Status CheckXattrAccess(const pb::Credentials& caller, const pb::Attributes& att
   const bool is_write = access_mask == W_OK;
   if (!name.starts_with(kUserPrefix)) {
     if (caller.uid() == 0 || (!is_write && name.starts_with(kSecurityPrefix))) return {};
+    // The kernel has bound the value to the caller's user namespace.
+    if (name == kFileCapabilitiesName && IsPrivileged(caller, attributes.uid(), attributes.gid()))
+      return {};
   } else if (S_ISREG(mode) || S_ISDIR(mode)) {
     if (is_write && S_ISDIR(mode) && (mode & S_ISVTX) != 0) {
       RETURN_IF_ERROR(CheckOwnerRights(caller, attributes));
@@ -65,6 +68,11 @@ Result<std::optional<std::string_view>> FindXattr(Transaction& transaction,
                                                   std::string_view name) {
   if (attributes.xattr_count() == 0) return std::nullopt;
   return transaction.Get(GetPartition(attributes), name);
+}
+
+void DeleteXattr(Transaction& transaction, pb::Attributes& attributes, std::string_view name) {
+  transaction.Delete(GetPartition(attributes), name);
+  attributes.set_xattr_count(attributes.xattr_count() - 1);
 }
 
 }  // namespace
@@ -104,9 +112,10 @@ Status WriteXattr(Transaction& transaction, const pb::SetXattrRequest& request,
   if (!old_value && (!request.has_value() || (request.flags() & XATTR_REPLACE) != 0)) {
     return MakeNoAttributeError(attributes, name);
   }
+  attributes.set_is_capability_xattr_set(
+      name == kFileCapabilitiesName ? request.has_value() : MayHaveFileCapabilities(attributes));
   if (!request.has_value()) {
-    transaction.Delete(GetPartition(attributes), name);
-    attributes.set_xattr_count(attributes.xattr_count() - 1);
+    DeleteXattr(transaction, attributes, name);
     return {};
   }
   if (old_value && (request.flags() & XATTR_CREATE) != 0) {
@@ -121,6 +130,14 @@ Status WriteXattr(Transaction& transaction, const pb::SetXattrRequest& request,
     attributes.set_xattr_count(attributes.xattr_count() + 1);
   }
   transaction.Put(GetPartition(attributes), name, request.value());
+  return {};
+}
+
+Status RemoveFileCapabilities(Transaction& transaction, pb::Attributes& attributes) {
+  if (!MayHaveFileCapabilities(attributes)) return {};
+  ASSIGN_OR_RETURN(const auto value, FindXattr(transaction, attributes, kFileCapabilitiesName));
+  if (value) DeleteXattr(transaction, attributes, kFileCapabilitiesName);
+  attributes.set_is_capability_xattr_set(false);
   return {};
 }
 
