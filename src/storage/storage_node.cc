@@ -212,6 +212,8 @@ class NodeInstance {
     uint64_t segment_count = 0;
     for (const auto& [group_id, usage] : store_.usage().groups()) {
       report.mutable_pool_bytes()->at(ToInteger(GetPool(group_id))) += usage.payload_bytes;
+      report.add_group_ids(ToInteger(group_id));
+      report.add_group_bytes(usage.payload_bytes);
       segment_count += usage.segment_count;
     }
     report.set_used_bytes(store_.GetUsedBytes());

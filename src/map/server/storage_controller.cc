@@ -30,6 +30,7 @@ void StorageController::Reconcile() {
   if (placed_edit_count_ != editor_.topology_edit_count()) {
     placed_edit_count_ = editor_.topology_edit_count();
     next_rebalancing_time_ = now + kRebalancingDelay;
+    usage_.RecountGroups();
     for (const PoolId pool_id : kAllPools) {
       const NodeList eligible_nodes = ListEligibleNodes(editor_.map(), pool_id, options_);
       RepairGroups(runtime_, editor_, pool_id, eligible_nodes);

@@ -30,7 +30,7 @@ class StorageController {
   MapEditor& editor_;
   const FailureDetector& detector_;
   MapServerOptions options_;
-  UsageTracker usage_;
+  UsageTracker usage_{editor_.map()};
   absl::btree_map<NodeId, Duration> repair_times_;  // Of nodes that are down and in.
   std::optional<uint64_t> placed_edit_count_;
   Duration next_rebalancing_time_{};

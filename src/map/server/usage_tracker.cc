@@ -38,18 +38,80 @@ uint64_t GetReplicatedCapacity(
 }  // namespace
 
 void UsageTracker::RecordReport(NodeId node_id, pb::StorageReport report) {
-  RemoveReport(node_id);
-  reports_[node_id] = std::move(report);
-  for (const PoolId pool_id : kAllPools) {
-    replica_bytes_[ToInteger(pool_id)] += GetNodePoolBytes(node_id, pool_id);
-  }
-}
-
-void UsageTracker::RemoveReport(NodeId node_id) {
   for (const PoolId pool_id : kAllPools) {
     replica_bytes_[ToInteger(pool_id)] -= GetNodePoolBytes(node_id, pool_id);
   }
+  pb::StorageReport& stored_report = reports_[node_id];
+  const pb::StorageReport old_report = std::exchange(stored_report, std::move(report));
+  for (const PoolId pool_id : kAllPools) {
+    replica_bytes_[ToInteger(pool_id)] += GetNodePoolBytes(node_id, pool_id);
+  }
+  UpdateGroups(node_id, old_report, stored_report);
+}
+
+void UsageTracker::RemoveReport(NodeId node_id) {
+  if (!reports_.contains(node_id)) return;
+  RecordReport(node_id, {});
   reports_.erase(node_id);
+}
+
+void UsageTracker::UpdateGroups(NodeId node_id, const pb::StorageReport& old_report,
+                                const pb::StorageReport& report) {
+  const int old_count = std::min(old_report.group_ids_size(), old_report.group_bytes_size());
+  const int count = std::min(report.group_ids_size(), report.group_bytes_size());
+  for (int old_index = 0, index = 0; old_index < old_count || index < count;) {
+    if (index == count ||
+        (old_index < old_count && old_report.group_ids(old_index) < report.group_ids(index))) {
+      SetGroupBytes(node_id, GroupId{old_report.group_ids(old_index++)}, 0);
+      continue;
+    }
+    const bool was_listed =
+        old_index < old_count && old_report.group_ids(old_index) == report.group_ids(index);
+    const uint64_t old_bytes = was_listed ? old_report.group_bytes(old_index++) : 0;
+    if (report.group_bytes(index) != old_bytes) {
+      SetGroupBytes(node_id, GroupId{report.group_ids(index)}, report.group_bytes(index));
+    }
+    ++index;
+  }
+}
+
+void UsageTracker::SetGroupBytes(NodeId node_id, GroupId group_id, uint64_t size_bytes) {
+  ReportedGroup& reported = groups_[group_id];
+  auto& node_bytes = reported.node_bytes;
+  const auto entry = std::ranges::find(node_bytes, node_id, &std::pair<NodeId, uint64_t>::first);
+  if (entry != node_bytes.end()) node_bytes.erase(entry);
+  if (size_bytes > 0) node_bytes.emplace_back(node_id, size_bytes);
+  RecountGroup(group_id, reported);
+  if (node_bytes.empty()) groups_.erase(group_id);
+}
+
+void UsageTracker::RecountGroups() {
+  for (auto& [group_id, reported] : groups_) RecountGroup(group_id, reported);
+}
+
+void UsageTracker::RecountGroup(GroupId group_id, ReportedGroup& reported) {
+  uint64_t stored_bytes = 0;
+  for (const auto& [node_id, size_bytes] : reported.node_bytes) stored_bytes += size_bytes;
+  const auto excess_bytes =
+      static_cast<int64_t>(stored_bytes - EstimateReplicaBytes(group_id, reported));
+  excess_bytes_[ToInteger(GetPool(group_id))] +=
+      excess_bytes - std::exchange(reported.excess_bytes, excess_bytes);
+}
+
+uint64_t UsageTracker::EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const {
+  const ReplicaGroup* group = map_->FindGroup(group_id);
+  if (group == nullptr) return 0;
+  const auto is_up_to_date = [&](NodeId node_id) {
+    return group->HasTrustedMember(node_id) && map_->FindNode(node_id)->is_up();
+  };
+  uint64_t total_bytes = 0;
+  uint64_t max_bytes = 0;
+  for (const auto& [node_id, size_bytes] : reported.node_bytes) {
+    if (is_up_to_date(node_id)) total_bytes += size_bytes;
+    max_bytes = std::max(max_bytes, size_bytes);
+  }
+  const uint64_t member_count = std::ranges::count_if(group->node_ids, is_up_to_date);
+  return member_count == 0 ? kReplicaCount * max_bytes : kReplicaCount * total_bytes / member_count;
 }
 
 const pb::StorageReport& UsageTracker::GetReport(NodeId node_id) const {
@@ -69,7 +131,9 @@ uint64_t UsageTracker::GetNodePoolBytes(NodeId node_id, PoolId pool_id) const {
 }
 
 uint64_t UsageTracker::GetPoolBytes(PoolId pool_id) const {
-  return replica_bytes_[ToInteger(pool_id)] / kReplicaCount;
+  const int64_t replica_bytes =
+      static_cast<int64_t>(replica_bytes_[ToInteger(pool_id)]) - excess_bytes_[ToInteger(pool_id)];
+  return static_cast<uint64_t>(std::max<int64_t>(replica_bytes, 0)) / kReplicaCount;
 }
 
 pb::SpaceUsage UsageTracker::GetSpaceUsage(const ClusterMap& map) const {

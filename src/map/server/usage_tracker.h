@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "map/server/map_editor.h"
 
@@ -10,15 +11,21 @@ namespace epochfs {
 // It lives in the leader's memory only. Performs no I/O.
 class UsageTracker {
  public:
+  UsageTracker() = default;  // It accepts no report.
+  explicit UsageTracker(const ClusterMap& map) : map_(&map) {}
+
   void RecordReport(NodeId node_id, pb::StorageReport report);
   // Call it once the node's data counts on other nodes or no longer exists.
   void RemoveReport(NodeId node_id);
+  // Call it after edits of nodes or groups.
+  void RecountGroups();
 
   // Returns an empty report for a node that has sent none.
   const pb::StorageReport& GetReport(NodeId node_id) const;
   bool HasAllReports(const ClusterMap& map) const;  // Of the nodes that are up.
   uint64_t GetNodePoolBytes(NodeId node_id, PoolId pool_id) const;
-  uint64_t GetPoolBytes(PoolId pool_id) const;  // Logical bytes.
+  // Returns logical bytes. A group counts once, however many complete or partial copies it has.
+  uint64_t GetPoolBytes(PoolId pool_id) const;
   pb::SpaceUsage GetSpaceUsage(const ClusterMap& map) const;
   // Returns how much a node may write before it reports again: so little that all nodes together
   // use only a fraction of the space that is left below a quota.
@@ -33,12 +40,27 @@ class UsageTracker {
   void SetQuota(MapEditor& editor, PoolId pool_id, uint64_t quota_bytes) const;
 
  private:
+  struct ReportedGroup {
+    absl::InlinedVector<std::pair<NodeId, uint64_t>, kReplicaCount> node_bytes;
+    int64_t excess_bytes = 0;  // The sum of node_bytes, minus three replicas of the group's size.
+  };
+
+  // Applies the differences between two reports of a node, which list their groups in order.
+  void UpdateGroups(NodeId node_id, const pb::StorageReport& old_report,
+                    const pb::StorageReport& report);
+  void SetGroupBytes(NodeId node_id, GroupId group_id, uint64_t size_bytes);
+  void RecountGroup(GroupId group_id, ReportedGroup& reported);
+  // Returns the size of three replicas, from the members that are up to date.
+  uint64_t EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const;
   uint64_t GetBytesBelowQuota(const pb::PoolInfo& pool) const;
   bool AreNodesExhausted(const ClusterMap& map, PoolId pool_id) const;
   void UpdateFullFlag(MapEditor& editor, PoolId pool_id, uint64_t margin_bytes) const;
 
+  const ClusterMap* map_ = nullptr;
   absl::flat_hash_map<NodeId, pb::StorageReport> reports_;
   std::array<uint64_t, kPoolCount> replica_bytes_{};  // The sums over reports_.
+  absl::flat_hash_map<GroupId, ReportedGroup> groups_;
+  std::array<int64_t, kPoolCount> excess_bytes_{};  // The sums over groups_.
 };
 
 }  // namespace epochfs
