@@ -90,9 +90,11 @@ class Transaction {
   virtual Status AddFeedRecord(pb::FeedRecord record) = 0;
   // The same admission for a body that stores more but has no feed record.
   virtual Status ReserveSpace() = 0;
+  // The same for a body that only replaces a value, any number of times. Fails only with kRetry.
+  virtual Status ReserveOverwriteSpace() = 0;
   // The default for the caller of this run's feed records.
   pb::Caller& caller() { return caller_; }
-  // States, before AddFeedRecord, that the body deletes file data although its record is no UNLINK.
+  // States, before its admission, that the body deletes file data although it has no UNLINK record.
   virtual void DeclareDataRemoval() = 0;
   // Journals that the feed no longer needs the journal for the records through `last_record`.
   virtual void ReleaseFeedRecords(uint64_t last_record) = 0;

@@ -161,7 +161,9 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
     cursor.set_index_id(request.index_id());
     if (cursor.key_name().empty() && context.role == Role::kConsumer)
       cursor.set_key_name(context.key->label.GetDisplayName());
-    if (cursor.SerializeAsString() != previous_value) table.PutCursor(cursor);
+    if (cursor.SerializeAsString() == previous_value) return {};
+    RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
+    table.PutCursor(cursor);
     return {};
   }));
   archiver_.NotifyCursorChange();
@@ -210,6 +212,7 @@ Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/
   pb::FeedStatus status;
   if (request.should_journal_clock()) {
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
       status.set_clock_ns(shard_.clock.GenerateTimestamp());
       transaction.AllocateId();  // Every journal batch has the clock.
       return {};

@@ -27,6 +27,7 @@ Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
     const InodeId inode_id{request.inode()};
     if (request.lock().type() != pb::FileLock::UNLOCK) {
       RETURN_IF_ERROR(inodes_.Load(transaction, inode_id, LockMode::kNone));
+      RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
     }
     return locks_.SetLock(transaction, context.session, inode_id, request.lock());
   };

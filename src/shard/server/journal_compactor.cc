@@ -50,6 +50,7 @@ Task<> JournalCompactor::CompactJournal() {
   journal_bytes_ = space_.GetJournalBytes(manifest_.end_offset());
   extent_count_ = manifest_.extent_count();
   co_await manifest_.Commit(manifest_.checkpoint(), manifest_.begin_offset());
+  space_.HandleManifestCommit();
 }
 
 uint64_t JournalCompactor::GetChunkSize() {

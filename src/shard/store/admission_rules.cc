@@ -24,6 +24,11 @@ ChangeKind ClassifyChange(const pb::FeedRecord& record) {
 
 Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
   if (kind == ChangeKind::kCompletion) return Admission::kAdmit;
+  if (kind == ChangeKind::kOverwrite) {
+    // A compaction needs the map service, and some of the journal's reserve.
+    return state.is_journal_at_limit && state.is_compaction_overdue ? Admission::kWaitForCheckpoint
+                                                                    : Admission::kAdmit;
+  }
   if (kind == ChangeKind::kRepeatable) {
     if (state.is_metadata_pool_full) {
       return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");

@@ -9,12 +9,16 @@
 
 namespace epochfs {
 
-// In the order of refusal. The last three are bounded by what was admitted earlier.
+// The first four are in the order of refusal. Removals and completions are bounded by what was
+// admitted earlier.
 enum class ChangeKind : uint8_t {
   kRepeatable,   // A client can make any number of these, such as creations or renames.
   kNameRemoval,  // Removes a name or an extended attribute.
   kDataRemoval,  // Deletes file data.
   kCompletion,   // Commits acknowledged writes, or an operation that another shard has decided.
+  // Replaces a value and has no record, such as a lock. Only compaction of the journal bounds
+  // these.
+  kOverwrite,
 };
 
 ChangeKind ClassifyChange(const pb::FeedRecord& record);
@@ -28,6 +32,8 @@ struct SpaceState {
   // Storage answered the latest attempt with kNoSpace.
   bool is_checkpoint_refused = false;
   bool is_archive_refused = false;
+  // A node is full, and the journal has grown by its quota since the last attempt to shorten it.
+  bool is_compaction_overdue = false;
 };
 
 enum class Admission : uint8_t { kAdmit, kWaitForCheckpoint, kWaitForArchive };

@@ -58,7 +58,10 @@ class CachedTransaction final : private Transaction {
   uint64_t AllocateId() override;
   uint64_t GetFirstUnissuedId() override;
   Status AddFeedRecord(pb::FeedRecord record) override;
-  Status ReserveSpace() override { return ReserveSpace(ChangeKind::kRepeatable); }
+  Status ReserveSpace() override {
+    return ReserveSpace(is_data_removal_ ? ChangeKind::kDataRemoval : ChangeKind::kRepeatable);
+  }
+  Status ReserveOverwriteSpace() override { return ReserveSpace(ChangeKind::kOverwrite); }
   void DeclareDataRemoval() override { is_data_removal_ = true; }
   void ReleaseFeedRecords(uint64_t last_record) override;
   Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;

@@ -25,10 +25,12 @@ constexpr Duration kMapCheckInterval = 1s;
 const Counter kWaitCount("epochfs_shard_space_waits_total",
                          "Waits of changes for a checkpoint or for the feed archive.");
 
-uint64_t ComputeJournalQuota(const ClusterMap& map) {
-  const bool is_full =
-      map.pool(PoolId::kMetadata).is_full() ||
-      std::ranges::any_of(map.nodes(), [](const auto& entry) { return entry.second.is_full(); });
+bool HasFullNode(const ClusterMap& map) {
+  return map.pool(PoolId::kMetadata).is_full() ||
+         std::ranges::any_of(map.nodes(), [](const auto& entry) { return entry.second.is_full(); });
+}
+
+uint64_t ComputeJournalQuota(const ClusterMap& map, bool is_full) {
   const uint64_t divisor = is_full ? kFullCapacityDivisor : kCapacityDivisor;
   const uint64_t capacity = map.ComputePoolCapacity(PoolId::kMetadata);
   return std::max(capacity / divisor / map.shard_count(), SpaceBudget::kMinJournalQuota);
@@ -41,12 +43,15 @@ SpaceState SpaceBudget::GetState(ChangeKind kind, uint64_t journal_offset, FeedJ
   feed.buffer().SetSizeLimit(feed_limit_bytes_);
   const uint64_t raised_limit = kind == ChangeKind::kNameRemoval ? removal_limit_bytes_ : 0;
   const uint64_t journal_limit = std::max(kJournalLimitFactor * journal_quota_bytes_, raised_limit);
+  const uint64_t journal_bytes = GetJournalBytes(journal_offset);
   return {.is_metadata_pool_full = map_.pool(PoolId::kMetadata).is_full(),
           .is_feed_pool_full = map_.pool(PoolId::kFeed).is_full(),
-          .is_journal_at_limit = GetJournalBytes(journal_offset) >= journal_limit,
+          .is_journal_at_limit = journal_bytes >= journal_limit,
           .is_feed_at_limit = feed.GetUnreleasedBytes() >= feed_limit_bytes_,
           .is_checkpoint_refused = is_checkpoint_refused_ && raised_limit == 0,
-          .is_archive_refused = feed.buffer().is_archive_refused()};
+          .is_archive_refused = feed.buffer().is_archive_refused(),
+          .is_compaction_overdue =
+              has_full_node_ && journal_bytes >= committed_journal_bytes_ + journal_quota_bytes_};
 }
 
 Task<> SpaceBudget::WaitForSpace(Admission admission, FeedBuffer& feed_buffer) {
@@ -76,12 +81,18 @@ void SpaceBudget::HandleCheckpoint(const Status& status, uint64_t sequence,
     checkpoint_offset_ = manifest_.checkpoint().journal_offset();
     freed_batch_count_ = sequence;
   }
+  HandleManifestCommit();
+}
+
+void SpaceBudget::HandleManifestCommit() {
+  committed_journal_bytes_ = GetJournalBytes(manifest_.end_offset());
   checkpoint_ended_.NotifyAll();
 }
 
 void SpaceBudget::UpdateLimits() {
   if (std::exchange(limits_epoch_, map_.epoch()) == map_.epoch()) return;
-  journal_quota_bytes_ = ComputeJournalQuota(map_);
+  has_full_node_ = HasFullNode(map_);
+  journal_quota_bytes_ = ComputeJournalQuota(map_, has_full_node_);
   const uint64_t feed_share_bytes =
       map_.ComputePoolCapacity(PoolId::kFeed) / kFeedCapacityDivisor / map_.shard_count();
   feed_limit_bytes_ =

@@ -36,6 +36,8 @@ class SpaceBudget {
   void HandleCheckpoint(const Status& status, uint64_t sequence, uint64_t uploaded_bytes);
   // Call after a compaction that has replaced `batch_count` of this writer's batches.
   void HandleCompaction(uint64_t batch_count) { freed_batch_count_ += batch_count; }
+  // Call once the manifest is committed after a checkpoint or a compaction, successful or not.
+  void HandleManifestCommit();
 
   // Returns the storage that the journal takes from the last checkpoint to `journal_offset`.
   uint64_t GetJournalBytes(uint64_t journal_offset) const;
@@ -53,7 +55,9 @@ class SpaceBudget {
   uint64_t checkpoint_offset_;
   uint64_t freed_batch_count_ = 0;
   bool is_checkpoint_refused_ = false;
-  uint64_t removal_limit_bytes_ = 0;  // The journal's limit after a partial upload, or 0.
+  bool has_full_node_ = false;
+  uint64_t committed_journal_bytes_ = 0;  // At the latest HandleManifestCommit.
+  uint64_t removal_limit_bytes_ = 0;      // The journal's limit after a partial upload, or 0.
   Condition checkpoint_ended_;
 };
 

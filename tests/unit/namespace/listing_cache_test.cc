@@ -80,6 +80,7 @@ class MapTransaction final : public Transaction {
   uint64_t GetFirstUnissuedId() override { abort(); }
   Status AddFeedRecord(pb::FeedRecord) override { abort(); }
   Status ReserveSpace() override { return {}; }
+  Status ReserveOverwriteSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }
   void DependOnEarlierWrites() override { abort(); }

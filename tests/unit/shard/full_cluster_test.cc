@@ -336,6 +336,32 @@ TEST_F(RefusedCheckpointTest, PowerLossDuringACompactionKeepsEveryLock) {
   ExpectReadAndDeletion();
 }
 
+TEST_F(RefusedCheckpointTest, LocksDuringAMapOutageDoNotExhaustTheReserve) {
+  Client& locker = cluster.AddClient();
+  const FileHandle file = simulator.Run(OpenFileHandle(locker, "/kept", O_RDONLY)).value();
+  for (SimulatedProcess* map_server : cluster.processes()) map_server->Crash();
+  uint64_t request_count = 0;
+  TaskScope locks;
+  locks.Spawn([&]() -> Task<> {
+    for (; request_count < 40'000; ++request_count) {
+      const auto type = request_count % 2 == 0 ? pb::FileLock::EXCLUSIVE : pb::FileLock::UNLOCK;
+      CO_ASSERT_OK(co_await locker.SetLock(file, MakeWholeFileLock(type, 1, /*is_flock=*/true)));
+    }
+  });
+  for (uint64_t old_count = UINT64_MAX; std::exchange(old_count, request_count) != request_count;) {
+    simulator.RunFor(20s);
+  }
+  const auto content =
+      simulator.Run(simulator.driver().RunWithTimeout(ReadFile(client, "/kept"), 1min));
+  ASSERT_TRUE(content) << "the shard stopped at request_count=" << request_count;
+  EXPECT_EQ(content->value_or(""), "content");
+
+  const uint64_t outage_count = request_count;
+  for (SimulatedProcess* map_server : cluster.processes()) map_server->Restart();
+  ASSERT_TRUE(simulator.RunUntil([&] { return request_count > outage_count + 100; }, 2min));
+  ExpectReadAndDeletion();
+}
+
 TEST_F(RefusedCheckpointTest, SessionsLocksAndAcknowledgementsDoNotExhaustTheReserve) {
   const pb::FileLock lock = MakeWholeFileLock(pb::FileLock::EXCLUSIVE, 1, /*is_flock=*/true);
   const pb::FileLock unlock = MakeWholeFileLock(pb::FileLock::UNLOCK, 1, /*is_flock=*/true);

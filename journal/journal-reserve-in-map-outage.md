@@ -1,0 +1,20 @@
+# Locks stopped a full shard for good during a map outage
+
+**Found by** a model's audit of the documents, which stated it as a limit.
+
+**Symptom.** On a full cluster without a map leader, lock requests used up the journal's reserve. Reads and `rm` then
+stopped too, and stayed so after the map service had returned, because a compaction needs some of that reserve.
+
+**Cause.** Locks, feed acknowledgements and clock barriers had no admission. Only compaction bounded them, and it needs
+the map service.
+
+**Fix.** While a node is full and the journal is at its limit, they wait once it has grown by its quota since the last
+checkpoint or compaction attempt. Unlocks are bounded by locks, and new sessions by the clients that are already registered.
+
+**Test.** `RefusedCheckpointTest.LocksDuringAMapOutageDoNotExhaustTheReserve`.
+
+**Cost.** In such an outage these requests wait somewhat earlier than the shard used to stop.
+
+**What remains.** An idle shard renews its lease with an empty batch until a checkpoint has failed, and a map outage still ends
+all changes at the journal limit, and the shard after its spare segments. Both end with the outage. Removing those limits
+would need segments and manifests that a shard commits without the map service, which is what fences a deposed writer.
