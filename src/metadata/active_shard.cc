@@ -31,6 +31,8 @@ Task<Status> ActiveShard::Start() {
   background_tasks_.Spawn(orphans_.Run());
   background_tasks_.Spawn(deletions_.Run());
   background_tasks_.Spawn(compactor_.Run());
+  background_tasks_.Spawn(purger_.Run());
+  background_tasks_.Spawn(space_usage_service_.Run());
   co_return Status{};
 }
 

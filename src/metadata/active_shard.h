@@ -1,6 +1,7 @@
 #pragma once
 
 #include "feed/server/feed_service.h"
+#include "metadata/files/extent_purger.h"
 #include "metadata/files/file_service.h"
 #include "metadata/files/lock_service.h"
 #include "metadata/files/mount_refresh_service.h"
@@ -38,8 +39,10 @@ class ActiveShard : public ShardServices {
   StreamTable streams_{shard_, capabilities_, deletions_, allowances_};
   OrphanTable orphans_{shard_, inodes_, capabilities_, deletions_};
   LockTable locks_{shard_};
-  FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_, deletions_};
   FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
+  ExtentPurger purger_{shard_, inodes_, deletions_, compactor_};
+  FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_,
+                        deletions_,     compactor_,    purger_};
   UnclosedFiles unclosed_files_{shard_, inodes_, capabilities_, executor_};
   StreamReclaimer reclaimer_{shard_, inodes_, streams_, unclosed_files_};
   SessionMonitor monitor_{shard_, sessions_, capabilities_};

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace epochfs {
+namespace {
+
+constexpr Duration kFullNodeRetryDelay = 1s;  // Lets their full flags reach the authority.
+
+}  // namespace
 
 SpareSegments::SpareSegments(StorageClient& storage, SegmentAllocator& allocator,
                              std::vector<pb::SegmentGrant> grants, uint32_t target_count,
@@ -151,6 +156,13 @@ Task<> SpareSegments::RunRequiredRequest() {
     Status status = co_await Allocate(/*should_avoid_suspects=*/true);
     // The authority may have chosen a full node only because it could not avoid every suspect too.
     if (status && is_every_spare_full()) status = co_await Allocate(false);
+    if (status && is_every_spare_full() && allocator_.HasSpaceOnOtherNodes(full_nodes_)) {
+      // Their groups are being repaired or created. By then, the full nodes may have space again.
+      DiscardUnusableSpares();
+      co_await storage_.runtime().Sleep(kFullNodeRetryDelay);
+      full_nodes_.clear();
+      continue;
+    }
     if (status && is_every_spare_full()) {
       status = MakeError(ErrorCode::kNoSpace, "every writable group has one of {} full nodes",
                          full_nodes_.size());

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -40,6 +41,9 @@ class SegmentAllocator {
   // or kBlocklisted, ends the stream if a write has no other segment to use.
   virtual Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) = 0;
+  // Returns whether a write should wait for other groups if each writable one has a member among
+  // `full_nodes`, which have refused it. Otherwise it fails with kNoSpace.
+  virtual bool HasSpaceOnOtherNodes(std::span<const NodeId> /*full_nodes*/) const { return false; }
 };
 
 }  // namespace epochfs

@@ -81,6 +81,8 @@ class StreamWriter::Impl {
     pending_writes_.emplace_hint(pending_writes_.end(), write.sequence, pending);
     EnqueueParts(write, offset, data, space_class);
     changed_.NotifyAll();
+    // A refusal that arrived after the previous write's end may be arbitrarily old.
+    if (pending_writes_.size() == 1) spares_.ClearFullNodes();
     if (driver_.empty()) driver_.Spawn(DriveWrites());
 
     if (status_) co_await pending->finished.Wait();
@@ -119,6 +121,9 @@ class StreamWriter::Impl {
   void Abort(Error error) {
     if (!status_) return;
     status_ = std::unexpected(std::move(error));
+    for (const OpenSegment& segment : segments_) {
+      closed_segments_.push_back({GetSentLength(segment.appender), /*max_sequence=*/UINT64_MAX});
+    }
     segments_.clear();
     unsent_records_.clear();
     for (const auto& [sequence, pending] : pending_writes_) pending->finished.NotifyAll();
@@ -130,10 +135,18 @@ class StreamWriter::Impl {
     std::vector<SegmentId> segment_ids = spares_.TakeDiscardedSegments();
     std::erase_if(closed_segments_, [&](const ClosedSegment& segment) {
       if (segment.max_sequence > committed_sequence) return false;
-      segment_ids.push_back(segment.segment_id);
+      segment_ids.push_back(segment.sent.segment_id);
       return true;
     });
     return segment_ids;
+  }
+
+  std::vector<SentLength> ListSentLengths() const {
+    std::vector<SentLength> lengths;
+    lengths.reserve(closed_segments_.size() + segments_.size());
+    for (const ClosedSegment& segment : closed_segments_) lengths.push_back(segment.sent);
+    for (const OpenSegment& segment : segments_) lengths.push_back(GetSentLength(segment.appender));
+    return lengths;
   }
 
   const Status& status() const { return status_; }
@@ -167,9 +180,13 @@ class StreamWriter::Impl {
   };
   using SegmentList = std::list<OpenSegment>;
   struct ClosedSegment {
-    SegmentId segment_id;
+    SentLength sent;
     uint64_t max_sequence;
   };
+
+  static SentLength GetSentLength(const SegmentAppender& appender) {
+    return {SegmentId{appender.grant().segment_id()}, appender.length()};
+  }
 
   void EnqueueParts(const StreamWrite& write, uint64_t offset, const Bytes& data,
                     pb::SpaceClass space_class) {
@@ -471,8 +488,7 @@ class StreamWriter::Impl {
     segments_.remove_if([&](const OpenSegment& segment) {
       const SegmentAppender& appender = segment.appender;
       if (!segment.is_sealed || appender.has_pending_records()) return false;
-      closed_segments_.push_back(
-          {SegmentId{appender.grant().segment_id()}, appender.max_sequence()});
+      closed_segments_.push_back({GetSentLength(appender), appender.max_sequence()});
       return true;
     });
   }
@@ -529,6 +545,8 @@ uint64_t StreamWriter::hedge_count() const { return impl_->hedge_count(); }
 std::vector<SegmentId> StreamWriter::GetUnusedSegments() const {
   return impl_->spares().GetSegmentIds();
 }
+
+std::vector<SentLength> StreamWriter::ListSentLengths() const { return impl_->ListSentLengths(); }
 
 std::vector<SegmentId> StreamWriter::TakeFinishedSegments(uint64_t committed_sequence) {
   return impl_->TakeFinishedSegments(committed_sequence);

@@ -18,6 +18,12 @@ struct StreamWriterOptions {
   SlowReplicaPolicy slow_replica_policy;
 };
 
+// The bytes sent to a segment, including overwritten, duplicated and refused records.
+struct SentLength {
+  SegmentId segment_id;
+  uint64_t length;
+};
+
 // The one writer of a stream. Creating it starts no task and sends nothing.
 //
 // A write is acknowledged once all three replicas have synced each of its parts and every earlier
@@ -66,6 +72,8 @@ class StreamWriter {
 
   // Returns the granted segments that nothing was sent to, which need no deletion.
   std::vector<SegmentId> GetUnusedSegments() const;
+  // Covers the used segments that TakeFinishedSegments has not returned.
+  std::vector<SentLength> ListSentLengths() const;
   // Returns, once each, the segments that take no more records and hold none after
   // `committed_sequence`. Recovery from that sequence number does not need them.
   std::vector<SegmentId> TakeFinishedSegments(uint64_t committed_sequence);

@@ -1,6 +1,7 @@
 #include "client/files/file_stream.h"
 
 #include "client/namespace/pending_mutation.h"
+#include "map/server/placement/placement_rules.h"
 #include "protocol/limits.h"
 
 namespace epochfs {
@@ -22,6 +23,14 @@ constexpr uint64_t kMaxPreferredReservation = kGiB;
 // Lets an instruction that needs several pages finish, however small the reservation is.
 constexpr uint64_t kMinPageReadBytes = 256 * kKiB;
 constexpr uint64_t kMinPageGrantReservation = 4 * kKiB;
+
+void AddSentSegments(const StreamWriter& writer, pb::CommitStreamRequest& request) {
+  for (const auto& [segment_id, length] : writer.ListSentLengths()) {
+    pb::SentSegment& segment = *request.add_sent_segments();
+    segment.set_segment_id(ToInteger(segment_id));
+    segment.set_length(length);
+  }
+}
 
 }  // namespace
 
@@ -202,6 +211,14 @@ Task<Result<std::vector<pb::SegmentGrant>>> FileStream::AllocateSegments(
   co_return std::vector(reply.message.segments().begin(), reply.message.segments().end());
 }
 
+bool FileStream::HasSpaceOnOtherNodes(std::span<const NodeId> full_nodes) const {
+  const auto has_space = [&](const pb::NodeInfo& node) {
+    return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, PoolId::kData) &&
+           std::ranges::count(full_nodes, NodeId{node.node_id()}) == 0;
+  };
+  return CountFailureDomains(context_.map_follower.map(), has_space) >= kReplicaCount;
+}
+
 void FileStream::ScheduleCommit() {
   context_.runtime.StartTimer(commit_timer_, context_.runtime.GetDeadline(kCommitInterval), [this] {
     if (background_commit_.empty()) {
@@ -221,6 +238,7 @@ Task<> FileStream::CommitAcknowledgedWrites(bool should_close) {
   request.mutable_header()->add_exempt_inodes(ToInteger(inode_->id));
   if (should_close) {
     request.set_should_close(true);
+    AddSentSegments(writer_, request);
     // A shared stream's release must not wait for the revocation of the file's readers.
     has_reported_file_close_ = is_file_closed_ && !is_shared_;
     request.set_is_last_close(has_reported_file_close_);
@@ -277,6 +295,7 @@ pb::CommitStreamRequest FileStream::MakeCommitRequest(uint64_t through_sequence,
   request.set_through_sequence(through_sequence);
   context_.storage.delay_samples().MoveToReport(*request.mutable_node_delays());
   if (should_finish_segments) {
+    AddSentSegments(writer_, request);
     for (const SegmentId segment_id : writer_.TakeFinishedSegments(through_sequence))
       request.add_finished_segments(ToInteger(segment_id));
   }

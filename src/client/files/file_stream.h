@@ -74,6 +74,7 @@ class FileStream final : private SegmentAllocator {
  private:
   Task<Result<std::vector<pb::SegmentGrant>>> AllocateSegments(
       uint32_t count, std::vector<NodeId> avoided_nodes) override;
+  bool HasSpaceOnOtherNodes(std::span<const NodeId> full_nodes) const override;
   Task<Status> RenewReservation(uint64_t min_bytes, uint64_t min_fillable_bytes = 0);
   bool has_quota() const { return fillable_bytes_ != UINT64_MAX; }
   uint64_t GetHoleBytes() const {

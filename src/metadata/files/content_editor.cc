@@ -43,6 +43,7 @@ Status ContentEditor::SetSize(uint64_t size) {
     deletion.set_extent_partition(content_.extent_partition());
     deletions_.EnqueueDeletion(transaction_, deletion);
     content_.clear_extent_partition();
+    content_.clear_removed_range();
     attributes_.clear_allocated_bytes();
   }
   RETURN_IF_ERROR(RemoveRange(size, UINT64_MAX));
@@ -86,7 +87,6 @@ Status ContentEditor::RemoveOverlap(const pb::Extent& extent, uint64_t begin_off
   }
   const pb::Extent removed = ClipExtent(extent, begin_offset, end_offset);
   attributes_.set_allocated_bytes(attributes_.allocated_bytes() - removed.length());
-  content_.set_shadowed_bytes(content_.shadowed_bytes() + removed.length());
   return segments_.RemoveReference(removed);
 }
 

@@ -18,6 +18,7 @@ class ContentEditor {
         segments_(transaction, content_) {}
 
   // Maps the range of `extent`, whose segment must be registered, and extends the file to its end.
+  // It must not overlap the removed_range.
   Status InsertExtent(const pb::Extent& extent);
   // Takes constant time for a `size` of 0, and otherwise time proportional to the removed extents.
   Status SetSize(uint64_t size);

@@ -121,6 +121,8 @@ Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition) {
   do {
     const uint64_t offset = extents.empty() ? 0 : GetEndOffset(extents.back());
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      transaction.DeclareDataRemoval();
+      RETURN_IF_ERROR(transaction.ReserveSpace());
       ASSIGN_OR_RETURN(
           extents, ListExtents(transaction, content, offset, UINT64_MAX, kExtentsPerTransaction));
       SegmentLedger ledger(transaction, content);

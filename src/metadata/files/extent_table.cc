@@ -31,13 +31,21 @@ Status VisitExtents(Transaction& transaction, const pb::FileContent& content, ui
     }
     return {};
   }
+  const pb::OffsetRange& removed = content.removed_range();
   pb::Extent extent;
   Status status;
-  RETURN_IF_ERROR(transaction.Scan(GetExtentPartition(content), EncodeKey(offset + 1),
-                                   [&](std::string_view, std::string_view value) {
-                                     status = ParseValue(value, extent);
-                                     return status && visitor(extent);
-                                   }));
+  bool is_at_removed_range = false;
+  const auto visit_row = [&](std::string_view, std::string_view value) {
+    status = ParseValue(value, extent);
+    is_at_removed_range = status && extent.offset() >= removed.begin_offset() &&
+                          extent.offset() < removed.end_offset();
+    return status && !is_at_removed_range && visitor(extent);
+  };
+  const Partition partition = GetExtentPartition(content);
+  RETURN_IF_ERROR(transaction.Scan(partition, EncodeKey(offset + 1), visit_row));
+  if (is_at_removed_range) {
+    RETURN_IF_ERROR(transaction.Scan(partition, EncodeKey(removed.end_offset() + 1), visit_row));
+  }
   return status;
 }
 

@@ -10,6 +10,7 @@
 namespace epochfs {
 
 // Visits the extents that end after `offset` in ascending order, until `visitor` returns false.
+// Skips the removed_range of `content`.
 Status VisitExtents(Transaction& transaction, const pb::FileContent& content, uint64_t offset,
                     absl::FunctionRef<bool(const pb::Extent&)> visitor);
 // Returns the first `max_count` extents that overlap [begin_offset, end_offset).

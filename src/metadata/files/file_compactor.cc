@@ -4,6 +4,7 @@
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/files/extent_table.h"
 #include "metadata/files/rewrite_allocator.h"
+#include "runtime/backoff.h"
 #include "stream/extent_map.h"
 #include "stream/stream_writer.h"
 
@@ -15,23 +16,37 @@ constexpr StreamId kCompactionStreamId{1};
 
 // Lets a writer return, and a temporary file be deleted, before any data is copied.
 constexpr Duration kStartDelay = 10s;
+constexpr Duration kFullPoolInterval = 1s;
 constexpr Duration kCopyTimeout = 60s;
 constexpr size_t kMaxScheduledFileCount = 65536;
 
 constexpr uint64_t kMinAddedExtentCount = 64;
 constexpr uint64_t kMinShadowedBytes = 256 * kKiB;
+constexpr uint64_t kMinFullPoolShadowedBytes = 4 * kKiB;
+constexpr size_t kScanPageSize = 256;
 constexpr uint64_t kSmallExtentSize = 256 * kKiB;
 constexpr size_t kWindowExtentCount = 1024;
 constexpr uint64_t kWindowSize = 8 * kMiB;
+// Small sparse segments are emptied together. This fits in the reserves of the smallest nodes.
+constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
 
 const Counter kCopiedByteCount("epochfs_metadata_compacted_bytes_total",
                                "Bytes of fragmented files that were rewritten.");
 
-bool IsFragmented(const pb::StoredInode& inode) {
-  const uint64_t allocated_bytes = inode.attributes().allocated_bytes();
+bool HasManyExtents(const pb::StoredInode& inode) {
   return inode.content().added_extent_count() >=
-             std::max(kMinAddedExtentCount, allocated_bytes / kSmallExtentSize) ||
-         inode.content().shadowed_bytes() >= std::max(kMinShadowedBytes, allocated_bytes / 2);
+         std::max(kMinAddedExtentCount, inode.attributes().allocated_bytes() / kSmallExtentSize);
+}
+
+bool HasGarbage(const pb::StoredInode& inode, bool is_pool_full) {
+  const uint64_t garbage_bytes = inode.content().shadowed_bytes();
+  return garbage_bytes >= (is_pool_full ? kMinFullPoolShadowedBytes : kMinShadowedBytes) &&
+         IsWorthCopying(garbage_bytes, inode.attributes().allocated_bytes(), is_pool_full);
+}
+
+void AddToRuns(std::vector<std::vector<pb::Extent>>& runs, const pb::Extent& extent) {
+  if (runs.empty() || GetEndOffset(runs.back().back()) != extent.offset()) runs.emplace_back();
+  runs.back().push_back(extent);
 }
 
 bool AreMergeable(const pb::Extent& extent, const pb::Extent& next) {
@@ -53,74 +68,165 @@ Result<bool> ShouldRewriteExtent(std::span<const pb::Extent> extents, size_t ind
 }  // namespace
 
 void FileCompactor::ScheduleIfFragmented(const pb::StoredInode& inode) {
-  if (!IsFragmented(inode) || scheduled_ids_.size() >= kMaxScheduledFileCount) return;
+  const bool is_pool_full = IsPoolFull();
+  const bool is_fragmented =
+      HasGarbage(inode, is_pool_full) || (!is_pool_full && HasManyExtents(inode));
+  if (!is_fragmented || scheduled_ids_.size() >= kMaxScheduledFileCount) return;
   scheduled_ids_.insert(InodeId{inode.attributes().inode()});
   file_scheduled_.NotifyAll();
 }
 
 Task<> FileCompactor::Run() {
   co_await DiscardCopies();  // Those of the shard's previous instance.
+  TaskScope scheduler;
+  scheduler.Spawn(ScheduleFilesOfFullPool());
   while (true) {
     while (scheduled_ids_.empty()) co_await file_scheduled_.Wait();
     const absl::btree_set<InodeId> inode_ids = std::exchange(scheduled_ids_, {});
-    co_await shard_.runtime.Sleep(kStartDelay);
-    for (const InodeId inode_id : inode_ids) {
-      if (const Status status = co_await CompactFile(inode_id); !status) {
-        shard_.runtime.ReachTracePoint("compaction.abandoned");
-        LOG(kDebug, "abandoned the compaction of inode={}: {}", inode_id, status.error().message);
-        co_await DiscardCopies();
+    const TimePoint start_time = shard_.runtime.GetDeadline(kStartDelay);
+    do {
+      co_await shard_.runtime.Sleep(kFullPoolInterval);
+    } while (!IsPoolFull() && shard_.runtime.GetTime() < start_time);
+    for (const InodeId inode_id : inode_ids) co_await CompactFile(inode_id);
+  }
+}
+
+Task<> FileCompactor::ScheduleFilesOfFullPool() {
+  std::optional<uint64_t> scanned_epoch;
+  Backoff backoff(shard_.runtime, 2s, 5min);
+  TimePoint retry_time = TimePoint::min();
+  while (true) {
+    co_await shard_.runtime.Sleep(kFullPoolInterval);
+    if (!IsPoolFull()) continue;
+    const uint64_t full_epoch = shard_.map().pool(PoolId::kData).last_full_epoch();
+    if (scanned_epoch != full_epoch) {
+      failed_ids_.clear();
+      backoff.Reset();
+      retry_time = TimePoint::min();
+      if (const Status status = co_await ScanInodes(); !status) {
+        LOG(kError, "cannot scan shard={} for garbage: {}", shard_.shard_id,
+            status.error().message);
       }
+      scanned_epoch = full_epoch;
+    } else if (!failed_ids_.empty() && shard_.runtime.GetTime() >= retry_time) {
+      retry_time = shard_.runtime.GetDeadline(backoff.TakeNextDelay());
+      scheduled_ids_.merge(std::exchange(failed_ids_, {}));
+      file_scheduled_.NotifyAll();
     }
   }
 }
 
-Task<Status> FileCompactor::CompactFile(InodeId inode_id) {
-  // Old segments may be freed only by the last window, and the copies must not fill the pool.
+Task<Status> FileCompactor::ScanInodes() {
+  for (uint64_t begin_inode = 0; IsPoolFull();) {
+    if (scheduled_ids_.size() + kScanPageSize > kMaxScheduledFileCount) {
+      co_await shard_.runtime.Sleep(kFullPoolInterval);
+      continue;
+    }
+    const TimePoint start_time = shard_.runtime.GetTime();
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<uint64_t> page,
+        co_await shard_.store.ListOwners(Table::kInode, begin_inode, kScanPageSize));
+    if (page.empty()) break;
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
+      Status status;
+      for (const uint64_t inode_id : page) {  // Continues after kRetry, to load all at once.
+        const auto inode = inodes_.Find(transaction, InodeId{inode_id}, LockMode::kNone);
+        if (!inode) status = std::unexpected(inode.error());
+        if (inode && *inode) ScheduleIfFragmented(**inode);
+      }
+      return status;
+    }));
+    begin_inode = page.back() + 1;
+    co_await ThrottleSince(start_time);
+  }
+  co_return Status{};
+}
+
+Task<> FileCompactor::ThrottleSince(TimePoint start_time) {
+  return shard_.runtime.Sleep(shard_.runtime.GetTime() - start_time);
+}
+
+Task<> FileCompactor::CompactFile(InodeId inode_id) {
+  const Status merge_status = co_await MergeExtents(inode_id);
+  if (!merge_status) co_await AbandonCompaction(inode_id, merge_status.error());
+  // A merge that ran out of space has left garbage in the old segments.
+  Status status = merge_status;
+  if (merge_status || HasErrorCode(merge_status, ErrorCode::kNoSpace)) {
+    status = co_await EmptySparseSegments(inode_id);
+    if (!status) co_await AbandonCompaction(inode_id, status.error());
+  }
+  if (status && merge_status) shard_.runtime.ReachTracePoint("compaction.file_completed");
+  if (!status && status.error().code != ErrorCode::kStale && IsPoolFull()) {
+    failed_ids_.insert(inode_id);
+  }
+}
+
+Task<> FileCompactor::AbandonCompaction(InodeId inode_id, Error error) {
+  shard_.runtime.ReachTracePoint("compaction.abandoned");
+  LOG(kDebug, "abandoned the compaction of inode={}: {}", inode_id, error.message);
+  co_await DiscardCopies();
+}
+
+Task<Status> FileCompactor::CheckCopyBudget(uint64_t copy_bytes) {
   CO_ASSIGN_OR_RETURN(const pb::SpaceUsage usage,
                       co_await shard_.map_service.Call(kGetSpaceUsage, pb::GetSpaceUsageRequest()));
-  const uint64_t copy_budget_bytes = usage.available_bytes() / 2;
+  const uint64_t budget_bytes = usage.available_bytes() / 2 / shard_.map().shard_count();
+  if (copy_bytes <= budget_bytes) co_return Status{};
+  co_return MakeError(ErrorCode::kNoSpace, "copy_bytes={} exceeds budget_bytes={}", copy_bytes,
+                      budget_bytes);
+}
+
+Result<pb::StoredInode> FileCompactor::LoadIdleFile(Transaction& transaction, InodeId inode_id,
+                                                    std::optional<uint64_t> content_version) {
+  if (capabilities_.GetWriteCapability(inode_id) != pb::CAPABILITY_NONE) {
+    return MakeError(ErrorCode::kBusy, "inode={} has an open stream", inode_id);
+  }
+  ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+  if (inode.content().has_removed_range()) {
+    return MakeError(ErrorCode::kBusy, "inode={} has extents that are being deleted", inode_id);
+  }
+  if (content_version && inode.attributes().content_version() != *content_version) {
+    return MakeError(ErrorCode::kVersionMismatch, "content_version={} was read, but it is now {}",
+                     *content_version, inode.attributes().content_version());
+  }
+  return inode;
+}
+
+Task<Status> FileCompactor::MergeExtents(InodeId inode_id) {
+  pb::StoredInode inode;
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(inode, LoadIdleFile(transaction, inode_id));
+    return {};
+  }));
+  if (!HasManyExtents(inode)) co_return Status{};
+  CO_RETURN_IF_ERROR(streams_.CheckSpace());
+  // Old segments may be freed only by the last window.
+  CO_RETURN_IF_ERROR(co_await CheckCopyBudget(inode.attributes().allocated_bytes()));
+  uint64_t content_version = inode.attributes().content_version();
   Window window{.next_offset = 0};
   while (const std::optional<uint64_t> offset = window.next_offset) {
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-      ASSIGN_OR_RETURN(window, PlanWindow(transaction, inode_id, *offset));
+      ASSIGN_OR_RETURN(inode, LoadIdleFile(transaction, inode_id, content_version));
+      ASSIGN_OR_RETURN(window, PlanWindow(transaction, *inode.mutable_content(), *offset));
       RETURN_IF_ERROR(streams_.CheckSpace());
-      if (window.file_bytes > copy_budget_bytes) {
-        return MakeError(ErrorCode::kNoSpace, "allocated_bytes={} exceeds copy_budget_bytes={}",
-                         window.file_bytes, copy_budget_bytes);
-      }
       StreamTable::OpenShardStream(transaction, kCompactionStreamId);
       return {};
     }));
     const TimePoint start_time = shard_.runtime.GetTime();
-    auto copies = co_await shard_.runtime.RunWithTimeout(CopyRuns(window), kCopyTimeout);
-    if (!copies)
-      co_return MakeError(ErrorCode::kTimeout, "the copy at offset={} timed out", *offset);
-    CO_RETURN_IF_ERROR(*copies);
-    shard_.runtime.ReachTracePoint("compaction.window_copied");
-    CO_RETURN_IF_ERROR(co_await CommitWindow(inode_id, window, **copies));
-    co_await shard_.runtime.Sleep(shard_.runtime.GetTime() - start_time);  // A 50% duty cycle.
+    CO_ASSIGN_OR_RETURN(const std::vector<pb::Extent> copies, co_await CopyWindow(window.runs));
+    const CommitKind kind = window.next_offset ? CommitKind::kMerge : CommitKind::kLastMerge;
+    CO_RETURN_IF_ERROR(co_await CommitWindow(inode_id, content_version, copies, kind));
+    co_await ThrottleSince(start_time);
   }
-  shard_.runtime.ReachTracePoint("compaction.file_completed");
   co_return Status{};
 }
 
-Result<pb::StoredInode> FileCompactor::LoadIdleFile(Transaction& transaction, InodeId inode_id) {
-  if (capabilities_.GetWriteCapability(inode_id) != pb::CAPABILITY_NONE) {
-    return MakeError(ErrorCode::kBusy, "inode={} has an open stream", inode_id);
-  }
-  return inodes_.Load(transaction, inode_id);
-}
-
-Result<FileCompactor::Window> FileCompactor::PlanWindow(Transaction& transaction, InodeId inode_id,
-                                                        uint64_t offset) {
-  ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id));
-  Window window{.content_version = inode.attributes().content_version(),
-                .file_bytes = inode.attributes().allocated_bytes()};
-  if (!IsFragmented(inode)) return window;
-  ASSIGN_OR_RETURN(
-      std::vector<pb::Extent> extents,
-      ListExtents(transaction, inode.content(), offset, UINT64_MAX, kWindowExtentCount));
-  SegmentLedger ledger(transaction, *inode.mutable_content());
+Result<FileCompactor::Window> FileCompactor::PlanWindow(Transaction& transaction,
+                                                        pb::FileContent& content, uint64_t offset) {
+  Window window;
+  ASSIGN_OR_RETURN(std::vector<pb::Extent> extents,
+                   ListExtents(transaction, content, offset, UINT64_MAX, kWindowExtentCount));
+  SegmentLedger ledger(transaction, content);
   uint64_t remaining_bytes = kWindowSize;
   for (size_t index = 0; index < extents.size() && remaining_bytes > 0; ++index) {
     pb::Extent extent = ClipExtent(extents[index], offset, UINT64_MAX);
@@ -128,21 +234,105 @@ Result<FileCompactor::Window> FileCompactor::PlanWindow(Transaction& transaction
     if (should_rewrite) {
       extent.set_length(std::min(extent.length(), remaining_bytes));
       remaining_bytes -= extent.length();
-      if (window.runs.empty() || GetEndOffset(window.runs.back().back()) != extent.offset()) {
-        window.runs.emplace_back();
-      }
-      window.runs.back().push_back(extent);
+      AddToRuns(window.runs, extent);
     }
     window.next_offset = GetEndOffset(extent);
   }
   return window;
 }
 
-Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyRuns(const Window& window) {
+Task<Status> FileCompactor::EmptySparseSegments(InodeId inode_id) {
+  for (std::optional first_segment_id = SegmentId{}; first_segment_id;) {
+    GarbageSurvey survey(*first_segment_id, IsPoolFull());
+    CO_ASSIGN_OR_RETURN(uint64_t content_version, co_await SurveyFile(inode_id, survey));
+    const std::vector<GarbageSurvey::SparseSegment> segments = survey.TakeSparseSegments();
+    for (auto segment = segments.begin(); segment != segments.end();) {
+      std::vector<pb::Extent> extents;
+      uint64_t batch_bytes = 0;
+      do {
+        batch_bytes += segment->live_bytes;
+        extents.insert(extents.end(), segment->extents.begin(), segment->extents.end());
+      } while (++segment != segments.end() && batch_bytes + segment->live_bytes <= kMaxBatchBytes);
+      if (!IsPoolFull()) CO_RETURN_IF_ERROR(co_await CheckCopyBudget(batch_bytes));
+      CO_RETURN_IF_ERROR(co_await MoveExtents(inode_id, content_version, std::move(extents)));
+    }
+    first_segment_id = survey.next_segment_id();
+  }
+  co_return Status{};
+}
+
+Task<Result<uint64_t>> FileCompactor::SurveyFile(InodeId inode_id, GarbageSurvey& survey) {
+  pb::StoredInode inode;
+  std::optional<uint64_t> content_version;
+  for (uint64_t offset = 0;;) {
+    std::vector<std::pair<pb::Extent, pb::SegmentUsage>> page;
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+      page.clear();
+      ASSIGN_OR_RETURN(inode, LoadIdleFile(transaction, inode_id, content_version));
+      if (!content_version && !HasGarbage(inode, IsPoolFull())) return {};
+      ASSIGN_OR_RETURN(
+          const std::vector<pb::Extent> extents,
+          ListExtents(transaction, inode.content(), offset, UINT64_MAX, kWindowExtentCount));
+      SegmentLedger ledger(transaction, *inode.mutable_content());
+      for (const pb::Extent& extent : extents) {
+        ASSIGN_OR_RETURN(const auto* usage, ledger.GetUsage(SegmentId{extent.segment_id()}));
+        page.emplace_back(extent, *usage);
+      }
+      if (extents.empty() && inode.content().shadowed_bytes() != survey.garbage_bytes()) {
+        inode.mutable_content()->set_shadowed_bytes(survey.garbage_bytes());
+        InodeTable::StoreSameVersion(transaction, inode);
+      }
+      return {};
+    }));
+    content_version = inode.attributes().content_version();
+    if (page.empty()) co_return *content_version;
+    for (const auto& [extent, usage] : page) survey.AddExtent(extent, usage);
+    offset = GetEndOffset(page.back().first);
+    co_await shard_.runtime.Sleep(0s);
+  }
+}
+
+Task<Status> FileCompactor::MoveExtents(InodeId inode_id, uint64_t& content_version,
+                                        std::vector<pb::Extent> extents) {
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    RETURN_IF_ERROR(LoadIdleFile(transaction, inode_id, content_version));
+    RETURN_IF_ERROR(transaction.ReserveSpace());  // Attempts must not use up the journal's reserve.
+    StreamTable::OpenShardStream(transaction, kCompactionStreamId);
+    return {};
+  }));
+  const TimePoint start_time = shard_.runtime.GetTime();
+  std::ranges::sort(extents, {}, &pb::Extent::offset);
+  std::vector<std::vector<pb::Extent>> copied_windows;
+  for (size_t begin = 0; begin < extents.size(); begin += kWindowExtentCount) {
+    const size_t count = std::min(kWindowExtentCount, extents.size() - begin);
+    std::vector<ExtentRun> runs;
+    for (const pb::Extent& extent : std::span(extents).subspan(begin, count)) {
+      AddToRuns(runs, extent);
+    }
+    CO_ASSIGN_OR_RETURN(std::vector<pb::Extent> copies, co_await CopyWindow(runs));
+    copied_windows.push_back(std::move(copies));
+  }
+  for (const std::vector<pb::Extent>& copies : copied_windows) {
+    const auto kind = &copies == &copied_windows.back() ? CommitKind::kLastMove : CommitKind::kMove;
+    CO_RETURN_IF_ERROR(co_await CommitWindow(inode_id, content_version, copies, kind));
+  }
+  co_await ThrottleSince(start_time);
+  co_return Status{};
+}
+
+Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyWindow(std::span<const ExtentRun> runs) {
+  auto copies = co_await shard_.runtime.RunWithTimeout(CopyRuns(runs), kCopyTimeout);
+  if (!copies)
+    co_return MakeError(ErrorCode::kTimeout, "the copy of run_count={} timed out", runs.size());
+  if (*copies) shard_.runtime.ReachTracePoint("compaction.window_copied");
+  co_return *std::move(copies);
+}
+
+Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyRuns(std::span<const ExtentRun> runs) {
   RewriteAllocator allocator(shard_, streams_, kCompactionStreamId);
   StreamWriter writer(shard_.storage, allocator, kCompactionStreamId, {}, {.spare_count = 0});
   std::vector<pb::Extent> copies;
-  for (const ExtentRun& run : window.runs) {
+  for (const ExtentRun& run : runs) {
     const uint64_t offset = run.front().offset();
     const uint64_t length = GetEndOffset(run.back()) - offset;
     CO_ASSIGN_OR_RETURN(Bytes data, co_await shard_.storage.ReadRange(run, offset, length));
@@ -154,34 +344,32 @@ Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyRuns(const Window& wind
   co_return copies;
 }
 
-Task<Status> FileCompactor::CommitWindow(InodeId inode_id, const Window& window,
-                                         const std::vector<pb::Extent>& copies) {
+Task<Status> FileCompactor::CommitWindow(InodeId inode_id, uint64_t& content_version,
+                                         const std::vector<pb::Extent>& copies, CommitKind kind) {
   RevocationSet revocations(capabilities_);
-  co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-    ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id));
-    if (inode.attributes().content_version() != window.content_version) {
-      return MakeError(ErrorCode::kVersionMismatch,
-                       "content_version={} was copied, but it is now {}", window.content_version,
-                       inode.attributes().content_version());
-    }
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(pb::StoredInode inode, LoadIdleFile(transaction, inode_id, content_version));
     if (!copies.empty()) {
       revocations.RevokeReaders(inode_id);
       RETURN_IF_ERROR(revocations.CheckReleased(transaction));
-      inode.mutable_attributes()->set_content_version(window.content_version + 1);
+      inode.mutable_attributes()->set_content_version(content_version + 1);
     }
     ASSIGN_OR_RETURN(const pb::StoredStream stream,
                      StreamTable::LoadStream(transaction, kCompactionStreamId));
+    const uint64_t added_extent_count = inode.content().added_extent_count();
     ContentEditor editor(transaction, deletions_, inode);
     for (const pb::Extent& copy : copies) RETURN_IF_ERROR(editor.InsertExtent(copy));
-    RETURN_IF_ERROR(streams_.CloseStream(transaction, stream, editor.segments()));
-    editor.FlushChanges();
-    if (!window.next_offset) {
-      inode.mutable_content()->clear_added_extent_count();
-      inode.mutable_content()->clear_shadowed_bytes();
+    if (kind != CommitKind::kMove) {
+      RETURN_IF_ERROR(streams_.CloseStream(transaction, stream, editor.segments()));
     }
+    editor.FlushChanges();
+    inode.mutable_content()->set_added_extent_count(
+        kind == CommitKind::kLastMerge ? 0 : added_extent_count);
     InodeTable::StoreSameVersion(transaction, inode);
     return {};
-  });
+  }));
+  if (!copies.empty()) ++content_version;
+  co_return Status{};
 }
 
 Task<> FileCompactor::DiscardCopies() {

@@ -2,15 +2,19 @@
 
 #include <absl/container/btree_set.h>
 
+#include "metadata/files/garbage_survey.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/inode_table.h"
 
 namespace epochfs {
 
-// Rewrites fragmented files in the background, one bounded window at a time. It merges small
-// adjacent extents, and empties the segments whose bytes are mostly overwritten. It never delays a
-// writer: a window is discarded if the file has changed. Of the attributes, it changes only
-// content_version, and it adds no feed record.
+// Rewrites fragmented files in the background. It merges small adjacent extents, and then empties
+// sparse segments. It never delays a writer: copies are discarded if the file has changed. Of the
+// attributes, it changes only content_version, and it adds no feed record.
+//
+// Merging may need a second copy of the whole file, so it runs only within the shard's share of the
+// free space. A sparse segment is emptied as a unit, which always frees space, so that also runs on
+// a full pool.
 class FileCompactor {
  public:
   FileCompactor(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
@@ -30,19 +34,47 @@ class FileCompactor {
   // Adjacent extents that are rewritten as one.
   using ExtentRun = std::vector<pb::Extent>;
   struct Window {
-    uint64_t content_version = 0;
-    uint64_t file_bytes = 0;  // The allocated_bytes of the whole file.
     std::vector<ExtentRun> runs;
     std::optional<uint64_t> next_offset;  // Absent in the last window.
   };
+  enum class CommitKind : uint8_t {
+    kMerge,
+    kLastMerge,
+    kMove,  // Part of the extents of sparse segments. The stream stays open.
+    kLastMove,
+  };
 
-  Task<Status> CompactFile(InodeId inode_id);
-  // Fails with kBusy if the file has a writer.
-  Result<pb::StoredInode> LoadIdleFile(Transaction& transaction, InodeId inode_id);
-  Result<Window> PlanWindow(Transaction& transaction, InodeId inode_id, uint64_t offset);
-  Task<Result<std::vector<pb::Extent>>> CopyRuns(const Window& window);
-  Task<Status> CommitWindow(InodeId inode_id, const Window& window,
-                            const std::vector<pb::Extent>& copies);
+  bool IsPoolFull() const { return shard_.map().pool(PoolId::kData).is_full(); }
+  // While the pool is full, schedules each file that has garbage, and repeats failed compactions.
+  Task<> ScheduleFilesOfFullPool();
+  // Ends early if the pool is no longer full.
+  Task<Status> ScanInodes();
+  // Sleeps for a duty cycle of 50%.
+  Task<> ThrottleSince(TimePoint start_time);
+  Task<> CompactFile(InodeId inode_id);
+  Task<> AbandonCompaction(InodeId inode_id, Error error);
+  // Fails with kNoSpace above the shard's share of the free space. All shards share half of it.
+  Task<Status> CheckCopyBudget(uint64_t copy_bytes);
+  // Fails with kBusy if the file has a writer, and with kVersionMismatch if it has changed.
+  Result<pb::StoredInode> LoadIdleFile(Transaction& transaction, InodeId inode_id,
+                                       std::optional<uint64_t> content_version = std::nullopt);
+
+  Task<Status> MergeExtents(InodeId inode_id);
+  static Result<Window> PlanWindow(Transaction& transaction, pb::FileContent& content,
+                                   uint64_t offset);
+
+  Task<Status> EmptySparseSegments(InodeId inode_id);
+  // Fills `survey` if the file has enough garbage, and returns the file's content_version.
+  Task<Result<uint64_t>> SurveyFile(InodeId inode_id, GarbageSurvey& survey);
+  // Commits nothing before all `extents` are copied. Advances `content_version`.
+  Task<Status> MoveExtents(InodeId inode_id, uint64_t& content_version,
+                           std::vector<pb::Extent> extents);
+
+  // CopyRuns with a timeout.
+  Task<Result<std::vector<pb::Extent>>> CopyWindow(std::span<const ExtentRun> runs);
+  Task<Result<std::vector<pb::Extent>>> CopyRuns(std::span<const ExtentRun> runs);
+  Task<Status> CommitWindow(InodeId inode_id, uint64_t& content_version,
+                            const std::vector<pb::Extent>& copies, CommitKind kind);
   Task<> DiscardCopies();
 
   const ShardContext& shard_;
@@ -51,6 +83,7 @@ class FileCompactor {
   StreamTable& streams_;
   DeletionQueue& deletions_;
   absl::btree_set<InodeId> scheduled_ids_;
+  absl::btree_set<InodeId> failed_ids_;  // On a full pool.
   Condition file_scheduled_;
 };
 

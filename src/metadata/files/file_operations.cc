@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "metadata/files/extent_purger.h"
+#include "metadata/files/file_compactor.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/stream_table.h"
@@ -43,13 +45,23 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   pb::Attributes& attributes = *inode.mutable_attributes();
   const bool is_resized = changes.has_size() && changes.size() != attributes.size();
   if (!is_resized && changes.hole_length() == 0) return {};
-  attributes.set_content_version(attributes.content_version() + 1);
   const uint64_t old_allocated_bytes = attributes.allocated_bytes();
+  const uint64_t old_size = attributes.size();
+  if (is_resized && changes.size() < old_size) {
+    if (changes.size() > 0)
+      RETURN_IF_ERROR(purger_.HideLargeRange(transaction, inode, changes.size(), old_size));
+  } else if (const uint64_t offset = changes.hole_offset();
+             changes.hole_length() > 0 && offset < old_size) {
+    const uint64_t end_offset = offset + std::min(changes.hole_length(), old_size - offset);
+    RETURN_IF_ERROR(purger_.HideLargeRange(transaction, inode, offset, end_offset));
+  }
+  attributes.set_content_version(attributes.content_version() + 1);
   ContentEditor editor(transaction, deletions_, inode);
   if (is_resized) RETURN_IF_ERROR(editor.SetSize(changes.size()));
   RETURN_IF_ERROR(editor.PunchHole(changes.hole_offset(), changes.hole_length()));
   editor.FlushChanges();
   if (attributes.allocated_bytes() < old_allocated_bytes) transaction.DeclareDataRemoval();
+  compactor_.ScheduleIfFragmented(inode);
   return {};
 }
 

@@ -7,18 +7,23 @@
 namespace epochfs {
 
 class DeletionQueue;
+class ExtentPurger;
+class FileCompactor;
 class OrphanTable;
 class StreamTable;
 
 class FileOperations {
  public:
   FileOperations(const Keyring& keyring, CapabilityTable& capabilities, StreamTable& streams,
-                 OrphanTable& orphans, DeletionQueue& deletions)
+                 OrphanTable& orphans, DeletionQueue& deletions, FileCompactor& compactor,
+                 ExtentPurger& purger)
       : keyring_(keyring),
         capabilities_(capabilities),
         streams_(streams),
         orphans_(orphans),
-        deletions_(deletions) {}
+        deletions_(deletions),
+        compactor_(compactor),
+        purger_(purger) {}
 
   // Stores the new regular file `inode` with InodeTable::Store, and fills entry.state, stream and
   // write_token of `response`. The caller does not call DescribeInode.
@@ -47,6 +52,8 @@ class FileOperations {
   StreamTable& streams_;
   OrphanTable& orphans_;
   DeletionQueue& deletions_;
+  FileCompactor& compactor_;
+  ExtentPurger& purger_;
 };
 
 }  // namespace epochfs

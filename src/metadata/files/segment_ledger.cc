@@ -32,6 +32,11 @@ std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id) {
   return MakeInodeId(GetAuthority(segment_id), ToInteger(segment_id) & kMaxInodeCounter);
 }
 
+uint64_t GetGarbageBytes(const pb::SegmentUsage& usage) {
+  if (usage.is_registered() || usage.referenced_bytes() == 0) return 0;
+  return usage.committed_length() - std::min(usage.committed_length(), usage.referenced_bytes());
+}
+
 void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {
   const SegmentId segment_id{grant.segment_id()};
   const bool is_embedded = FindEmbeddingInode(segment_id).has_value();
@@ -43,23 +48,37 @@ void SegmentLedger::RegisterSegment(const pb::SegmentGrant& grant) {
 }
 
 Status SegmentLedger::DeregisterSegment(SegmentId segment_id, bool is_unused) {
-  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(segment_id));
-  usage->set_is_registered(false);
   if (is_unused) unused_segment_ids_.push_back(segment_id);
-  return {};
+  return ChangeUsage(segment_id, [](pb::SegmentUsage& usage) { usage.set_is_registered(false); });
+}
+
+Status SegmentLedger::RecordSentLength(SegmentId segment_id, uint64_t length) {
+  return ChangeUsage(segment_id, [&](pb::SegmentUsage& usage) {
+    usage.set_committed_length(std::max(usage.committed_length(), length));
+  });
 }
 
 Status SegmentLedger::AddReference(const pb::Extent& extent) {
-  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(SegmentId{extent.segment_id()}));
-  usage->set_referenced_bytes(usage->referenced_bytes() + extent.length());
-  usage->set_committed_length(
-      std::max(usage->committed_length(), extent.segment_offset() + extent.length()));
-  return {};
+  return ChangeUsage(SegmentId{extent.segment_id()}, [&](pb::SegmentUsage& usage) {
+    usage.set_referenced_bytes(usage.referenced_bytes() + extent.length());
+    usage.set_committed_length(
+        std::max(usage.committed_length(), extent.segment_offset() + extent.length()));
+  });
 }
 
 Status SegmentLedger::RemoveReference(const pb::Extent& extent) {
-  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(SegmentId{extent.segment_id()}));
-  usage->set_referenced_bytes(usage->referenced_bytes() - extent.length());
+  return ChangeUsage(SegmentId{extent.segment_id()}, [&](pb::SegmentUsage& usage) {
+    usage.set_referenced_bytes(usage.referenced_bytes() - extent.length());
+  });
+}
+
+Status SegmentLedger::ChangeUsage(SegmentId segment_id,
+                                  absl::FunctionRef<void(pb::SegmentUsage&)> change) {
+  ASSIGN_OR_RETURN(pb::SegmentUsage * usage, GetUsage(segment_id));
+  const uint64_t other_bytes =
+      content_.shadowed_bytes() - std::min(content_.shadowed_bytes(), GetGarbageBytes(*usage));
+  change(*usage);
+  content_.set_shadowed_bytes(other_bytes + GetGarbageBytes(*usage));
   return {};
 }
 

@@ -16,7 +16,10 @@ SegmentId MakeEmbeddedSegmentId(InodeId inode_id, uint32_t index);
 // Returns nullopt unless MakeEmbeddedSegmentId returned `segment_id`.
 std::optional<InodeId> FindEmbeddingInode(SegmentId segment_id);
 
-// The segment usage of one file, as one transaction changes it.
+// Returns the stored bytes that no extent refers to, or 0 while the segment is registered.
+uint64_t GetGarbageBytes(const pb::SegmentUsage& usage);
+
+// The segment usage of one file, as one transaction changes it. Maintains shadowed_bytes.
 class SegmentLedger {
  public:
   SegmentLedger(Transaction& transaction, pb::FileContent& content)
@@ -25,18 +28,23 @@ class SegmentLedger {
   void RegisterSegment(const pb::SegmentGrant& grant);
   // A segment that `is_unused` and has no reference needs no deletion from storage.
   Status DeregisterSegment(SegmentId segment_id, bool is_unused);
+  // Records that the writer sent `length` bytes to a registered segment, committed or not.
+  Status RecordSentLength(SegmentId segment_id, uint64_t length);
   Status AddReference(const pb::Extent& extent);
   Status RemoveReference(const pb::Extent& extent);
   void MoveEmbeddedSegmentsToRows();
   // Returns nullptr if the segment is neither registered nor referenced. The pointer is valid until
   // the next call.
   Result<pb::SegmentUsage*> FindUsage(SegmentId segment_id);
+  // The same, but fails with kCorrupt instead.
+  Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
 
   // Writes the rows, and returns the segments that must be deleted from storage.
   [[nodiscard]] pb::StoredDeletion FlushChanges();
 
  private:
-  Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
+  // Applies `change`, and adds its effect on the segment's garbage to shadowed_bytes.
+  Status ChangeUsage(SegmentId segment_id, absl::FunctionRef<void(pb::SegmentUsage&)> change);
 
   Transaction& transaction_;
   pb::FileContent& content_;

@@ -6,6 +6,7 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kRefreshInterval = 1s;
+constexpr Duration kIdleRefreshInterval = 10s;
 constexpr Duration kRefreshTimeout = 1s;
 
 }  // namespace
@@ -24,6 +25,14 @@ Task<Result<pb::SpaceUsageResponse>> SpaceUsageService::GetSpaceUsage(
   response.set_available_bytes(usage.available_bytes());
   executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
   co_return response;
+}
+
+Task<> SpaceUsageService::Run() {
+  if (shard_.shard_id != GetShard(kRootInodeId)) co_return;  // Clients ask no other shard.
+  while (true) {
+    co_await RefreshUsageIfStale();
+    co_await shard_.runtime.Sleep(usage_ ? kIdleRefreshInterval : kRefreshInterval);
+  }
 }
 
 Task<> SpaceUsageService::RefreshUsageIfStale() {

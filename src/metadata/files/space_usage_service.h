@@ -13,6 +13,8 @@ class SpaceUsageService {
       : shard_(shard), executor_(executor) {}
 
   static void RegisterMethods(const ShardRoutes<SpaceUsageService>& routes);
+  // Keeps a recent reply at hand for an outage. Runs until it is cancelled.
+  Task<> Run();
 
  private:
   Task<Result<pb::SpaceUsageResponse>> GetSpaceUsage(CallContext& call,

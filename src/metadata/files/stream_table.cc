@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "map/segment_grant.h"
+#include "metadata/files/extent_purger.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/inode_table.h"
 #include "metadata/paths/link_table.h"
@@ -63,7 +64,8 @@ Result<const pb::SegmentGrant*> ValidateExtent(const pb::StoredStream& stream,
 }
 
 Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream& stream,
-                   HybridClock& clock, pb::StoredInode& inode, ContentEditor& editor) {
+                   const ShardContext& shard, Transaction& transaction, pb::StoredInode& inode,
+                   ContentEditor& editor) {
   if (commit.is_append() && stream.capability() != pb::CAPABILITY_SHARED_WRITE) {
     return MakeError(ErrorCode::kInvalidArgument, "is_append is set, but stream_id={} is exclusive",
                      stream.stream_id());
@@ -78,12 +80,14 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
     ASSIGN_OR_RETURN(const pb::SegmentGrant* segment, ValidateExtent(stream, extent, base_offset));
     RaiseBarrier(inode, segment->epoch());
     extent.set_offset(base_offset + extent.offset());
+    RETURN_IF_ERROR(
+        ExtentPurger::CheckInsertable(shard.runtime, transaction, inode.content(), extent));
     RETURN_IF_ERROR(editor.InsertExtent(extent));
   }
   attributes.set_content_version(attributes.content_version() + 1);
   // A shared write takes effect now, possibly after writes that their clients stamped later.
   const bool is_shared = stream.capability() == pb::CAPABILITY_SHARED_WRITE;
-  attributes.set_mtime_ns(is_shared ? clock.GenerateTimestamp() : commit.mtime_ns());
+  attributes.set_mtime_ns(is_shared ? shard.clock.GenerateTimestamp() : commit.mtime_ns());
   attributes.set_ctime_ns(std::max(attributes.ctime_ns(), attributes.mtime_ns()));
   return {};
 }
@@ -108,6 +112,16 @@ Status DeregisterFinishedSegments(const pb::CommitStreamRequest& commit, pb::Sto
     if (segment == segments.cend() || segment->segment_id() != segment_id) continue;
     segments.erase(segment);
     RETURN_IF_ERROR(ledger.DeregisterSegment(SegmentId{segment_id}, /*is_unused=*/false));
+  }
+  return {};
+}
+
+Status RecordSentLengths(const pb::CommitStreamRequest& commit, const pb::StoredStream& stream,
+                         SegmentLedger& ledger) {
+  for (const pb::SentSegment& sent : commit.sent_segments()) {
+    const auto segment = FindSegmentPosition(stream.segments(), sent.segment_id());
+    if (segment == stream.segments().end() || segment->segment_id() != sent.segment_id()) continue;
+    RETURN_IF_ERROR(ledger.RecordSentLength(SegmentId{sent.segment_id()}, sent.length()));
   }
   return {};
 }
@@ -313,7 +327,8 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   const bool is_file_closed = stream.has_writes() && commit.is_last_close();
   const uint64_t old_allocated_bytes = inode.attributes().allocated_bytes();
   ContentEditor editor(transaction, deletions_, inode);
-  if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_.clock, inode, editor));
+  if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_, transaction, inode, editor));
+  RETURN_IF_ERROR(RecordSentLengths(commit, stream, editor.segments()));
   if (commit.should_close()) {
     if (stream.has_writes() && !is_file_closed) UnclosedFiles::AddFile(transaction, stream);
     transaction.OnCommit([this, is_unclosed = stream.has_writes() && !is_file_closed,

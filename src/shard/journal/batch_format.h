@@ -11,7 +11,7 @@
 
 namespace epochfs {
 
-inline constexpr uint32_t kJournalFormatVersion = 3;
+inline constexpr uint32_t kJournalFormatVersion = 4;
 
 enum class UpdateType : uint8_t {
   kPut = 1,

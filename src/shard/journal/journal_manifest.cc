@@ -191,7 +191,7 @@ Task<Status> JournalManifest::SwapManifest() {
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest manifest, co_await ReadManifest(writer_));
   pb::JournalManifest body;
   *body.mutable_image() = BuildImage();
-  body.set_format_version(GetRequiredFormatVersion(body.image()));
+  body.set_format_version(kJournalFormatVersion);
   body.set_writer_instance_id(ToInteger(writer_.instance_id()));
   body.set_committed_sequence(last_sequence_);
   body.set_writer_address(writer_.address);

@@ -26,10 +26,6 @@ bool IsInsideCompactedRange(const google::protobuf::RepeatedPtrField<pb::Compact
   });
 }
 
-uint32_t GetRequiredFormatVersion(const pb::ShardImage& image) {
-  return image.compacted_ranges().empty() ? 2 : 3;
-}
-
 Task<Result<uint64_t>> ReadJournalBatches(StorageClient& storage, const pb::ShardImage& image,
                                           uint64_t offset, std::vector<Bytes>& batches) {
   const auto& ranges = image.compacted_ranges();

@@ -16,9 +16,6 @@ Task<Result<Bytes>> ReadImageChunk(StorageClient& storage,
 bool IsInsideCompactedRange(const google::protobuf::RepeatedPtrField<pb::CompactedRange>& ranges,
                             uint64_t offset);
 
-// Returns the lowest format version that can describe `image`.
-uint32_t GetRequiredFormatVersion(const pb::ShardImage& image);
-
 // Appends to `batches` the next few MiB of the journal, or the batch of a compacted range, and
 // returns the offset after them. `offset` is a batch boundary before image.end_offset(). Fails with
 // kCorrupt or as ReadImageChunk does, and then appends nothing.

@@ -126,12 +126,11 @@ Task<Result<pb::ShardImage>> ShardHost::FollowJournal(const pb::FollowJournalReq
   if (activation_ == nullptr || !activation_->is_serving()) {
     co_return ShardRouter::MakeInactiveError(shard_id_);
   }
-  CO_ASSIGN_OR_RETURN(pb::ShardImage image,
-                      co_await activation_->FollowJournal(request.position()));
-  const uint32_t required_version = GetRequiredFormatVersion(image);
-  if (required_version <= std::max(request.format_version(), 2U)) co_return image;
-  co_return MakeError(ErrorCode::kUnsupported, "the journal of shard={} has format_version={}",
-                      shard_id_, required_version);
+  if (request.format_version() < kJournalFormatVersion) {
+    co_return MakeError(ErrorCode::kUnsupported, "the journal of shard={} has format_version={}",
+                        shard_id_, kJournalFormatVersion);
+  }
+  co_return co_await activation_->FollowJournal(request.position());
 }
 
 Task<Result<pb::ConfirmWriterStoppedResponse>> ShardHost::ConfirmWriterStopped(

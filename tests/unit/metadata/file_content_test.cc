@@ -134,6 +134,23 @@ TEST_F(ExtentModelTest, SparseTerabyteFileWithManyExtentsSurvivesAFailover) {
   CloseAndCheckReferences();
 }
 
+TEST_F(ExtentModelTest, RemovalOfManyExtentsIsAtomicAndUsesBoundedTransactions) {
+  for (int step = 0; step < 100; ++step) CommitRandomWrites(500, 1024 * kGiB);
+  PunchHole(100 * kGiB, 200 * kGiB);
+  ExpectExtentsMatchModel();
+  TruncateFile(400 * kGiB);
+  FailOver();
+  ASSERT_OK(session.Open());
+  session.StartPolling();
+  ExpectExtentsMatchModel();
+  CommitRandomWrites(500, 1024 * kGiB);
+  TruncateFile(50 * kGiB);
+  CommitRandomWrites(500, 1024 * kGiB);
+  ExpectExtentsMatchModel();
+  CloseAndCheckReferences();
+  EXPECT_GT(simulator.GetTracePointCount("deletion.extent_page_purged"), 40U);
+}
+
 TEST_F(ExtentModelTest, SequentialCommitsCoalesce) {
   for (uint64_t offset = 0; offset < 1000; offset += 10) {
     pb::CommitStreamRequest commit = MakeCommitRequest(file);
@@ -310,6 +327,15 @@ TEST_F(CompactionTest, SkipsAFileWhoseCopyCouldFillThePool) {
   simulator.RunFor(1min);
   EXPECT_GT(simulator.GetTracePointCount("compaction.abandoned"), 0U);
   EXPECT_EQ(simulator.GetTracePointCount("compaction.window_copied"), 0U);
+}
+
+TEST_F(CompactionTest, FreesGarbageOfAFullPoolAfterATakeover) {
+  FailOver();  // Loses the schedule.
+  SetDataQuota(content.size() * 5 / 4);
+  const auto is_full = [&] { return cluster.map().pool(PoolId::kData).is_full(); };
+  ASSERT_TRUE(simulator.RunUntil(is_full));
+  ASSERT_TRUE(simulator.RunUntil(std::not_fn(is_full), 2min));
+  EXPECT_TRUE(RunTask(ReadFile(reader, read_handle)) == content);
 }
 
 TEST_F(CompactionTest, KeepsAWriteThatRacesWithTheCopy) {

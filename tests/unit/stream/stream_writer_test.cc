@@ -213,6 +213,29 @@ TEST(StreamWriterFaultTest, FullNodesFailOneWriteAndAllLaterOnes) {
   EXPECT_EQ(stream.writer.last_sequence(), results.size());
 }
 
+TEST(StreamWriterFaultTest, RefusalOfAHedgedCopyFailsNoLaterWrite) {
+  StreamFixture stream(/*seed=*/1, /*node_count=*/6, {}, {.segment_size = kMiB});
+  ASSERT_OK(stream.Write(100));
+  stream.writer.EnableHedging();
+  // The hedge's segment refuses the record, and the first segment then acknowledges it.
+  for (SimulatedProcess* node : stream.GetReplicas(1)) node->disk().SetFaults({.is_full = true});
+  stream.writer_instance.SetAllocationError(ErrorCode::kUnavailable);
+  stream.GetReplicas(0)[0]->Pause();
+  const StreamFixture::WriteResult pending = stream.StartWrite(100);
+  stream.simulator.RunFor(100ms);
+  stream.GetReplicas(0)[0]->Resume();
+  ASSERT_OK(stream.FinishWrite(pending));
+  // The request for another segment is answered only now.
+  stream.writer_instance.SetAllocationError(ErrorCode::kNoSpace);
+  stream.simulator.RunFor(5s);
+
+  for (SimulatedProcess* node : stream.GetReplicas(1)) node->disk().SetFaults({});
+  stream.writer_instance.SetAllocationError(std::nullopt);
+  stream.simulator.RunFor(1min);
+  stream.writer.SealSegment();
+  EXPECT_OK(stream.Write(100));
+}
+
 TEST(StreamWriterFaultTest, OneFullNodeFailsNoWrite) {
   StreamFixture stream(/*seed=*/1, /*node_count=*/5, {}, {.segment_size = kMiB});
   stream.GetReplicas()[0]->disk().SetFaults({.is_full = true});
