@@ -199,6 +199,36 @@ def test_replacing_the_server_key_outdates_every_key(cluster: Cluster) -> None:
     with pytest.raises(PermissionError):
         (mount / "directory").mkdir()
     roles = ("admin", "client", "consumer", "server")
-    assert get_key_states(cluster) == {f"shared-{role}": "active" for role in roles}
+    expected_states = {f"shared-{role}": "active" for role in roles} | {"shared-client": "revoked"}
+    assert get_key_states(cluster) == expected_states
+    assert_is_revoked(cluster.config_path)
     (mount_with_new_key(cluster, "host") / "file").write_text("content")
-    assert (cluster.mount() / "file").read_text() == "content"
+    assert (mount_with_new_key(cluster, "other") / "file").read_text() == "content"
+    Feed(cluster.config_path).close()
+
+    cluster.stop_all()
+    cluster.run("cluster", "replace-keys", cluster.directory)
+    cluster.start_all()
+    assert get_key_states(cluster) == expected_states
+
+
+def test_revoking_an_admin_key_revokes_the_keys_that_it_created(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def create_key(name: str, role: str, creator_config_path: Path) -> Path:
+        (tmp_path / name / "keys").mkdir(parents=True)
+        options = ("--role", role, "--output", tmp_path / name / f"keys/{role}.key")
+        cluster.run("key", "create", name, *options, "--config", creator_config_path)
+        return Path(shutil.copy(cluster.config_path, tmp_path / name))
+
+    leaked = cluster.create_key("leaked", "admin")
+    intruder = create_key("intruder", "client", create_key("deputy", "admin", leaked))
+    successor = create_key("successor", "admin", leaked)
+    create_key("host", "client", successor)
+    instance_id = get_instance_id(cluster, cluster.mount("--config", intruder))
+    cluster.run("key", "revoke", "leaked", "--config", successor)
+    assert_is_revoked(intruder)
+    assert_is_evicted(cluster, instance_id)
+    cluster.run("key", "revoke", "successor", "--keep-created-keys")
+    revoked_names = {name for name, state in get_key_states(cluster).items() if state == "revoked"}
+    assert revoked_names == {"leaked", "deputy", "intruder", "successor"}

@@ -28,12 +28,15 @@ struct KeyArguments {
   std::string name;
   std::string role_name;
   std::string output_path;
+  bool should_keep_created_keys = false;
   bool is_json = false;
 };
 
 Task<Result<pb::EpochResponse>> RevokeKey(AdminConnection& connection, const std::string& name,
-                                          Epoch known_epoch) {
+                                          Epoch known_epoch,
+                                          bool should_keep_created_keys = false) {
   pb::RevokeKeyRequest request;
+  request.set_should_keep_created_keys(should_keep_created_keys);
   request.set_name(name);
   request.set_known_epoch(ToInteger(known_epoch));
   return connection.map_service().Call(
@@ -119,7 +122,8 @@ Task<Status> WaitUntilServersHaveEpoch(AdminConnection& connection, uint64_t epo
 Task<Status> RunRevoke(AdminConnection& connection, const KeyArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await RevokeKey(connection, arguments.name, map.epoch()));
+                      co_await RevokeKey(connection, arguments.name, map.epoch(),
+                                         arguments.should_keep_created_keys));
   if (const Status status = co_await WaitUntilServersHaveEpoch(connection, response.epoch());
       !status) {
     co_return MakeError(status.error().code,
@@ -173,8 +177,10 @@ void AddKeyCommand(Command root) {
   Command revoke =
       key.AddCommand("revoke", "Revoke a key, evict its clients and print the committed epoch",
                      "epochfs key revoke node-17");
-  revoke.AddOption("NAME", &SetAdminHandler(revoke, RunRevoke).name, "From `epochfs key list`")
-      .SetRequired();
+  KeyArguments& revoke_arguments = SetAdminHandler(revoke, RunRevoke);
+  revoke.AddOption("NAME", &revoke_arguments.name, "From `epochfs key list`").SetRequired();
+  revoke.AddFlag("--keep-created-keys", &revoke_arguments.should_keep_created_keys,
+                 "For an admin key that has not leaked: do not revoke the keys that it created");
   Command list =
       key.AddCommand("list", "List the keys, and count the clients and consumers of each",
                      "epochfs key list --json");

@@ -105,14 +105,14 @@ Task<Result<pb::MapUpdate>> InstanceRegistry::WatchMap(const CallContext& contex
   co_return co_await relay_.WatchMap(context, request);
 }
 
-Task<> InstanceRegistry::EvictInstancesOfKey(uint64_t key_fingerprint) {
+Task<> InstanceRegistry::EvictInstancesOfKeys(absl::btree_set<uint64_t> key_fingerprints) {
   pb::ListWatchersRequest request;
   request.set_should_describe(true);
   for (const auto& response : co_await ListWatchersOfRelays(
            rpc_, committer_.committed_map().ListRelayAddresses(), request)) {
     if (!response) continue;
     for (const auto& watcher : response->watchers()) {
-      if (watcher.key_fingerprint() == key_fingerprint)
+      if (key_fingerprints.contains(watcher.key_fingerprint()))
         EvictInstance(InstanceId{watcher.instance_id()}, Role::kAdmin);
     }
   }

@@ -23,7 +23,7 @@ class InstanceRegistry {
   const std::deque<pb::Eviction>& recent_evictions() const { return recent_evictions_; }
   // Adds the instances that the relays have seen with a revoked key to the uncommitted blocklist.
   // No server accepts any other instance of that key, so it ends like a crashed one.
-  Task<> EvictInstancesOfKey(uint64_t key_fingerprint);
+  Task<> EvictInstancesOfKeys(absl::btree_set<uint64_t> key_fingerprints);
 
   Task<Result<pb::RegisterInstanceResponse>> RegisterInstance(
       const CallContext& context, const pb::RegisterInstanceRequest& request);

@@ -1,6 +1,7 @@
 #include "map/server/key_service.h"
 
 #include "base/log.h"
+#include "map/key_policy.h"
 
 namespace epochfs {
 
@@ -16,9 +17,30 @@ KeyService::KeyService(const Keyring& server_keyring, Committer& committer,
   }
 }
 
-Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& /*context*/,
+void KeyService::InheritRevocations() {
+  MapEditor& editor = committer_.editor();
+  for (auto [name, key] : shared_keys_) {
+    const auto entry = editor.map().keys().find(name);
+    if (entry == editor.map().keys().end() || entry->second.fingerprint() == key.fingerprint()) {
+      continue;
+    }
+    // The cluster id is the fingerprint of the server key at the upgrade to 0.2.0. Hosts may rely
+    // on a shared key that an earlier release has made active again.
+    const pb::KeyInfo& previous = entry->second;
+    if (!previous.is_revocation_inherited() &&
+        previous.server_key_fingerprint() != server_keyring_.GetClusterId()) {
+      continue;
+    }
+    key.set_revocation_epoch(previous.revocation_epoch());
+    key.set_is_revocation_inherited(true);
+    editor.PutKey(key);
+    committer_.RequestCommit();
+  }
+}
+
+Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& context,
                                                           const pb::CreateKeyRequest& request) {
-  CO_ASSIGN_OR_RETURN(const KeyLabel label, AddKey(request));
+  CO_ASSIGN_OR_RETURN(const KeyLabel label, AddKey(*context.key, request));
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   pb::CreateKeyResponse response;
   response.set_creation_epoch(ToInteger(label.creation_epoch));
@@ -28,12 +50,18 @@ Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& /*c
 
 Task<Result<pb::EpochResponse>> KeyService::RevokeKey(const CallContext& context,
                                                       const pb::RevokeKeyRequest& request) {
-  CO_ASSIGN_OR_RETURN(const pb::KeyInfo key, MarkAsRevoked(*context.key, request));
+  CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> fingerprints,
+                      MarkAsRevoked(*context.key, request));
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
-  LOG(kInfo, "revoked key={} at the request of key={}", key.name(),
-      context.key->label.GetDisplayName());
-  co_await registry_.EvictInstancesOfKey(key.fingerprint());
-  co_return co_await committer_.CommitAndGetEpoch();
+  LOG(kInfo, "revoked key={} and {} keys that it created, at the request of key={}", request.name(),
+      fingerprints.size() - 1, context.key->label.GetDisplayName());
+  co_await registry_.EvictInstancesOfKeys({fingerprints.begin(), fingerprints.end()});
+  CO_ASSIGN_OR_RETURN(const pb::EpochResponse response, co_await committer_.CommitAndGetEpoch());
+  if (const Status status = co_await committer_.WaitForCopies(); !status) {
+    co_return MakeError(status.error().code, "key={} is revoked, but a restore could undo that: {}",
+                        request.name(), status.error().message);
+  }
+  co_return response;
 }
 
 Task<Result<pb::ListKeysResponse>> KeyService::ListKeys(const CallContext& /*context*/,
@@ -73,7 +101,13 @@ const pb::KeyInfo* KeyService::FindKey(const ClusterMap& map, const std::string&
   return nullptr;
 }
 
-Result<KeyLabel> KeyService::AddKey(const pb::CreateKeyRequest& request) {
+Result<KeyLabel> KeyService::AddKey(const KeyIdentity& caller_key,
+                                    const pb::CreateKeyRequest& request) {
+  // Connections are closed only after the commit of a revocation.
+  if (GetKeyState(committer_.editor().map(), caller_key) == KeyState::kRevoked) {
+    return MakeError(ErrorCode::kBlocklisted, "key={} was revoked",
+                     caller_key.label.GetDisplayName());
+  }
   RETURN_IF_ERROR(CheckKeyName(request.name()));
   if (shared_keys_.contains(request.name())) {
     return MakeError(ErrorCode::kInvalidArgument, "name={} is reserved for a shared key",
@@ -105,12 +139,14 @@ Result<KeyLabel> KeyService::AddKey(const pb::CreateKeyRequest& request) {
                      "the cluster has the maximum of {} key names; reuse that of a revoked key",
                      kMaxKeyCount);
   }
-  editor.PutKey(DescribeKey(label));
+  pb::KeyInfo key = DescribeKey(label);
+  key.set_creator_fingerprint(caller_key.fingerprint);
+  editor.PutKey(key);
   return label;
 }
 
-Result<pb::KeyInfo> KeyService::MarkAsRevoked(const KeyIdentity& caller_key,
-                                              const pb::RevokeKeyRequest& request) {
+Result<std::vector<uint64_t>> KeyService::MarkAsRevoked(const KeyIdentity& caller_key,
+                                                        const pb::RevokeKeyRequest& request) {
   RETURN_IF_ERROR(CheckKeyName(request.name()));
   MapEditor& editor = committer_.editor();
   const pb::KeyInfo* existing = FindKey(editor.map(), request.name());
@@ -118,7 +154,7 @@ Result<pb::KeyInfo> KeyService::MarkAsRevoked(const KeyIdentity& caller_key,
     return MakeError(ErrorCode::kNotFound, "key={} does not exist; see `epochfs key list`",
                      request.name());
   }
-  pb::KeyInfo key = *existing;
+  const pb::KeyInfo& key = *existing;
   if (shared_keys_.contains(key.name()) &&
       ContainsRole(Role::kServer | Role::kAdmin, static_cast<Role>(key.role()))) {
     return MakeError(ErrorCode::kNotPermitted,
@@ -130,11 +166,25 @@ Result<pb::KeyInfo> KeyService::MarkAsRevoked(const KeyIdentity& caller_key,
     return MakeError(ErrorCode::kNotPermitted, "key={} cannot revoke itself; use another admin key",
                      key.name());
   }
-  if (key.revocation_epoch() == 0) {
-    key.set_revocation_epoch(editor.next_epoch());
-    editor.PutKey(key);
+  std::vector<pb::KeyInfo> keys = {key};
+  for (size_t index = 0; index < keys.size() && !request.should_keep_created_keys(); ++index) {
+    if (keys[index].role() != ToInteger(Role::kAdmin)) continue;
+    for (const auto& [name, created] : editor.map().keys()) {
+      if (created.creator_fingerprint() == keys[index].fingerprint() &&
+          created.fingerprint() != caller_key.fingerprint) {
+        keys.push_back(created);
+      }
+    }
   }
-  return key;
+  std::vector<uint64_t> fingerprints;
+  for (pb::KeyInfo& revoked : keys) {
+    fingerprints.push_back(revoked.fingerprint());
+    if (revoked.revocation_epoch() != 0) continue;
+    revoked.set_revocation_epoch(editor.next_epoch());
+    revoked.set_is_revocation_inherited(shared_keys_.contains(revoked.name()));
+    editor.PutKey(revoked);
+  }
+  return fingerprints;
 }
 
 }  // namespace epochfs

@@ -10,6 +10,9 @@ class KeyService {
  public:
   KeyService(const Keyring& server_keyring, Committer& committer, InstanceRegistry& registry);
 
+  // Revokes the shared keys whose predecessors were revoked. Call it before serving any request.
+  void InheritRevocations();
+
   Task<Result<pb::CreateKeyResponse>> CreateKey(const CallContext& context,
                                                 const pb::CreateKeyRequest& request);
   Task<Result<pb::EpochResponse>> RevokeKey(const CallContext& context,
@@ -21,10 +24,11 @@ class KeyService {
   pb::KeyInfo DescribeKey(const KeyLabel& label) const;
   // Ignores the keys that derive from a replaced server key.
   const pb::KeyInfo* FindKey(const ClusterMap& map, const std::string& name) const;
-  // Both edit the uncommitted map.
-  Result<KeyLabel> AddKey(const pb::CreateKeyRequest& request);
-  Result<pb::KeyInfo> MarkAsRevoked(const KeyIdentity& caller_key,
-                                    const pb::RevokeKeyRequest& request);
+  // These edit the uncommitted map.
+  Result<KeyLabel> AddKey(const KeyIdentity& caller_key, const pb::CreateKeyRequest& request);
+  // Returns the fingerprints of the revoked keys.
+  Result<std::vector<uint64_t>> MarkAsRevoked(const KeyIdentity& caller_key,
+                                              const pb::RevokeKeyRequest& request);
 
   const Keyring& server_keyring_;
   uint64_t server_key_fingerprint_;

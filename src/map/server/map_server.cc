@@ -197,6 +197,7 @@ class MapServer::Impl {
       }
       committer.RequestCommit();
     }
+    term->keys.InheritRevocations();
     TaskScope tasks;
     tasks.Spawn(term->monitor.Run());
     tasks.Spawn(term->registry.Run());
