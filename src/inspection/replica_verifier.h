@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "inspection/fsck_report.h"
@@ -18,6 +19,7 @@ class ReplicaVerifier {
 
   // Describes each replica that is corrupt or does not reach the end of `extent`. A short replica
   // on a node that is still copying the group is no damage, provided that an intact one exists.
+  // Also reports replicas that are intact but have different content.
   Task<std::vector<std::string>> FindDamage(const pb::Extent& extent);
 
  private:
@@ -25,11 +27,15 @@ class ReplicaVerifier {
 
   enum class ReplicaState : uint8_t { kIntact, kPending, kDamaged, kUnavailable };
 
-  // Adds a description to `damage` if the result is kDamaged.
-  Task<ReplicaState> VerifyReplica(NodeId node_id, const pb::Extent& extent,
-                                   std::vector<std::string>& damage);
+  struct Findings {
+    std::vector<std::string> damage;
+    std::map<uint32_t, std::vector<std::string>> node_names_by_checksum;  // Of intact replicas.
+  };
+
+  // Adds a description to `findings` if the result is kDamaged.
+  Task<ReplicaState> VerifyReplica(NodeId node_id, const pb::Extent& extent, Findings& findings);
   Task<Result<ReplicaState>> QueryReplica(const pb::NodeInfo& node, const pb::Extent& extent,
-                                          std::vector<std::string>& damage);
+                                          Findings& findings);
 
   const RpcClient& rpc_;
   const ClusterMap& map_;

@@ -3,7 +3,7 @@
 import shutil
 import tarfile
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -14,26 +14,27 @@ from harness import Cluster, wait_until
 from stored_cluster import ARCHIVE_DIRECTORY, ETCD_KEY_RANGE, call_etcd
 
 CLUSTER_OPTIONS = ("--metadata-servers", 2, "--storage-nodes", 5, "--storage-quota", "128MiB")
+MINIMAL_CLUSTER_OPTIONS = ("--metadata-servers", 1, "--storage-nodes", 3)
 FILE_COUNT = 20
 
 
-def write_files(cluster: Cluster, prefix: str = "own") -> None:
+def write_files(cluster: Cluster, prefix: str = "own", indexes: range = range(FILE_COUNT)) -> None:
     with Client(cluster.config_path) as client:
-        for index in range(FILE_COUNT):
+        for index in indexes:
             with client.open(f"/{index}", "w") as file:
-                file.write(f"{prefix}-{index}")
+                file.write(f"{prefix}-{index:02}")
 
 
 def check_files(cluster: Cluster) -> None:
     with Client(cluster.config_path) as client:
         for index in range(FILE_COUNT):
             with client.open(f"/{index}") as file:
-                assert file.read() == f"own-{index}"
+                assert file.read() == f"own-{index:02}"
 
 
 def fill_and_stop(cluster: Cluster) -> None:
     """Leave other files, a backup, and an epoch above that of a new cluster."""
-    write_files(cluster, "foreign")
+    write_files(cluster, "old")
     for index in range(60):
         cluster.run("pool", "set-quota", "data", f"{index + 1}GiB")
     cluster.stop_all()
@@ -120,6 +121,60 @@ def test_storage_node_refuses_a_disk_of_an_earlier_cluster_with_the_same_keys(
     check_disk_is_refused(cluster, old_directory)
 
 
+def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) -> None:
+    """The operator wrongly vouches for a disk whose segments have the same ids and lengths."""
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    for index in range(FILE_COUNT):  # Each session takes an id, so the files get odd and even ones.
+        write_files(cluster, "old", range(index, index + 1))
+    cluster.stop_all()
+    old_directory = (cluster.directory / "nodes").rename(cluster.directory / "old-nodes")
+    (old_directory / "storage-0" / "adopt-disk").touch()
+    cluster.start_all()
+    write_files(cluster)
+    start_with_disk(cluster, "storage-0", old_directory)
+    cluster.run("status", "--wait")
+    assert "has replicas with different content" in cluster.run("fsck", check=False).stdout
+
+
+@contextmanager
+def roll_back_storage(cluster: Cluster) -> Iterator[None]:
+    """Lose the changes that the block makes in a minimal cluster, and accept the loss."""
+    storage_names = cluster.list_node_names("storage")
+    old_directory = cluster.directory / "old-nodes"
+    cluster.kill_nodes(*storage_names)
+    for name in storage_names:
+        shutil.copytree(cluster.get_node(name).data_directory, old_directory / name)
+    cluster.start_nodes(*storage_names)
+    yield
+    cluster.kill_nodes("metadata-0", *storage_names)
+    cluster.erase_nodes("metadata-0", *storage_names)
+    for name in storage_names:
+        shutil.copytree(old_directory / name, cluster.get_node(name).data_directory)
+    cluster.start_nodes("metadata-0", *storage_names)
+    wait_until(
+        lambda: cluster.run("node", "accept-loss", "storage-0", check=False).returncode == 0,
+        "all three nodes have failed the disk check",
+    )
+
+
+def test_no_id_is_reused_after_an_accepted_loss(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+
+    def list_inodes() -> set[int]:
+        with Client(cluster.config_path) as client:
+            return {attributes.inode for attributes in client.scandir("/").values()}
+
+    with roll_back_storage(cluster):
+        write_files(cluster, "old")
+        lost_inodes = list_inodes()
+    assert list_inodes() == set()
+    write_files(cluster)
+    assert min(list_inodes()) > max(lost_inodes)
+    check_files(cluster)
+
+
 def test_foreign_metadata_disk_does_not_halt_the_map_service(
     cluster: Cluster, foreign_directory: Path
 ) -> None:
@@ -194,5 +249,10 @@ def test_node_at_the_address_of_a_dead_node_is_not_taken_for_it(cluster: Cluster
     cluster.config_path.write_text(config.replace("swapped", moved_node.address))
     cluster.start_nodes(moved_node.name)
     cluster.start_nodes(*map_names)
-    messages = [problem["message"] for problem in cluster.get_status()["problems"]]
-    assert "storage node storage-0 is down" in messages
+
+    def is_reported_down() -> bool:
+        status = cluster.get_status()
+        assert status["health"] != "ok"
+        return "storage node storage-0 is down" in [row["message"] for row in status["problems"]]
+
+    wait_until(is_reported_down, "status reports the dead node")

@@ -100,6 +100,8 @@ Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
                        awaited.front()->name(), group.group_id);
     }
   }
+  const auto get_pool = [](const ReplicaGroup& group) { return GetPool(group.group_id); };
+  if (std::ranges::count(groups, PoolId::kMetadata, get_pool) > 0) editor.IncrementRollbackCount();
   for (ReplicaGroup& group : groups) {
     for (size_t index = 0; index < kReplicaCount; ++index) {
       group.member_states[index] = map.FindNode(group.node_ids[index])->is_lost()

@@ -1,5 +1,6 @@
 #include "shard/journal/journal_manifest.h"
 
+#include "map/cluster_map.h"
 #include "runtime/backoff.h"
 #include "shard/journal/batch_format.h"
 #include "shard/journal/journal_reader.h"
@@ -89,6 +90,11 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   end_offset_ = writes.empty() ? image.end_offset() : writes.back().end_offset();
   for (const pb::Extent& extent : image.extents()) extents_.Insert(extent);
   compacted_ranges_ = image.compacted_ranges();
+  // Recovery has used the groups' latest versions, so the map has each rollback that affects it.
+  rollback_offsets_ = image.rollback_offsets();
+  while (std::cmp_less(rollback_offsets_.size(), writer_.storage.map().rollback_count())) {
+    rollback_offsets_.Add(end_offset_);
+  }
   for (const StreamWrite& write : writes) {
     for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
   }
@@ -135,6 +141,7 @@ Task<> JournalManifest::Commit(pb::Checkpoint checkpoint, uint64_t begin_offset)
 pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) const {
   pb::ShardImage image;
   image.set_journal_id(journal_id_);
+  *image.mutable_rollback_offsets() = rollback_offsets_;
   if (position.journal_id() == journal_id_ && position.offset() >= begin_offset_ &&
       !IsInsideCompactedRange(compacted_ranges_, position.offset())) {
     image.set_begin_offset(std::min(position.offset(), end_offset_));

@@ -61,6 +61,9 @@ class JournalManifest {
   uint64_t GetCompactionSavings(uint64_t offset) const;
 
   uint64_t journal_id() const { return journal_id_; }
+  const google::protobuf::RepeatedField<uint64_t>& rollback_offsets() const {
+    return rollback_offsets_;
+  }
   const pb::Checkpoint& checkpoint() const { return checkpoint_; }
   uint64_t begin_offset() const { return begin_offset_; }
   uint64_t end_offset() const { return end_offset_; }
@@ -83,6 +86,7 @@ class JournalManifest {
   uint64_t end_offset_ = 0;
   ExtentMap extents_;
   google::protobuf::RepeatedPtrField<pb::CompactedRange> compacted_ranges_;
+  google::protobuf::RepeatedField<uint64_t> rollback_offsets_;
   uint64_t last_sequence_ = 0;
   absl::flat_hash_set<SegmentId> finished_segment_ids_;
   std::optional<TimePoint> recovery_start_time_;

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "shard/journal/batch_format.h"
 #include "shard/journal/journal_reader.h"
+#include "shard/journal/journal_rollback.h"
 #include "shard/keys.h"
 #include "shard/replica/update_coalescing.h"
 
@@ -124,7 +125,7 @@ Task<Status> LocalReplica::OpenDatabase() {
   co_return {};
 }
 
-Task<Status> LocalReplica::RemoveDatabase() {
+Task<Status> LocalReplica::RemoveDatabase(bool should_keep_files) {
   const Semaphore::Permit permit = co_await sync_mutex_.Acquire();
   database_.reset();
   write_buffer_.clear();
@@ -132,10 +133,11 @@ Task<Status> LocalReplica::RemoveDatabase() {
   flushed_offset_ = 0;
   // The rename keeps a crash from leaving a database that lacks some of its files.
   Disk& disk = runtime_.disk();
-  const std::string obsolete_path = GetPath("obsolete");
+  const std::string obsolete_path = GetPath(should_keep_files ? "rolled-back" : "obsolete");
   CO_RETURN_IF_ERROR(co_await disk.RemoveAll(obsolete_path));
   const Status status = co_await disk.Rename(GetPath(kDatabaseName), obsolete_path);
   if (!HasErrorCode(status, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(status);
+  if (should_keep_files) co_return {};
   co_return co_await disk.RemoveAll(obsolete_path);
 }
 
@@ -161,12 +163,19 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
     CO_RETURN_IF_ERROR(co_await RemoveFiles());
     CO_RETURN_IF_ERROR(co_await OpenDatabase());
   }
+  if (HasRolledBackBatches(position_, image.rollback_offsets())) {
+    LOG(kWarning, "replacing {}, whose last changes the journal has lost", directory_);
+    download_.Reset();
+    CO_RETURN_IF_ERROR(co_await RemoveDatabase(/*should_keep_files=*/true));
+    CO_RETURN_IF_ERROR(co_await OpenDatabase());
+  }
   if (IsInsideCompactedRange(image.compacted_ranges(), position_.offset())) {
     runtime_.ReachTracePoint("shard.replica_inside_compacted_range");
     CO_RETURN_IF_ERROR(co_await RemoveDatabase());
     CO_RETURN_IF_ERROR(co_await OpenDatabase());
   }
   position_.set_journal_id(image.journal_id());
+  position_.set_rollback_count(image.rollback_offsets_size());
   if (position_.offset() < image.begin_offset()) {
     if (download_.journal_offset() < image.begin_offset()) {
       co_return co_await download_.Download(image.checkpoint());
@@ -178,6 +187,7 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
       co_return MakeError(ErrorCode::kCorrupt, "the checkpoint has offset={}; begin_offset={}",
                           position_.offset(), image.begin_offset());
     }
+    position_.set_rollback_count(image.rollback_offsets_size());
     kRestoreCount.Increment();
     runtime_.ReachTracePoint("shard.checkpoint_restored");
   }

@@ -65,7 +65,8 @@ class LocalReplica {
   uint64_t CountFullBuffers() const;
   std::string GetPath(std::string_view name) const;
   Task<Status> OpenDatabase();
-  Task<Status> RemoveDatabase();
+  // With `should_keep_files`, they stay in the directory "rolled-back".
+  Task<Status> RemoveDatabase(bool should_keep_files = false);
   Task<Status> OpenOrReplaceDatabase();
   Task<Status> RemoveFiles();
   Task<Status> ApplyImage(pb::ShardImage image);

@@ -1,5 +1,6 @@
 #include "shard/server/standby_tracker.h"
 
+#include "shard/journal/journal_rollback.h"
 #include "shard/server/shard_methods.h"
 
 namespace epochfs {
@@ -10,7 +11,10 @@ constexpr Duration kMaxTrimDelay = 300ms;
 }  // namespace
 
 Task<Result<pb::ShardImage>> StandbyTracker::FollowJournal(const pb::JournalPosition& position) {
-  if (position.journal_id() != manifest_.journal_id()) co_return manifest_.BuildImage();
+  if (position.journal_id() != manifest_.journal_id() ||
+      HasRolledBackBatches(position, manifest_.rollback_offsets())) {
+    co_return manifest_.BuildImage();
+  }
   standby_offset_ = position.offset();
   standby_expiry_time_ = runtime_.GetDeadline(2 * kMaxFollowDuration);
   standby_advanced_.NotifyAll();

@@ -17,6 +17,8 @@ constexpr Duration kWriteDeferral = 5ms;
 // Keeps one stall from outweighing lasting slowness.
 constexpr Duration kMaxLatencySample = 100ms;
 constexpr int kLatencySmoothingBatchCount = 32;
+// Exceeds the ids that a shard issues in the lost end of its journal.
+constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
 
 const Counter kTransactionCount("epochfs_shard_transactions_total",
                                 "Transactions completed, read-only ones included.");
@@ -34,11 +36,18 @@ JournaledStore::JournaledStore(Runtime& runtime, SpaceBudget& space, LocalReplic
              .cache = PartitionCache(cache_budget_bytes)},
       clock_(runtime) {}
 
-Task<Status> JournaledStore::Load() {
+Task<Status> JournaledStore::Load(uint64_t rollback_count) {
   KeyValueStore& database = state_.replica.database();
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await database.Get(EncodeStoredKey(kStatePartition, kCountersKey)));
   CO_RETURN_IF_ERROR(ParseValue(value.value_or(""), state_.counters));
+  // Storage nodes, clients and other shards may still know the ids that the lost batches issued.
+  if (pb::ShardCounters& counters = state_.counters; counters.rollback_count() < rollback_count) {
+    counters.set_allocated_id_count(
+        counters.allocated_id_count() +
+        ((rollback_count - counters.rollback_count()) * kRollbackIdMargin));
+    counters.set_rollback_count(rollback_count);
+  }
   state_.committed_id_count = state_.counters.allocated_id_count();
   clock_.ObserveTimestamp(state_.counters.clock_ns());
   co_return co_await state_.feed.Load(database, state_.counters);

@@ -12,8 +12,9 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
   JournaledStore(Runtime& runtime, SpaceBudget& space, LocalReplica& replica,
                  JournalWriter& journal, uint64_t cache_budget_bytes);
 
-  // Call it first. The replica's database must have the whole journal.
-  Task<Status> Load();
+  // Call it first. The replica's database must have the whole journal. `rollback_count` counts
+  // the losses that the journal may have had, after each of which a range of ids is skipped.
+  Task<Status> Load(uint64_t rollback_count);
 
   Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
   Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,

@@ -79,6 +79,7 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
     co_return MakeError(is_disk_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                         "cannot write segment_id={}: {}", segment_id, status.error().message);
   }
+  if (admission->is_duplicate) CO_RETURN_IF_ERROR(co_await CheckDuplicate(request, payload_size));
   if (context.role == Role::kClient) repair_throttle_.RecordClientWrite();
   if (payload_size > kMaxSmallTransferSize) last_bulk_sync_time_ = runtime_.GetTime();
   heartbeats_.AddWrittenBytes(payload_size);
@@ -154,6 +155,24 @@ Task<Result<AppendHandler::Admission>> AppendHandler::Admit(const CallContext& c
   }
 }
 
+Task<Status> AppendHandler::CheckDuplicate(const pb::AppendRequest& request, size_t payload_size) {
+  const SegmentKey key{GroupId{request.grant().group_id()},
+                       SegmentId{request.grant().segment_id()}};
+  const uint64_t offset = request.segment_offset();
+  const Result<SegmentPtr> segment = co_await store_.LoadSegment(key);
+  if (!segment) co_return MakeError(ErrorCode::kUnavailable, "{}", segment.error().message);
+  const auto records = co_await store_.reader().ReadRecords(**segment, offset, /*max_count=*/1);
+  if ((*segment)->length() == 0) co_return {};  // It was deleted after the admission.
+  if (!records) co_return MakeError(ErrorCode::kUnavailable, "{}", records.error().message);
+  if (!records->empty() && records->front().segment_offset == offset &&
+      records->front().payload.size() == payload_size &&
+      records->front().checksum() == request.checksum()) {
+    co_return {};
+  }
+  co_return MakeError(ErrorCode::kOffsetMismatch, "segment_id={} has other content at offset={}",
+                      key.segment_id, offset);
+}
+
 Status AppendHandler::CheckFence(InstanceId writer, const pb::AppendRequest& request) const {
   const ClusterMap& map = node_epoch_.map();
   if (map.IsBlocklisted(writer)) {
@@ -184,10 +203,11 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
     return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),
                      map.epoch());
   }
+  const bool is_duplicate = record.segment_offset < segment.admitted_length();
   ASSIGN_OR_RETURN(CommitPtr commit, store_.Append(segment, record, request.space_class(),
                                                    ChooseLog(pool_id, request.is_bulk(), segment,
                                                              record.payload.size())));
-  return Admission{std::move(commit), node_epoch_.AdmitAppend()};
+  return Admission{std::move(commit), node_epoch_.AdmitAppend(), is_duplicate};
 }
 
 }  // namespace epochfs

@@ -39,6 +39,7 @@ class AppendHandler {
   struct Admission {
     CommitPtr commit;
     Epoch epoch;
+    bool is_duplicate = false;
   };
 
   Status CheckFence(InstanceId writer, const pb::AppendRequest& request) const;
@@ -46,6 +47,8 @@ class AppendHandler {
   // Sets `queue_permit` for a large record of a file. The caller keeps it until the commit ends.
   Task<Result<Admission>> Admit(const CallContext& context, const pb::AppendRequest& request,
                                 Record record, Semaphore::Permit& queue_permit);
+  // Fails unless the stored record at the offset of `request` has the content of `request`.
+  Task<Status> CheckDuplicate(const pb::AppendRequest& request, size_t payload_size);
   Result<Admission> TryAdmit(InstanceId writer, const pb::AppendRequest& request,
                              const Record& record, Segment& segment);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/checksum.h"
 #include "base/metrics.h"
 #include "runtime/for_each.h"
 
@@ -191,7 +192,13 @@ Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
         CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
         replica.set_length(segment->length());
         if (segment->length() < min_length) group_tracker_.RequestComparison(key.group_id);
-        replica.set_is_corrupt(!(co_await store_.reader().FindDamagedRecords(*segment)).empty());
+        const auto add_checksum = [&](const Record& record) {
+          if (record.segment_offset >= min_length) return;
+          replica.set_content_checksum(
+              ComputeCrc32c(std::to_string(record.checksum()), replica.content_checksum()));
+        };
+        replica.set_is_corrupt(
+            !(co_await store_.reader().FindDamagedRecords(*segment, add_checksum)).empty());
         co_return {};
       }));
   co_return response;

@@ -54,7 +54,8 @@ Task<Result<std::vector<Record>>> SegmentReader::ReadRecords(const Segment& segm
   });
 }
 
-Task<std::vector<uint64_t>> SegmentReader::FindDamagedRecords(const Segment& segment) {
+Task<std::vector<uint64_t>> SegmentReader::FindDamagedRecords(
+    const Segment& segment, std::function<void(const Record&)> visit) {
   std::vector<uint64_t> damaged_offsets;
   size_t batch_size = kMaxSegmentRecordCount;
   for (size_t index = 0; index < segment.records().size();) {
@@ -64,6 +65,7 @@ Task<std::vector<uint64_t>> SegmentReader::FindDamagedRecords(const Segment& seg
     });
     if (records) {
       index += records->size();
+      if (visit) std::ranges::for_each(*records, visit);
     } else if (std::exchange(batch_size, 1) == 1) {
       damaged_offsets.push_back(offset);
       ++index;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "storage/index/segment_index.h"
@@ -23,7 +24,9 @@ class SegmentReader {
   Task<Result<std::vector<Record>>> ReadRecords(const Segment& segment, uint64_t offset,
                                                 size_t max_count);
   // Reads the whole segment from the disk, and returns the offsets of its unreadable records.
-  Task<std::vector<uint64_t>> FindDamagedRecords(const Segment& segment);
+  // `visit` gets the others, in order.
+  Task<std::vector<uint64_t>> FindDamagedRecords(const Segment& segment,
+                                                 std::function<void(const Record&)> visit = {});
 
  private:
   template <typename Function>

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "unit/storage/group_test_fixture.h"
 
 namespace epochfs {
@@ -121,6 +122,21 @@ TEST_F(StorageServiceTest, FullPoolRefusesNewRecordsButAcknowledgesDuplicates) {
     co_await Sleep(3s);
     EXPECT_OK(co_await Append(node_a_, grant_, 0, kMiB));
     EXPECT_ERROR(co_await Append(node_a_, grant_, kMiB, 1), ErrorCode::kNoSpace);
+  });
+}
+
+TEST_F(StorageServiceTest, RecordWithOtherContentIsNoDuplicate) {
+  simulator().Run([&]() -> Task<> {
+    constexpr size_t kLength = 100;
+    const std::string content(kLength, 'x');
+    pb::AppendRequest request = MakeAppendRequest(grant_, 0, kLength);
+    request.set_node_id(ToInteger(node_a_));
+    request.set_checksum(ComputeCrc32c(content));
+    CO_ASSERT_OK(co_await Append(node_a_, grant_, 0, kLength));
+    EXPECT_ERROR(co_await writer().Call(kAppend, GetAddress(node_a_), request,
+                                        {.payload = {Bytes::FromString(content)}}),
+                 ErrorCode::kOffsetMismatch);
+    EXPECT_OK(co_await Append(node_a_, grant_, 0, kLength));
   });
 }
 

@@ -1,0 +1,57 @@
+"""Open issues of the map service."""
+
+import pytest
+
+from checker.faults import has_problem
+from harness import Cluster, wait_until
+from stored_cluster import CLUSTER_OPTIONS, ETCD_KEY_RANGE, call_etcd
+from test_cluster_identity import (
+    MINIMAL_CLUSTER_OPTIONS,
+    erase_etcd,
+    roll_back_storage,
+    start_until_halted,
+    write_files,
+)
+from test_keys import get_key_states
+
+
+@pytest.mark.xfail(reason="it needs `map restore`", raises=TimeoutError, strict=True)
+def test_map_service_recovers_from_a_rollback_of_etcd(unstarted_cluster: Cluster) -> None:
+    """Two old etcd disks and a late member have this effect, after a wait of 60 s."""
+    cluster = unstarted_cluster
+    cluster.start_all(*CLUSTER_OPTIONS)
+    old_entries = call_etcd(cluster, "range", ETCD_KEY_RANGE)["kvs"]
+    cluster.run("pool", "set-quota", "data", "1GiB")
+    erase_etcd(cluster)
+    for entry in old_entries:
+        call_etcd(cluster, "put", {"key": entry["key"], "value": entry["value"]})
+    start_until_halted(cluster)
+    wait_until(lambda: not has_problem(cluster, "etcd_state_lost"), "it recovers", timeout_s=15)
+
+
+@pytest.mark.xfail(
+    reason="no surviving state records the revocation", raises=AssertionError, strict=True
+)
+def test_forced_restore_without_mirrors_keeps_a_revocation(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*CLUSTER_OPTIONS)
+    backup_path = cluster.directory / "map.backup"
+    cluster.create_key("host")
+    cluster.run("map", "backup", backup_path)
+    cluster.run("key", "revoke", "host")
+    erase_etcd(cluster)
+    cluster.start_nodes(*cluster.list_node_names("map"))
+    cluster.run("map", "restore", backup_path, "--force")
+    assert get_key_states(cluster)["host"] == "revoked"
+
+
+@pytest.mark.xfail(reason="record numbers are consecutive", raises=AssertionError, strict=True)
+def test_no_feed_record_number_is_reused_after_an_accepted_loss(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    cluster.run("feed", "register", "reader")
+    with roll_back_storage(cluster):
+        write_files(cluster, "old")
+        lost_numbers = {record["record"] for record in cluster.read_feed("reader")}
+    write_files(cluster)
+    assert lost_numbers.isdisjoint(record["record"] for record in cluster.read_feed("reader"))
