@@ -31,6 +31,28 @@ A page grant stays exclusive. Before it starts, the other mounts drop their page
 extends the file under it commits and sends `RefreshMounts` too. An open fetches the size once more, after it is registered.
 The poll remains for a writer that dies between its commit and `RefreshMounts`.
 
+## `SEEK_END` beside short page reads
+
+The independent test still got offsets that the file never had: 1 in 28,000 calls after the fix above. The kernel lowers its size
+to the end of a short page read, which is the page's offset if that lies beyond the file's end. If another update overtakes the read, it
+serves the page's zeros instead. So before such a reply, a worker calls `statx`. That stores the true size and then blocks on the
+read's page, which its `wchan` shows. If the file has grown meanwhile, the read is repeated, at most 8 times.
+
+The first version took 300 ms per truncation. The getattr of that `statx` waited for a notification that waited for the held page, and
+each drop waited for the inode lock of an `lseek`, although no page was writable.
+
+Test: `test_copies_beside_remote_truncations_leave_only_real_sizes`, which failed before. The checker no longer accepts a larger `SEEK_END`.
+It costs a `statx` for each read of the last page of a file that has shrunk while the mount knew it.
+
+## A `flock` that outlived `close`
+
+Readahead for a mapping keeps the kernel's file open, so its release came after `close`, and another client got `EAGAIN`. The holder's
+answer to a lock check now waits for the file's page reads in progress. The kernel queues the release within the last reply.
+A read that an overloaded mount has received but not started is not waited for. Synchronous readahead was not tried: it can lock pages
+whose read the mount has not received, which an eviction would wait for.
+
+Test: `test_flock_ends_with_a_close_during_readahead`, which failed before.
+
 ## Designs that deadlock
 
 These were rejected by reasoning, not built.

@@ -108,7 +108,7 @@ void ClientInstance::HandleRevocation(const pb::Revocation& revocation) {
 
 void ClientInstance::HandleCheck(const pb::Revocation& check) {
   if (is_closing_sessions_) return;
-  (check.check() == pb::Revocation::KERNEL_CACHE ? kernel_cache_updates_ : check_answers_)
+  (options_.kernel_cache_observer != nullptr ? kernel_cache_updates_ : check_answers_)
       .Spawn(AnswerCheck(check));
 }
 
@@ -128,6 +128,11 @@ Task<> ClientInstance::AnswerCheck(pb::Revocation check) {
   const InodeId inode_id{check.inode()};
   if (check.check() == pb::Revocation::UNLOCKS) {
     co_await WaitForUnlocks(context_.runtime, options_, cache_.GetInode(inode_id));
+    if (options_.kernel_cache_observer != nullptr) {
+      // Readahead delays the kernel's report of a close.
+      co_await options_.kernel_cache_observer->WaitForPageReads(inode_id);
+      co_await WaitForUnlocks(context_.runtime, options_, cache_.GetInode(inode_id));
+    }
   } else if (check.check() == pb::Revocation::KERNEL_CACHE) {
     co_await UpdateKernelCache(check);
   } else {

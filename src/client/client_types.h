@@ -34,11 +34,13 @@ class DirectoryObserver {
 using PageReleaseHandler = std::function<Task<>(InodeId)>;
 
 // Updates a kernel's cache of an open file during another client's change, which waits for that.
-// Its tasks must end within seconds, and may be cancelled.
+// Its tasks may be cancelled. Those that update the cache must end within seconds.
 class KernelCacheObserver {
  public:
   virtual ~KernelCacheObserver() = default;
 
+  // Waits for the reads into the page cache that are in progress, during which a file stays open.
+  virtual Task<> WaitForPageReads(InodeId inode) = 0;
   virtual Task<> DropPages(InodeId inode) = 0;
   // `get_attributes` returns the newest that the client has seen.
   virtual Task<> UpdateAttributes(InodeId inode,

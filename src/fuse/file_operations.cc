@@ -12,6 +12,8 @@ namespace {
 
 // __FMODE_EXEC: the kernel sets it in the flags of the open for execve, and a caller cannot.
 constexpr int kExecOpenFlag = 0x20;
+// Bounds the repeated reads of a page at the end of a file that keeps growing.
+constexpr int kMaxShortPageReadCount = 8;
 
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
   mount.kernel_sizes.RecordClose(node, flags);
@@ -135,10 +137,15 @@ void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply)
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
-  CO_ASSIGN_OR_RETURN(const BytesList data,
+  const auto page_read = mount.kernel_cache_updater.BeginPageRead(node.inode());
+  CO_ASSIGN_OR_RETURN(BytesList data,
                       co_await mount.page_cache.ReadPages(file, offset, size, request.thread()));
-  if (const size_t read_size = GetTotalSize(data); read_size < size)
-    mount.kernel_sizes.RecordShortPageRead(node, offset + read_size);
+  for (int read_count = 1; GetTotalSize(data) < size; ++read_count) {
+    const bool is_end_current = co_await mount.kernel_sizes.PrepareShortPageRead(
+        node, offset + GetTotalSize(data), GetInodePath(mount.mount_point, node));
+    if (is_end_current || read_count == kMaxShortPageReadCount) break;
+    CO_ASSIGN_OR_RETURN(data, co_await mount.client.Read(file, offset, size));
+  }
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   mount.page_cache.RecordLoadedPages(node.inode(), offset, data);
   co_return {};

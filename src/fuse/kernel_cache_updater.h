@@ -1,6 +1,10 @@
 #pragma once
 
+#include <map>
+#include <memory>
+
 #include "client/client_types.h"
+#include "runtime/sync.h"
 
 namespace epochfs::fuse {
 
@@ -15,11 +19,16 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   KernelCacheUpdater(const KernelCacheUpdater&) = delete;
   ~KernelCacheUpdater() override;
 
+  // Hold the result until the reply to a read into the page cache.
+  std::shared_ptr<void> BeginPageRead(InodeId inode);
+
  private:
+  Task<> WaitForPageReads(InodeId inode) override;
   Task<> DropPages(InodeId inode) override;
   Task<> UpdateAttributes(InodeId inode, std::function<pb::Attributes()> get_attributes) override;
 
   MountState& mount_;
+  std::multimap<InodeId, std::shared_ptr<Event>> page_reads_;  // Each is set at its end.
 };
 
 }  // namespace epochfs::fuse

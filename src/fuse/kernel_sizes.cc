@@ -3,7 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <atomic>
+
+#include "base/text_file.h"
 #include "fuse/caller.h"
 
 namespace epochfs::fuse {
@@ -27,6 +31,12 @@ void FetchSizeUntilCached(const std::string& path) {
     const auto size_and_owner = get_size_and_owner(AT_STATX_FORCE_SYNC);
     if (get_size_and_owner(AT_STATX_DONT_SYNC) == size_and_owner) return;
   }
+}
+
+bool IsBlockedOnPage(pid_t worker_id) {
+  return ReadTextFile(fmt::format("/proc/self/task/{}/wchan", worker_id))
+      .value_or("")
+      .starts_with("folio_");
 }
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
@@ -87,11 +97,31 @@ void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   ReleaseNode(node);
 }
 
-void KernelSizes::RecordShortPageRead(KernelNode node, uint64_t end_offset) {
-  if (OpenNode* state = FindNode(node)) {
-    state->sizes.possible.Add(end_offset);
-    RecordSize(node, std::min(state->sizes.last, end_offset));
+// The kernel lowers the cached size to `end_offset`, which can be beyond the file's end. If it
+// skips that, it serves the page's zeros as content. So the true size must be cached first. A statx
+// stores the size and then blocks on this read's page, in order to drop it.
+Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, uint64_t end_offset,
+                                             std::string path) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  bool is_end_current = true;
+  // Under a page grant, every change of the size has passed through this kernel.
+  if (!client_.HasPageGrant(node.inode()) && MayExceedSize(node, end_offset)) {
+    const auto worker_id = std::make_shared<std::atomic<pid_t>>(0);
+    const auto wait_until_blocked = [&]() -> Task<> {
+      for (Duration delay = kMinThreadPollInterval; !IsBlockedOnPage(*worker_id); delay *= 2)
+        co_await runtime_.Sleep(delay);
+    };
+    ++state.held_read_count;
+    co_await RunUntil(RefreshSize(std::move(path), kRemoteNotificationTimeout, worker_id),
+                      wait_until_blocked());
+    --state.held_read_count;
+    const auto attributes = co_await client_.GetAttributes(node.inode());
+    is_end_current = !attributes || attributes->size() <= end_offset;
   }
+  state.sizes.possible.Add(end_offset);
+  RecordSize(node, std::min(state.sizes.last, end_offset));
+  co_return is_end_current;
 }
 
 void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
@@ -156,7 +186,8 @@ Task<> KernelSizes::PrepareStatReply(KernelNode node, uint64_t size) {
   const OpenNode* state = FindNode(node);
   if (state == nullptr || !state->sizes.possible.HasValueBelow(size)) co_return;
   if (size > state->ensured_size) StartRaise(node, size, /*should_drop_pages=*/true);
-  co_await WaitForNotifications(node, kNotificationTimeout);
+  // A notification can block on the page of a read that waits for this reply.
+  if (state->held_read_count == 0) co_await WaitForNotifications(node, kNotificationTimeout);
 }
 
 // The kernel may ignore the reply. A notification that changes nothing does not cause that.
@@ -173,11 +204,16 @@ bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
   return state != nullptr && state->sizes.possible.HasValueAbove(size);
 }
 
-Task<> KernelSizes::RefreshSize(std::string path, Duration timeout) {
+Task<> KernelSizes::RefreshSize(std::string path, Duration timeout,
+                                std::shared_ptr<std::atomic<pid_t>> worker_id) {
   if (is_stopped_) co_return;
   const auto refreshed = std::make_shared<Event>();
-  notifications_.Spawn([this, path = std::move(path), refreshed]() -> Task<> {
-    co_await runtime_.RunOnWorker([path] { FetchSizeUntilCached(path); });
+  notifications_.Spawn([this, path = std::move(path), refreshed, worker_id]() -> Task<> {
+    co_await refresh_workers_.RunOnWorker([path, worker_id] {
+      if (worker_id) *worker_id = gettid();
+      FetchSizeUntilCached(path);
+      if (worker_id) *worker_id = 0;
+    });
     refreshed->Set();
   });
   co_await RunUntil(refreshed->Wait(), runtime_.Sleep(timeout));

@@ -2,12 +2,14 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <memory>
 
 #include "base/generational_map.h"
 #include "client/client.h"
 #include "fuse/kernel_session.h"
 #include "fuse/size_set.h"
+#include "runtime/system/worker_pool.h"
 
 namespace epochfs::fuse {
 
@@ -35,8 +37,9 @@ class KernelSizes {
 
   // Call with each reply that makes the kernel replace the cached size.
   void RecordSize(KernelNode node, uint64_t size);
-  // The kernel lowers the cached size to the end of a short read into the page cache.
-  void RecordShortPageRead(KernelNode node, uint64_t end_offset);
+  // Call before the reply to a short read into the page cache. `path` is that of GetInodePath.
+  // Returns false if the file has meanwhile grown beyond `end_offset`.
+  Task<bool> PrepareShortPageRead(KernelNode node, uint64_t end_offset, std::string path);
   // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
   void RecordWrite(KernelNode node, uint64_t end_offset);
   void RecordTruncation(KernelNode node, uint64_t size);
@@ -59,7 +62,9 @@ class KernelSizes {
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
   // Makes the kernel cache the current size and owner through `path`, even if the size is lower.
-  Task<> RefreshSize(std::string path, Duration timeout);
+  // `worker_id`, if set, has the id of the thread that makes the calls, and otherwise 0.
+  Task<> RefreshSize(std::string path, Duration timeout,
+                     std::shared_ptr<std::atomic<pid_t>> worker_id = nullptr);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
@@ -90,6 +95,7 @@ class KernelSizes {
 
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
+    uint32_t held_read_count = 0;  // The page reads that wait for RefreshSize.
     ReportedSizes sizes;
     uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
     uint64_t raised_size = 0;     // The largest in a notification.
@@ -117,6 +123,8 @@ class KernelSizes {
   Client& client_;
   const KernelSession& session_;
   bool is_stopped_ = false;
+  // They block on pages and on getattr requests, which can both wait for the runtime's workers.
+  WorkerPool refresh_workers_{runtime_, /*max_thread_count=*/64};
   TaskScope notifications_;
   absl::node_hash_map<uint64_t, OpenNode> open_nodes_;
   GenerationalMap<uint64_t, ReportedSizes, 14'000> closed_nodes_;

@@ -64,7 +64,6 @@ struct MountState {
   PageDropper page_dropper{runtime, session, mount_point};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
   KernelCacheUpdater kernel_cache_updater{*this};
-  absl::flat_hash_set<pid_t> internal_threads;  // Those that have opened an InternalFile.
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

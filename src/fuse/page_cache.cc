@@ -86,7 +86,10 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
       co_await watched_file.StartWriteback(pages);
     }
   }
-  Task<> WaitForInodeLock() override { return cache.dropper_.WaitForInodeLock(node); }
+  Task<> WaitForInodeLock() override {
+    if (!mappable_handles.empty())
+      co_await cache.dropper_.WaitForInodeLock(node);  // Otherwise no writeback can be deferred.
+  }
   Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(node); }
 
   Task<> ReceiveRequestsOfThread(pid_t thread_id) {

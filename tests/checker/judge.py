@@ -26,8 +26,6 @@ from checker.history import (
     read_operations,
 )
 from checker.linearizability import (
-    UPPER_BOUND_VARIANT,
-    get_max_effect_ns,
     is_indeterminate,
     is_linearizable,
 )
@@ -79,23 +77,18 @@ def are_concurrent(first: Operation, second: Operation) -> bool:
 
 
 def relax_size(query: Operation, history: Sequence[Operation]) -> Operation:
-    """Allow the kernel's two exceptions to the size that `query` returns; see docs/posix.md."""
-    own_calls = [
-        call
-        for call in history
-        if call.client == query.client and call is not query and are_concurrent(call, query)
-    ]
-    if query.variant != "seek":
-        is_truncating = any(call.kind == "truncate" for call in own_calls)
-        return replace(query, size=None) if is_truncating else query
-    is_remotely_truncated = any(
-        call.kind == "truncate"
-        and call.client != query.client
-        and call.start_ns < get_max_effect_ns(query)
-        for call in history
+    """Allow the kernel's exception to the size that `query` returns; see docs/posix.md."""
+    is_exempt = any(
+        change.kind in ("append", "overwrite", "truncate")
+        and change.client != query.client
+        and (are_concurrent(change, truncation) or are_concurrent(change, query))
+        for truncation in history
+        if truncation.kind == "truncate"
+        and truncation.client == query.client
+        and are_concurrent(truncation, query)
+        for change in history
     )
-    is_upper_bound = own_calls and is_remotely_truncated
-    return replace(query, variant=UPPER_BOUND_VARIANT) if is_upper_bound else query
+    return replace(query, size=None) if is_exempt and query.variant != "seek" else query
 
 
 def check_linearizability(

@@ -11,7 +11,6 @@ DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
 QUERY_KINDS = {"read", "stat", "open", "list"}
 KINDS_THAT_NEED_NO_SPACE = {*QUERY_KINDS, "truncate", "punch", "unlink", "chmod"}
 INITIAL_MODE = 0o700
-UPPER_BOUND_VARIANT = "upper_bound"  # Of a "stat" whose size may exceed the file's.
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist. The names of
 # an "inode" key are links to one file, whose blocks and mode are in two further elements. The only
@@ -127,8 +126,7 @@ def get_next_state(state: State, operation: Operation, may_fill_feed: bool) -> S
     if operation.tokens is not None and tuple(operation.tokens) != blocks:
         return None
     size = len(blocks) * BLOCK_SIZE
-    is_size_bounded = operation.variant == UPPER_BOUND_VARIANT and size < (operation.size or 0)
-    if operation.size not in (None, size) and not is_size_bounded:
+    if operation.size not in (None, size):
         return None
     if operation.object_type == "inode" and operation.link_count is not None:
         is_mode_current = state[MODE_INDEX] == (str(operation.mode),)

@@ -1,8 +1,10 @@
 """Calls for which the kernel uses its cached file size, after another mount changed the size."""
 
+import ctypes
 import os
 import random
 import subprocess
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,11 +16,13 @@ import pytest
 from harness import Cluster, wait_until
 from harness.kernel import KERNEL_VERSION
 from harness.mount import WITHOUT_PTRACE
-from harness.system_calls import RWF_NOAPPEND, read_with_aio
+from harness.system_calls import RWF_NOAPPEND, check_result, libc, read_with_aio
 
 Directories = tuple[Path, Path]
 CopyCall = Callable[[int, int], int]
 MIB = 1024 * 1024
+AT_EMPTY_PATH = 0x1000
+AT_STATX_DONT_SYNC = 0x4000
 
 
 def call_copy_file_range(source: int, target: int) -> int:
@@ -39,6 +43,13 @@ def call_splice(source: int, target: int) -> int:
 def call_aio_read(source: int, target: int) -> int:
     data = read_with_aio(source, 4096, os.lseek(target, 0, os.SEEK_CUR))
     return os.write(target, data)
+
+
+def read_cached_size(descriptor: int) -> int:
+    """Return the size that lseek uses if the kernel ignores its reply."""
+    attributes = ctypes.create_string_buffer(256)
+    check_result(libc.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, attributes))
+    return int.from_bytes(attributes.raw[40:48], sys.byteorder)
 
 
 def copy_to_end(copy: CopyCall, source: int, target: int) -> None:
@@ -228,3 +239,33 @@ def test_positional_write_at_the_cached_size_does_not_append(
             os.pwritev(file.fileno(), [b"D"], 3, write_flags)
             os.pwritev(file.fileno(), [b"A"], 0, write_flags)
     assert (first / "file").read_bytes() == b"AbcDef"
+
+
+def test_copies_beside_remote_truncations_leave_only_real_sizes(
+    mounted_directories: Directories
+) -> None:
+    def repeat_copy(seed: int) -> None:
+        generator = random.Random(seed)
+        with open(os.devnull, "wb") as target:
+            while not is_finished.is_set():
+                os.sendfile(target.fileno(), reader.fileno(), generator.randrange(MIB), 1)
+
+    def change_size() -> None:
+        for _ in range(100):
+            writer.truncate(MIB)
+            writer.truncate(100)
+
+    first, second = mounted_directories
+    is_finished = threading.Event()
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
+        writer.truncate(100)
+        assert os.fstat(reader.fileno()).st_size == 100
+        with ThreadPoolExecutor(4) as executor, ExitStack() as cleanup:
+            for seed in range(3):
+                cleanup.callback(executor.submit(repeat_copy, seed).result)
+            cleanup.callback(is_finished.set)
+            changes = executor.submit(change_size)
+            while not changes.done():
+                assert read_cached_size(reader.fileno()) in (100, MIB)
+                assert reader.seek(0, os.SEEK_END) in (100, MIB)
+            changes.result()

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import struct
 import subprocess
@@ -166,3 +167,16 @@ def test_locks_survive_a_failover_and_end_with_an_eviction(cluster: Cluster) -> 
             set_lock(other, fcntl.LOCK_EX)
         with pytest.raises(OSError, match=os.strerror(errno.EIO)):
             os.write(holder.fileno(), b"unprotected")
+
+
+def test_flock_ends_with_a_close_during_readahead(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    for name in map(str, range(20)):
+        (second / name).write_bytes(b"x" * (4 << 20))
+        with open(second / name, "rb") as successor:
+            with open(first / name, "rb") as holder:
+                fcntl.flock(holder, fcntl.LOCK_EX)
+                with mmap.mmap(holder.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+                    mapping.madvise(mmap.MADV_WILLNEED)
+            fcntl.flock(successor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        (second / name).unlink()

@@ -88,27 +88,23 @@ def test_invalid_history_is_rejected(name: str) -> None:
 
 
 @pytest.mark.parametrize(
-    ("client", "start_ns", "is_valid"), [(0, 35, True), (1, 35, False), (0, 41, False)]
+    ("client", "start_ns", "append_end_ns", "is_valid"),
+    [(0, 35, 32, True), (0, 35, 20, False), (1, 35, 32, False), (0, 41, 32, False)],
 )
-def test_size_may_be_stale_only_during_a_truncation_on_the_same_mount(
-    client: int, start_ns: int, is_valid: bool
+def test_size_may_be_stale_only_during_an_own_truncation_that_overlaps_a_remote_change(
+    client: int, start_ns: int, append_end_ns: int, is_valid: bool
 ) -> None:
+    append = replace(APPEND, client=1, end_ns=append_end_ns)
     truncation = Operation("t", 0, "test-key", "truncate", 30, 40, block_index=3)
     stat = Operation("s", client, "test-key", "stat", start_ns, start_ns + 1, size=BLOCK_SIZE)
-    assert (not list(judge.check_linearizability([LINK, APPEND, truncation, stat]))) == is_valid
+    assert (not list(judge.check_linearizability([LINK, append, truncation, stat]))) == is_valid
 
 
-@pytest.mark.parametrize(
-    ("truncating_client", "reading_client", "block_count", "is_valid"),
-    [(1, 0, 3, True), (1, 0, 1, False), (0, 0, 3, False), (1, 1, 3, False), (1, 1, 2, True)],
-)
-def test_seek_may_exceed_the_size_only_beside_another_call_after_a_remote_truncation(
-    truncating_client: int, reading_client: int, block_count: int, is_valid: bool
-) -> None:
-    truncation = replace(APPEND, client=truncating_client, kind="truncate", block_index=2)
-    read = replace(make_read(30, "a0"), client=reading_client)
-    history = [LINK, truncation, read, replace(SEEK, size=block_count * BLOCK_SIZE)]
-    assert (not list(judge.check_linearizability(history))) == is_valid
+@pytest.mark.parametrize("block_count", [1, 2, 3])
+def test_seek_is_exact_beside_another_call_after_a_remote_truncation(block_count: int) -> None:
+    truncation = replace(APPEND, client=1, kind="truncate", block_index=2)
+    history = [LINK, truncation, make_read(30, "a0"), replace(SEEK, size=block_count * BLOCK_SIZE)]
+    assert (not list(judge.check_linearizability(history))) == (block_count == 2)
 
 
 def test_only_an_aio_write_may_be_refused() -> None:

@@ -1,0 +1,170 @@
+"""Open bugs in which the kernel answers without the mount; see journal/kernel-exceptions.md."""
+
+import fcntl
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from threading import Event
+
+import pytest
+
+from harness import Cluster
+from harness.io_uring import IORING_OP_READ, run_io_uring
+from harness.system_calls import RWF_NOAPPEND, write_with_aio
+from harness.waiting import DEFAULT_TIMEOUT_S
+
+Directories = tuple[Path, Path]
+RACE_DURATION_S = 3
+USER_ID = 61001
+
+
+def run_race(check: Callable[[], None], *background_calls: Callable[[], object]) -> None:
+    def repeat_call(call: Callable[[], object]) -> None:
+        while not is_finished.is_set():
+            call()
+
+    is_finished = Event()
+    deadline = time.monotonic() + RACE_DURATION_S
+    with ThreadPoolExecutor(len(background_calls)) as executor, ExitStack() as cleanup:
+        for call in background_calls:
+            cleanup.callback(executor.submit(repeat_call, call).result)
+        cleanup.callback(is_finished.set)
+        while time.monotonic() < deadline:
+            check()
+
+
+@pytest.mark.xfail(reason="no reply can set the file position", strict=False)
+def test_position_follows_an_append_beside_remote_appends(mounted_directories: Directories) -> None:
+    def check_position() -> None:
+        file.write(b"own")
+        assert os.pread(file.fileno(), 3, file.tell() - 3) == b"own"
+
+    first, second = mounted_directories
+    with open(first / "file", "ab", 0) as other, open(second / "file", "a+b", 0) as file:
+        run_race(check_position, lambda: other.write(b"remote"))
+
+
+@pytest.mark.xfail(reason="stat returns the cached size during a truncation", strict=False)
+def test_stat_beside_an_own_truncation_includes_a_visible_append(
+    mounted_directories: Directories
+) -> None:
+    def check_size() -> None:
+        before = os.fstat(other.fileno())
+        own_size = os.fstat(file.fileno()).st_size
+        after = os.fstat(other.fileno())
+        assert own_size == before.st_size or before.st_ctime_ns != after.st_ctime_ns
+
+    first, second = mounted_directories
+    with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
+        run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
+
+
+@pytest.mark.xfail(reason="the mount cannot read the flags of an AIO write", strict=False)
+def test_aio_write_with_rwf_noappend_does_not_append(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"abc")
+    with open(first / "file", "ab", 0) as other, open(second / "file", "ab", 0) as file:
+        other.write(b"def")
+        with suppress(OSError):
+            write_with_aio(file.fileno(), b"D", 3, RWF_NOAPPEND)
+    assert (first / "file").read_bytes() in (b"abcDef", b"abcdef")
+
+
+@pytest.mark.xfail(reason="Linux 7.3 sends the same request as for read", strict=False)
+def test_io_uring_read_without_ptrace_access_advances_the_position(
+    paths_without_ptrace: Directories
+) -> None:
+    path, restricted_path = paths_without_ptrace
+    path.write_bytes(b"abcdef")
+    with open(os.open(restricted_path, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as file:
+        with suppress(OSError):
+            assert run_io_uring(IORING_OP_READ, 0, file.fileno(), bytearray(3), -1) == file.tell()
+
+
+@pytest.mark.xfail(reason="an unlink decrements the kernel's outdated link count", strict=False)
+def test_link_finds_a_file_that_another_client_linked_during_an_unlink(cluster: Cluster) -> None:
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+    for name in ("old", "new"):
+        (first / name).mkdir()
+    (first / "old/file").touch()
+    with ExitStack() as stack:
+        own, other = (
+            stack.enter_context(open(mount / "old/file", "rb")) for mount in (first, second)
+        )
+        root = os.open(first.path, os.O_PATH)
+        stack.callback(os.close, root)
+        executor = stack.enter_context(ThreadPoolExecutor(2))
+        os.stat(paused / "old/file")
+        os.utime(other.fileno())
+        paused.pause()  # It has a grant on the name only, which blocks the unlink.
+        try:
+            unlink = executor.submit(os.unlink, first / "old/file")
+            time.sleep(0.3)
+            own_path = f"/proc/self/fd/{own.fileno()}"
+            link = executor.submit(os.link, own_path, first / "new/link", src_dir_fd=root)
+            time.sleep(0.3)  # It now waits for the kernel's lock on the file.
+            os.link(f"/proc/self/fd/{other.fileno()}", second / "new/file", src_dir_fd=root)
+        finally:
+            paused.resume()
+        unlink.result()
+        link.result()
+
+
+@pytest.mark.xfail(reason="the kernel resolves .. from its own entries", strict=True)
+def test_parent_follows_a_remote_move(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "old/work").mkdir(parents=True)
+    descriptor = os.open(second / "old/work", os.O_PATH)
+    try:
+        (first / "old/work").rename(first / "work")
+        assert os.stat("..", dir_fd=descriptor).st_ino == first.stat().st_ino
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.xfail(reason="the kernel sends no request for a lock on a directory", strict=True)
+def test_lock_on_a_directory_excludes_another_client(mounted_directories: Directories) -> None:
+    with ExitStack() as stack, pytest.raises(BlockingIOError):
+        for directory in mounted_directories:
+            descriptor = os.open(directory, os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+@pytest.mark.xfail(reason="fchmod checks the kernel's cached owner", strict=True)
+def test_new_owner_can_change_the_mode_of_an_open_directory(
+    mounted_directories: Directories
+) -> None:
+    script = f"""
+import os, sys
+descriptor = os.open(sys.argv[2], os.O_RDONLY)
+os.chown(sys.argv[1], {USER_ID}, -1)
+os.seteuid({USER_ID})
+os.fchmod(descriptor, 0o750)
+"""
+    command = [sys.executable, "-c", script, *map(str, mounted_directories)]
+    subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT_S)
+
+
+@pytest.mark.xfail(reason="the kernel's pages have no timeout", strict=False)
+def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    (first / "file").write_bytes(b"old")
+    with open(second / "file", "rb") as file, open(os.memfd_create("copy"), "r+b") as target:
+        with ThreadPoolExecutor(1) as executor:
+            os.sendfile(target.fileno(), file.fileno(), 0, 3)
+            second.pause()
+            try:
+                with open(first / "file", "r+b") as writer:  # Waits for the eviction.
+                    writer.write(b"new")
+                copy = executor.submit(os.sendfile, target.fileno(), file.fileno(), 0, 3)
+                wait([copy], timeout=0.5)
+                assert os.pread(target.fileno(), 3, 3) != b"old"
+            finally:
+                second.resume()
