@@ -16,6 +16,9 @@ inline constexpr uint32_t kMaxXattrCount = 256;   // Per inode, so that the name
 inline constexpr uint32_t kMaxLinkCount = 65000;  // Per non-directory.
 inline constexpr size_t kMaxAclEntryCount = 128;  // ACLs are part of every copy of the attributes.
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
+// The extents in one GetInode response. The largest page fills less than half of an RPC frame.
+inline constexpr uint32_t kMinExtentPageSize = 2048;
+inline constexpr uint32_t kMaxExtentPageSize = 262144;
 // A mutation's request_id exceeds the confirmed_request_id by at most this much.
 inline constexpr uint64_t kRequestWindowSize = 65536;
 

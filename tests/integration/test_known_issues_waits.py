@@ -1,6 +1,10 @@
 """Open limits of locks and split directories. See journal/open-limits-of-shared-state.md."""
 
 import fcntl
+import os
+import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
@@ -10,6 +14,16 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from test_directory_split import SPLIT_ENTRY_COUNT, is_split, split_small_directories
 from test_mount_locks import Directories, open_lock_file
+
+LINK_COUNT_SCRIPT = """
+import sys
+from epochfs import Client
+client, link_counts = Client(sys.argv[1]), set()
+while True:
+    if (link_count := client.stat("/").link_count) not in link_counts:
+        link_counts.add(link_count)
+        print(link_count, flush=True)
+"""
 
 
 # Not strict: a stalled test process may look only after the eviction.
@@ -46,7 +60,7 @@ def test_lock_deadlock_is_detected(mounted_directories: Directories) -> None:
 @pytest.mark.xfail(reason="the partitions are read at different times", strict=False)
 def test_link_count_of_a_split_directory_is_atomic(cluster: Cluster) -> None:
     split_small_directories(cluster)
-    with Client(cluster.config_path) as writer, Client(cluster.config_path) as reader:
+    with Client(cluster.config_path) as writer:
         for index in range(8 * SPLIT_ENTRY_COUNT):
             writer.symlink("target", f"link{index}")
 
@@ -56,18 +70,19 @@ def test_link_count_of_a_split_directory_is_atomic(cluster: Cluster) -> None:
             return is_split(cluster, "/")
 
         wait_until(is_split_after_a_request, "the directory is split")
-        deadline = time.monotonic() + 10
-
-        def replace_subdirectories() -> None:
-            while time.monotonic() < deadline:
-                name = str(time.monotonic_ns())
-                writer.mkdir(name)
-                writer.rmdir(name)
-
-        link_counts = set()
-        with ThreadPoolExecutor() as executor:
-            changes = executor.submit(replace_subdirectories)
-            while not changes.done():
-                link_counts.add(reader.stat("/").link_count)
-            changes.result()
-    assert link_counts <= {2, 3}
+        command = [sys.executable, "-c", LINK_COUNT_SCRIPT, str(cluster.config_path)]
+        writer.mkdir("0")
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as reader:
+            try:
+                for index in range(200):
+                    time.sleep(0.01)
+                    reader.send_signal(signal.SIGSTOP)
+                    writer.rmdir(str(index))
+                    writer.mkdir(str(index + 1))
+                    reader.send_signal(signal.SIGCONT)
+            finally:
+                reader.kill()
+            link_counts = set(reader.communicate()[0].split())
+    assert "3" in link_counts
+    assert link_counts <= {"2", "3"}

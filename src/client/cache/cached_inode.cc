@@ -10,8 +10,12 @@ void CachedInode::UpdateAttributes(const pb::Attributes& new_attributes, TimePoi
   if (std::pair(new_attributes.version(), new_attributes.content_version()) <
       std::pair(attributes.version(), attributes.content_version()))
     return;
-  if (new_attributes.content_version() != attributes.content_version())
-    layout.ClearCommittedExtents();
+  if (const uint64_t commit_count = new_attributes.content_version() - attributes.content_version();
+      commit_count != 0) {
+    const bool is_only_appended =
+        commit_count == new_attributes.append_count() - attributes.append_count();
+    layout.TruncateCommittedExtents(is_only_appended ? attributes.size() : 0);
+  }
   attributes = new_attributes;
   directory_id = GetDirectoryId(attributes);
 }

@@ -14,6 +14,8 @@ class FileLayout {
   // `state` must have the content_version of the committed extents that are already known.
   void AddCommittedExtents(const pb::InodeState& state);
   void ClearCommittedExtents() { committed_ = {}; }
+  // Makes the committed mapping from `offset` on unknown.
+  void TruncateCommittedExtents(uint64_t offset) { committed_.Truncate(offset); }
   size_t committed_extent_count() const { return committed_.extent_count(); }
   // Returns the first offset in [offset, end_offset] whose committed mapping is unknown.
   uint64_t FindUnknownOffset(uint64_t offset, uint64_t end_offset) const;

@@ -15,6 +15,7 @@ const Counter kReadBytes("epochfs_client_read_bytes_total", "Bytes of successful
 constexpr uint64_t kMinReadaheadBytes = 128 * kKiB;
 constexpr uint64_t kMaxReadaheadBytes = 16 * kMiB;
 constexpr size_t kMaxOpenFileExtentCount = 256 * kKiB;
+constexpr uint32_t kPageGrowthFactor = 4;
 
 // Returns the first offset from `offset` on that `extents` do not cover.
 uint64_t FindHole(const std::vector<pb::Extent>& extents, uint64_t offset) {
@@ -82,21 +83,27 @@ Task<Result<FileReader::MappedRange>> FileReader::MapRange(CachedInode& inode, u
     inode.layout.ClearCommittedExtents();
   bool should_fetch = !co_await namespace_reader_.TryUseCacheAfterRenewal(inode, Freshness::kExact);
   uint64_t unknown_offset = std::min(offset, kMaxFileSize);
+  uint32_t page_size = kMinExtentPageSize;
   while (true) {
     if (should_fetch) {
       pb::GetInodeRequest request;
       request.set_extents_offset(unknown_offset);
+      request.set_extent_page_size(page_size);
       CO_RETURN_IF_ERROR(co_await namespace_reader_.FetchInode(inode, std::move(request)));
     }
     const uint64_t file_size = inode.GetVisibleAttributes().size();
     if (offset >= file_size) co_return MappedRange{.end_offset = offset, .file_size = file_size};
     const uint64_t end_offset = offset + std::min(length, file_size - offset);
-    unknown_offset = inode.layout.FindUnknownOffset(offset, end_offset);
+    const uint64_t fetched_offset =
+        std::exchange(unknown_offset, inode.layout.FindUnknownOffset(offset, end_offset));
     if (unknown_offset == end_offset) {
       co_return MappedRange{.end_offset = end_offset,
                             .file_size = file_size,
                             .extents = inode.layout.FindExtents(offset, end_offset - offset)};
     }
+    // An overwrite has outdated the earlier pages, so the range must fit into fewer of them.
+    if (should_fetch && unknown_offset <= fetched_offset)
+      page_size = std::min(kPageGrowthFactor * page_size, kMaxExtentPageSize);
     should_fetch = true;
   }
 }

@@ -49,8 +49,8 @@ Task<Result<pb::InodeResponse>> FileService::GetInode(CallContext& call,
     std::optional<uint64_t> extents_offset;
     if (request.has_extents_offset()) extents_offset = request.extents_offset();
     pb::InodeState& state = *response.mutable_state();
-    RETURN_IF_ERROR(
-        DescribeInode(transaction, capabilities_, context, inode, state, extents_offset));
+    RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, context, inode, state, extents_offset,
+                                  request.extent_page_size()));
     compactor_.ScheduleIfFragmented(inode);  // A failover may have lost the schedule.
     if (!request.should_open()) return {};
     GrantOpen(transaction, capabilities_, context, inode, state);

@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "metadata/files/extent_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
@@ -9,16 +12,18 @@
 namespace epochfs {
 namespace {
 
-constexpr int kFirstExtentCount = 32;
-constexpr int kExtentPageSize = 2048;
+constexpr uint32_t kFirstExtentCount = 32;
 
 Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
-                       std::optional<uint64_t> extents_offset, pb::InodeState& state) {
-  const int max_count = extents_offset ? kExtentPageSize : kFirstExtentCount;
+                       std::optional<uint64_t> extents_offset, uint32_t page_size,
+                       pb::InodeState& state) {
+  const uint32_t max_count = extents_offset
+                                 ? std::clamp(page_size, kMinExtentPageSize, kMaxExtentPageSize)
+                                 : kFirstExtentCount;
   state.set_extents_begin(std::min(extents_offset.value_or(0), kMaxFileSize));
   state.set_extents_end(kMaxFileSize);
   return VisitExtents(transaction, content, state.extents_begin(), [&](const pb::Extent& extent) {
-    if (state.extents_size() == max_count) {
+    if (std::cmp_equal(state.extents_size(), max_count)) {
       state.set_extents_end(extent.offset());
       return false;
     }
@@ -31,7 +36,7 @@ Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
 
 Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
                      RequestContext& request, const pb::StoredInode& inode, pb::InodeState& state,
-                     std::optional<uint64_t> extents_offset) {
+                     std::optional<uint64_t> extents_offset, uint32_t extent_page_size) {
   const pb::Attributes& attributes = inode.attributes();
   const InodeId inode_id{attributes.inode()};
   GrantHolder& holder = request.session.grants;
@@ -56,7 +61,8 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
   if (S_ISLNK(attributes.mode())) state.set_symlink_target(inode.symlink_target());
   if (S_ISREG(attributes.mode())) {
     state.set_barrier_epoch(inode.content().barrier_epoch());
-    RETURN_IF_ERROR(DescribeExtents(transaction, inode.content(), extents_offset, state));
+    RETURN_IF_ERROR(
+        DescribeExtents(transaction, inode.content(), extents_offset, extent_page_size, state));
   }
   if (write_capability != pb::CAPABILITY_SHARED_WRITE && !has_other_writer) {
     capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_READ,

@@ -11,10 +11,11 @@ namespace epochfs {
 // CAPABILITY_READ, or on a directory CAPABILITY_PERMISSIONS and, if it is empty,
 // CAPABILITY_COMPLETE. Fails with kRetry until another client's earlier writes are committed.
 // A read needs a grant or `extents_offset`. That also closes another client's page stream, and the
-// extents are a large page from that offset on.
+// extents are a large page from that offset on; see pb::GetInodeRequest.
 Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
                      RequestContext& request, const pb::StoredInode& inode, pb::InodeState& state,
-                     std::optional<uint64_t> extents_offset = std::nullopt);
+                     std::optional<uint64_t> extents_offset = std::nullopt,
+                     uint32_t extent_page_size = 0);
 
 // Returns whether DescribeInode would wait for a revocation.
 bool HasOtherExclusiveWriter(CapabilityTable& capabilities, InstanceId requester_id,

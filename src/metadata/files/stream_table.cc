@@ -76,6 +76,11 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
                      attributes.inode(), attributes.size(), commit.expected_size());
   }
   const uint64_t base_offset = commit.is_append() ? attributes.size() : 0;
+  if (std::ranges::all_of(commit.extents(), [&](const pb::Extent& extent) {
+        return base_offset + extent.offset() >= attributes.size();
+      })) {
+    attributes.set_append_count(attributes.append_count() + 1);
+  }
   for (pb::Extent extent : commit.extents()) {
     ASSIGN_OR_RETURN(const pb::SegmentGrant* segment, ValidateExtent(stream, extent, base_offset));
     RaiseBarrier(inode, segment->epoch());
