@@ -15,6 +15,7 @@ checkpoint or compaction attempt. Unlocks are bounded by locks, and new sessions
 
 **Cost.** In such an outage these requests wait somewhat earlier than the shard used to stop.
 
-**What remains.** An idle shard renews its lease with an empty batch until a checkpoint has failed, and a map outage still ends
-all changes at the journal limit, and the shard after its spare segments. Both end with the outage. Removing those limits
+**What remains.** A shard that only serves reads renews its lease with empty batches until a checkpoint has failed, so a
+much longer outage could still use up the reserve. A map outage also ends all changes at the journal limit, and
+the shard after its spare segments; both end with the outage. Removing those limits
 would need segments and manifests that a shard commits without the map service, which is what fences a deposed writer.

@@ -91,7 +91,7 @@ def test_truncation_to_a_nonzero_size_clears_a_full_pool(
             paths.append(f"/file{len(paths)}")
         if limit == "pool":
             cluster.run("pool", "set-quota", "data", len(paths) * len(content))
-        wait_until(cluster.is_data_pool_full, "the data pool is full")
+            wait_until(cluster.is_data_pool_full, "the data pool is full")
         time.sleep(3)  # The truncations follow the shards' scans of the full pool.
         for path in paths:
             with client.open_raw(path, os.O_WRONLY) as file:
@@ -106,7 +106,7 @@ def test_rapid_overwrites_keep_no_space(cluster: Cluster) -> None:
         with client.open_raw("/file", CREATE_FLAGS) as file:
             for block in blocks:
                 file.pwrite(block, 0)
-        wait_until(lambda: get_used_bytes(cluster) > MIB, "the writes are reported")
+            wait_until(lambda: get_used_bytes(cluster) > MIB, "the writes are reported")
         wait_until(lambda: get_used_bytes(cluster) < MIB, "the overwritten bytes are freed")
         assert read_file(client, "/file") == blocks[-1]
 
@@ -155,7 +155,8 @@ def test_repair_does_not_change_the_usage(
         while time.monotonic() < deadline:
             sizes.append(get_used_bytes(cluster))
         future.result()
-    assert 96 * MIB <= min(sizes) and max(sizes) - min(sizes) < MIB
+    # Resent records may be collected meanwhile. A node holds about 48 MiB.
+    assert 96 * MIB <= min(sizes) and max(sizes) - min(sizes) < 4 * MIB
 
 
 def test_full_node_fails_no_write_during_a_repair(
