@@ -238,16 +238,11 @@ def test_map_server_refuses_the_state_of_another_cluster(cluster: Cluster) -> No
 
 def test_node_at_the_address_of_a_dead_node_is_not_taken_for_it(cluster: Cluster) -> None:
     cluster.run("status", "--wait")
-    dead_node, moved_node = cluster.get_node("storage-0"), cluster.get_node("storage-3")
     map_names = cluster.list_node_names("map")
     cluster.kill_nodes(*map_names)  # No leader sees the address refuse connections.
-    cluster.kill_nodes(dead_node.name, moved_node.name)
-    config = cluster.config_path.read_text()
-    config = config.replace(dead_node.address, "swapped").replace(
-        moved_node.address, dead_node.address
-    )
-    cluster.config_path.write_text(config.replace("swapped", moved_node.address))
-    cluster.start_nodes(moved_node.name)
+    cluster.kill_nodes("storage-0")
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("storage-0", "new"))
+    cluster.start_nodes("new")
     cluster.start_nodes(*map_names)
 
     def is_reported_down() -> bool:
@@ -255,4 +250,5 @@ def test_node_at_the_address_of_a_dead_node_is_not_taken_for_it(cluster: Cluster
         assert status["health"] != "ok"
         return "storage node storage-0 is down" in [row["message"] for row in status["problems"]]
 
-    wait_until(is_reported_down, "status reports the dead node")
+    # Each request probes the address. A probe may time out, which proves nothing.
+    assert any(is_reported_down() for _ in range(10))
