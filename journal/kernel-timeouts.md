@@ -26,6 +26,10 @@ A directory's getattr is exact unless `/proc` shows that it is a permission chec
 or a `stat` of a path below the directory. The latter no longer counts if the thread has just looked up the path's last
 name, which excludes the two renames. A `TIMES` grant now answers an exact query too.
 
+An independent test by a model then found a regression: `fstat` of a directory that had replaced its own parent stayed stale. The
+check walked the kernel's outdated name, and met `ENOENT` before it saw that the path was empty. It now rejects such paths first
+(`test_link_count_is_current_after_a_directory_has_replaced_its_parent`).
+
 Requests whose result depends on the groups, and that a descriptor can cause, read the groups again.
 
 Not built: fetch exact times for every getattr. Each path walk would then call the root's shard.

@@ -102,10 +102,13 @@ Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemC
   // The request for the result directly follows the lookup of the last name. Renames since then may
   // have made `directory` an ancestor of `path`.
   if (path.filename() == request.thread().found_directory_name) co_return false;
+  // The start of `path` is the kernel's name of a descriptor, which a remote move may have outdated.
+  const std::filesystem::path names = path.lexically_relative(mount.mount_point);
+  const auto is_special = [](const auto& name) { return name.empty() || name == "." || name == ".."; };
+  if (std::any_of(names.begin(), names.end(), is_special)) co_return false;
   InodeId parent = mount.session.root().inode();
   bool is_descendant = false;
-  for (const std::filesystem::path& name : path.lexically_relative(mount.mount_point)) {
-    if (name.empty() || name == "." || name == "..") co_return false;
+  for (const std::filesystem::path& name : names) {
     is_descendant |= parent == directory;
     const auto entry = co_await mount.client.Lookup(request.caller(), parent, name.native(),
                                                     Freshness::kDirectoryPermissions);

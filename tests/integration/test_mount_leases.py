@@ -108,6 +108,23 @@ def test_link_count_of_a_directory_is_current(mounted_directories: tuple[Path, P
         os.close(descriptor)
 
 
+def test_link_count_is_current_after_a_directory_has_replaced_its_parent(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    first, second = mounted_directories
+    (first / "outer/inner/first").mkdir(parents=True)
+    descriptor = os.open(second / "outer/inner", os.O_PATH)
+    try:
+        (first / "outer").rename(first / "old")
+        (first / "old/inner").rename(first / "outer")
+        for index in range(ROUND_COUNT):
+            (first / "outer" / str(index)).mkdir()
+            assert os.fstat(descriptor).st_nlink == 4 + index
+            assert os.stat(".", dir_fd=descriptor).st_nlink == 4 + index
+    finally:
+        os.close(descriptor)
+
+
 def test_kernel_answers_nothing_while_its_mount_is_stopped(cluster: Cluster) -> None:
     """Its client may have been evicted, so no cached entry or attribute has a grant."""
     mount = cluster.mount()
