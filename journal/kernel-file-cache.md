@@ -44,6 +44,13 @@ each drop waited for the inode lock of an `lseek`, although no page was writable
 Test: `test_copies_beside_remote_truncations_leave_only_real_sizes`, which failed before. The checker no longer accepts a larger `SEEK_END`.
 It costs a `statx` for each read of the last page of a file that has shrunk while the mount knew it.
 
+## A locked root
+
+An independent test by a model blocked a `mkdir` in the root behind a dead client. Each `statx` then waited for the root's lock, because it
+found its file by a special name there. The size was not lowered, and the blocked calls filled the workers that also raise sizes. They now have their
+own workers, and use a descriptor of the thread that last opened the file. The special name remains for a mount without ptrace access, and for a
+file that this thread no longer has open. Test: `test_truncation_reaches_a_mount_whose_root_is_locked`, which failed before.
+
 ## A `flock` that outlived `close`
 
 Readahead for a mapping keeps the kernel's file open, so its release came after `close`, and another client got `EAGAIN`. The holder's

@@ -63,10 +63,11 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
   const Result<SystemCall> call = co_await ReadSystemCall(request, node.inode());
   if (call && call->number == SYS_lseek) {
     co_await kernel_sizes.RefreshSize(
+        node,
         fmt::format("/proc/{}/fd/{}", request.thread_id(), static_cast<int>(call->arguments[0])),
         kWorkerDeadlockTimeout);
   } else if (call && call->number == SystemCall().number) {
-    co_await kernel_sizes.RefreshSize(GetInodePath(request.mount().mount_point, node),
+    co_await kernel_sizes.RefreshSize(node, GetInodePath(request.mount().mount_point, node),
                                       kRootLockTimeout);
   }
 }

@@ -47,7 +47,8 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode,
   co_await kernel_sizes.EnsureSize(node, attributes.size());
   // No notification lowers the size or sets the owner.
   if (has_new_owner || kernel_sizes.MayExceedSize(node, attributes.size()))
-    co_await kernel_sizes.RefreshSize(GetInodePath(mount_.mount_point, node), kRootLockTimeout);
+    co_await kernel_sizes.RefreshSize(node, GetInodePath(mount_.mount_point, node),
+                                      kRootLockTimeout);
 }
 
 }  // namespace epochfs::fuse

@@ -7,8 +7,10 @@
 
 #include <atomic>
 
+#include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "fuse/caller.h"
+#include "fuse/process_mappings.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -33,6 +35,27 @@ void FetchSizeUntilCached(const std::string& path) {
   }
 }
 
+// Unlike a path in the mount, this needs no lock of a directory. Returns false if the thread has no
+// descriptor of the file.
+bool TryFetchSizeThroughThread(pid_t thread_id, dev_t device, InodeId inode) {
+  const auto is_file = [&](const std::string& path) {
+    const Result<FileIdentity> file = ReadFileIdentity(path);
+    return file && file->device == device && file->inode_number == ToInteger(inode);
+  };
+  bool has_descriptor = false;
+  // After an eviction, its descriptors can refer to several nodes of the file.
+  for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
+    if (!is_file(link)) continue;
+    // The thread can replace its descriptor, but not this one.
+    const FileDescriptor reference(open(link.c_str(), O_PATH | O_CLOEXEC));
+    const std::string path = fmt::format("/proc/self/fd/{}", reference.get());
+    if (!is_file(path)) continue;
+    FetchSizeUntilCached(path);
+    has_descriptor = true;
+  }
+  return has_descriptor;
+}
+
 bool IsBlockedOnPage(pid_t worker_id) {
   return ReadTextFile(fmt::format("/proc/self/task/{}/wchan", worker_id))
       .value_or("")
@@ -47,6 +70,7 @@ bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 Task<> KernelSizes::PrepareOpenReply(KernelNode node, uint64_t size, int open_flags,
                                      pid_t thread_id) {
   OpenNode& state = AcquireNode(node);
+  state.opening_thread = thread_id;
   if (!IsWritable(open_flags)) co_return;
   const std::optional<pid_t> changing_thread = state.sizes.changing_thread;
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
@@ -113,7 +137,7 @@ Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, uint64_t end_offse
         co_await runtime_.Sleep(delay);
     };
     ++state.held_read_count;
-    co_await RunUntil(RefreshSize(std::move(path), kRemoteNotificationTimeout, worker_id),
+    co_await RunUntil(RefreshSize(node, std::move(path), kRemoteNotificationTimeout, worker_id),
                       wait_until_blocked());
     --state.held_read_count;
     const auto attributes = co_await client_.GetAttributes(node.inode());
@@ -204,16 +228,19 @@ bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
   return state != nullptr && state->sizes.possible.HasValueAbove(size);
 }
 
-Task<> KernelSizes::RefreshSize(std::string path, Duration timeout,
+Task<> KernelSizes::RefreshSize(KernelNode node, std::string path, Duration timeout,
                                 std::shared_ptr<std::atomic<pid_t>> worker_id) {
   if (is_stopped_) co_return;
+  const OpenNode* state = FindNode(node);
+  const pid_t thread_id = state == nullptr ? 0 : state->opening_thread;
+  const auto fetch_size = [node, path = std::move(path), worker_id, thread_id, device = device_] {
+    if (worker_id) *worker_id = gettid();
+    if (!TryFetchSizeThroughThread(thread_id, device, node.inode())) FetchSizeUntilCached(path);
+    if (worker_id) *worker_id = 0;
+  };
   const auto refreshed = std::make_shared<Event>();
-  notifications_.Spawn([this, path = std::move(path), refreshed, worker_id]() -> Task<> {
-    co_await refresh_workers_.RunOnWorker([path, worker_id] {
-      if (worker_id) *worker_id = gettid();
-      FetchSizeUntilCached(path);
-      if (worker_id) *worker_id = 0;
-    });
+  notifications_.Spawn([this, fetch_size, refreshed]() -> Task<> {
+    co_await refresh_workers_.RunOnWorker(fetch_size);
     refreshed->Set();
   });
   co_await RunUntil(refreshed->Wait(), runtime_.Sleep(timeout));

@@ -26,6 +26,8 @@ class KernelSizes {
   KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
       : runtime_(runtime), client_(client), session_(session) {}
 
+  void set_device(dev_t device) { device_ = device; }
+
   // Call before the reply to an open or a create.
   Task<> PrepareOpenReply(KernelNode node, uint64_t size, int open_flags, pid_t thread_id);
   void RecordClose(KernelNode node, int open_flags);
@@ -61,9 +63,10 @@ class KernelSizes {
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
-  // Makes the kernel cache the current size and owner through `path`, even if the size is lower.
-  // `worker_id`, if set, has the id of the thread that makes the calls, and otherwise 0.
-  Task<> RefreshSize(std::string path, Duration timeout,
+  // Makes the kernel cache the current size and owner, even if the size is lower. It uses a
+  // descriptor of the thread that last opened the node, or else `path`. `worker_id`, if set, has
+  // the id of the thread that makes the calls, and otherwise 0.
+  Task<> RefreshSize(KernelNode node, std::string path, Duration timeout,
                      std::shared_ptr<std::atomic<pid_t>> worker_id = nullptr);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
@@ -95,6 +98,7 @@ class KernelSizes {
 
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
+    pid_t opening_thread = 0;
     uint32_t held_read_count = 0;  // The page reads that wait for RefreshSize.
     ReportedSizes sizes;
     uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
@@ -122,6 +126,7 @@ class KernelSizes {
   SystemRuntime& runtime_;
   Client& client_;
   const KernelSession& session_;
+  dev_t device_ = 0;
   bool is_stopped_ = false;
   // They block on pages and on getattr requests, which can both wait for the runtime's workers.
   WorkerPool refresh_workers_{runtime_, /*max_thread_count=*/64};

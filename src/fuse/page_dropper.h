@@ -26,6 +26,7 @@ class PageDropper {
 
   // Call directly after mounting.
   Status RecordDevice();
+  dev_t device() const { return device_; }
 
   // If the mount point is gone, this uses a descriptor or a mapping of `thread_id`.
   Task<Result<InternalFilePointer>> OpenFile(KernelNode node, pid_t thread_id);

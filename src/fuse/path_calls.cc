@@ -102,9 +102,12 @@ Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemC
   // The request for the result directly follows the lookup of the last name. Renames since then may
   // have made `directory` an ancestor of `path`.
   if (path.filename() == request.thread().found_directory_name) co_return false;
-  // The start of `path` is the kernel's name of a descriptor, which a remote move may have outdated.
+  // The start of `path` is the kernel's name of a descriptor, which a remote move may have
+  // outdated.
   const std::filesystem::path names = path.lexically_relative(mount.mount_point);
-  const auto is_special = [](const auto& name) { return name.empty() || name == "." || name == ".."; };
+  const auto is_special = [](const auto& name) {
+    return name.empty() || name == "." || name == "..";
+  };
   if (std::any_of(names.begin(), names.end(), is_special)) co_return false;
   InodeId parent = mount.session.root().inode();
   bool is_descendant = false;

@@ -4,6 +4,7 @@ import mmap
 import os
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -13,7 +14,7 @@ import epochfs
 from harness import Cluster
 from harness.kernel import KERNEL_VERSION
 from harness.system_calls import read_with_aio
-from harness.waiting import DEFAULT_TIMEOUT_S
+from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 Directories = tuple[Path, Path]
 PAGE_SIZE = mmap.PAGESIZE
@@ -157,3 +158,23 @@ def test_write_of_a_library_client_waits_for_a_paused_reader(cluster: Cluster) -
                     mount.resume()
                 write.result(DEFAULT_TIMEOUT_S)
                 assert read_with_sendfile(reader.fileno(), PAGE_SIZE, 3) == b"new"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires ptrace access and a kernel stack")
+def test_truncation_reaches_a_mount_whose_root_is_locked(cluster: Cluster) -> None:
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+    (first / "file").write_bytes(b"abcdef")
+    with open(first / "file", "ab", 0) as other, open(second / "file", "ab", 0) as file:
+        with ThreadPoolExecutor(1) as executor:
+            stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")
+            assert not (paused / "directory").exists()
+            paused.pause()  # Its grant blocks the mkdir, which has the kernel's lock on the root.
+            try:
+                mkdir = executor.submit(os.mkdir, second / "directory")
+                wait_until(lambda: "fuse_mkdir" in stack_path.read_text(), "mkdir has a request")
+                other.truncate(2)
+                file.write(b"x")
+                assert file.tell() == 3
+            finally:
+                paused.resume()
+            mkdir.result()
