@@ -73,7 +73,7 @@ def test_link_count_of_a_split_directory_is_atomic(cluster: Cluster) -> None:
         command = [sys.executable, "-c", LINK_COUNT_SCRIPT, str(cluster.config_path)]
         writer.mkdir("0")
         environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as reader:
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as reader:
             try:
                 for index in range(200):
                     time.sleep(0.01)
@@ -84,5 +84,5 @@ def test_link_count_of_a_split_directory_is_atomic(cluster: Cluster) -> None:
             finally:
                 reader.kill()
             link_counts = set(reader.communicate()[0].split())
-    assert "3" in link_counts
-    assert link_counts <= {"2", "3"}
+    assert b"3" in link_counts
+    assert link_counts <= {b"2", b"3"}
