@@ -14,10 +14,11 @@ which removed the locks and the mount's state of the open file under the running
 - An unlock or downgrade waits for every mutation of the client that was abandoned before it, on any file, because a lock file
   commonly protects other files. Meanwhile the client does not answer the shard's check of that lock, so a nonblocking request
   elsewhere waits. The first version did answer, and an independent test of it got `EAGAIN` for 11 s after a `close`.
-- A release waits for the abandoned requests that carry its handle.
+- A release waits for the abandoned requests that carry its handle. It queues its unlocks first: the first version did not, and
+  the same test saw the next `open` inherit the dead process's OFD lock, because the kernel reuses the owner's id.
 
 Waiting for all writes in flight on the file was rejected: it misses lock files, and it would keep a `flock` after an ordinary `close`.
 
-**Tests.** `test_mount_killed_callers.py`; three cases fail on 7726553, and the fourth on that first version.
+**Tests.** `test_mount_killed_callers.py`; three cases fail on 7726553, and the two others on that first version.
 
 **Cost.** While an abandoned mutation waits for a failed server, so do that client's unlocks, and the exit of a process with `fcntl` locks.

@@ -226,6 +226,8 @@ Task<Result<OpenedFile>> Client::Create(const Credentials& caller, InodeId paren
 
 Status Client::Close(FileHandle file) { return supervisor_->CloseFile(file); }
 
+void Client::ReleaseLocks(FileHandle file) { supervisor_->ReleaseLocks(file); }
+
 Result<InodeId> Client::GetInodeId(FileHandle file) const {
   ASSIGN_OR_RETURN(const FilePointer open_file, supervisor_->FindFile(file));
   return open_file->inode().id;

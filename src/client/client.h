@@ -109,6 +109,8 @@ class Client {
   // Never waits: written data is already durable. Starts to remove the locks of each owner whose
   // latest lock request used `file`, even if that request was cancelled or is still in progress.
   Status Close(FileHandle file);
+  // Queues the unlocks that Close would queue, and keeps the file open.
+  void ReleaseLocks(FileHandle file);
   Result<InodeId> GetInodeId(FileHandle file) const;
 
   // Fails with kBadDescriptor unless `file` is open for the R_OK and W_OK bits of `access_mask`.

@@ -62,11 +62,15 @@ Result<std::shared_ptr<OpenFile>> InstanceSupervisor::FindFile(FileHandle handle
   return iterator->second;
 }
 
+void InstanceSupervisor::ReleaseLocks(FileHandle handle) {
+  if (const auto entry = files_.find(handle); entry != files_.end() && entry->second)
+    StartLockRemoval(instance_->sessions(), abandoned_mutations_, entry->second, mutations_);
+}
+
 Status InstanceSupervisor::CloseFile(FileHandle handle) {
-  const auto entry = files_.extract(handle);
-  if (!entry) return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
-  if (entry.mapped())
-    StartLockRemoval(instance_->sessions(), abandoned_mutations_, entry.mapped(), mutations_);
+  ReleaseLocks(handle);
+  if (!files_.extract(handle))
+    return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
   return {};
 }
 

@@ -63,6 +63,7 @@ class InstanceSupervisor {
 
   // Fails with kIo for a file that an evicted instance opened.
   Result<std::shared_ptr<OpenFile>> FindFile(FileHandle handle) const;
+  void ReleaseLocks(FileHandle handle);
   Status CloseFile(FileHandle handle);
   AbandonedMutations& abandoned_mutations() { return abandoned_mutations_; }
 

@@ -121,7 +121,10 @@ Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_i
   const int flags = file_info->flags;
   PageCache& page_cache = request.mount().page_cache;
   // The kernel keeps a file open only until a request's answer, but its handler may still use it.
-  co_await request.mount().abandoned_requests.WaitForEnd(ToInteger(file), ToInteger(file));
+  if (auto& abandoned = request.mount().abandoned_requests; abandoned.Contains(ToInteger(file))) {
+    request.client().ReleaseLocks(file);  // The next open can get the same lock owner id.
+    co_await abandoned.WaitForEnd(ToInteger(file), ToInteger(file));
+  }
   if (page_cache.has_watched_pages()) co_await page_cache.PrepareClose(file);
   RecordClose(request.mount(), node, file, flags);
   co_return request.client().Close(file);

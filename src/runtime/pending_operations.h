@@ -26,6 +26,8 @@ class PendingOperations {
     return {this, Remover{key}};
   }
 
+  bool Contains(uint64_t key) const { return keys_.contains(key); }
+
   // Waits until no operation has a key in [min_key, max_key].
   Task<> WaitForEnd(uint64_t min_key, uint64_t max_key) {
     while (keys_.lower_bound(min_key) != keys_.upper_bound(max_key)) co_await ended_.Wait();

@@ -1,6 +1,7 @@
 """A killed caller gets its answer at once, while the mount still works on its request."""
 
 import fcntl
+import os
 import subprocess
 import sys
 import time
@@ -11,11 +12,13 @@ from pathlib import Path
 from subprocess import PIPE
 
 from harness import Cluster
-from test_mount_locks import LockFunction, each_lock_function, open_lock_file
+from test_mount_locks import FLOCK_STRUCT, LockFunction, each_lock_function, open_lock_file
 
 
 @contextmanager
-def start_caller(directory: Path, setup_code: str, call_code: str) -> Iterator[Callable[[], None]]:
+def start_caller(
+    directory: Path, setup_code: str, call_code: str
+) -> Iterator[Callable[[], subprocess.Popen[bytes]]]:
     """Yield a function that starts `call_code` on `descriptor`, and kills its process meanwhile."""
     script = (
         "import fcntl, mmap, os\n"
@@ -29,12 +32,13 @@ def start_caller(directory: Path, setup_code: str, call_code: str) -> Iterator[C
     command = [sys.executable, "-c", script]
     with subprocess.Popen(command, cwd=directory, stdin=PIPE, stdout=PIPE, bufsize=0) as caller:
 
-        def kill_during_call() -> None:
+        def kill_during_call() -> subprocess.Popen[bytes]:
             assert caller.stdin is not None
             caller.stdin.write(b"\n")
             time.sleep(0.3)
             caller.kill()
             time.sleep(0.5)
+            return caller
 
         assert caller.stdout is not None and caller.stdout.readline()
         yield kill_during_call
@@ -84,6 +88,29 @@ def test_closed_lock_is_not_confirmed_behind_another_killed_caller(cluster: Clus
             kill_during_call()
             holder.close()
             request = executor.submit(fcntl.flock, successor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            time.sleep(0.5)
+        finally:
+            third.resume()
+        assert request.exception() is None
+
+
+def test_release_queues_its_unlock_while_the_killed_call_continues(cluster: Cluster) -> None:
+    """Otherwise the next open could inherit the lock, since the kernel reuses the owner's id."""
+    first, second, third = cluster.mount(), cluster.mount(), cluster.mount()
+    (first / "data").write_bytes(b"000")
+    lock_range = FLOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0)
+    setup_code = f"fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, {lock_range!r})"
+    with (
+        ThreadPoolExecutor() as executor,
+        open(second / "data", "r+b") as successor,
+        start_caller(first.path, setup_code, "os.ftruncate(descriptor, 1)") as kill_during_call,
+        open(third / "data", "r+b", buffering=0) as third_file,
+    ):
+        third_file.write(b"111")
+        third.pause()
+        try:
+            kill_during_call().wait()
+            request = executor.submit(lambda: fcntl.fcntl(successor, fcntl.F_OFD_SETLK, lock_range))
             time.sleep(0.5)
         finally:
             third.resume()
