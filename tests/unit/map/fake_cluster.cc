@@ -26,6 +26,10 @@ pb::HeartbeatRequest BuildHeartbeat(const FakeServer& server, const ClusterMap& 
   storage.set_is_namespace_full(server.is_namespace_full);
   for (const GroupId group_id : map.ListGroupsOfNode(server.node_id)) {
     const ReplicaGroup& group = *map.FindGroup(group_id);
+    if (server.group_bytes > 0 && GetPool(group_id) == PoolId::kData) {
+      storage.add_group_ids(ToInteger(group_id));
+      storage.add_group_bytes(server.group_bytes);
+    }
     if (!group.HasTrustedMember(server.node_id)) {
       if (server.can_catch_up) AddGroupVersion(group, *storage.add_caught_up_groups());
     } else if (group.is_retired && server.are_retired_groups_empty) {

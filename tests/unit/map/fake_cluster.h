@@ -17,6 +17,7 @@ struct FakeServer {
 
   uint64_t quota_bytes = kGiB;
   uint64_t data_bytes = 0;
+  uint64_t group_bytes = 0;  // Of each data group, unless it is 0.
   bool is_full = false;
   bool is_namespace_full = false;
   bool is_disk_intact = true;

@@ -26,6 +26,14 @@ class PlacementTest : public testing::Test, protected FakeCluster {
     ASSERT_TRUE(WaitUntilHealthy());
   }
 
+  void SetDataBytes(uint64_t data_bytes, uint64_t group_bytes) {
+    for (int index = 1; index <= 6; ++index) {
+      FakeServer& server = GetServer(fmt::format("s{}", index));
+      server.data_bytes = data_bytes;
+      server.group_bytes = group_bytes;
+    }
+  }
+
   size_t CountMemberships(const std::string& name, MemberState state) {
     size_t count = 0;
     map().ForEachGroup([&](const ReplicaGroup& group) {
@@ -165,8 +173,7 @@ TEST_F(PlacementTest, LastingTimeoutReportsCountOnlyFromTwoFailureDomains) {
 }
 
 TEST_F(PlacementTest, DataMovesToAnEmptyNode) {
-  for (int index = 1; index <= 6; ++index)
-    GetServer(fmt::format("s{}", index)).data_bytes = kGiB / 2;
+  SetDataBytes(kGiB / 2, /*group_bytes=*/kGiB / 20);
   simulator.RunFor(1min);
   EXPECT_EQ(simulator.GetTracePointCount("map.group_rebalanced"), 0);
   AddStorageNodes(1);
@@ -177,6 +184,13 @@ TEST_F(PlacementTest, DataMovesToAnEmptyNode) {
   EXPECT_GT(move_count, 0);
   simulator.RunFor(1min);
   EXPECT_EQ(simulator.GetTracePointCount("map.group_rebalanced"), move_count);
+}
+
+TEST_F(PlacementTest, GroupThatWouldReverseTheGapDoesNotMove) {
+  SetDataBytes(kGiB / 2, /*group_bytes=*/kGiB * 2 / 5);
+  AddStorageNodes(1);
+  simulator.RunFor(1min);
+  EXPECT_EQ(simulator.GetTracePointCount("map.group_rebalanced"), 0);
 }
 
 TEST(PlacementScaleTest, SixHundredNodesStartAtOnce) {

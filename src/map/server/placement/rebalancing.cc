@@ -21,23 +21,30 @@ struct NodeUtilization {
   }
 };
 
-void MoveGroup(Runtime& runtime, MapEditor& editor, const NodeUtilization& source,
-               const NodeUtilization& destination) {
+uint64_t GetGroupBytes(const pb::StorageReport& report, GroupId group_id) {
+  const auto index =
+      std::ranges::find(report.group_ids(), ToInteger(group_id)) - report.group_ids().begin();
+  return index < report.group_bytes_size() ? report.group_bytes(static_cast<int>(index)) : 0;
+}
+
+// Each move narrows the gap between the two nodes without reversing it, so the moves end.
+void MoveGroup(Runtime& runtime, MapEditor& editor, const UsageTracker& usage,
+               const NodeUtilization& source, const NodeUtilization& destination) {
   const NodeId source_id{source.node->node_id()};
   std::vector<std::pair<const ReplicaGroup*, size_t>> candidates;
-  double group_count = 0;
   for (const ReplicaGroup& group : editor.map().groups(PoolId::kData)) {
     const std::optional<size_t> index = group.FindMemberIndex(source_id);
     if (!index) continue;
-    ++group_count;
-    if (group.AreAllMembersTrusted() &&
+    const auto group_bytes =
+        static_cast<double>(GetGroupBytes(usage.GetReport(source_id), group.group_id));
+    if (group_bytes > 0 &&
+        destination.GetUtilization(group_bytes) <= source.GetUtilization(-group_bytes) &&
+        group.AreAllMembersTrusted() &&
         CanReplaceMember(editor.map(), group, *index, *destination.node)) {
       candidates.emplace_back(&group, *index);
     }
   }
   if (candidates.empty()) return;
-  const double group_bytes = source.data_bytes / group_count;
-  if (destination.GetUtilization(group_bytes) > source.GetUtilization(-group_bytes)) return;
   const auto [group, index] = candidates[runtime.GetRandom(candidates.size())];
   runtime.ReachTracePoint("map.group_rebalanced");
   kMoveCount.Increment();
@@ -71,7 +78,7 @@ void RebalanceData(Runtime& runtime, MapEditor& editor, const UsageTracker& usag
     const NodeUtilization& source = nodes[nodes.size() - 1 - index];
     const NodeUtilization& destination = nodes[index];
     if (source.GetUtilization() - destination.GetUtilization() <= kMinUtilizationGap) break;
-    if (!destination.node->is_full()) MoveGroup(runtime, editor, source, destination);
+    if (!destination.node->is_full()) MoveGroup(runtime, editor, usage, source, destination);
   }
 }
 
