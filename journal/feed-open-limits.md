@@ -11,10 +11,6 @@ waits only while the shard produces records faster than it archives them.
 **An ended process is not protected from another with its name and key.** No fix is possible; see
 [feed-consumer-takeover.md](feed-consumer-takeover.md).
 
-**A file that was only created or truncated has no `close_reason`.** Its `create` and `setattr` records
-arrive, so no change is missing. Reporting the close needs a stored row for each such open and one more
-request at the close. That was not built.
-
 **With skewed clocks, a change just after a directory's rename can have the old path.** The path is right
 for the record's `time`, but that time precedes the rename's. It needs a client that has heard from none of
 the rename's shards since, as with a file that is already open. A fix would have each rename of a directory

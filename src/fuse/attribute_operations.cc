@@ -122,13 +122,24 @@ Task<Status> ClearSetIdBits(Client& client, InodeId inode) {
   co_return {};
 }
 
+// The request for O_TRUNC has no handle either, but the feed needs one to report the close. The
+// kernel has checked the write permission.
+Task<Result<pb::Attributes>> TruncateByPath(Request& request, InodeId inode,
+                                            const pb::AttributeChanges& changes) {
+  if (const std::optional<FileHandle> file = request.mount().file_nodes.FindWritableHandle(inode)) {
+    auto attributes =
+        co_await request.client().SetAttributes(request.caller(), inode, changes, file);
+    if (!HasErrorCode(attributes, ErrorCode::kBadDescriptor)) co_return attributes;
+  }
+  co_return co_await request.client().SetAttributes(request.caller(), inode, changes);
+}
+
 Task<Status> TruncateFile(Request& request, KernelNode node, const pb::AttributeChanges& changes,
                           std::optional<FileHandle> file) {
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   kernel_sizes.BeginTruncation(node);
-  const auto attributes =
-      co_await (file ? TruncateOpenFile(request, *file, node, changes)
-                     : request.client().SetAttributes(request.caller(), node.inode(), changes));
+  const auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
+                                         : TruncateByPath(request, node.inode(), changes));
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
   request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());

@@ -54,6 +54,15 @@ void FileNodes::RecordEviction() {
   open_nodes_.clear();
 }
 
+std::optional<FileHandle> FileNodes::FindWritableHandle(InodeId inode) const {
+  const auto entry = open_nodes_.find(inode);
+  if (entry == open_nodes_.end()) return std::nullopt;
+  for (const auto& [handle, open_flags] : entry->second.handles) {
+    if ((open_flags & O_ACCMODE) != O_RDONLY) return handle;
+  }
+  return std::nullopt;
+}
+
 bool FileNodes::HasEvictedWritableMapping(KernelNode node) const {
   const auto entry = evicted_nodes_.find(node.id);
   return entry != evicted_nodes_.end() &&

@@ -28,6 +28,7 @@ class FileNodes {
   Status RecordOpen(KernelNode node, FileHandle handle, int open_flags, bool is_restarted);
   void RecordClose(KernelNode node, FileHandle handle);
   void RecordEviction();
+  std::optional<FileHandle> FindWritableHandle(InodeId inode) const;
 
  private:
   using OpenFlagsByHandle = absl::flat_hash_map<FileHandle, int>;

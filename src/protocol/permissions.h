@@ -43,4 +43,8 @@ inline bool HasContentChange(const pb::AttributeChanges& changes) {
   return changes.has_size() || changes.hole_length() != 0;
 }
 
+inline bool IsChangeOfOpenFile(const pb::SetAttributesRequest& request) {
+  return HasContentChange(request.changes()) && !request.write_token().empty();
+}
+
 }  // namespace epochfs

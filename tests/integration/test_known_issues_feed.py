@@ -9,7 +9,7 @@ import pytest
 
 from checker.faults import get_active_node
 from epochfs import Client
-from harness import Cluster, wait_until
+from harness import Cluster
 from test_feed_consumers import add_records, run_acknowledge
 from test_stopped_consumers import SpaceFiller
 
@@ -21,21 +21,6 @@ def test_ended_process_keeps_its_records_from_another_with_its_key(cluster: Clus
     run_acknowledge(cluster, "script", 1)
     run_acknowledge(cluster, "script", 5)  # Another service with the same name and key.
     assert cluster.read_feed("script") == records[1:]
-
-
-@pytest.mark.xfail(reason="only a client that has written reports its close", strict=True)
-def test_empty_file_has_a_close_reason(cluster: Cluster) -> None:
-    def list_closed_paths() -> list[str]:
-        records = cluster.read_feed("closes", "--paths")
-        return [record["path"] for record in records if "close_reason" in record]
-
-    cluster.run("feed", "register", "closes")
-    with Client(cluster.config_path) as client:
-        client.open("/empty", "x").close()
-        with client.open("/written", "x") as file:
-            file.write("content")
-        wait_until(lambda: "/written" in list_closed_paths(), "the later close is reported")
-    assert "/empty" in list_closed_paths()
 
 
 # Not strict: a loaded machine may not reach the quota within the time limit.

@@ -297,6 +297,24 @@ void FileWriter::CloseStreamLater(InodeId inode_id) {
   }
 }
 
+// The release of pages can wait for the caller's truncation.
+Task<> FileWriter::FinishPreviousClose(InodeId inode_id) {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  if (stream && stream->is_file_closed() && stream->is_close_requested() &&
+      !stream->is_page_stream())
+    co_await stream->WaitUntilClosed();
+}
+
+void FileWriter::RecordChange(const CachedInode& inode) {
+  const std::shared_ptr<FileStream> stream = FindStream(inode.id);
+  if (context_.evicted.is_set() || (stream && !stream->is_file_closed())) return;
+  if (inode.writable_open_count > 0) {
+    unclosed_files_.insert(inode.id);
+  } else {
+    closing_streams_.Spawn(ReportFileClose(inode.id));
+  }
+}
+
 Task<> FileWriter::CloseAfterDeferral(InodeId inode_id, StreamId stream_id) {
   co_await sessions_.GetSession(inode_id).DeferCall();
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);

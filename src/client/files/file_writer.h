@@ -51,6 +51,11 @@ class FileWriter {
   // The same at the file's last close, which it reports for the feed. The stream closes together
   // with the next mutation, which is usually a rename or a create.
   void CloseStreamLater(InodeId inode_id);
+  // Lets a stream that remains from an earlier open report that close before a new change.
+  Task<> FinishPreviousClose(InodeId inode_id);
+  // These two make the last close report a truncation, or a creation without a stream, to the feed.
+  void RecordChange(const CachedInode& inode);
+  void RecordUnclosedFile(InodeId inode_id) { unclosed_files_.insert(inode_id); }
   Task<> CloseAllStreams();
   void HandleRevocation(const pb::Revocation& revocation);
   bool HasStream(ShardId shard_id) const;

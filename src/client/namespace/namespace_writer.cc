@@ -25,8 +25,10 @@ Task<Result<NamespaceWriter::CreatedInode>> NamespaceWriter::Create(pb::CreateRe
     co_await mutation.LockNames(entry);
     CO_ASSIGN_OR_RETURN(auto reply, co_await mutation.Send(metadata_methods::kCreate, request));
     cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
-    co_return CreatedInode{.inode = cache_.GetInode(InodeId{reply.message.entry().inode()}),
-                           .reply = std::move(reply)};
+    InodeReference inode = cache_.GetInode(InodeId{reply.message.entry().inode()});
+    if (request.should_open_stream() && !reply.message.has_stream())
+      file_writer_.RecordUnclosedFile(inode->id);
+    co_return CreatedInode{.inode = std::move(inode), .reply = std::move(reply)};
   };
   co_return co_await SendToPartition(request, send);
 }
@@ -101,7 +103,10 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
   const bool is_cached_by_kernels =
       has_content_change || request.changes().has_uid() || request.changes().has_gid();
   const uint64_t shared_change_count = inode->shared_change_count;
+  const bool is_change_of_open_file = IsChangeOfOpenFile(request);
+  if (is_change_of_open_file) co_await file_writer_.FinishPreviousClose(inode->id);
   auto attributes = co_await CommitAndSendAttributes(inode, std::move(request));
+  if (is_change_of_open_file) file_writer_.RecordChange(*inode);
   if (!attributes || !is_cached_by_kernels || inode->shared_change_count == shared_change_count)
     co_return attributes;
   CO_RETURN_IF_ERROR(co_await file_writer_.RefreshMounts(inode->id, has_content_change));

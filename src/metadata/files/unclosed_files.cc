@@ -1,6 +1,7 @@
 #include "metadata/files/unclosed_files.h"
 
 #include "base/log.h"
+#include "metadata/files/stream_table.h"
 #include "metadata/paths/link_table.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/for_each.h"
@@ -22,6 +23,18 @@ void UnclosedFiles::RegisterMethods(const ShardRoutes<UnclosedFiles>& routes) {
 void UnclosedFiles::AddFile(Transaction& transaction, const pb::StoredStream& stream) {
   transaction.Put(kFilePartition, EncodeKey(stream.instance_id(), stream.inode()),
                   EncodeKey(stream.uid()));
+}
+
+Status UnclosedFiles::RecordChange(Transaction& transaction, CapabilityTable& capabilities,
+                                   InstanceId instance_id, InodeId inode_id, StreamId stream_id) {
+  transaction.Put(kFilePartition, EncodeKey(instance_id, inode_id),
+                  EncodeKey(transaction.caller().uid()));
+  if (stream_id != StreamId{})
+    return StreamTable::InheritWrites(transaction, instance_id, inode_id, stream_id);
+  transaction.OnCommit([&capabilities, inode_id, instance_id] {
+    capabilities.AddUnclosedWriter(inode_id, instance_id);
+  });
+  return {};
 }
 
 Result<std::optional<pb::Caller>> UnclosedFiles::TakeFile(Transaction& transaction,

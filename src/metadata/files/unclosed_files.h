@@ -6,7 +6,7 @@
 
 namespace epochfs {
 
-// The files that a client has written and still has open, but whose stream a revocation has closed.
+// The files that a client has created or changed and still has open, but without a stream.
 // Each gets its feed record with a close_reason at the client's CloseFile or after
 // the client is blocklisted. Until then, an unlink does not delete it.
 class UnclosedFiles {
@@ -17,6 +17,10 @@ class UnclosedFiles {
 
   static void RegisterMethods(const ShardRoutes<UnclosedFiles>& routes);
   static void AddFile(Transaction& transaction, const pb::StoredStream& stream);
+  // For a creation or a truncation by the transaction's caller, who has the file open for writing.
+  // `stream_id` is the caller's stream on the file, or 0.
+  static Status RecordChange(Transaction& transaction, CapabilityTable& capabilities,
+                             InstanceId instance_id, InodeId inode_id, StreamId stream_id);
   // Removes the file, and returns its writer if it was present.
   static Result<std::optional<pb::Caller>> TakeFile(Transaction& transaction,
                                                     InstanceId instance_id, InodeId inode_id);

@@ -5,6 +5,7 @@
 #include "metadata/files/file_operations.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/stream_table.h"
+#include "metadata/files/unclosed_files.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/xattr_table.h"
 #include "metadata/paths/link_table.h"
@@ -105,6 +106,13 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
     pb::Attributes& attributes = *inode.mutable_attributes();
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
     RETURN_IF_ERROR(RemovePrivileges(transaction, request, attributes));
+    if (IsChangeOfOpenFile(request)) {
+      const HeldGrant* stream =
+          capabilities_.FindGrant(context.instance_id(), MakeStreamKey(inode_id));
+      RETURN_IF_ERROR(
+          UnclosedFiles::RecordChange(transaction, capabilities_, context.instance_id(), inode_id,
+                                      StreamId{stream != nullptr ? stream->sequence : 0}));
+    }
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     StoreChangedInode(transaction, inode, record);
     RETURN_IF_ERROR(AddInodeRecord(transaction, std::move(record)));

@@ -4,6 +4,7 @@
 
 #include "metadata/files/file_operations.h"
 #include "metadata/files/inode_describer.h"
+#include "metadata/files/unclosed_files.h"
 #include "metadata/namespace/attribute_rules.h"
 #include "metadata/namespace/coordinator.h"
 #include "metadata/namespace/cross_shard_methods.h"
@@ -103,10 +104,14 @@ Task<Result<pb::EntryResponse>> NamespaceService::Create(CallContext& call,
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::EntryResponse& response) -> Status {
     pb::DirectoryEntry& entry = *response.mutable_entry();
-    const auto write_inode = [&](Transaction& /*transaction*/, pb::StoredInode& inode) {
+    const auto write_inode = [&](Transaction& /*transaction*/, pb::StoredInode& inode) -> Status {
       if (S_ISREG(request.mode())) {
-        return files_.CreateFile(transaction, context, inode, request.should_open_stream(),
-                                 response);
+        RETURN_IF_ERROR(
+            files_.CreateFile(transaction, context, inode, request.should_open_stream(), response));
+        if (!request.should_open_stream()) return {};
+        return UnclosedFiles::RecordChange(transaction, capabilities_, context.instance_id(),
+                                           InodeId{inode.attributes().inode()},
+                                           StreamId{response.stream().stream_id()});
       }
       InodeTable::Store(transaction, inode);
       return DescribeInode(transaction, capabilities_, context, inode, *entry.mutable_state());

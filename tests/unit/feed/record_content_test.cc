@@ -66,8 +66,9 @@ TEST_F(RecordContentTest, OnlyTheLastCloseAfterWritingIsReported) {
   ASSERT_OK(writer.Close(second));
   EXPECT_THAT(TakeCloses(), ElementsAre("CLOSED /a/file 1"));
   ASSERT_OK(writer.Close(OpenFile(writer, "/a/file")));
-  ASSERT_OK(writer.Close(OpenFile(writer, "/a/empty")));
   EXPECT_THAT(TakeCloses(), IsEmpty());
+  ASSERT_OK(writer.Close(OpenFile(writer, "/a/empty")));
+  EXPECT_THAT(TakeCloses(), ElementsAre("CLOSED /a/empty 0"));
 }
 
 TEST_F(RecordContentTest, RevocationIsNoClose) {
@@ -99,9 +100,9 @@ TEST_F(RecordContentTest, EachFileOfADeadWriterIsReportedOnce) {
   EXPECT_THAT(TakeCloses(), ElementsAre("CLOSED /a/shared 9"));
   AppendByte(writer, OpenFile(writer, "/a/uncommitted"));
   fixture.cluster().CrashClient(writer);
-  EXPECT_THAT(TakeCloses(),
-              UnorderedElementsAre("EVICTED /a/revoked 1", "EVICTED /a/shared 9",
-                                   "EVICTED /a/committed 1", "EVICTED /a/uncommitted 1"));
+  EXPECT_THAT(TakeCloses(), UnorderedElementsAre("EVICTED /a/revoked 1", "EVICTED /a/shared 9",
+                                                 "EVICTED /a/committed 1",
+                                                 "EVICTED /a/uncommitted 1", "EVICTED /a/empty 0"));
 }
 
 TEST_F(RecordContentTest, UnlinkedFileIsDeletedOnlyAfterItsCloseIsReported) {

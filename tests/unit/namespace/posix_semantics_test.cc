@@ -81,7 +81,10 @@ TEST_P(PosixSemanticsTest, RefusesInvalidCreations) {
   EXPECT_EQ(Execute(MakeNode("/a/node", S_IFMT)), EINVAL);
   EXPECT_EQ(Execute(MakeSymlink("/a/link", "")), ENOENT);
   EXPECT_EQ(Execute(MakeSymlink("/a/link", std::string(kMaxPathLength + 1, 't'))), ENAMETOOLONG);
-  EXPECT_EQ(Execute(MakeNode("/a/device", S_IFCHR | 0600), owner_), EPERM);
+  EXPECT_EQ(Execute(MakeNode("/a/device", S_IFBLK | 0600), owner_), EPERM);
+  EXPECT_ERROR(simulator().Run(DrawClient().MakeNode(owner_, GetInodeId("/a"), "device",
+                                                     S_IFCHR | 0600, /*device=*/1)),
+               ErrorCode::kNotPermitted);
   EXPECT_EQ(Execute(MakeFile("/a/read_only/new"), owner_), EACCES);
   EXPECT_EQ(Execute(MakeFile("/a/read_only/file"), owner_), EEXIST);
   EXPECT_EQ(Execute(MakeFile("/a/private/file"), owner_), EACCES);

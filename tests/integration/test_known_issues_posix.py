@@ -1,0 +1,55 @@
+"""Open differences of a mount from a local file system."""
+
+import os
+import stat
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+Directories = tuple[Path, Path]
+THREAD_COUNT = 800
+
+
+@pytest.mark.xfail(reason="only a regular file outlives its last name", strict=True)
+def test_unlinked_fifo_accepts_fchmod(mounted_directories: Directories) -> None:
+    path = mounted_directories[0] / "fifo"
+    os.mkfifo(path)
+    with open(os.open(path, os.O_RDWR), "rb") as fifo:
+        path.unlink()
+        # The shard may delete an inode some time after its unlink.
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            os.fchmod(fifo.fileno(), 0o600)
+            assert stat.S_IMODE(os.fstat(fifo.fileno()).st_mode) == 0o600
+
+
+# Not strict: on a loaded machine, the threads may not overload the mount.
+@pytest.mark.xfail(reason="an overloading process's lowest thread ids go first", strict=False)
+def test_threads_of_an_overloading_process_get_similar_shares(
+    mounted_directories: Directories,
+) -> None:
+    """See journal/load-steps-and-thread-shares.md."""
+    barrier = threading.Barrier(THREAD_COUNT)
+
+    def count_writes(index: int) -> int:
+        barrier.wait()
+        deadline, count = time.monotonic() + 5, 0
+        while time.monotonic() < deadline:
+            os.pwrite(descriptors[index % len(descriptors)], b"x", 0)
+            count += 1
+        return count
+
+    paths = [mounted_directories[0] / str(index) for index in range(50)]
+    descriptors = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in paths]
+    try:
+        for descriptor in descriptors:
+            os.write(descriptor, b"x")
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            counts = list(executor.map(count_writes, range(THREAD_COUNT)))
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+    assert max(counts) < 10 * min(counts)
