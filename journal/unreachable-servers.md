@@ -24,3 +24,9 @@ Until its first answer to a leader, a server gets no shard by a failover or by b
 `status --wait` waits for it.
 
 Test: `test_unreachable_servers.py`. Cost: a quarter more small requests for the leader than its heartbeats.
+
+## A map server that cannot reach etcd
+
+The same test read that such a server counted as healthy, since any reply passed the leader's probe. So
+`status --wait` let an operator stop the only map server that could lead. A candidate now reports when it has
+not read etcd for 15 s, and `status` shows `map_server_down`.

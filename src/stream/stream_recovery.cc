@@ -38,6 +38,17 @@ Task<Result<pb::QuerySegmentResponse>> QueryReplica(StorageClient& storage, Node
   co_return co_await storage.CallNode(kQuerySegment, node_id, query, {.timeout = timeout});
 }
 
+pb::QuerySegmentRequest MakeFenceQuery(StorageClient& storage, SegmentId segment_id,
+                                       const ReplicaGroup& group) {
+  pb::QuerySegmentRequest query;
+  query.set_segment_id(ToInteger(segment_id));
+  query.set_group_id(ToInteger(group.group_id));
+  query.set_should_fence(true);
+  query.set_epoch(ToInteger(storage.GetEpoch()));
+  query.set_group_version(group.version);
+  return query;
+}
+
 Task<FenceResult> FenceReplicas(StorageClient& storage, const pb::QuerySegmentRequest& query,
                                 GroupMembers replicas) {
   FenceResult result;
@@ -91,13 +102,8 @@ Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
   const ReplicaGroup* group = storage.FindGroup(GroupId{segment.group_id()});
   // A group leaves the map only when it holds no record.
   if (group == nullptr) co_return std::vector<StoredPart>{};
-  pb::QuerySegmentRequest query;
-  query.set_segment_id(segment.segment_id());
-  query.set_group_id(segment.group_id());
-  query.set_should_fence(true);
-  query.set_epoch(ToInteger(storage.GetEpoch()));
-  query.set_group_version(group->version);
-
+  const pb::QuerySegmentRequest query =
+      MakeFenceQuery(storage, SegmentId{segment.segment_id()}, *group);
   const FenceResult fence = co_await FenceReplicas(storage, query, group->node_ids);
   Result<std::vector<StoredPart>> parts = MakeError(
       ErrorCode::kUntrusted, "no trusted replica of group_id={} answered", segment.group_id());
@@ -212,8 +218,15 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
   storage.runtime().ReachTracePoint("stream.recovery_fenced");
 
   std::vector<std::vector<StoredPart>> parts_by_write;
-  for (auto parts = assembler.TakeNextWrite(); !parts.empty(); parts = assembler.TakeNextWrite()) {
-    parts_by_write.push_back(std::move(parts));
+  while (true) {
+    if (std::vector<StoredPart> parts = assembler.TakeNextWrite(); !parts.empty()) {
+      parts_by_write.push_back(std::move(parts));
+    } else if (request.should_skip_lost_writes &&
+               assembler.next_sequence() <= assembler.acknowledged_sequence()) {
+      assembler.SkipLostWrites();
+    } else {
+      break;
+    }
   }
   if (rewrite_allocator != nullptr) {
     CO_ASSIGN_OR_RETURN(const uint64_t acknowledged_sequence,
@@ -229,6 +242,16 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
   std::vector<StreamWrite> writes;
   std::ranges::transform(parts_by_write, std::back_inserter(writes), MakeWrite);
   co_return writes;
+}
+
+Task<uint64_t> QuerySegmentLength(StorageClient& storage, SegmentLocation segment) {
+  for (Backoff backoff(storage.runtime(), 10ms, 500ms);; co_await backoff.Wait()) {
+    const ReplicaGroup* group = storage.FindGroup(segment.group_id);
+    if (group == nullptr) co_return 0;
+    const pb::QuerySegmentRequest query = MakeFenceQuery(storage, segment.segment_id, *group);
+    const FenceResult fence = co_await FenceReplicas(storage, query, group->node_ids);
+    if (!fence.nodes.empty()) co_return fence.shortest_length;
+  }
 }
 
 }  // namespace epochfs

@@ -19,6 +19,8 @@ struct RecoveryRequest {
   // that no replica has. That fails the recovery of a trusted writer with kCorrupt. Any other
   // writer's reports are then ignored, because it must not be able to block its file.
   bool is_writer_trusted = true;
+  // An operator has accepted a loss. The result then omits the acknowledged writes that are lost.
+  bool should_skip_lost_writes = false;
   pb::SpaceClass tail_space_class = pb::SPACE_CLASS_REPAIR;  // For the copy of the tail.
 };
 
@@ -36,5 +38,8 @@ struct RecoveryRequest {
 Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
                                                      RecoveryRequest request,
                                                      SegmentAllocator* rewrite_allocator);
+
+// Returns the length of a segment that takes no more writes. Waits for a trusted replica.
+Task<uint64_t> QuerySegmentLength(StorageClient& storage, SegmentLocation segment);
 
 }  // namespace epochfs

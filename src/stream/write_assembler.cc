@@ -48,4 +48,10 @@ std::vector<StoredPart> WriteAssembler::TakeNextWrite() {
   return parts;
 }
 
+void WriteAssembler::SkipLostWrites() {
+  parts_.erase(parts_.begin(), parts_.lower_bound({next_sequence_ + 1, 0}));
+  next_sequence_ = std::min(acknowledged_sequence_ + 1,
+                            parts_.empty() ? UINT64_MAX : parts_.begin()->first.first);
+}
+
 }  // namespace epochfs

@@ -29,6 +29,9 @@ class WriteAssembler {
   // Removes and returns the parts of write next_sequence() in order. Returns nothing if a part is
   // missing, or if the parts do not form one logical range.
   std::vector<StoredPart> TakeNextWrite();
+  // Gives up write next_sequence(), and those after it that have no part, through
+  // acknowledged_sequence().
+  void SkipLostWrites();
 
   uint64_t next_sequence() const { return next_sequence_; }
   // The highest sequence number that any record reports as acknowledged.

@@ -2,6 +2,7 @@
 
 import socket
 from collections.abc import Iterator
+from contextlib import ExitStack
 
 import pytest
 
@@ -54,4 +55,26 @@ def test_server_with_a_dead_address_is_down_until_it_is_corrected(
     cluster.kill_nodes(name)
     cluster.config_path.write_text(config)
     cluster.start_nodes(name)
+    cluster.run("status", "--wait", "--timeout", 60)
+
+
+def test_map_server_that_cannot_reach_etcd_is_reported(cluster: Cluster) -> None:
+    config = cluster.config_path.read_text()
+    wrong_config = config
+    host = "127.0.0.1"
+    etcd_nodes = cluster.list_nodes("etcd")
+    cluster.kill_nodes("map-1")
+    with ExitStack() as listeners:
+        for node in etcd_nodes:
+            listener = listeners.enter_context(socket.create_server((host, 0)))
+            wrong_config = wrong_config.replace(node.address, f"{host}:{listener.getsockname()[1]}")
+        cluster.config_path.write_text(wrong_config)
+        cluster.start_nodes("map-1")
+        cluster.config_path.write_text(config)
+        wait_until(
+            lambda: "map-1 cannot reach etcd" in cluster.run("status", check=False).stdout,
+            "status reports map-1",
+        )
+        assert cluster.run("status", "--wait", "--timeout", 3, check=False).returncode != 0
+    cluster.restart_nodes("map-1")
     cluster.run("status", "--wait", "--timeout", 60)

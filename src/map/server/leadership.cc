@@ -36,7 +36,8 @@ Leadership::Leadership(Runtime& runtime, ConsensusStore& store, const Address& a
   record_.set_term_id(runtime.GetRandom(std::numeric_limits<uint64_t>::max()));
 }
 
-Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Address address) {
+Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Address address,
+                                     TimePoint& last_read_time) {
   Runtime& runtime = rpc.runtime();
   Backoff backoff(runtime, 10ms, kCandidatePollInterval);
   int64_t observed_revision = -1;
@@ -46,6 +47,7 @@ Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Addre
     if (!entry && was_reachable) LOG(kWarning, "cannot read etcd: {}", entry.error().message);
     was_reachable = entry.has_value();
     if (!entry) continue;
+    last_read_time = runtime.GetTime();
     if (std::exchange(observed_revision, entry->revision) != entry->revision) {
       expiry_time = runtime.GetTime() + kLeaderTimeout;
     }

@@ -16,8 +16,10 @@ inline constexpr Duration kLeaderTimeout = 4s;
 // One term of leadership.
 class Leadership {
  public:
-  // Waits until the server at `address` has become the leader.
-  static Task<Leadership> Acquire(RpcClient rpc, ConsensusStore& store, Address address);
+  // Waits until the server at `address` has become the leader. Sets `last_read_time` whenever it
+  // has read etcd.
+  static Task<Leadership> Acquire(RpcClient rpc, ConsensusStore& store, Address address,
+                                  TimePoint& last_read_time);
 
   ConsensusStore& store() const { return store_; }
   int64_t revision() const { return revision_; }

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kNetworkCheckInterval = 500ms;
 // After resigning, a server does not compete for this long, so that another one is elected.
 constexpr Duration kCandidacyDelay = 2 * kLeaderTimeout;
+// Covers a few reads that time out at a hung etcd member.
+constexpr Duration kEtcdSilenceTimeout = 15s;
 // Bounds the elections if the network of every map server is faulty.
 constexpr Duration kMinResignationInterval = 10min;
 
@@ -100,8 +102,9 @@ class MapServer::Impl {
     }
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
     while (true) {
-      Error error =
-          co_await RunTerm(co_await Leadership::Acquire(rpc_, *store_, server_options_.address));
+      Error error = co_await RunTerm(co_await Leadership::Acquire(
+          rpc_, *store_, server_options_.address, last_etcd_read_time_));
+      last_etcd_read_time_ = std::max(rpc_.runtime().GetTime(), candidacy_time_);
       if (error.code == ErrorCode::kCorrupt) co_return std::unexpected(std::move(error));
       LOG(kWarning, "{} is no longer the map leader: {}", server_options_.name, error.message);
       if (const Duration delay = candidacy_time_ - rpc_.runtime().GetTime(); delay > 0s) {
@@ -151,6 +154,8 @@ class MapServer::Impl {
     pb::ServerVersion response;
     response.set_name(server_options_.name);
     response.set_software_version(server_options_.software_version);
+    response.set_is_etcd_unreachable(
+        term_ == nullptr && rpc_.runtime().GetTime() > last_etcd_read_time_ + kEtcdSilenceTimeout);
     co_return response;
   }
 
@@ -215,6 +220,7 @@ class MapServer::Impl {
   ConnectionPool pool_;
   RpcClient rpc_{pool_};
   std::shared_ptr<Term> term_;  // Null unless this server is the leader.
+  TimePoint last_etcd_read_time_ = rpc_.runtime().GetTime();  // As a candidate.
   TimePoint candidacy_time_;
   TimePoint next_resignation_time_;
   RpcServer server_;

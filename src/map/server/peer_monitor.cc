@@ -10,7 +10,13 @@ namespace {
 constexpr Duration kProbeInterval = 2s;
 constexpr Duration kShortProbeTimeout = 500ms;
 
-pb::HealthProblem DescribeDownPeer(const MonitoredPeer& peer) {
+pb::HealthProblem DescribeDownPeer(const MonitoredPeer& peer, bool lacks_etcd) {
+  if (lacks_etcd) {
+    return MakeHealthWarning(
+        pb::HealthProblem::MAP_SERVER_DOWN,
+        fmt::format("map server {} cannot reach etcd", peer.name),
+        "read its log; check its host's epochfs.toml, etcd certificate and firewall");
+  }
   return MakeHealthWarning(
       peer.is_etcd_member ? pb::HealthProblem::ETCD_MEMBER_DOWN
                           : pb::HealthProblem::MAP_SERVER_DOWN,
@@ -51,7 +57,8 @@ Task<std::vector<pb::HealthProblem>> PeerMonitor::ProbeAllPeers() {
   const std::vector<bool> has_answered = co_await WaitForAll(std::move(probes));
   std::vector<pb::HealthProblem> problems;
   for (size_t index = 0; index < states_.size(); ++index) {
-    if (!has_answered[index]) problems.push_back(DescribeDownPeer(states_[index].peer));
+    if (!has_answered[index])
+      problems.push_back(DescribeDownPeer(states_[index].peer, states_[index].lacks_etcd));
   }
   co_return problems;
 }
@@ -59,7 +66,7 @@ Task<std::vector<pb::HealthProblem>> PeerMonitor::ProbeAllPeers() {
 std::vector<pb::HealthProblem> PeerMonitor::FindProblems() const {
   std::vector<pb::HealthProblem> problems;
   for (const PeerState& state : states_) {
-    if (state.is_down) problems.push_back(DescribeDownPeer(state.peer));
+    if (state.is_down) problems.push_back(DescribeDownPeer(state.peer, state.lacks_etcd));
   }
   return problems;
 }
@@ -68,13 +75,19 @@ Task<bool> PeerMonitor::ProbePeer(PeerState& state, Duration timeout) {
   const std::optional<Status> status =
       co_await rpc_.runtime().RunWithTimeout(ProbeWithRetry(state.peer, rpc_), timeout);
   if (status) state.is_down = !status->has_value();
+  state.lacks_etcd =
+      status && !state.peer.is_etcd_member && HasErrorCode(*status, ErrorCode::kWrongServer);
   co_return status && status->has_value();
 }
 
 Task<Status> ProbeMapServer(RpcClient rpc, Address address) {
-  const auto response = co_await rpc.Call(kGetSpaceUsage, address, pb::GetSpaceUsageRequest(),
-                                          {.timeout = MonitoredPeer::kProbeTimeout});
-  if (!HasErrorCode(response, ErrorCode::kWrongServer)) CO_RETURN_IF_ERROR(response);
+  CO_ASSIGN_OR_RETURN(
+      const pb::ServerVersion response,
+      co_await rpc.Call(kGetServerVersion, address, {}, {.timeout = MonitoredPeer::kProbeTimeout}));
+  if (response.is_etcd_unreachable()) {
+    co_return MakeError(ErrorCode::kWrongServer, "the map server at address={} cannot reach etcd",
+                        address);
+  }
   co_return {};
 }
 

@@ -24,6 +24,7 @@ class PeerMonitor {
   struct PeerState {
     const MonitoredPeer& peer;
     bool is_down = false;
+    bool lacks_etcd = false;
   };
 
   // Returns whether the peer answered.
@@ -33,7 +34,8 @@ class PeerMonitor {
   std::vector<PeerState> states_;
 };
 
-// The probe of a map server, which need not be the leader.
+// The probe of a map server, which need not be the leader. Fails with kWrongServer if that server
+// cannot reach etcd.
 Task<Status> ProbeMapServer(RpcClient rpc, Address address);
 
 }  // namespace epochfs

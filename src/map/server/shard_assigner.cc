@@ -64,6 +64,12 @@ Status ShardAssigner::RemoveServer(const std::string& name) {
   return {};
 }
 
+void ShardAssigner::RestartWriters(std::string_view reason) {
+  for (const pb::ShardAssignment& shard : editor_.map().shards()) {
+    if (const Server* server = FindUpServer(shard.active())) SetActive(shard, *server, reason);
+  }
+}
+
 void ShardAssigner::Reconcile() {
   UpdateLiveness();
   CountLoads();

@@ -23,6 +23,8 @@ class ShardAssigner {
   Status StartServer(const pb::StartMetadataServerRequest& request, InstanceId instance_id);
   // Refuses a server that is up or still has a shard.
   Status RemoveServer(const std::string& name);
+  // Gives each shard that has a running server a new writer there.
+  void RestartWriters(std::string_view reason);
   void RecordReports(InstanceId instance_id, const ShardReports& reports) {
     reports_[instance_id] = reports;
   }

@@ -46,7 +46,7 @@ std::vector<pb::SegmentGrant> ListJournalSegments(const pb::ShardManifest& manif
 
 }  // namespace
 
-Task<Result<PreviousWriter>> JournalManifest::TakeOver() {
+Task<Result<PreviousWriter>> JournalManifest::TakeOver(Salvage salvage) {
   for (Backoff backoff(writer_.runtime(), 20ms, 1s);; co_await backoff.Wait()) {
     const Result<pb::ShardManifest> manifest = co_await ReadManifest(writer_);
     if (!manifest) {
@@ -62,9 +62,14 @@ Task<Result<PreviousWriter>> JournalManifest::TakeOver() {
           previous_writer.error().message);
       continue;
     }
+    if (const Status status = co_await ApplyRollback(salvage); !status) {
+      LOG(kError, "shard={} cannot continue after the loss: {}", writer_.shard_id,
+          status.error().message);
+      continue;
+    }
     recovery_start_time_.reset();
     writer_.runtime().ReachTracePoint("shard.journal_recovered");
-    co_await Commit(body.image().checkpoint(), body.image().begin_offset());
+    co_await Commit(checkpoint_, begin_offset_);
     writer_.runtime().ReachTracePoint("shard.takeover_committed");
     co_return previous_writer;
   }
@@ -78,28 +83,51 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
                                                              const pb::JournalManifest& body) {
   const InstanceId previous_instance_id{body.writer_instance_id()};
   ShardSegmentAllocator tail_allocator = writer_.MakeAllocator(kTailCopyStreamId);
+  rollback_offsets_ = body.image().rollback_offsets();
   RecoveryRequest request{.stream_id = kJournalStreamId,
                           .segments = ListJournalSegments(manifest, previous_instance_id),
                           .committed_sequence = body.committed_sequence(),
                           .blocklist_epoch = writer_.takeover_epoch,
+                          .should_skip_lost_writes = HasNewRollback(),
                           .tail_space_class = pb::SPACE_CLASS_JOURNAL};
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
                       co_await RecoverStream(writer_.storage, std::move(request), &tail_allocator));
   const pb::ShardImage& image = body.image();
   journal_id_ = body.has_image() ? image.journal_id() : 1 + writer_.runtime().GetRandom(UINT64_MAX);
   end_offset_ = writes.empty() ? image.end_offset() : writes.back().end_offset();
+  extents_ = {};
   for (const pb::Extent& extent : image.extents()) extents_.Insert(extent);
   compacted_ranges_ = image.compacted_ranges();
-  // Recovery has used the groups' latest versions, so the map has each rollback that affects it.
-  rollback_offsets_ = image.rollback_offsets();
-  while (std::cmp_less(rollback_offsets_.size(), writer_.storage.map().rollback_count())) {
-    rollback_offsets_.Add(end_offset_);
-  }
+  checkpoint_ = image.checkpoint();
+  begin_offset_ = image.begin_offset();
   for (const StreamWrite& write : writes) {
     for (const pb::Extent& extent : write.extents) extents_.Insert(extent);
   }
   co_return PreviousWriter{previous_instance_id, body.writer_address(),
                            writer_.runtime().GetTime()};
+}
+
+bool JournalManifest::HasNewRollback() const {
+  return std::cmp_less(rollback_offsets_.size(), writer_.storage.map().rollback_count());
+}
+
+// Recovery has used the groups' latest versions, so the map has each rollback that affects it.
+Task<Status> JournalManifest::ApplyRollback(const Salvage& salvage) {
+  if (!HasNewRollback()) co_return {};
+  const uint64_t rollback_count = writer_.storage.map().rollback_count();
+  // A long upload is no stall, but another server may succeed where this one fails.
+  const std::optional<TimePoint> start_time = std::exchange(recovery_start_time_, std::nullopt);
+  Result<std::optional<pb::Checkpoint>> result = co_await salvage(BuildImage());
+  recovery_start_time_ = start_time;
+  CO_ASSIGN_OR_RETURN(std::optional<pb::Checkpoint> checkpoint, std::move(result));
+  if (checkpoint) {
+    checkpoint_ = *std::move(checkpoint);
+    begin_offset_ = end_offset_ = checkpoint_.journal_offset();
+    extents_ = {};
+    compacted_ranges_.Clear();
+  }
+  rollback_offsets_.Resize(static_cast<int>(rollback_count), end_offset_);
+  co_return {};
 }
 
 void JournalManifest::AddWrite(const StreamWrite& write) {

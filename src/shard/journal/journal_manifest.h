@@ -36,11 +36,15 @@ struct PreviousWriter {
 // Calls to the map service are retried without a time limit; a fenced writer is cancelled.
 class JournalManifest {
  public:
+  // Gets an image that may have lost parts. Returns the checkpoint that replaces it, if one must.
+  using Salvage = std::function<Task<Result<std::optional<pb::Checkpoint>>>(pb::ShardImage)>;
+
   explicit JournalManifest(const ShardWriter& writer) : writer_(writer) {}
 
   // Recovers the previous writer's stream, and commits its end together with this writer's
   // succession. Call it first. Fails only for a manifest in an unknown format.
-  Task<Result<PreviousWriter>> TakeOver();
+  // The first takeover after a rollback calls `salvage`, until that succeeds.
+  Task<Result<PreviousWriter>> TakeOver(Salvage salvage);
   // Returns for how long TakeOver has been waiting for storage nodes.
   Duration GetRecoveryDuration() const;
 
@@ -74,6 +78,8 @@ class JournalManifest {
  private:
   Task<Result<PreviousWriter>> RecoverJournal(const pb::ShardManifest& manifest,
                                               const pb::JournalManifest& body);
+  bool HasNewRollback() const;
+  Task<Status> ApplyRollback(const Salvage& salvage);
   std::vector<SegmentLocation> FindUnreferencedSegments(const pb::ShardManifest& manifest,
                                                         const pb::ShardImage& image) const;
   Task<Status> SwapManifest();

@@ -4,6 +4,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/wait_for_first.h"
+#include "shard/server/journal_salvage.h"
 #include "shard/server/shard_methods.h"
 #include "shard/store/journaled_store.h"
 
@@ -59,7 +60,10 @@ Task<Status> ShardActivation::Run() {
 }
 
 Task<Status> ShardActivation::TakeOver() {
-  CO_ASSIGN_OR_RETURN(PreviousWriter previous_writer, co_await manifest_.TakeOver());
+  CO_ASSIGN_OR_RETURN(PreviousWriter previous_writer,
+                      co_await manifest_.TakeOver([this](pb::ShardImage image) {
+                        return SalvageJournal(writer_, replica_, std::move(image));
+                      }));
   TaskScope lease_wait;
   lease_wait.Spawn(WaitForLeaseEnd(std::move(previous_writer)));
   CO_RETURN_IF_ERROR(co_await CatchUpReplica());

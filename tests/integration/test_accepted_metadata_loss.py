@@ -1,0 +1,73 @@
+"""After `node accept-loss`, each shard serves again, from what its metadata server and the
+remaining storage nodes have."""
+
+import pytest
+
+from harness import Cluster, wait_until
+
+STORAGE_NODE_COUNT = 4
+ROUND_COUNT = 8
+
+
+def spread_journals(cluster: Cluster) -> list[str]:
+    """Create directories, while restarts move the journals between groups. Return their names."""
+    mount = cluster.mount()
+    names = [str(index) for index in range(ROUND_COUNT)]
+    for index, name in enumerate(names):
+        for child_index in range(8):
+            (mount / name / str(child_index)).mkdir(parents=True)
+        cluster.restart_nodes(f"storage-{index % STORAGE_NODE_COUNT}")
+        cluster.run("status", "--wait")
+    mount.unmount()
+    return names
+
+
+def lose_disks_and_accept(cluster: Cluster, names: list[str]) -> None:
+    cluster.erase_nodes(*names)
+    cluster.start_nodes(*(node.name for node in cluster.list_nodes() if node.pid is None))
+
+    def accept_and_check() -> bool:
+        for name in names:
+            cluster.run("node", "accept-loss", name, check=False)
+        return cluster.run("status", "--wait", "--timeout", 5, check=False).returncode == 0
+
+    wait_until(accept_and_check, "every shard serves")
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    unstarted_cluster.start_all("--metadata-servers", 2, "--storage-nodes", STORAGE_NODE_COUNT)
+    return unstarted_cluster
+
+
+@pytest.mark.parametrize("lost_node_count", [3, STORAGE_NODE_COUNT])
+def test_running_metadata_servers_lose_nothing(cluster: Cluster, lost_node_count: int) -> None:
+    names = spread_journals(cluster)
+    node_names = cluster.list_node_names("storage")[:lost_node_count]
+    cluster.kill_nodes(*node_names)
+    lose_disks_and_accept(cluster, node_names)
+
+    # The storage nodes must have everything again.
+    server_names = cluster.list_node_names("metadata")
+    cluster.kill_nodes(*server_names)
+    cluster.erase_nodes(*server_names)
+    cluster.start_nodes(*server_names)
+    cluster.run("status", "--wait", "--timeout", 60)
+    mount = cluster.mount()
+    assert sorted(path.name for path in mount.path.iterdir()) == names
+    assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
+
+
+def test_restarted_shards_continue_before_the_gap(cluster: Cluster) -> None:
+    spread_journals(cluster)
+    cluster.stop_all()
+    lose_disks_and_accept(cluster, cluster.list_node_names("storage")[:3])
+
+    mount = cluster.mount()
+    for index in range(8):
+        (mount / f"new-{index}").mkdir()
+        (mount / f"new-{index}/file").write_text("content")
+    mount.unmount()
+    cluster.stop_all()
+    cluster.start_all()
+    assert [path.read_text() for path in cluster.mount().path.glob("new-*/file")] == 8 * ["content"]
