@@ -54,7 +54,8 @@ void SplitPolicy::CountRequest(InstanceId client_id, uint64_t partition, std::st
 
 Task<> SplitPolicy::EvaluateWindows() {
   std::set<InodeId> overloading;
-  for (TimePoint start_time = context_.runtime.GetTime(); !samples_.empty();) {
+  for (TimePoint start_time = context_.runtime.GetTime();
+       !samples_.empty() || !overloading.empty();) {
     co_await context_.runtime.Sleep(context_.split_options.window);
     const TimePoint now = context_.runtime.GetTime();
     const double rate_per_sample = static_cast<double>(std::exchange(sample_stride_, 1)) /
