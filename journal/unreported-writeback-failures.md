@@ -9,10 +9,23 @@
 **Cause.** The mount signalled only the processes that had sent it a page read.
 
 **Fix.** At a failed writeback, it also searches `/proc` for writable mappings of the file. An eviction now drops the pages at once, so the
-signal no longer waits for the process's `munmap` or exit. The search is ignored if the file has been opened with `O_RDWR` again,
-because `/proc` shows the same inode for old and new mappings.
+signal no longer waits for the process's `munmap` or exit.
 
 **Test.** `test_eviction_signals_a_process_that_stored_to_pages_of_another`. **Cost.** One scan of `/proc` per series of failures.
+
+## Fixed: an open during the search
+
+**Found by** an independent test of the fix above, by a model.
+
+**Symptom.** If another process reopened the file with `O_RDWR` directly after an eviction, the old mapper lost its stores and exited with 0
+(8 of 8 evictions). If it also closed the file during the search, it got `SIGBUS` itself (3 of 20).
+
+**Cause.** `/proc` shows the same inode for old and new mappings. So the first fix ignored the search if the file was open with `O_RDWR` at its end.
+
+**Fix.** After an eviction, an open with `O_RDWR` of such a file waits until the old pages are dropped and the search has ended. No new mapping
+exists before then. The wait ends after 10 s, in case a blocked read holds an old page, and the old rule then applies. A search takes at most 4 s.
+
+**Test.** `test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus`. **Cost.** That wait, once per eviction.
 
 ## Open: a process that is already exiting, or is in another PID namespace
 

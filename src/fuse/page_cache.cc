@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 // An outage must not keep the mount from stopping.
 constexpr Duration kStopTimeout = 10s;
+// Exceeds the timeout of a scan of /proc. A blocked read of an evicted node must not block opens.
+constexpr Duration kEvictedReleaseTimeout = 10s;
 constexpr Duration kBulkWritebackInterval = 50ms;
 constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
@@ -138,7 +140,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     const Semaphore::Permit permit = co_await signal_mutex.Acquire();
     if (std::exchange(has_failed_writeback, true)) co_return status;
     const std::vector<pid_t> process_ids = co_await cache.dropper_.FindMappingProcesses(inode);
-    // /proc does not tell the mappings of an evicted node from those of the current one.
+    // /proc does not tell the mappings of an evicted node from those of the current one. See
+    // PrepareOpen, which normally keeps the latter from existing until this scan has ended.
     const FilePointer current_file = cache.FindFile(inode);
     if (mappable_handles.empty() || (!IsCurrent() && current_file && current_file->NeedsGrant()))
       co_return status;
@@ -212,6 +215,12 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
 
 PageCache::~PageCache() { client_.SetPageReleaseHandler(nullptr); }
 
+Task<> PageCache::PrepareOpen(InodeId inode, int open_flags) {
+  const auto entry = evicted_releases_.find(inode);
+  if (entry == evicted_releases_.end() || (open_flags & O_ACCMODE) != O_RDWR) co_return;
+  co_await RunUntil(WaitForEvent(entry->second), runtime_.Sleep(kEvictedReleaseTimeout));
+}
+
 void PageCache::RecordOpen(KernelNode node, FileHandle handle, int open_flags) {
   FilePointer file = FindFile(node.inode());
   // An operation can keep the file of another node after its last close.
@@ -253,7 +262,18 @@ void PageCache::RecordEviction() {
     watch_.RemovePages(inode, GetPageRange(0));
   }
   files_.clear();
-  for (const FilePointer& file : files) tasks_.Spawn([file] { return file->gate.ReleasePages(); });
+  for (const FilePointer& file : files) {
+    const auto released = std::make_shared<Event>();
+    if (!file->mappable_handles.empty()) evicted_releases_[file->inode] = released;
+    tasks_.Spawn([this, file, released]() -> Task<> {
+      co_await file->gate.ReleasePages();
+      const Semaphore::Permit permit = co_await file->signal_mutex.Acquire();
+      const auto entry = evicted_releases_.find(file->inode);
+      if (entry != evicted_releases_.end() && entry->second == released)
+        evicted_releases_.erase(entry);
+      released->Set();
+    });
+  }
 }
 
 bool PageCache::MayHavePages(InodeId inode) const {

@@ -32,6 +32,9 @@ class PageCache {
 
   void set_kernel_features(const KernelFeatures& features) { features_ = features; }
 
+  // Call after the client's open. Delays one with O_RDWR until the processes that lost stores to
+  // `inode` at an eviction have been signalled, so that no new mapping is taken for one of theirs.
+  Task<> PrepareOpen(InodeId inode, int open_flags);
   // RecordOpen precedes its reply. Unless the file's pages are under a page grant, that reply must
   // drop them.
   void RecordOpen(KernelNode node, FileHandle handle, int open_flags);
@@ -101,6 +104,8 @@ class PageCache {
   // A file exists while it is open or an operation uses it. This omits the evicted ones.
   absl::flat_hash_map<InodeId, File*> files_;
   absl::flat_hash_map<FileHandle, FilePointer> open_files_;
+  // The releases in progress of evicted files that were open with O_RDWR.
+  absl::flat_hash_map<InodeId, std::shared_ptr<Event>> evicted_releases_;
   TaskScope tasks_;
 };
 

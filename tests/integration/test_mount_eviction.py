@@ -8,7 +8,8 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -27,6 +28,17 @@ for line in sys.stdin:
     exec(line)
     print("done", flush=True)
 """
+# Maps the file again directly after an eviction.
+REOPEN_SCRIPT = """
+import contextlib, time
+deadline = time.monotonic() + 120
+with contextlib.suppress(OSError):
+    while time.monotonic() < deadline:
+        os.lseek(descriptor, 0, os.SEEK_END)
+        time.sleep(0.002)
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+"""
+SLOW_SCAN_MAPPING_COUNT = 30_000  # Prolongs the mount's scan of /proc.
 
 
 @contextmanager
@@ -42,7 +54,8 @@ def start_mapper(path: Path, expected_exit_code: int) -> Iterator[Callable[[str]
 
         def run_statement(statement: str) -> bool:
             assert process.stdin is not None and process.stdout is not None
-            os.write(process.stdin.fileno(), f"{statement}\n".encode())
+            with suppress(BrokenPipeError):  # A signal has already ended the process.
+                os.write(process.stdin.fileno(), f"{statement}\n".encode())
             return bool(process.stdout.readline())
 
         assert run_statement("pass")
@@ -108,6 +121,25 @@ def test_eviction_signals_a_process_that_stored_to_pages_of_another(cluster: Clu
         assert run_writer("os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1")
         evict_mount(cluster, mount)
         run_writer("import time; time.sleep(20)")
+
+
+@requires_shared_mappings
+def test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    with ThreadPoolExecutor() as executor, ExitStack() as stack:
+        for _ in range(SLOW_SCAN_MAPPING_COUNT):
+            stack.enter_context(mmap.mmap(-1, mmap.PAGESIZE))
+        for index in range(3):
+            path = mount / f"file{index}"
+            path.write_bytes(bytes(FILE_SIZE))
+            with start_mapper(path, -signal.SIGBUS) as run_old, start_mapper(path, 0) as run_new:
+                assert run_old("mapping = mmap.mmap(descriptor, 0)")
+                assert run_old("os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1")
+                reopening = executor.submit(run_new, f"exec({REOPEN_SCRIPT!r})")
+                evict_mount(cluster, mount)
+                assert reopening.result()
+                run_old("import time; time.sleep(20)")
+                assert run_new("mapping[0] = 2; mapping.flush()")
 
 
 @pytest.mark.parametrize("is_unlinked", [False, True])
