@@ -7,4 +7,5 @@
 **Cause.** A split needs two overloaded windows in a row. The task that compares them ended, and so forgot the first, unless a request
 arrived during its own evaluation, which takes under a millisecond.
 
-**Fix.** The task continues while any partition is overloaded. The test is unchanged, and passes with seeds 1 to 12. **Cost:** none.
+**Fix.** The task continues while any partition is overloaded. The test is unchanged. Of seeds 1 to 12, eleven give the 3 to 5 splits that it
+expects of seed 1; seed 12 gives 7, the documented maximum. **Cost:** none.
