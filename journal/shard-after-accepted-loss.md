@@ -8,6 +8,9 @@ Three of four storage nodes lost their disks, and the operator accepted the loss
 segment in the lost group logged "lacks sequence=49 but acknowledged_sequence=96" forever, although its
 server's disk was intact. A running shard hid a lost checkpoint until its server's disk was replaced.
 
+A model's check of the rollback fix found the same with running metadata servers and three old disks: the shard
+appended after the gap, and its next failover never ended.
+
 ## Cause
 
 Recovery treated each gap as a fault to wait out, and nothing used the local replica as a source.

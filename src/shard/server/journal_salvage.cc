@@ -126,7 +126,9 @@ Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& wr
   do {
     CO_RETURN_IF_ERROR(co_await replica.CatchUp(image));
   } while (replica.position().offset() < image.end_offset());
-  LOG(kError, "shard={} has lost stored metadata, and continues from offset={} of at least {}",
+  LOG(kError,
+      "shard={} has lost stored metadata, and continues from offset={}; its journal ended at "
+      "offset={}",
       writer.shard_id, image.end_offset(), recorded_image.end_offset());
   uint64_t uploaded_bytes = 0;
   CO_ASSIGN_OR_RETURN(
