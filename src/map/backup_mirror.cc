@@ -1,11 +1,18 @@
 #include "map/backup_mirror.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/log.h"
 #include "map/lineage.h"
 #include "map/map_methods.h"
 #include "runtime/disk.h"
 
 namespace epochfs {
+namespace {
+
+constexpr std::string_view kMissedCommitPrefix = "missed.";
+
+}  // namespace
 
 void BackupMirror::RegisterMethods(RpcServer& server) {
   server.Register(kPutBackupRecords,
@@ -31,8 +38,9 @@ Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(
                         lineage.history_id());
   }
   if (!is_lineage_loaded_) {
-    CO_ASSIGN_OR_RETURN(const pb::BackupRecords stored, co_await GetRecords());
-    lineage_ = stored.has_lineage() ? std::optional(stored.lineage()) : std::nullopt;
+    const Result<pb::BackupRecords> stored = co_await GetRecords();
+    if (!stored) co_return MakeError(ErrorCode::kIo, "{}", stored.error().message);
+    lineage_ = stored->has_lineage() ? std::optional(stored->lineage()) : std::nullopt;
     is_lineage_loaded_ = true;
   }
   if (lineage_ && !IncludesLineage(lineage, *lineage_)) {
@@ -59,8 +67,34 @@ Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(
     files.emplace_back(std::move(path), stored.ToMessage().SerializeAsString());
   }
   for (auto& [path, content] : files) {
-    CO_RETURN_IF_ERROR(co_await runtime_.disk().ReplaceFile(path, std::move(content)));
+    const Status status = co_await runtime_.disk().ReplaceFile(path, std::move(content));
+    if (HasErrorCode(status, ErrorCode::kNoSpace) &&
+        !co_await MarkCommitAsMissed(GetCommitNumber(lineage))) {
+      co_return MakeError(ErrorCode::kIo, "{}", status.error().message);
+    }
+    CO_RETURN_IF_ERROR(status);
     lineage_ = lineage;
+  }
+  // A file that remains only makes a restore more cautious.
+  std::ignore = co_await RemoveMissedCommitFiles(GetCommitNumber(lineage) + 1);
+  co_return {};
+}
+
+Task<Status> BackupMirror::MarkCommitAsMissed(uint64_t commit_number) {
+  CO_RETURN_IF_ERROR(co_await runtime_.disk().ReplaceFile(
+      fmt::format("{}/{}{}", directory_, kMissedCommitPrefix, commit_number), ""));
+  co_return co_await RemoveMissedCommitFiles(commit_number);
+}
+
+Task<Status> BackupMirror::RemoveMissedCommitFiles(uint64_t end_commit_number) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await runtime_.disk().ListDirectory(directory_));
+  for (const std::string& name : names) {
+    uint64_t commit_number = 0;
+    if (name.starts_with(kMissedCommitPrefix) &&
+        (!absl::SimpleAtoi(name.substr(kMissedCommitPrefix.size()), &commit_number) ||
+         commit_number < end_commit_number)) {
+      CO_RETURN_IF_ERROR(co_await runtime_.disk().RemoveAll(directory_ + "/" + name));
+    }
   }
   co_return {};
 }
@@ -71,6 +105,7 @@ Task<Result<pb::BackupRecords>> BackupMirror::GetRecords() {
   BackupRecordSet records;
   bool is_complete = true;
   for (const std::string& name : names) {
+    is_complete &= !name.starts_with(kMissedCommitPrefix);
     if (name.contains('.')) continue;  // The temporary file of an interrupted replacement.
     is_complete &= co_await MergeFile(directory_ + "/" + name, records);
   }

@@ -29,7 +29,12 @@ class BackupMirror {
   void RegisterMethods(RpcServer& server);
 
  private:
+  // Fails with kNoSpace only after MarkCommitAsMissed has succeeded.
   Task<Result<pb::PutBackupRecordsResponse>> PutRecords(const pb::BackupRecords& request);
+  // Creates an empty file, which needs no data block. While it exists, the mirror is incomplete.
+  Task<Status> MarkCommitAsMissed(uint64_t commit_number);
+  // Removes those files for the commits before `end_commit_number`.
+  Task<Status> RemoveMissedCommitFiles(uint64_t end_commit_number);
   Task<Result<pb::BackupRecords>> GetRecords();
   // Ignores a missing or damaged file: other nodes have the record, and the next put replaces it.
   // Returns false for a damaged one.

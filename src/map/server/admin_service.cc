@@ -171,6 +171,7 @@ std::vector<pb::HealthProblem> AdminService::FindProblems(
     std::vector<pb::HealthProblem> peer_problems) {
   auto problems =
       FindHealthProblems(committer_.committed_map(), committer_.state().halt_reason, monitor_);
+  std::ranges::move(committer_.FindMirrorProblems(), std::back_inserter(problems));
   std::ranges::move(peer_problems, std::back_inserter(problems));
   return problems;
 }

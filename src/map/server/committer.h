@@ -54,6 +54,9 @@ class Committer {
   // Fails with kUnavailable unless three storage nodes have, or within `timeout` get, every edit
   // that is committed now. Only then is a restore certain to keep those edits.
   Task<Status> WaitForCopies(Duration timeout = 1s);
+  std::vector<pb::HealthProblem> FindMirrorProblems() const {
+    return mirror_writer_.FindProblems();
+  }
   uint64_t started_batch_count() const { return started_batch_count_; }
   uint64_t committed_batch_count() const { return committed_batch_count_; }
 

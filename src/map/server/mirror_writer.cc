@@ -10,23 +10,77 @@ namespace {
 
 constexpr size_t kMirrorCount = 5;
 constexpr Duration kMirrorTimeout = 500ms;
-
-// Prefers distinct failure domains, then low node ids, so that the choice rarely changes.
-absl::btree_map<InstanceId, Address> ChooseMirrors(const ClusterMap& map) {
-  absl::btree_map<InstanceId, Address> mirrors;
-  absl::btree_set<std::string> domains;
-  for (const bool requires_new_domain : {true, false}) {
-    for (const auto& [node_id, node] : map.nodes()) {
-      if (mirrors.size() == kMirrorCount) return mirrors;
-      if (node.is_up() && (domains.insert(node.failure_domain()).second || !requires_new_domain)) {
-        mirrors.emplace(InstanceId{node.instance_id()}, node.address());
-      }
-    }
-  }
-  return mirrors;
-}
+// How long a node counts as failing after a put has failed or exceeded kMirrorTimeout.
+constexpr Duration kFailureRetention = 1min;
+constexpr Duration kMinReplacementInterval = 100ms;
+constexpr Duration kMaxRetryDelay = 1s;
 
 }  // namespace
+
+// Prefers distinct failure domains, then low node ids, so that the choice rarely changes.
+void MirrorWriter::ListCandidates(const ClusterMap& map) {
+  candidates_.clear();
+  std::vector<Candidate> others;
+  absl::btree_set<std::string_view> domains;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (!node.is_up()) continue;
+    (domains.insert(node.failure_domain()).second ? candidates_ : others)
+        .emplace_back(InstanceId{node.instance_id()}, node.name(), node.address());
+  }
+  std::ranges::move(others, std::back_inserter(candidates_));
+}
+
+TimePoint MirrorWriter::GetFailureExpiry(const Candidate& candidate) const {
+  const auto entry = failure_expiries_.find(candidate.name);
+  const bool has_failed =
+      entry != failure_expiries_.end() && entry->second.first == candidate.instance_id;
+  return has_failed ? entry->second.second : TimePoint::min();
+}
+
+bool MirrorWriter::IsFailing(const Candidate& candidate) const {
+  return GetFailureExpiry(candidate) > rpc_.runtime().GetTime();
+}
+
+void MirrorWriter::RecordFailure(const Candidate& candidate) {
+  failure_expiries_[candidate.name] = {candidate.instance_id,
+                                       rpc_.runtime().GetDeadline(kFailureRetention)};
+  has_new_failure_ = true;
+  failure_recorded_.NotifyAll();
+}
+
+// A failing node among the first five stays a target, because it may hold the only evidence of a
+// rollback. The spares are the other nodes whose last failure is the oldest.
+void MirrorWriter::ChooseTargets() {
+  std::vector<const Candidate*> chosen;
+  size_t target_count = kMirrorCount;
+  for (const Candidate& candidate : candidates_) {
+    if (chosen.size() < kMirrorCount && IsFailing(candidate)) ++target_count;
+    chosen.push_back(&candidate);
+  }
+  if (chosen.size() > target_count) {
+    if (target_count > kMirrorCount) {
+      std::ranges::sort(
+          chosen.begin() + kMirrorCount, chosen.end(), {},
+          [this](const Candidate* spare) { return std::pair(GetFailureExpiry(*spare), spare); });
+    }
+    chosen.resize(target_count);
+  }
+  std::erase_if(targets_, [&](const auto& entry) {
+    return std::ranges::count(chosen, entry.first, &Candidate::instance_id) == 0;
+  });
+  for (const Candidate* candidate : chosen) {
+    Target& target = targets_[candidate->instance_id];
+    if (target.sender.empty()) target.sender.Spawn(RunSender(*candidate, target));
+  }
+}
+
+Task<> MirrorWriter::ReplaceFailingTargets() {
+  while (true) {
+    while (!std::exchange(has_new_failure_, false)) co_await failure_recorded_.Wait();
+    ChooseTargets();
+    co_await rpc_.runtime().Sleep(kMinReplacementInterval);
+  }
+}
 
 void MirrorWriter::Update(const ClusterMap& map, const BackupRecordSet& changed_records) {
   if (changed_records.lineage()) records_.set_lineage(*changed_records.lineage());
@@ -35,12 +89,9 @@ void MirrorWriter::Update(const ClusterMap& map, const BackupRecordSet& changed_
     for (auto& [instance_id, target] : targets_) target.is_current = false;
     records_changed_.NotifyAll();
   }
-  const absl::btree_map<InstanceId, Address> mirrors = ChooseMirrors(map);
-  std::erase_if(targets_, [&](const auto& entry) { return !mirrors.contains(entry.first); });
-  for (const auto& [instance_id, address] : mirrors) {
-    Target& target = targets_[instance_id];
-    if (target.sender.empty()) target.sender.Spawn(RunSender(address, target));
-  }
+  ListCandidates(map);
+  ChooseTargets();
+  if (replacement_task_.empty()) replacement_task_.Spawn(ReplaceFailingTargets());
 }
 
 Task<> MirrorWriter::WaitUntilMirrored() {
@@ -49,20 +100,30 @@ Task<> MirrorWriter::WaitUntilMirrored() {
     bool is_put_running = false;
     for (const auto& [instance_id, target] : targets_) {
       current_count += target.is_current ? 1 : 0;
-      is_put_running |= !target.is_current && !target.has_failed;
+      is_put_running |= !target.is_current && target.put_status.has_value();
     }
     return current_count < kReplicaCount && is_put_running;
   };
   const TimePoint deadline = rpc_.runtime().GetTime() + kMirrorTimeout;
   while (should_wait()) {
-    if (!co_await rpc_.runtime().WaitUntil(put_finished_, deadline)) break;
+    if (co_await rpc_.runtime().WaitUntil(put_finished_, deadline)) continue;
+    for (const Candidate& candidate : candidates_) {
+      const auto entry = targets_.find(candidate.instance_id);
+      if (entry != targets_.end() && !entry->second.is_current) RecordFailure(candidate);
+    }
+    break;
   }
 }
 
 Task<Status> MirrorWriter::WaitForCopies(uint64_t commit_number, Duration timeout) {
   const auto count_copies = [&]() -> size_t {
-    return std::ranges::count_if(
-        targets_, [&](const auto& entry) { return entry.second.commit_number >= commit_number; });
+    const size_t working_count = std::ranges::count_if(
+        candidates_, [this](const Candidate& candidate) { return !IsFailing(candidate); });
+    return std::ranges::count_if(targets_, [&](const auto& entry) {
+      const Target& target = entry.second;
+      return target.commit_number >= commit_number ||
+             (working_count < kReplicaCount && target.missed_commit_number >= commit_number);
+    });
   };
   const TimePoint deadline = rpc_.runtime().GetDeadline(timeout);
   while (count_copies() < kReplicaCount) {
@@ -74,8 +135,26 @@ Task<Status> MirrorWriter::WaitForCopies(uint64_t commit_number, Duration timeou
   co_return {};
 }
 
-Task<> MirrorWriter::RunSender(Address address, Target& target) {
-  Backoff backoff(rpc_.runtime(), 20ms, 1s);
+std::vector<pb::HealthProblem> MirrorWriter::FindProblems() const {
+  std::vector<pb::HealthProblem> problems;
+  for (const Candidate& candidate : candidates_) {
+    const auto entry = targets_.find(candidate.instance_id);
+    if (entry == targets_.end()) continue;
+    const Status& status = entry->second.put_status;
+    if (!HasErrorCode(status, ErrorCode::kNoSpace) && !HasErrorCode(status, ErrorCode::kIo))
+      continue;
+    problems.push_back(
+        MakeHealthWarning(pb::HealthProblem::NODE_FULL,
+                          fmt::format("storage node {} cannot write its copy of the map: {}",
+                                      candidate.name, status.error().message),
+                          "free space on its disk; shards may wait until three nodes have a copy"));
+  }
+  return problems;
+}
+
+Task<> MirrorWriter::RunSender(Candidate candidate, Target& target) {
+  Runtime& runtime = rpc_.runtime();
+  Backoff backoff(runtime, 20ms, kMaxRetryDelay);
   while (true) {
     BackupRecordSet missing;
     if (records_.lineage()) missing.set_lineage(*records_.lineage());
@@ -88,14 +167,20 @@ Task<> MirrorWriter::RunSender(Address address, Target& target) {
       co_await records_changed_.Wait();
       continue;
     }
-    const auto response = co_await rpc_.Call(kPutBackupRecords, address, missing.ToMessage());
-    target.has_failed = !response;
+    const auto response =
+        co_await rpc_.Call(kPutBackupRecords, candidate.address, missing.ToMessage());
+    target.put_status = response ? Status() : std::unexpected(response.error());
+    if (!response && response.error().code != ErrorCode::kStale) RecordFailure(candidate);
     put_finished_.NotifyAll();
     if (response) {
       for (const auto& [key, record] : missing.records())
         target.stored_versions[key] = record.version();
       target.commit_number = missing.GetCommitNumber();
       backoff.Reset();
+    } else if (response.error().code == ErrorCode::kNoSpace) {
+      target.missed_commit_number = missing.GetCommitNumber();
+      if (target.missed_commit_number == records_.GetCommitNumber())
+        co_await runtime.WaitUntil(records_changed_, runtime.GetDeadline(kMaxRetryDelay));
     } else {
       if (response.error().code == ErrorCode::kStale) report_rollback_(response.error().message);
       co_await backoff.Wait();

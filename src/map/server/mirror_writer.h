@@ -5,11 +5,13 @@
 
 #include "map/backup_records.h"
 #include "map/cluster_map.h"
+#include "map/health_problem.h"
 #include "rpc/rpc_client.h"
 
 namespace epochfs {
 
-// Keeps the BackupMirror of five storage nodes equal to the committed state.
+// Keeps the BackupMirror of five storage nodes equal to the committed state. For each of them whose
+// puts fail or are slow, a spare node gets the state too.
 class MirrorWriter {
  public:
   // `report_rollback` is called if a mirror holds newer state than etcd.
@@ -25,25 +27,48 @@ class MirrorWriter {
   // the map service must work while storage nodes do not; the nodes get the records later.
   Task<> WaitUntilMirrored();
   // Fails with kUnavailable unless three nodes get the commit `commit_number` within `timeout`.
+  // If fewer than three nodes can store it, a node with a full disk counts too: it has recorded
+  // that it lacks the commit, so a restore does not rely on its answer.
   Task<Status> WaitForCopies(uint64_t commit_number, Duration timeout);
+  // Returns a warning for each mirror whose disk has refused the latest put.
+  std::vector<pb::HealthProblem> FindProblems() const;
 
  private:
+  struct Candidate {
+    InstanceId instance_id;
+    std::string name;
+    Address address;
+  };
+
   struct Target {
     absl::btree_map<ShardId, uint64_t> stored_versions;
     uint64_t commit_number = 0;
+    uint64_t missed_commit_number = 0;  // The latest that the node has recorded as missing.
     bool is_current = false;
-    bool has_failed = false;
+    Status put_status;
     TaskScope sender;
   };
 
-  Task<> RunSender(Address address, Target& target);
+  void ListCandidates(const ClusterMap& map);
+  // Returns the time until which the node counts as failing, which may be in the past.
+  TimePoint GetFailureExpiry(const Candidate& candidate) const;
+  bool IsFailing(const Candidate& candidate) const;
+  void RecordFailure(const Candidate& candidate);
+  void ChooseTargets();
+  Task<> ReplaceFailingTargets();
+  Task<> RunSender(Candidate candidate, Target& target);
 
   RpcClient rpc_;
   std::function<void(std::string)> report_rollback_;
   BackupRecordSet records_;
   Condition records_changed_;
   Condition put_finished_;
+  std::vector<Candidate> candidates_;  // The nodes that are up, in order of preference.
+  std::map<std::string, std::pair<InstanceId, TimePoint>> failure_expiries_;  // By node name.
+  bool has_new_failure_ = false;
+  Condition failure_recorded_;
   std::map<InstanceId, Target> targets_;
+  TaskScope replacement_task_;
 };
 
 }  // namespace epochfs

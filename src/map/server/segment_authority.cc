@@ -9,6 +9,8 @@ namespace epochfs {
 namespace {
 
 constexpr uint32_t kMaxRegistrationCount = 1024;
+// Allows for slow disks, because a retry makes a new commit, which is no faster.
+constexpr Duration kRegistrationCopyTimeout = 4s;
 
 // True if `manifest` is the result of `request`, which is then a retry.
 bool IsSwapApplied(const pb::ShardManifest& manifest, const pb::SwapManifestRequest& request,
@@ -63,7 +65,7 @@ Task<Result<pb::RegisterShardSegmentsResponse>> SegmentAuthority::RegisterSegmen
   }
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   runtime_.ReachTracePoint("map.segments_registered");
-  CO_RETURN_IF_ERROR(co_await committer_.WaitForCopies());
+  CO_RETURN_IF_ERROR(co_await committer_.WaitForCopies(kRegistrationCopyTimeout));
   co_return response;
 }
 

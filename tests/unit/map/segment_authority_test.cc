@@ -205,6 +205,16 @@ TEST_F(RestoreTest, ShardsRelyOnlyOnManifestsThatThreeMirrorsHave) {
   EXPECT_EQ(Call(kFindUnregisteredSegments, query).value().segment_ids_size(), 1);
 }
 
+TEST_F(RestoreTest, SpareNodeReplacesMirrorsThatDoNotAnswer) {
+  for (const char* name : {"s1", "s2", "s3"}) GetProcess(name).Pause();
+  const RpcClient rpc(service.pool(), writer_);
+  const Address leader_address = service.MakeServerOptions(service.leader()->name()).address;
+  pb::RegisterShardSegmentsRequest request;
+  request.set_count(1);
+  EXPECT_OK(
+      simulator.Run(rpc.Call(kRegisterShardSegments, leader_address, request, {.timeout = 1s})));
+}
+
 TEST_F(RestoreTest, MirrorThatMissedAForcedRestoreDoesNotHaltTheService) {
   pb::RestoreRequest request;
   request.set_should_force(true);
