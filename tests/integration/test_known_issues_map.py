@@ -1,7 +1,10 @@
 """Open issues of the map service."""
 
+import time
+
 import pytest
 
+import test_cluster_identity
 from checker.faults import has_problem
 from harness import Cluster, wait_until
 from stored_cluster import CLUSTER_OPTIONS, ETCD_KEY_RANGE, call_etcd
@@ -55,3 +58,13 @@ def test_no_feed_record_number_is_reused_after_an_accepted_loss(unstarted_cluste
         lost_numbers = {record["record"] for record in cluster.read_feed("reader")}
     write_files(cluster)
     assert lost_numbers.isdisjoint(record["record"] for record in cluster.read_feed("reader"))
+
+
+@pytest.mark.long_scenario
+@pytest.mark.xfail(reason="digests cover ids and lengths", raises=AssertionError, strict=False)
+def test_periodic_comparison_finds_different_content(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    test_cluster_identity.test_fsck_finds_replicas_with_different_content(cluster)
+    time.sleep(75)  # The members compare their replicas 30 to 60 s after a start.
+    is_reported = "content" in str(cluster.get_status()["problems"])
+    assert is_reported or "different content" not in cluster.run("fsck", check=False).stdout

@@ -19,6 +19,7 @@ from test_mount_pinned_pages import (
     BUFFER_SLICE,
     CONTENT,
     DATA,
+    MARGIN,
     MappedFile,
     map_again,
     store_to_separate_pages,
@@ -46,6 +47,29 @@ def test_read_without_ptrace_access_is_kept_beyond_the_limits(
                 map_again(target)
                 store_to_separate_pages(path.with_name("other"), 2500, b"x")
             assert sync_and_read_remotely(target) == CONTENT
+
+
+@pytest.mark.xfail(reason="the second read loads a page that the first has pinned", strict=False)
+def test_concurrent_direct_reads_may_share_a_page(cluster: Cluster) -> None:
+    mount, remote_mount, source_mount = cluster.mount(), cluster.mount(), cluster.mount()
+    margin = b"m" * len(MARGIN)
+    (source_mount / "source").write_bytes(DATA)
+    (remote_mount / "margin").write_bytes(margin)
+    (mount / "file").write_bytes(bytes(len(CONTENT)))
+    signals: list[int] = []
+    with ExitStack() as stack:
+        old_handler = signal.signal(signal.SIGBUS, lambda number, frame: signals.append(number))
+        stack.callback(signal.signal, signal.SIGBUS, old_handler or signal.SIG_DFL)
+        stack.callback(mount.unmount)  # No signal may follow the handler's removal.
+        file = stack.enter_context(open(mount / "file", "r+b", 0))
+        mapping = stack.enter_context(mmap.mmap(file.fileno(), 0))
+        target = MappedFile(mount / "file", remote_mount / "file", file, mapping, source_mount, [])
+        with target.run_during_read(), open(remote_mount / "margin", "rb", 0) as source:
+            map_again(target)
+            with memoryview(mapping)[: len(margin)] as buffer:
+                assert source.readinto(buffer) == len(margin)
+        assert sync_and_read_remotely(target) == margin + CONTENT[len(margin):]
+    assert not signals
 
 
 @pytest.mark.xfail(reason="a signal cannot change the status of an exiting process", strict=False)
