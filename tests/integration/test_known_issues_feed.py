@@ -14,7 +14,11 @@ from test_feed_consumers import add_records, run_acknowledge
 from test_stopped_consumers import SpaceFiller
 
 
-@pytest.mark.xfail(reason="a restart and another process with the key look alike", strict=True)
+@pytest.mark.xfail(
+    reason="a restart and another process with the key look alike",
+    raises=AssertionError,
+    strict=True,
+)
 def test_ended_process_keeps_its_records_from_another_with_its_key(cluster: Cluster) -> None:
     cluster.run("feed", "register", "script")
     records = add_records(cluster, "script")

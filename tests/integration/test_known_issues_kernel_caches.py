@@ -64,7 +64,9 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
         run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
 
 
-@pytest.mark.xfail(reason="the mount cannot read the flags of an AIO write", strict=False)
+@pytest.mark.xfail(
+    reason="the mount cannot read the flags of an AIO write", raises=AssertionError, strict=False
+)
 def test_aio_write_with_rwf_noappend_does_not_append(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     (first / "file").write_bytes(b"abc")
@@ -75,7 +77,9 @@ def test_aio_write_with_rwf_noappend_does_not_append(mounted_directories: Direct
     assert (first / "file").read_bytes() in (b"abcDef", b"abcdef")
 
 
-@pytest.mark.xfail(reason="Linux 7.3 sends the same request as for read", strict=False)
+@pytest.mark.xfail(
+    reason="Linux 7.3 sends the same request as for read", raises=AssertionError, strict=False
+)
 def test_io_uring_read_without_ptrace_access_advances_the_position(
     paths_without_ptrace: Directories
 ) -> None:
@@ -115,7 +119,9 @@ def test_link_finds_a_file_that_another_client_linked_during_an_unlink(cluster: 
         link.result()
 
 
-@pytest.mark.xfail(reason="the kernel resolves .. from its own entries", strict=True)
+@pytest.mark.xfail(
+    reason="the kernel resolves .. from its own entries", raises=AssertionError, strict=True
+)
 def test_parent_follows_a_remote_move(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     (first / "old/work").mkdir(parents=True)
@@ -127,7 +133,11 @@ def test_parent_follows_a_remote_move(mounted_directories: Directories) -> None:
         os.close(descriptor)
 
 
-@pytest.mark.xfail(reason="the kernel sends no request for a lock on a directory", strict=True)
+@pytest.mark.xfail(
+    reason="the kernel sends no request for a lock on a directory",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
 def test_lock_on_a_directory_excludes_another_client(mounted_directories: Directories) -> None:
     with ExitStack() as stack, pytest.raises(BlockingIOError):
         for directory in mounted_directories:
@@ -137,7 +147,11 @@ def test_lock_on_a_directory_excludes_another_client(mounted_directories: Direct
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
-@pytest.mark.xfail(reason="fchmod checks the kernel's cached owner", strict=True)
+@pytest.mark.xfail(
+    reason="fchmod checks the kernel's cached owner",
+    raises=subprocess.CalledProcessError,
+    strict=True,
+)
 def test_new_owner_can_change_the_mode_of_an_open_directory(
     mounted_directories: Directories
 ) -> None:

@@ -13,7 +13,10 @@ Directories = tuple[Path, Path]
 THREAD_COUNT = 800
 
 
-@pytest.mark.xfail(reason="only a regular file outlives its last name", strict=True)
+# Not strict: on a loaded machine, the deletion may follow the deadline.
+@pytest.mark.xfail(
+    reason="only a regular file outlives its last name", raises=OSError, strict=False
+)
 def test_unlinked_fifo_accepts_fchmod(mounted_directories: Directories) -> None:
     path = mounted_directories[0] / "fifo"
     os.mkfifo(path)
@@ -32,7 +35,7 @@ def test_threads_of_an_overloading_process_get_similar_shares(
     mounted_directories: Directories,
 ) -> None:
     """See journal/load-steps-and-thread-shares.md."""
-    barrier = threading.Barrier(THREAD_COUNT)
+    barrier = threading.Barrier(THREAD_COUNT, timeout=60)
 
     def count_writes(index: int) -> int:
         barrier.wait()

@@ -21,7 +21,11 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-@pytest.mark.xfail(reason="the kernel splits the call, and returns a short count", strict=True)
+@pytest.mark.xfail(
+    reason="the kernel splits the call, and returns a short count",
+    raises=AssertionError,
+    strict=True,
+)
 def test_large_write_on_a_mount_applies_completely_or_not_at_all(
     unstarted_cluster: Cluster,
 ) -> None:

@@ -40,7 +40,9 @@ def test_nonblocking_lock_does_not_wait_for_a_paused_holder(cluster: Cluster) ->
     assert finished
 
 
-@pytest.mark.xfail(reason="no shard knows which owner waits for which", strict=True)
+@pytest.mark.xfail(
+    reason="no shard knows which owner waits for which", raises=AssertionError, strict=True
+)
 def test_lock_deadlock_is_detected(mounted_directories: Directories) -> None:
     first, second = map(open_lock_file, mounted_directories)
     with first, second, ThreadPoolExecutor() as executor:

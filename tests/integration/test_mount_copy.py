@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -42,6 +43,8 @@ def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(cluster: Cluster
             assert loader.stdin is not None and loader.stdout is not None
             loader.stdout.readline()
             storage_nodes = cluster.list_node_names("storage")
+            # resume_nodes forks, and the child's close of `target` could wait for the copy.
+            process_ids = [node.pid for node in cluster.list_nodes("storage") if node.pid]
             cluster.pause_nodes(*storage_nodes)
             try:
                 arguments = source.fileno(), target.fileno(), COPY_SIZE, 0, 0
@@ -50,7 +53,8 @@ def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(cluster: Cluster
                 loader.stdin.write(b"\n")
                 time.sleep(0.3)
             finally:
-                cluster.resume_nodes(*storage_nodes)
+                for process_id in process_ids:
+                    os.kill(process_id, signal.SIGCONT)
             assert copy.result() == COPY_SIZE
             assert loader.communicate(b"\n")[0] == b"1\n"
     assert (cluster.mount() / "target").read_bytes() == content

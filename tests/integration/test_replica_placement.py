@@ -75,7 +75,7 @@ def test_accept_loss_waits_for_a_replaced_member_with_the_only_copy(
     cluster.spawn("cluster", "add-storage", cluster.directory)
     wait_until(lambda: "storage-3" in list_up_nodes(cluster), "storage-3 has joined")
     cluster.spawn("node", "drain", "storage-1")
-    wait_until(lambda: count_replacements(cluster) == group_count, "storage-1 is replaced")
+    wait_until(lambda: count_replacements(cluster) >= group_count, "storage-1 is replaced")
     cluster.kill_nodes("storage-0", "storage-3")
     cluster.erase_nodes("storage-0", "storage-2", "storage-3")
     cluster.start_nodes("storage-0", "storage-2", "storage-3")

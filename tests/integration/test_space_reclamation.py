@@ -24,6 +24,17 @@ def get_used_bytes(cluster: Cluster) -> int:
     return int(pool["used_bytes"])
 
 
+def wait_for_stable_usage(cluster: Cluster) -> None:
+    """Let the cluster collect the bytes that a slow writer sent twice."""
+
+    def is_stable() -> bool:
+        used_bytes = get_used_bytes(cluster)
+        time.sleep(COMPACTION_DELAY_S)
+        return abs(get_used_bytes(cluster) - used_bytes) < MIB
+
+    wait_until(is_stable, "the usage is stable")
+
+
 def try_write_file(client: epochfs.Client, path: str, content: bytes) -> bool:
     """Return False after ENOSPC."""
     try:
@@ -138,6 +149,7 @@ def test_repair_does_not_change_the_usage(
     with epochfs.Client(cluster.config_path) as client:
         write_files(client, "file", 96)
     wait_until(lambda: get_used_bytes(cluster) >= 96 * MIB, "the writes are reported")
+    wait_for_stable_usage(cluster)
     names = cluster.list_node_names("storage")
     cluster.restart_nodes(*names, environment=disk_faults.environment)
     cluster.wait_until_healthy()
