@@ -32,6 +32,23 @@ with Feed(sys.argv[1]) as feed:
         except OSError as error:
             print(errno.errorcode[error.errno])
 """
+REREGISTERING_CONSUMER_PROGRAM = """
+import errno, os, signal, sys
+from epochfs import Client, Feed
+with Feed(sys.argv[1]) as feed:
+    feed.acknowledge_records("paused", 0, 1)
+    os.kill(os.getpid(), signal.SIGSTOP)
+    try:
+        feed.acknowledge_records("paused", 0, 5)
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+    feed.deregister_consumer("paused")
+    feed.register_consumer("paused")
+    with Client(sys.argv[1]) as client:
+        for name in ("/acknowledged", "/retained"):
+            client.symlink("target", name)
+    feed.acknowledge_records("paused", 0, feed.get_last_records()[0] - 1)
+"""
 
 
 def add_records(cluster: Cluster, consumer_name: str, count: int = 5) -> list[dict[str, Any]]:
@@ -99,6 +116,25 @@ def test_paused_consumer_is_fenced_across_a_restart_of_the_shard(cluster: Cluste
         finally:
             process.kill()
     assert cluster.read_feed("paused") == records[3:]
+
+
+def test_fenced_consumer_acknowledges_after_a_new_registration(cluster: Cluster) -> None:
+    cluster.run("feed", "register", "paused")
+    add_records(cluster, "paused")
+    command = [sys.executable, "-c", REREGISTERING_CONSUMER_PROGRAM, str(cluster.config_path)]
+    with subprocess.Popen(
+        command, cwd=REPOSITORY_DIRECTORY / "python", stdout=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+            with Feed(cluster.config_path) as successor:
+                successor.acknowledge_records("paused", 0, 3)
+            process.send_signal(signal.SIGCONT)
+            assert process.communicate(timeout=120)[0].split() == ["EBUSY"]
+        finally:
+            process.kill()
+    assert process.returncode == 0
+    assert [record["name"] for record in cluster.read_feed("paused")] == ["retained"]
 
 
 def test_idle_connection_keeps_its_consumer_until_it_is_unreachable(cluster: Cluster) -> None:

@@ -159,3 +159,25 @@ def test_index_refuses_the_database_of_another_cluster(
     assert shared_cluster.read_feed("moved") == records
     assert query_rows(tmp_path / "index", "SELECT * FROM paths") == expected_rows
     shared_cluster.run("feed", "deregister", "moved")
+
+
+def test_index_refuses_a_database_whose_next_record_is_lost(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    database_path, backup_path = tmp_path / "index", tmp_path / "backup"
+    command = "feed", "index", "restored", "--until-current", "--database"
+    cluster.run(*command, database_path)
+    query_rows(database_path, f"VACUUM INTO '{backup_path}'")
+    expected_rows = read_index(backup_path)
+    with Client(cluster.config_path) as client:
+        client.symlink("target", "/acknowledged")
+        cluster.run(*command, database_path)
+        client.symlink("target", "/retained")
+    records = cluster.read_feed("restored")
+    assert len(records) == 1
+
+    result = cluster.run(*command, backup_path, check=False)
+    assert result.returncode != 0
+    assert "record=1 of shard=0 was acknowledged but is not in database" in result.stderr
+    assert read_index(backup_path) == expected_rows
+    assert cluster.read_feed("restored") == records

@@ -1,6 +1,7 @@
 """The kernel applies a reply, and starts its timeouts, only when the calling thread runs."""
 
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -8,11 +9,11 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from threading import Event
+from threading import Event, get_native_id
 
 import pytest
 
-from harness import Mount
+from harness import Cluster, Mount, wait_until
 
 pytestmark = pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < 2
@@ -148,4 +149,86 @@ def test_delayed_lookup_does_not_restore_a_mode(
         lambda: (first / "name").chmod(0o510),
         check_mode,
         open_file,
+    )
+
+
+def run_with_delayed_lookup_reply(
+    cluster: Cluster, path: Path, change: Callable[[], object], check: Callable[[int], None]
+) -> None:
+    """Like run_with_delayed_lookup, but the delayed reply is that of the lookup of `path`.
+
+    The mount must not have cached `path`. It answers the parent's getattr from its cache, so only
+    the lookup waits for the paused metadata servers.
+    """
+    core = max(os.sched_getaffinity(0))
+    server_ids = [node.pid for node in cluster.list_nodes("metadata") if node.pid]
+
+    def signal_servers(signal_number: int) -> None:
+        for process_id in server_ids:
+            os.kill(process_id, signal_number)
+
+    def has_reply() -> bool:
+        thread_state = Path(f"/proc/self/task/{thread_id}/stat").read_text().rpartition(") ")[2][0]
+        return thread_state == "R" or opening.done()
+
+    with ExitStack() as descriptors, ThreadPoolExecutor(1) as executor:
+        thread_id = executor.submit(get_native_id).result()
+        os.sched_setaffinity(thread_id, {core})
+        parent = os.open(path.parent, os.O_PATH)
+        descriptors.callback(os.close, parent)
+        time.sleep(LEASE_DURATION_S)
+        os.fstat(parent)
+        with ExitStack() as stack:
+            try:
+                signal_servers(signal.SIGSTOP)
+                opening = executor.submit(open_path, path.name, parent)
+                time.sleep(REQUEST_DURATION_S)
+                stack.enter_context(occupy_core(core))
+            finally:
+                signal_servers(signal.SIGCONT)
+            wait_until(has_reply, "the lookup is answered")
+            change()
+        if isinstance(opening.exception(), FileNotFoundError):
+            pytest.skip("the lookup started after the change")
+        descriptors.callback(os.close, opening.result())
+        check(opening.result())
+
+
+@pytest.mark.parametrize("should_check_during_delay", [False, True])
+@pytest.mark.parametrize("renaming_mount_index", [0, 1])
+def test_delayed_lookup_reply_does_not_restore_a_name(
+    shared_cluster: Cluster,
+    mounted_directories: tuple[Path, Path],
+    renaming_mount_index: int,
+    should_check_during_delay: bool,
+) -> None:
+    def rename_directory() -> None:
+        parent = mounted_directories[renaming_mount_index]
+        os.rename(parent / "old", parent / "new")
+        if should_check_during_delay:
+            check_old_name()
+
+    def check_old_name() -> None:
+        with pytest.raises(FileNotFoundError):
+            os.mknod(second / "old" / "file")
+
+    first, second = mounted_directories
+    (first / "old").mkdir()
+    run_with_delayed_lookup_reply(
+        shared_cluster, second / "old", rename_directory, lambda _: check_old_name()
+    )
+    assert os.listdir(first / "new") == []
+
+
+@pytest.mark.parametrize("create", [os.mkdir, os.mknod])
+def test_delayed_lookup_reply_does_not_restore_a_mode(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path], create: Callable[[Path], None]
+) -> None:
+    def check_mode(descriptor: int) -> None:
+        assert os.fstat(descriptor).st_mode & 0o777 == 0o510
+
+    path, remote_path = (directory / "name" for directory in mounted_directories)
+    create(path)
+    run_with_delayed_lookup_reply(
+        shared_cluster, remote_path, lambda: path.chmod(0o510), check_mode
     )

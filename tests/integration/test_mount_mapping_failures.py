@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from harness.kernel import requires_shared_mappings
+from harness.kernel import KERNEL_VERSION, requires_shared_mappings
 
 pytestmark = requires_shared_mappings
 
@@ -116,6 +116,28 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
         if kills_watchdog:
             subprocess.run(unmount_command)
         wait_until(lambda: mount.process.poll() is not None, "the mount has exited")
+
+
+@pytest.mark.skipif(KERNEL_VERSION <= (6, 12), reason="the lookup waits for the storage nodes")
+def test_mount_that_is_killed_during_a_revocation_of_its_pages_exits(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    names = cluster.list_node_names("storage")
+    (second / "file").touch()  # A new session would need the storage nodes.
+    with run_mapper(first / "file", expected_exit_code=0):
+        cluster.pause_nodes(*names)  # The invalidation then waits for a writeback.
+        with subprocess.Popen(["cat", second / "file"], stdout=subprocess.DEVNULL):
+            try:
+                try:
+                    wait_until(lambda: has_blocked_thread(first.process.pid), "it blocks", 10)
+                except TimeoutError:
+                    pytest.skip("the shard's lease expired before the reader's request")
+                first.process.kill()
+                wait_until(lambda: first.process.poll() is not None, "the mount has exited")
+            finally:
+                if first.process.poll() is None:
+                    subprocess.run(["umount", "--force", "--no-canonicalize", first.path])
+                second.kill()
+                cluster.resume_nodes(*names)
 
 
 def test_stat_after_a_failover_keeps_the_pages(cluster: Cluster) -> None:

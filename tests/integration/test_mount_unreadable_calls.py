@@ -74,6 +74,51 @@ def test_append_follows_a_remote_truncation(
     assert (first / "file").read_bytes() == b"abX"
 
 
+@with_and_without_direct_io
+def test_append_beyond_the_end_is_refused_until_a_stat(
+    mounted_directories: Directories, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"abcdef")
+    with open_descriptor(second / "file", open_flags) as file:
+        os.truncate(first / "file", 2)
+        # Like an append that overlaps the truncation, this write arrives at the former end.
+        for write_flags, expected_error in ((0, errno.EINTR), (os.RWF_APPEND, errno.ESTALE)):
+            with pytest.raises(OSError) as error:
+                write_with_aio(file, b"Y", 6, write_flags)
+            assert error.value.errno == expected_error
+            assert (first / "file").read_bytes() == b"ab"
+        assert os.fstat(file).st_size == 2
+        write_with_aio(file, b"X", 0, os.RWF_APPEND)
+    assert (first / "file").read_bytes() == b"abX"
+
+
+@with_and_without_direct_io
+def test_appends_beside_a_remote_truncation_leave_no_hole(
+    mounted_directories: Directories, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    with open_descriptor(second / "file", open_flags) as file, ThreadPoolExecutor(1) as executor:
+        for _ in range(30):
+            (first / "file").write_bytes(b"removed\n")
+            truncation = executor.submit(os.truncate, first / "file", 0)
+            lines, min_line_count = [], 0
+            for line_index in range(10):
+                line, is_truncated = f"{line_index}\n".encode(), truncation.done()
+                try:
+                    write_with_aio(file, line, 0, os.RWF_APPEND)
+                    lines.append(line)
+                    min_line_count += is_truncated
+                except OSError as error:
+                    assert error.errno in (errno.EINTR, errno.ESTALE)
+                    if error.errno == errno.ESTALE:
+                        os.fstat(file)
+            truncation.result()
+            kept_lines = (first / "file").read_bytes().splitlines(keepends=True)
+            assert len(kept_lines) >= min_line_count
+            assert kept_lines == lines[len(lines) - len(kept_lines):]
+
+
 def test_descriptor_with_o_append_never_overwrites(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other:
