@@ -21,10 +21,12 @@ void BackupMirror::RegisterMethods(RpcServer& server) {
                   [this](CallContext&, pb::GetBackupRecordsRequest&) { return GetRecords(); });
 }
 
-Task<Status> BackupMirror::Clear() {
+Task<Status> BackupMirror::MoveAside() {
   const Semaphore::Permit permit = co_await write_mutex_.Acquire();
   is_lineage_loaded_ = false;
-  co_return co_await runtime_.disk().RemoveAll(directory_);
+  const Status status = co_await runtime_.disk().Rename(
+      directory_, fmt::format("{}.{:016x}", directory_, runtime_.GetRandom(UINT64_MAX)));
+  co_return HasErrorCode(status, ErrorCode::kNotFound) ? Status() : status;
 }
 
 Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(

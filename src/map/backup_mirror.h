@@ -21,8 +21,8 @@ class BackupMirror {
         cluster_id_file_(cluster_id_file),
         describe_disk_(std::move(describe_disk)) {}
 
-  // Deletes the records of a history that the node leaves.
-  Task<Status> Clear();
+  // Moves the records of a history that the node leaves to a directory with a random suffix.
+  Task<Status> MoveAside();
 
   // Registers kPutBackupRecords and kGetBackupRecords. `server` must listen also while the map
   // service refuses to start the node, and must be destroyed before the mirror.

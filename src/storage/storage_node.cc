@@ -74,27 +74,48 @@ class NodeInstance {
             map.epoch() < disk_identity_.epoch());
   }
 
-  // Assigns the disk to the map's history. Fails if it has records that may be of another.
-  Task<Status> AdoptDisk() {
+  // Whether the disk has records that are known to be of another history. Only a disk and a map
+  // that both come from a release before 0.2.0 leave that open.
+  bool HasRecordsOfOtherHistory() const {
+    return store_.usage().record_count() > 0 &&
+           (cluster_id_file_.history_id() || follower_.map().history_id() != 0);
+  }
+
+  // Serves the mirror until the map has the disk's history or the disk can take the map's. A
+  // restore may need that mirror, because the map can be the wrong one.
+  Task<> WaitForMatchingMap() {
     pb::HeartbeatRequest request;
     request.set_has_other_history(true);
-    for (bool is_first = true; !HasHistoryOfMap() && IsMapReplaced(); is_first = false) {
-      if (is_first) LOG(kError, "the map service lacks this node's history; waiting for a restore");
+    for (bool is_first = true;
+         !HasHistoryOfMap() && (IsMapReplaced() || HasRecordsOfOtherHistory()); is_first = false) {
+      if (is_first) {
+        LOG(kError,
+            "waiting for a restore: data_directory={} has history_id={:016x}, but the map has "
+            "history_id={:016x}. If etcd has lost its data, run `epochfs map restore`; if the disk "
+            "is of another cluster, restart the node with the right disk or an empty one",
+            server_options_.data_directory, cluster_id_file_.history_id().value_or(0),
+            follower_.map().history_id());
+      }
       request.set_epoch(ToInteger(follower_.epoch()));
-      std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
+      if (IsMapReplaced()) std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       co_await follower_.WaitForChange(1s);
     }
+  }
+
+  // Assigns the disk to the map's history. Fails if it has records that may be of another.
+  Task<Status> AdoptDisk() {
+    co_await WaitForMatchingMap();
     const std::string marker_path = server_options_.data_directory + "/adopt-disk";
     if (!HasHistoryOfMap()) {
       if (store_.usage().record_count() > 0 && !co_await runtime_.disk().ReadFile(marker_path)) {
         co_return MakeError(
             ErrorCode::kInvalidArgument,
             "data_directory={} has records that may belong to another cluster, because the map "
-            "does not list its disk_id={:016x}; empty it, or create the file {} if they are this "
-            "cluster's",
+            "does not list its disk_id={:016x}; use another disk, or create the file {} if they "
+            "are this cluster's",
             server_options_.data_directory, store_.disk_id(), marker_path);
       }
-      CO_RETURN_IF_ERROR(co_await backup_mirror_.Clear());
+      CO_RETURN_IF_ERROR(co_await backup_mirror_.MoveAside());
       if (disk_identity_.epoch() != Epoch{})
         CO_RETURN_IF_ERROR(co_await disk_identity_.RecordEpoch(Epoch{}));
     }

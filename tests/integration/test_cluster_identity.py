@@ -80,10 +80,17 @@ def wait_for_refusal(cluster: Cluster, name: str) -> None:
 
 
 def check_disk_is_refused(cluster: Cluster, source_directory: Path) -> None:
+    log_path = cluster.log_directory / "storage-0.log"
+    start_count = log_path.read_text().count("started as node_id")
     start_with_disk(cluster, "storage-0", source_directory)
-    wait_for_refusal(cluster, "storage-0")
+    wait_until(lambda: "another cluster" in log_path.read_text(), "the node refuses", timeout_s=60)
+    wait_until(lambda: has_problem(cluster, "node_down"), "the node is down")
     assert not has_problem(cluster, "etcd_state_lost")
     check_files(cluster)
+    assert "nothing to restore" in cluster.run("map", "restore", "--force", check=False).stderr
+    assert log_path.read_text().count("started as node_id") == start_count
+    if cluster.get_node("storage-0").pid:  # With this cluster's keys, it waits for a restore.
+        cluster.kill_nodes("storage-0")
     cluster.erase_nodes("storage-0")
     cluster.start_nodes("storage-0")
     cluster.wait_until_healthy()
@@ -121,16 +128,39 @@ def test_storage_node_refuses_a_disk_of_an_earlier_cluster_with_the_same_keys(
     check_disk_is_refused(cluster, old_directory)
 
 
+def test_restore_recovers_from_a_start_without_etcd_data_and_disks(cluster: Cluster) -> None:
+    cluster.stop_all()
+    old_directory = (cluster.directory / "nodes").rename(cluster.directory / "old-nodes")
+    cluster.start_all()
+    cluster.stop_all()
+    storage_names = cluster.list_node_names("storage")
+    for name in (*storage_names, *cluster.list_node_names("metadata")):
+        cluster.erase_nodes(name)
+        shutil.copytree(old_directory / name, cluster.get_node(name).data_directory)
+    for name in storage_names:  # It must not apply to a disk that has a history id.
+        (cluster.get_node(name).data_directory / "adopt-disk").touch()
+    cluster.start_nodes(*cluster.list_node_names())
+    wait_until(
+        lambda: cluster.run("map", "restore", check=False).returncode == 0,
+        "the restore has replaced the new map",
+        timeout_s=60,
+    )
+    restart_all(cluster)
+    check_files(cluster)
+
+
 def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) -> None:
-    """The operator wrongly vouches for a disk whose segments have the same ids and lengths."""
+    """The operator wrongly relabels a disk whose segments have the same ids and lengths."""
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
     for index in range(FILE_COUNT):  # Each session takes an id, so the files get odd and even ones.
         write_files(cluster, "old", range(index, index + 1))
     cluster.stop_all()
     old_directory = (cluster.directory / "nodes").rename(cluster.directory / "old-nodes")
-    (old_directory / "storage-0" / "adopt-disk").touch()
     cluster.start_all()
+    (old_id_path,) = (old_directory / "storage-0").glob("cluster-*")
+    (id_path,) = cluster.get_node("storage-0").data_directory.glob("cluster-*")
+    old_id_path.rename(old_id_path.with_name(id_path.name))
     write_files(cluster)
     start_with_disk(cluster, "storage-0", old_directory)
     cluster.run("status", "--wait")

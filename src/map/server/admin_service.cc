@@ -155,7 +155,13 @@ Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*
                                                            const pb::RestoreRequest& request) {
   CO_ASSIGN_OR_RETURN(MapServiceState state,
                       co_await RebuildState(rpc_, request, committer_.state().lineage));
-  if (committer_.CheckNotHalted() && !committer_.state().map.nodes().empty()) {
+  const ClusterMap& map = committer_.state().map;
+  const size_t up_count =
+      std::ranges::count_if(map.nodes(), [](const auto& entry) { return entry.second.is_up(); });
+  // Most mirrors have another history if the servers once started without etcd's data and without
+  // their disks. The map that formed then cannot work without its own disks.
+  const bool is_superseded = state.map.history_id() != map.history_id() && up_count < kReplicaCount;
+  if (committer_.CheckNotHalted() && !map.nodes().empty() && !is_superseded) {
     co_return MakeError(ErrorCode::kBusy,
                         "etcd holds a working cluster at epoch={}; there is nothing to restore",
                         committer_.committed_map().epoch());
