@@ -2,7 +2,9 @@
 
 import errno
 import os
+import functools
 import shutil
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -212,15 +214,34 @@ def test_replacing_the_server_key_outdates_every_key(cluster: Cluster) -> None:
     assert get_key_states(cluster) == expected_states
 
 
+def create_key_as(
+    cluster: Cluster, directory: Path, name: str, role: str, creator_config_path: Path
+) -> Path:
+    """Create a key with the admin key of `creator_config_path`, and return its config's path."""
+    host_directory = Path(tempfile.mkdtemp(dir=directory))
+    (host_directory / "keys").mkdir()
+    options = ("--role", role, "--output", host_directory / f"keys/{role}.key")
+    cluster.run("key", "create", name, *options, "--config", creator_config_path)
+    return Path(shutil.copy(cluster.config_path, host_directory))
+
+
+def test_revocation_reaches_keys_whose_creator_was_replaced(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    create_key = functools.partial(create_key_as, cluster, tmp_path)
+    first = cluster.create_key("first", "admin")
+    create_key("third", "admin", create_key("second", "admin", first))
+    cluster.run("key", "revoke", "second", "--keep-created-keys")
+    create_key("second", "admin", cluster.config_path)
+    cluster.run("key", "revoke", "first")
+    revoked_names = {name for name, state in get_key_states(cluster).items() if state == "revoked"}
+    assert revoked_names == {"first", "third"}
+
+
 def test_revoking_an_admin_key_revokes_the_keys_that_it_created(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    def create_key(name: str, role: str, creator_config_path: Path) -> Path:
-        (tmp_path / name / "keys").mkdir(parents=True)
-        options = ("--role", role, "--output", tmp_path / name / f"keys/{role}.key")
-        cluster.run("key", "create", name, *options, "--config", creator_config_path)
-        return Path(shutil.copy(cluster.config_path, tmp_path / name))
-
+    create_key = functools.partial(create_key_as, cluster, tmp_path)
     leaked = cluster.create_key("leaked", "admin")
     intruder = create_key("intruder", "client", create_key("deputy", "admin", leaked))
     successor = create_key("successor", "admin", leaked)

@@ -69,6 +69,28 @@ Status CheckEnoughAnswers(const ClusterMap& map, std::span<const pb::BackupRecor
                    fmt::join(silent_names, ", "));
 }
 
+// A revocation is permanent, also if it is on a branch of the history that the restore discards.
+Status KeepRevocations(ClusterMap& map, std::span<const pb::BackupRecords> mirrors) {
+  ClusterMap::Keys keys = map.keys();
+  for (const pb::BackupRecords& mirror : mirrors) {
+    if (!mirror.has_lineage() || mirror.lineage().history_id() != map.history_id()) continue;
+    BackupRecordSet records;
+    RETURN_IF_ERROR(records.Merge(mirror));
+    const Result<MapServiceState> state = DecodeBackup(records);
+    if (!state) continue;  // The mirror lacks the map's record.
+    for (const auto& [name, key] : state->map.keys()) {
+      if (key.revocation_epoch() == 0) continue;
+      pb::KeyInfo& kept = keys.try_emplace(name, key).first->second;
+      if (kept.fingerprint() == key.fingerprint() && kept.revocation_epoch() == 0) kept = key;
+    }
+  }
+  pb::MapDelta delta = map.ComputeDeltaFrom(ClusterMap());
+  delta.clear_keys();
+  for (const auto& [name, key] : keys) *delta.add_keys() = key;
+  map = ClusterMap();
+  return map.ApplyDelta(delta);
+}
+
 Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits) {
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
@@ -138,6 +160,7 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
     }
   } while (!addresses.empty());
   if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(state.map, mirrors));
+  CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
   CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force()));
   co_return state;

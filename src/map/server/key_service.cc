@@ -139,6 +139,14 @@ Result<KeyLabel> KeyService::AddKey(const KeyIdentity& caller_key,
                      "the cluster has the maximum of {} key names; reuse that of a revoked key",
                      kMaxKeyCount);
   }
+  if (existing != nullptr) {
+    // The entry is overwritten, so its creator takes over its keys and can still revoke them.
+    for (auto [name, created] : editor.map().keys()) {
+      if (created.creator_fingerprint() != existing->fingerprint()) continue;
+      created.set_creator_fingerprint(existing->creator_fingerprint());
+      editor.PutKey(created);
+    }
+  }
   pb::KeyInfo key = DescribeKey(label);
   key.set_creator_fingerprint(caller_key.fingerprint);
   editor.PutKey(key);

@@ -182,6 +182,31 @@ TEST_F(RestoreTest, RollbackIsDetectedAfterEtcdHasOvertakenTheLostVersions) {
   EXPECT_EQ(map().pool(PoolId::kData).quota_bytes(), kGiB);
 }
 
+TEST_F(RestoreTest, RevocationOnTheDiscardedBranchIsKept) {
+  const SimulatedEtcd::Contents old_contents = service.etcd().contents();
+  ASSERT_OK(SwapManifest(0, "lost by etcd"));
+  for (const char* name : kServerNames) GetProcess(name).Crash();
+  service.etcd().contents() = old_contents;
+  simulator.RunFor(15s);
+  AddStorageNodes(3);
+  simulator.RunFor(5s);
+  pb::RevokeKeyRequest revocation;
+  revocation.set_name("shared-consumer");
+  ASSERT_OK(Call(kRevokeKey, revocation));
+  pb::RestoreRequest request;
+  for (const char* name : {"s1", "s2", "s3", "s4", "s5", "s6"}) GetProcess(name).Restart();
+  for (const char* address : {"s1:7000", "s7:7000"}) request.add_storage_addresses(address);
+  simulator.RunFor(15s);
+  ASSERT_TRUE(GetProblemCodes().contains("etcd_state_lost"));
+  ASSERT_OK(simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
+  GetProcess("s7").Crash();
+  EXPECT_EQ(Call(kReadManifest).value().body(), "lost by etcd");
+  const pb::ListKeysResponse response = Call(kListKeys).value();
+  const auto key = std::ranges::find(response.keys(), revocation.name(), &pb::ListKeysResponse::Key::name);
+  ASSERT_NE(key, response.keys().end());
+  EXPECT_NE(key->revocation_epoch(), 0);
+}
+
 TEST_F(RestoreTest, ShardsRelyOnlyOnManifestsThatThreeMirrorsHave) {
   ASSERT_OK_AND_ASSIGN(const pb::SegmentGrant grant, RegisterSegment());
   const std::array paused_names = {"s1", "s2", "s3", "s4"};
