@@ -20,3 +20,4 @@ alone is harmless while the segments that the older manifest names still exist.
 `RestoreTest` in `tests/unit/map/segment_authority_test.cc`, and `test_restore_does_not_count_answers_from_empty_disks`.
 Each put to a mirror carries up to 128 terms, about 2 KB. While fewer than three mirrors can write, shards get no new
 journal or checkpoint segments.
+Both unit tests of the first two rows were seen to fail with the lineage check, or each of the three waits, disabled.

@@ -9,6 +9,7 @@ creating `adopt-disk`, which deleted the mirror and relabelled the disk. Either 
 The node assumed that a map with groups is the right one, which a single node cannot know.
 
 - A node with records of another history now waits and serves its mirror, and its message advises nothing destructive.
+  It answers probes with another name: at first it did not, and the new map kept counting it as up.
 - `map restore` replaces a map that has not halted if most mirrors have another history, and fewer than three nodes
   are up in that map.
 - `adopt-disk` applies only if both the disk and the map come from a release without ids.

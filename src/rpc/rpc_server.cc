@@ -323,15 +323,14 @@ class RpcServer::Impl {
   TaskScope tasks_;
 };
 
-RpcServer::RpcServer(Runtime& runtime, Keyring keyring, const std::string& name)
-    : impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {
+RpcServer::RpcServer(Runtime& runtime, Keyring keyring, std::string name)
+    : name_(std::move(name)), impl_(std::make_unique<Impl>(runtime, std::move(keyring))) {
   using google::protobuf::StringValue;
-  StringValue ping_response;
-  ping_response.set_value(name);
-  Register(kPing,
-           [ping_response](CallContext&, google::protobuf::Empty&) -> Task<Result<StringValue>> {
-             co_return ping_response;
-           });
+  Register(kPing, [this](CallContext&, google::protobuf::Empty&) -> Task<Result<StringValue>> {
+    StringValue response;
+    response.set_value(name_);
+    co_return response;
+  });
   Register(kGetMetrics, [](CallContext&, pb::GetMetricsRequest&) -> Task<Result<pb::MetricTotals>> {
     pb::MetricTotals response;
     for (const auto& [name, total] : GetMetricTotals()) (*response.mutable_totals())[name] = total;

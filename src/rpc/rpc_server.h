@@ -44,7 +44,8 @@ class RpcServer {
  public:
   // `keyring` must have Role::kServer.
   // `name` is the response to kPing.
-  RpcServer(Runtime& runtime, Keyring keyring, const std::string& name = "");
+  RpcServer(Runtime& runtime, Keyring keyring, std::string name = "");
+  void set_name(std::string name) { name_ = std::move(name); }
   ~RpcServer();
 
   // `handler` has the signature Task<Result<Response>>(CallContext&, Request&). Both arguments
@@ -81,6 +82,7 @@ class RpcServer {
   void RegisterUntyped(const MethodInfo& method, UntypedHandler handler);
 
   class Impl;
+  std::string name_;
   std::unique_ptr<Impl> impl_;
 };
 

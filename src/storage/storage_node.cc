@@ -89,6 +89,8 @@ class NodeInstance {
     for (bool is_first = true;
          !HasHistoryOfMap() && (IsMapReplaced() || HasRecordsOfOtherHistory()); is_first = false) {
       if (is_first) {
+        // A probe must not take this process for the map's node of the same name.
+        server_.set_name(server_options_.name + " of another history");
         LOG(kError,
             "waiting for a restore: data_directory={} has history_id={:016x}, but the map has "
             "history_id={:016x}. If etcd has lost its data, run `epochfs map restore`; if the disk "
@@ -100,6 +102,7 @@ class NodeInstance {
       if (IsMapReplaced()) std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       co_await follower_.WaitForChange(1s);
     }
+    server_.set_name(server_options_.name);
   }
 
   // Assigns the disk to the map's history. Fails if it has records that may be of another.

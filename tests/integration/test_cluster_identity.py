@@ -84,7 +84,7 @@ def check_disk_is_refused(cluster: Cluster, source_directory: Path) -> None:
     start_count = log_path.read_text().count("started as node_id")
     start_with_disk(cluster, "storage-0", source_directory)
     wait_until(lambda: "another cluster" in log_path.read_text(), "the node refuses", timeout_s=60)
-    wait_until(lambda: has_problem(cluster, "node_down"), "the node is down")
+    assert any(has_problem(cluster, "node_down") for _ in range(10))  # Each request probes.
     assert not has_problem(cluster, "etcd_state_lost")
     check_files(cluster)
     assert "nothing to restore" in cluster.run("map", "restore", "--force", check=False).stderr

@@ -161,3 +161,13 @@ def test_quota_counts_a_stored_tree(cluster: Cluster) -> None:
     cluster.start_all()
     cluster.run("quota", "set", "/", "--bytes", "1GiB")
     assert_usage_matches_walk(cluster, cluster.mount().path)
+
+
+def test_stored_cluster_starts_after_its_lost_server_key_is_replaced(
+    cluster: Cluster, content_directory: Path
+) -> None:
+    cluster.stop_all()
+    (cluster.key_directory / "server.key").unlink()
+    cluster.run("cluster", "replace-keys", cluster.directory)
+    cluster.start_all()
+    check_content(cluster, content_directory)

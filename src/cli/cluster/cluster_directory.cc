@@ -86,21 +86,25 @@ Status GenerateKeyFiles(Runtime& runtime, const ClusterConfig& config,
 }
 
 // Reads the id from the server key, or from this host's data directories if that key is lost.
-Result<uint64_t> FindClusterId(const ClusterConfig& config) {
+// Returns nullopt if those are from a release before 0.2.0, so that the cluster has no id yet.
+Result<std::optional<uint64_t>> FindClusterId(const ClusterConfig& config) {
   const Result<Keyring> keyring =
       LoadKeyring(config.ResolvePath(config.key_directory), Role::kServer);
   if (keyring) return keyring->GetClusterId();
   std::set<uint64_t> cluster_ids;
+  bool has_server_data = false;
   for (const NodeConfig& node : config.nodes) {
     std::error_code error;
     for (const auto& entry :
          std::filesystem::directory_iterator(config.ResolvePath(node.data_directory), error)) {
+      has_server_data |= node.role == NodeRole::kStorage || node.role == NodeRole::kMetadata;
       if (const auto stored = ParseClusterIdFileName(entry.path().filename())) {
         cluster_ids.insert(stored->cluster_id);
       }
     }
   }
   if (cluster_ids.size() == 1) return *cluster_ids.begin();
+  if (cluster_ids.empty() && has_server_data) return std::nullopt;
   return MakeError(keyring.error().code,
                    "{}; without it, the data directories on this host must name one cluster, but "
                    "they name {}",
@@ -138,7 +142,7 @@ Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory) {
     return MakeError(ErrorCode::kBusy, "{} is running; run `epochfs cluster down {}` first",
                      node.name, directory);
   }
-  ASSIGN_OR_RETURN(const uint64_t cluster_id, FindClusterId(config));
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> cluster_id, FindClusterId(config));
   return GenerateKeyFiles(runtime, config, config.ResolvePath(config.key_directory), cluster_id);
 }
 

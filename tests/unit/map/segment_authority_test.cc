@@ -202,7 +202,8 @@ TEST_F(RestoreTest, RevocationOnTheDiscardedBranchIsKept) {
   GetProcess("s7").Crash();
   EXPECT_EQ(Call(kReadManifest).value().body(), "lost by etcd");
   const pb::ListKeysResponse response = Call(kListKeys).value();
-  const auto key = std::ranges::find(response.keys(), revocation.name(), &pb::ListKeysResponse::Key::name);
+  const auto key =
+      std::ranges::find(response.keys(), revocation.name(), &pb::ListKeysResponse::Key::name);
   ASSERT_NE(key, response.keys().end());
   EXPECT_NE(key->revocation_epoch(), 0);
 }
@@ -230,14 +231,14 @@ TEST_F(RestoreTest, ShardsRelyOnlyOnManifestsThatThreeMirrorsHave) {
   EXPECT_EQ(Call(kFindUnregisteredSegments, query).value().segment_ids_size(), 1);
 }
 
-TEST_F(RestoreTest, SpareNodeReplacesMirrorsThatDoNotAnswer) {
-  for (const char* name : {"s1", "s2", "s3"}) GetProcess(name).Pause();
-  const RpcClient rpc(service.pool(), writer_);
-  const Address leader_address = service.MakeServerOptions(service.leader()->name()).address;
-  pb::RegisterShardSegmentsRequest request;
-  request.set_count(1);
-  EXPECT_OK(
-      simulator.Run(rpc.Call(kRegisterShardSegments, leader_address, request, {.timeout = 1s})));
+TEST_F(RestoreTest, SpareNodeReplacesMirrorsWithSlowDisks) {
+  for (int index = 1; index <= 6; ++index) {
+    const std::string name = fmt::format("s{}", index);
+    if (GetNode(name).node_id() <= 3) GetProcess(name).disk().SetLatency({4s, 4s});
+  }
+  const TimePoint start_time = simulator.driver().GetTime();
+  EXPECT_OK(RegisterSegment());
+  EXPECT_LT(simulator.driver().GetTime() - start_time, 4s);
 }
 
 TEST_F(RestoreTest, MirrorThatMissedAForcedRestoreDoesNotHaltTheService) {
