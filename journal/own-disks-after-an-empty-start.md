@@ -18,4 +18,8 @@ The node assumed that a map with groups is the right one, which a single node ca
 Halting the service on one node's report was rejected: a single disk of an earlier cluster would stop a working one. So
 `status` shows the waiting nodes as down, and only their logs name the cause.
 
+`test_fsck_finds_replicas_with_different_content` relied on `adopt-disk`. Relabelling its disk in the test hung once in
+about ten runs, with a metadata group that never caught up, probably because journal segments of both clusters had the
+same ids. It now uses a clone of the cluster, and a restore that skips those ids.
+
 Test: `test_restore_recovers_from_a_start_without_etcd_data_and_disks`. No cost in normal operation.

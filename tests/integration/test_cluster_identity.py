@@ -150,19 +150,25 @@ def test_restore_recovers_from_a_start_without_etcd_data_and_disks(cluster: Clus
 
 
 def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) -> None:
-    """The operator wrongly relabels a disk whose segments have the same ids and lengths."""
+    """A disk comes from a clone of the cluster, whose segments have the same ids and lengths."""
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    cluster.stop_all()
+    node_directory = cluster.directory / "nodes"
+    base_directory = shutil.copytree(node_directory, cluster.directory / "base-nodes")
+    cluster.start_all()
     for index in range(FILE_COUNT):  # Each session takes an id, so the files get odd and even ones.
         write_files(cluster, "old", range(index, index + 1))
     cluster.stop_all()
-    old_directory = (cluster.directory / "nodes").rename(cluster.directory / "old-nodes")
-    cluster.start_all()
-    (old_id_path,) = (old_directory / "storage-0").glob("cluster-*")
-    (id_path,) = cluster.get_node("storage-0").data_directory.glob("cluster-*")
-    old_id_path.rename(old_id_path.with_name(id_path.name))
-    (old_directory / "storage-0" / "identity").unlink()
-    shutil.rmtree(old_directory / "storage-0" / "map-backup")
+    old_directory = node_directory.rename(cluster.directory / "old-nodes")
+    base_directory.rename(node_directory)
+    # The restore skips the ids of the clone's journal segments, which would block the catch-up.
+    cluster.erase_nodes(*cluster.list_node_names("etcd"))
+    start_until_halted(cluster)
+    wait_until(
+        lambda: cluster.run("map", "restore", check=False).returncode == 0, "the map is restored"
+    )
+    restart_all(cluster)
     write_files(cluster)
     start_with_disk(cluster, "storage-0", old_directory)
     cluster.run("status", "--wait")
