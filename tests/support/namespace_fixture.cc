@@ -8,6 +8,7 @@ namespace epochfs {
 namespace {
 
 constexpr int kInterleavingCount = 4;
+constexpr int kMaxSnapshotCount = 10;
 
 // The namespace as a feed consumer reproduces it.
 class FeedReplica {
@@ -195,7 +196,9 @@ void NamespaceFixture::ExpectConsistency(const ShardFeeds& feeds) {
   EXPECT_EQ(RunFsck().problems, std::vector<std::string>());
   // A snapshot's requests can cause a split, which a live consumer then adds to `feeds`.
   std::string expected;
+  int snapshot_count = 0;
   for (std::optional<size_t> record_count; record_count != CountRecords(feeds);) {
+    ASSERT_LE(++snapshot_count, kMaxSnapshotCount) << "the feed grows without a client's change";
     record_count = CountRecords(feeds);
     expected = FormatSnapshot(TakeSnapshot());
     simulator_.RunFor(10s);  // A restarted consumer may still wait for its predecessor's lease.
