@@ -36,6 +36,7 @@ from checker.time_checks import check_directory_times, check_times
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 REVOCATION_ERRORS = {"EIO", "EACCES"}
 REFUSAL_ERRORS = {"EINTR", "ESTALE"}
+CROSS_DIRECTORY_KINDS = {"rename", "rename_exclusive", "link", "hard_link", "replace", "move"}
 
 
 @dataclass(frozen=True)
@@ -69,6 +70,17 @@ def drop_refused_writes(operations: Iterable[Operation]) -> list[Operation]:
     return [
         call for call in operations if call.variant != "aio" or call.error not in REFUSAL_ERRORS
     ]
+
+
+def is_refused_by_quota_count(operation: Operation, interval_ns: tuple[int, int] | None) -> bool:
+    """A link or rename that overlaps a quota's count may give EXDEV. It must have no effect."""
+    if interval_ns is None or operation.error != "EXDEV":
+        return False
+    start_ns, end_ns = interval_ns
+    is_overlapping = operation.start_ns < end_ns and start_ns < (operation.end_ns or 0)
+    # The "unlink" of a "directory" is a rename.
+    is_rename = (operation.object_type, operation.kind) == ("directory", "unlink")
+    return is_overlapping and (is_rename or operation.kind in CROSS_DIRECTORY_KINDS)
 
 
 def are_concurrent(first: Operation, second: Operation) -> bool:
@@ -132,8 +144,16 @@ def judge_history(
     may_fill_feed: bool = False,
     revoked_clients: Collection[int] = (),
     may_fill_pool: bool = False,
+    quota_count_interval_ns: tuple[int, int] | None = None,
 ) -> Report:
-    operations = read_operations(history_directory)
+    all_operations = read_operations(history_directory)
+    operations, refused_calls = [], []
+    for call in all_operations:
+        if not is_refused_by_quota_count(call, quota_count_interval_ns):
+            operations.append(call)
+        elif call.object_type != "entry":
+            # As with ENOSPC, only the call's temporary name may have feed records.
+            refused_calls.append(replace(call, error="ENOSPC"))
     entry_calls = [call for call in operations if call.object_type == "entry"]
     file_calls = [
         call for call in operations if call.object_type != "entry" and call.kind != "lock"
@@ -155,7 +175,7 @@ def judge_history(
     if summary_path.exists():
         summary = json.loads(summary_path.read_text())
         violations += check_feed_sequence(records, summary["record_ranges"])
-        violations += check_feed_changes(file_calls, records, summary["prefix"])
+        violations += check_feed_changes(file_calls + refused_calls, records, summary["prefix"])
         violations += check_feed_sizes(file_calls, records)
         scan_rows = list(read_json_lines(history_directory / SCAN_FILE))
         ordered_records = list(order_by_dependencies(records))
@@ -173,8 +193,8 @@ def judge_history(
     ]
     return Report(
         violations=violations,
-        operation_count=len(operations),
-        error_counts=dict(Counter(call.error for call in operations if call.error)),
+        operation_count=len(all_operations),
+        error_counts=dict(Counter(call.error for call in all_operations if call.error)),
         max_latency_s=max(latencies_ns, default=0) / 1e9,
         feed_record_count=sum(record.get("count", 1) for record in records),
         audit_event_counts=dict(audit_checker.event_counts),
