@@ -2,6 +2,8 @@
 
 import time
 
+from contextlib import suppress
+
 import pytest
 
 import test_cluster_identity
@@ -18,7 +20,7 @@ from test_cluster_identity import (
 from test_keys import get_key_states
 
 
-@pytest.mark.xfail(reason="it needs `map restore`", raises=TimeoutError, strict=True)
+@pytest.mark.xfail(reason="it needs `map restore`", raises=AssertionError, strict=True)
 def test_map_service_recovers_from_a_rollback_of_etcd(unstarted_cluster: Cluster) -> None:
     """Two old etcd disks and a late member have this effect, after a wait of 60 s."""
     cluster = unstarted_cluster
@@ -29,7 +31,9 @@ def test_map_service_recovers_from_a_rollback_of_etcd(unstarted_cluster: Cluster
     for entry in old_entries:
         call_etcd(cluster, "put", {"key": entry["key"], "value": entry["value"]})
     start_until_halted(cluster)
-    wait_until(lambda: not has_problem(cluster, "etcd_state_lost"), "it recovers", timeout_s=15)
+    with suppress(TimeoutError):
+        wait_until(lambda: not has_problem(cluster, "etcd_state_lost"), "it recovers", timeout_s=15)
+    assert not has_problem(cluster, "etcd_state_lost")
 
 
 @pytest.mark.xfail(
