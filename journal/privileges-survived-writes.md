@@ -28,3 +28,10 @@ For other calls the kernel removes the xattr with the caller's credentials, whic
 Reopening the stream for the removal was rejected: a write cannot wait for the release of a mapping's pages.
 
 **Tests.** `test_mount_permissions.py`, from `test_content_change_removes_capabilities` on.
+
+## The feed omitted the removal
+
+An independent test of this fix, by a model, replayed the feed's `xattr` records and kept capabilities that the file had lost.
+The shard deleted the xattr within `SetAttributes`, which added only a `setattr` record. The same transaction now adds an `xattr`
+record without a value, if the xattr existed. That record is the only cost.
+Test: `test_feed_reports_each_implicit_removal_of_capabilities`, which failed before.

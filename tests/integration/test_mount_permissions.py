@@ -6,6 +6,7 @@ import stat
 import struct
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -158,6 +159,27 @@ def test_library_removes_capabilities(
         else:
             client.chown(path, USER_ID, -1)
     assert os.listxattr(mounted_directories[0] / "file") == []
+
+
+def test_feed_reports_each_implicit_removal_of_capabilities(cluster: Cluster) -> None:
+    with Client(cluster.config_path) as client, client.open_raw(
+        "/file", os.O_WRONLY | os.O_CREAT
+    ) as file:
+        cluster.run("feed", "register", "xattrs")
+        changes: list[Callable[[], object]] = [
+            lambda: file.write(b"content"),
+            lambda: file.truncate(1),
+            lambda: client.chown("/file", USER_ID, -1),
+        ]
+        for change_file in changes:
+            client.setxattr("/file", CAPABILITY_NAME, CAP_NET_RAW_VALUE)
+            change_file()
+            change_file()  # Removes nothing.
+        records = cluster.read_feed("xattrs", "--paths", "--type", "xattr")
+    assert [
+        (record["path"], record["xattr_name"], any(key.startswith("xattr_value") for key in record))
+        for record in records
+    ] == [("/file", CAPABILITY_NAME, has_value) for has_value in (True, False)] * len(changes)
 
 
 def test_root_of_a_user_namespace_sets_capabilities(mounted_directories: Directories) -> None:

@@ -48,8 +48,9 @@ Status PlanPartitionChanges(OperationPlan& plan, const pb::StoredInode& director
 }
 
 // ApplyAttributeChanges clears the set-ID bits for a change of the content or the owner.
-Status RemovePrivileges(Transaction& transaction, const pb::SetAttributesRequest& request,
-                        pb::Attributes& attributes) {
+// Returns whether it removed security.capability.
+Result<bool> RemovePrivileges(Transaction& transaction, const pb::SetAttributesRequest& request,
+                              pb::Attributes& attributes) {
   const pb::AttributeChanges& changes = request.changes();
   const pb::Credentials& caller = request.header().credentials();
   const bool is_write = IsPrivilegeRemoval(request);
@@ -57,7 +58,7 @@ Status RemovePrivileges(Transaction& transaction, const pb::SetAttributesRequest
     attributes.set_mode(GetModeWithoutPrivileges(caller, attributes));
   if (S_ISDIR(attributes.mode()) ||
       !(is_write || HasContentChange(changes) || changes.has_uid() || changes.has_gid())) {
-    return {};
+    return false;
   }
   return RemoveFileCapabilities(transaction, attributes);
 }
@@ -67,6 +68,14 @@ void StoreChangedInode(Transaction& transaction, pb::StoredInode& inode, pb::Fee
   InodeTable::Store(transaction, inode);
   AddChangedInode(inode.attributes(), record);
   *record.mutable_link() = inode.link();
+}
+
+// Like each record of an inode, it has its own version.
+Status AddCapabilityRemovalRecord(Transaction& transaction, pb::StoredInode& inode) {
+  InodeTable::Store(transaction, inode);
+  pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::XATTR, inode);
+  record.set_xattr_name(std::string(kFileCapabilitiesName));
+  return AddInodeRecord(transaction, std::move(record));
 }
 
 }  // namespace
@@ -105,7 +114,8 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
 
     pb::Attributes& attributes = *inode.mutable_attributes();
     RETURN_IF_ERROR(files_.ChangeContent(transaction, inode, changes));
-    RETURN_IF_ERROR(RemovePrivileges(transaction, request, attributes));
+    ASSIGN_OR_RETURN(const bool has_removed_capabilities,
+                     RemovePrivileges(transaction, request, attributes));
     if (IsChangeOfOpenFile(request)) {
       const HeldGrant* stream =
           capabilities_.FindGrant(context.instance_id(), MakeStreamKey(inode_id));
@@ -116,6 +126,7 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
     ApplyAttributeChanges(context.credentials(), changes, record.time_ns(), attributes);
     StoreChangedInode(transaction, inode, record);
     RETURN_IF_ERROR(AddInodeRecord(transaction, std::move(record)));
+    if (has_removed_capabilities) RETURN_IF_ERROR(AddCapabilityRemovalRecord(transaction, inode));
     response.mutable_header()->set_has_other_mounts(
         S_ISREG(attributes.mode()) &&
         capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id));

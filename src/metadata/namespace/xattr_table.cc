@@ -133,12 +133,12 @@ Status WriteXattr(Transaction& transaction, const pb::SetXattrRequest& request,
   return {};
 }
 
-Status RemoveFileCapabilities(Transaction& transaction, pb::Attributes& attributes) {
-  if (!MayHaveFileCapabilities(attributes)) return {};
+Result<bool> RemoveFileCapabilities(Transaction& transaction, pb::Attributes& attributes) {
+  if (!MayHaveFileCapabilities(attributes)) return false;
   ASSIGN_OR_RETURN(const auto value, FindXattr(transaction, attributes, kFileCapabilitiesName));
   if (value) DeleteXattr(transaction, attributes, kFileCapabilitiesName);
   attributes.set_is_capability_xattr_set(false);
-  return {};
+  return value.has_value();
 }
 
 }  // namespace epochfs

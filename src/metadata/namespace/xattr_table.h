@@ -14,7 +14,7 @@ Status ReadXattrs(Transaction& transaction, const pb::GetXattrRequest& request,
 Status WriteXattr(Transaction& transaction, const pb::SetXattrRequest& request,
                   pb::Attributes& attributes);
 
-// Removes security.capability if it exists.
-Status RemoveFileCapabilities(Transaction& transaction, pb::Attributes& attributes);
+// Removes security.capability, and returns whether it existed.
+Result<bool> RemoveFileCapabilities(Transaction& transaction, pb::Attributes& attributes);
 
 }  // namespace epochfs
