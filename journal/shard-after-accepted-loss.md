@@ -29,8 +29,35 @@ writer. The first takeover after a rollback:
 Without a rollback, a gap still stops the recovery, so no loss is accepted silently.
 
 Batches after a gap that the replica does not cover are dropped. They are physical updates that depend on the lost
-ones. The takeover does not compare the replicas of different servers; one that is ahead is kept in
-`rolled-back`. If the checkpoint is lost and the server has no replica, the shard reports a stall, so that
-its standby can try.
+ones. A replica that is ahead, on a server without a role for the shard, is not used. If the checkpoint
+is lost and the server has no replica, the shard reports a stall, so that its standby can try.
 
 Test: `test_accepted_metadata_loss.py`. Cost: one failover of each shard per accepted loss of metadata.
+
+## The salvage ran on a server without the replica
+
+Found by a model's independent test of the fix above, with four shards on five metadata servers. After
+`accept-loss`, a shard continued from offset 187 of 23620, and 42 of 96 directories gave `EIO`, although
+no metadata server had stopped. The standby had everything, and moved it to `rolled-back`.
+
+Cause: a shard that waits at a gap fails over about every 30 s. That unbalanced the load, so the map service
+replaced the standby by the idle server, which could not catch up. The next failover made that server the
+writer, and its salvage used only its own, empty replica.
+
+Fix:
+
+- A shard keeps a running standby until it serves. Failovers then only swap the two roles.
+- The salvage asks the standby for its replica's position (`GetReplicaPosition`). If that is ahead of what this
+  server reaches, it commits nothing and reports `kStandbyRequiredStallMs`, and the shard fails over at once.
+  The other server reaches a strictly higher offset, so the shard does not move back.
+
+Rejected by reasoning: keeping the roles alone does not cover an empty server that replaced a failed one. An
+ordinary stall report does not suffice, because no shard fails over while the journals of all servers stall.
+
+Limit: only the writer and the standby are compared. A server that counts as down during the outage can lose its
+role, and its replica is then not used. A shard that has not noticed the loss yet may still get an empty standby;
+its writer then has the only replica that counts.
+
+Tests: `test_shards_on_a_server_without_replicas_move_to_their_standby`, and
+`ShardAssignerTest.RecoveringShardKeepsItsStandby`. Cost: one request, and at most one more failover, per shard
+and rollback. That takeover waits while a standby is up but unreachable from the writer.

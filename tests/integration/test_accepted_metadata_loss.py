@@ -58,6 +58,36 @@ def test_running_metadata_servers_lose_nothing(cluster: Cluster, lost_node_count
     assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
 
 
+def test_shards_on_a_server_without_replicas_move_to_their_standby(cluster: Cluster) -> None:
+    def wait_for_roles(role: str, name: str) -> None:
+        wait_until(
+            lambda: all(shard[role] == name for shard in cluster.get_status()["shards"]),
+            f"{name} is the {role} of every shard",
+        )
+
+    names = spread_journals(cluster)
+    empty_server, intact_server = cluster.list_node_names("metadata")
+    cluster.kill_nodes(empty_server)
+    wait_for_roles("server", intact_server)
+    mount = cluster.mount()
+    assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
+    mount.unmount()
+
+    node_names = cluster.list_node_names("storage")
+    cluster.kill_nodes(*node_names)
+    cluster.erase_nodes(empty_server)
+    cluster.start_nodes(empty_server)
+    cluster.pause_nodes(intact_server)
+    wait_for_roles("server", empty_server)
+    cluster.resume_nodes(intact_server)
+    wait_for_roles("standby", intact_server)
+    lose_disks_and_accept(cluster, node_names)
+
+    mount = cluster.mount()
+    assert sorted(path.name for path in mount.path.iterdir()) == names
+    assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
+
+
 def test_restarted_shards_continue_before_the_gap(cluster: Cluster) -> None:
     spread_journals(cluster)
     cluster.stop_all()

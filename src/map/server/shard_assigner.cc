@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "map/shard_report.h"
 
 namespace epochfs {
 namespace {
@@ -164,6 +165,9 @@ bool ShardAssigner::IsServerAtFaultForStall(const pb::ShardAssignment& shard) co
       editor_.map().ChooseWritableGroup(runtime_, PoolId::kMetadata) == nullptr) {
     return false;
   }
+  if (report->journal_stall_ms() == kStandbyRequiredStallMs) {
+    return FindUpServer(shard.standby()) != nullptr;
+  }
   // If the journals on all other servers stall too, storage is at fault and a failover is useless.
   bool has_stalled_peer = false;
   for (const pb::ShardAssignment& other : editor_.map().shards()) {
@@ -234,6 +238,10 @@ void ShardAssigner::ReconcileStandby(const pb::ShardAssignment& shard) {
     if (best != nullptr || shard.standby().instance_id() != 0) SetStandby(shard, best);
     return;
   }
+  // A new standby cannot catch up before the shard serves, and the current one may have the only
+  // copy of batches that the storage nodes have lost.
+  const pb::ShardReport* report = FindActiveReport(shard);
+  if (report == nullptr || !report->is_ready()) return;
   // A new standby must restore a checkpoint, so a slightly smaller load is no reason for one.
   if (best == nullptr || FindUpServer(shard.active()) == nullptr) return;
   const Cost best_cost = GetCost(shard, *best);

@@ -6,6 +6,7 @@
 #include "shard/journal/journal_reader.h"
 #include "shard/journal/journal_rollback.h"
 #include "shard/replica/checkpoint_upload.h"
+#include "shard/server/shard_methods.h"
 #include "stream/stream_recovery.h"
 
 namespace epochfs {
@@ -96,22 +97,50 @@ Task<Status> CutImage(StorageClient& storage, pb::ShardImage& image, uint64_t ga
   co_return {};
 }
 
+// Returns the offset of the standby's replica, or 0 if there is none that `image` can continue
+// from.
+Task<Result<uint64_t>> QueryStandbyOffset(const ShardWriter& writer, RpcClient& rpc,
+                                          const pb::ShardImage& image) {
+  const pb::ShardAssignment::Server standby =
+      writer.storage.map().FindShard(writer.shard_id)->standby();
+  if (standby.instance_id() == 0) co_return 0;
+  pb::FollowJournalRequest request;
+  request.set_shard_id(ToInteger(writer.shard_id));
+  CO_ASSIGN_OR_RETURN(
+      const pb::JournalPosition position,
+      co_await rpc.Call(kGetReplicaPosition, standby.address(), request, {.timeout = 5s}));
+  co_return CanContinueFrom(position, image) ? position.offset() : 0;
+}
+
 }  // namespace
 
 Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& writer,
-                                                           LocalReplica& replica,
-                                                           pb::ShardImage image) {
+                                                           RpcClient& rpc, LocalReplica& replica,
+                                                           pb::ShardImage image,
+                                                           bool& is_standby_required) {
+  is_standby_required = false;
   const pb::ShardImage recorded_image = image;
   SurvivingImage remains(recorded_image);
   co_await remains.Load(writer.storage);
+  CO_ASSIGN_OR_RETURN(const uint64_t standby_offset,
+                      co_await QueryStandbyOffset(writer, rpc, recorded_image));
+  const auto check_standby = [&](uint64_t end_offset) -> Status {
+    is_standby_required = standby_offset > end_offset;
+    if (!is_standby_required) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "this server reaches offset={}, but the standby's replica has offset={}",
+                     end_offset, standby_offset);
+  };
   const bool has_replica = CanContinueFrom(replica.position(), image);
   const uint64_t replica_offset = has_replica ? replica.position().offset() : 0;
   const bool has_checkpoint = remains.HasCheckpoint();
   if (has_checkpoint && remains.FindGap(image.begin_offset()) >= image.end_offset() &&
       replica_offset <= image.end_offset()) {
+    CO_RETURN_IF_ERROR(check_standby(image.end_offset()));
     co_return std::nullopt;
   }
   if (!has_checkpoint && !has_replica) {
+    CO_RETURN_IF_ERROR(check_standby(0));
     co_return MakeError(
         ErrorCode::kUnavailable,
         "its checkpoint is lost, and this server has no replica at or after offset={}; "
@@ -123,6 +152,7 @@ Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& wr
   image.set_begin_offset(std::max(replica_offset, checkpoint_offset));
   CO_RETURN_IF_ERROR(
       co_await CutImage(writer.storage, image, remains.FindGap(image.begin_offset())));
+  CO_RETURN_IF_ERROR(check_standby(image.end_offset()));
   do {
     CO_RETURN_IF_ERROR(co_await replica.CatchUp(image));
   } while (replica.position().offset() < image.end_offset());

@@ -133,6 +133,14 @@ Task<Result<pb::ShardImage>> ShardHost::FollowJournal(const pb::FollowJournalReq
   co_return co_await activation_->FollowJournal(request.position());
 }
 
+Task<Result<pb::JournalPosition>> ShardHost::GetReplicaPosition(
+    const pb::FollowJournalRequest& /*request*/) {
+  if (replica_.position().offset() == 0) {
+    CO_RETURN_IF_ERROR(co_await replica_.Open(server_.GetShardMemoryBudget().replica));
+  }
+  co_return replica_.position();
+}
+
 Task<Result<pb::ConfirmWriterStoppedResponse>> ShardHost::ConfirmWriterStopped(
     const pb::ConfirmWriterStoppedRequest& request) {
   const TimePoint deadline = server_.runtime.GetDeadline(kShardLeaseDuration);

@@ -19,6 +19,7 @@ class ShardHost {
   Task<Result<pb::ShardImage>> FollowJournal(const pb::FollowJournalRequest& request);
   Task<Result<pb::ConfirmWriterStoppedResponse>> ConfirmWriterStopped(
       const pb::ConfirmWriterStoppedRequest& request);
+  Task<Result<pb::JournalPosition>> GetReplicaPosition(const pb::FollowJournalRequest& request);
 
  private:
   struct ShardRole {

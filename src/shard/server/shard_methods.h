@@ -15,4 +15,8 @@ inline constexpr Method<pb::FollowJournalRequest, pb::ShardImage> kFollowJournal
 inline constexpr Method<pb::ConfirmWriterStoppedRequest, pb::ConfirmWriterStoppedResponse>
     kConfirmWriterStopped{{491, "ConfirmWriterStopped", Role::kServer}};
 
+// Returns the position of the receiver's local replica. Only the request's shard_id is used.
+inline constexpr Method<pb::FollowJournalRequest, pb::JournalPosition> kGetReplicaPosition{
+    {492, "GetReplicaPosition", Role::kServer}};
+
 }  // namespace epochfs

@@ -1,3 +1,4 @@
+#include "map/shard_report.h"
 #include "unit/map/fake_cluster.h"
 
 namespace epochfs {
@@ -70,6 +71,31 @@ TEST_F(ShardAssignerTest, StalledJournalFailsOverUnlessAllJournalsStall) {
   simulator.RunFor(1min);
   EXPECT_EQ(simulator.GetTracePointCount("map.shard_failover"), 1);
   EXPECT_EQ(simulator.GetTracePointCount("map.shard_moved"), 0);
+}
+
+TEST_F(ShardAssignerTest, RecoveringShardKeepsItsStandby) {
+  for (const auto& [name, server] : map().metadata_servers()) GetServer(name).can_catch_up = false;
+  simulator.RunFor(1s);
+  AddMetadataServers(1);
+  GetServer(original_.active().name()).journal_stall = 20s;
+  ASSERT_TRUE(WaitForFailover(5s));
+  simulator.RunFor(1min);
+  EXPECT_EQ(map().shards()[0].standby().name(), original_.active().name());
+
+  GetServer(original_.standby().name()).can_catch_up = true;
+  EXPECT_TRUE(WaitForMap(
+      [&] {
+        return std::ranges::any_of(map().shards(),
+                                   [](const auto& shard) { return shard.active().name() == "m5"; });
+      },
+      5s));
+}
+
+TEST_F(ShardAssignerTest, WriterThatRequiresItsStandbyFailsOverAlthoughAllJournalsStall) {
+  for (const auto& [name, server] : map().metadata_servers()) GetServer(name).journal_stall = 6s;
+  simulator.RunFor(1s);
+  GetServer(original_.active().name()).journal_stall = kStandbyRequiredStallMs * 1ms;
+  EXPECT_TRUE(WaitForFailover(5s));
 }
 
 TEST_F(ShardAssignerTest, PauseOfTheWholeMachineChangesNothing) {
