@@ -26,7 +26,11 @@ StorageTestInstance::StorageTestInstance(StorageClusterFixture& cluster, std::st
 Task<Result<std::vector<pb::SegmentGrant>>> StorageTestInstance::AllocateSegments(
     uint32_t count, std::vector<NodeId> avoided_nodes) {
   if (allocation_error_) co_return MakeError(*allocation_error_, "injected allocation error");
-  co_return RegisterSegments(count, avoided_nodes);
+  std::vector<pb::SegmentGrant> grants = RegisterSegments(count, avoided_nodes);
+  // As a shard does. Otherwise a test would depend on whether the full flags precede this request.
+  if (grants.empty() && cluster_.map().pool(PoolId::kData).is_full())
+    co_return MakeError(ErrorCode::kNoSpace, "the data pool is full");
+  co_return grants;
 }
 
 std::vector<pb::SegmentGrant> StorageTestInstance::RegisterSegments(
