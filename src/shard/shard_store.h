@@ -92,6 +92,8 @@ class Transaction {
   virtual Status ReserveSpace() = 0;
   // The same for a body that only replaces a value, any number of times. Fails only with kRetry.
   virtual Status ReserveOverwriteSpace() = 0;
+  // The same for a body that starts a copy to free file data. No pool's full flag refuses it.
+  virtual Status ReserveReclamationSpace() = 0;
   // The default for the caller of this run's feed records.
   pb::Caller& caller() { return caller_; }
   // States, before its admission, that the body deletes file data although it has no UNLINK record.

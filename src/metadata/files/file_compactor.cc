@@ -17,6 +17,7 @@ constexpr StreamId kCompactionStreamId{1};
 // Lets a writer return, and a temporary file be deleted, before any data is copied.
 constexpr Duration kStartDelay = 10s;
 constexpr Duration kFullPoolInterval = 1s;
+constexpr Duration kRepairClassDelay = 30s;
 constexpr Duration kCopyTimeout = 60s;
 constexpr size_t kMaxScheduledFileCount = 65536;
 
@@ -296,7 +297,7 @@ Task<Status> FileCompactor::MoveExtents(InodeId inode_id, uint64_t& content_vers
                                         std::vector<pb::Extent> extents) {
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     RETURN_IF_ERROR(LoadIdleFile(transaction, inode_id, content_version));
-    RETURN_IF_ERROR(transaction.ReserveSpace());  // Attempts must not use up the journal's reserve.
+    RETURN_IF_ERROR(transaction.ReserveReclamationSpace());
     StreamTable::OpenShardStream(transaction, kCompactionStreamId);
     return {};
   }));
@@ -320,6 +321,16 @@ Task<Status> FileCompactor::MoveExtents(InodeId inode_id, uint64_t& content_vers
   co_return Status{};
 }
 
+pb::SpaceClass FileCompactor::ChooseSpaceClass() {
+  if (!IsPoolFull()) return pb::SPACE_CLASS_MAPPED_PAGES;
+  const uint64_t full_epoch = shard_.map().pool(PoolId::kData).last_full_epoch();
+  if (std::exchange(full_epoch_, full_epoch) != full_epoch) {
+    repair_class_time_ = shard_.runtime.GetDeadline(kRepairClassDelay);
+  }
+  return shard_.runtime.GetTime() < repair_class_time_ ? pb::SPACE_CLASS_MAPPED_PAGES
+                                                       : pb::SPACE_CLASS_REPAIR;
+}
+
 Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyWindow(std::span<const ExtentRun> runs) {
   auto copies = co_await shard_.runtime.RunWithTimeout(CopyRuns(runs), kCopyTimeout);
   if (!copies)
@@ -331,13 +342,14 @@ Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyWindow(std::span<const 
 Task<Result<std::vector<pb::Extent>>> FileCompactor::CopyRuns(std::span<const ExtentRun> runs) {
   RewriteAllocator allocator(shard_, streams_, kCompactionStreamId);
   StreamWriter writer(shard_.storage, allocator, kCompactionStreamId, {}, {.spare_count = 0});
+  const pb::SpaceClass space_class = ChooseSpaceClass();
   std::vector<pb::Extent> copies;
   for (const ExtentRun& run : runs) {
     const uint64_t offset = run.front().offset();
     const uint64_t length = GetEndOffset(run.back()) - offset;
     CO_ASSIGN_OR_RETURN(Bytes data, co_await shard_.storage.ReadRange(run, offset, length));
     CO_ASSIGN_OR_RETURN(const StreamWrite write,
-                        co_await writer.Write(offset, 0, std::move(data), pb::SPACE_CLASS_REPAIR));
+                        co_await writer.Write(offset, 0, std::move(data), space_class));
     copies.insert(copies.end(), write.extents.begin(), write.extents.end());
     kCopiedByteCount.Increment(static_cast<double>(length));
   }

@@ -5,6 +5,7 @@
 #include "metadata/files/garbage_survey.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/inode_table.h"
+#include "proto/storage.pb.h"
 
 namespace epochfs {
 
@@ -70,6 +71,9 @@ class FileCompactor {
   Task<Status> MoveExtents(InodeId inode_id, uint64_t& content_version,
                            std::vector<pb::Extent> extents);
 
+  // A copy in the repair class can set the metadata pool's full flag, which refuses creations and
+  // renames. So that class is used only after the data pool has stayed full for a while.
+  pb::SpaceClass ChooseSpaceClass();
   // CopyRuns with a timeout.
   Task<Result<std::vector<pb::Extent>>> CopyWindow(std::span<const ExtentRun> runs);
   Task<Result<std::vector<pb::Extent>>> CopyRuns(std::span<const ExtentRun> runs);
@@ -85,6 +89,9 @@ class FileCompactor {
   absl::btree_set<InodeId> scheduled_ids_;
   absl::btree_set<InodeId> failed_ids_;  // On a full pool.
   Condition file_scheduled_;
+  // When copies may use the repair class, if the pool has been full since `full_epoch_`.
+  uint64_t full_epoch_ = 0;
+  TimePoint repair_class_time_ = TimePoint::max();
 };
 
 }  // namespace epochfs

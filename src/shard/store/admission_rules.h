@@ -19,6 +19,9 @@ enum class ChangeKind : uint8_t {
   // Replaces a value and has no record, such as a lock. Only compaction of the journal bounds
   // these.
   kOverwrite,
+  // Starts a copy that frees file data, and has no record. It can fail and be repeated, so the
+  // journal limit applies.
+  kReclamation,
 };
 
 ChangeKind ClassifyChange(const pb::FeedRecord& record);

@@ -62,6 +62,7 @@ class CachedTransaction final : private Transaction {
     return ReserveSpace(is_data_removal_ ? ChangeKind::kDataRemoval : ChangeKind::kRepeatable);
   }
   Status ReserveOverwriteSpace() override { return ReserveSpace(ChangeKind::kOverwrite); }
+  Status ReserveReclamationSpace() override { return ReserveSpace(ChangeKind::kReclamation); }
   void DeclareDataRemoval() override { is_data_removal_ = true; }
   void ReleaseFeedRecords(uint64_t last_record) override;
   Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;

@@ -81,6 +81,7 @@ class MapTransaction final : public Transaction {
   Status AddFeedRecord(pb::FeedRecord) override { abort(); }
   Status ReserveSpace() override { return {}; }
   Status ReserveOverwriteSpace() override { return {}; }
+  Status ReserveReclamationSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }
   void DependOnEarlierWrites() override { abort(); }
