@@ -9,5 +9,8 @@ Found by an independent test of the changes in revocation-gaps.md, by a model.
 
 Marking a revocation as a commit on which shards rely was rejected: the restore would need `--force`, and still lose it.
 
-Tests: `test_revocation_reaches_keys_whose_creator_was_replaced` and `RestoreTest.RevocationOnTheDiscardedBranchIsKept`.
+Tests: `test_revocation_reaches_keys_whose_creator_was_replaced` and `DiscardedRevocationTest.IsKept`.
 A restore parses each mirror's map once more.
+
+A second independent test, by a model, revoked a key and created another with its name on the discarded branch. The new entry hid the
+revocation. A restore now also revokes a key if any mirror has a newer key with its name (`DiscardedRevocationTest.IsKeptIfTheNameWasReused`).

@@ -79,6 +79,12 @@ Status KeepRevocations(ClusterMap& map, std::span<const pb::BackupRecords> mirro
     const Result<MapServiceState> state = DecodeBackup(records);
     if (!state) continue;  // The mirror lacks the map's record.
     for (const auto& [name, key] : state->map.keys()) {
+      // A name gets another key only after the revocation of its previous one.
+      if (const auto previous = keys.find(name);
+          previous != keys.end() && previous->second.revocation_epoch() == 0 &&
+          previous->second.creation_epoch() < key.creation_epoch()) {
+        previous->second.set_revocation_epoch(key.creation_epoch());
+      }
       if (key.revocation_epoch() == 0) continue;
       pb::KeyInfo& kept = keys.try_emplace(name, key).first->second;
       if (kept.fingerprint() == key.fingerprint() && kept.revocation_epoch() == 0) kept = key;

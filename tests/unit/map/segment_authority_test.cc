@@ -182,30 +182,52 @@ TEST_F(RestoreTest, RollbackIsDetectedAfterEtcdHasOvertakenTheLostVersions) {
   EXPECT_EQ(map().pool(PoolId::kData).quota_bytes(), kGiB);
 }
 
-TEST_F(RestoreTest, RevocationOnTheDiscardedBranchIsKept) {
-  const SimulatedEtcd::Contents old_contents = service.etcd().contents();
-  ASSERT_OK(SwapManifest(0, "lost by etcd"));
-  for (const char* name : kServerNames) GetProcess(name).Crash();
-  service.etcd().contents() = old_contents;
-  simulator.RunFor(15s);
-  AddStorageNodes(3);
-  simulator.RunFor(5s);
-  pb::RevokeKeyRequest revocation;
-  revocation.set_name("shared-consumer");
-  ASSERT_OK(Call(kRevokeKey, revocation));
-  pb::RestoreRequest request;
-  for (const char* name : {"s1", "s2", "s3", "s4", "s5", "s6"}) GetProcess(name).Restart();
-  for (const char* address : {"s1:7000", "s7:7000"}) request.add_storage_addresses(address);
-  simulator.RunFor(15s);
-  ASSERT_TRUE(GetProblemCodes().contains("etcd_state_lost"));
-  ASSERT_OK(simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
-  GetProcess("s7").Crash();
-  EXPECT_EQ(Call(kReadManifest).value().body(), "lost by etcd");
-  const pb::ListKeysResponse response = Call(kListKeys).value();
-  const auto key =
-      std::ranges::find(response.keys(), revocation.name(), &pb::ListKeysResponse::Key::name);
-  ASSERT_NE(key, response.keys().end());
-  EXPECT_NE(key->revocation_epoch(), 0);
+class DiscardedRevocationTest : public RestoreTest {
+ protected:
+  Result<pb::CreateKeyResponse> CreateKey(const std::string& key_name, uint64_t salt) {
+    pb::CreateKeyRequest request;
+    request.set_name(key_name);
+    request.set_role(static_cast<uint32_t>(Role::kClient));
+    request.set_salt(salt);
+    return Call(kCreateKey, request);
+  }
+
+  void ExpectRevocationIsKept(const std::string& key_name, bool should_reuse_name) {
+    const SimulatedEtcd::Contents old_contents = service.etcd().contents();
+    ASSERT_OK(SwapManifest(0, "lost by etcd"));
+    for (const char* name : kServerNames) GetProcess(name).Crash();
+    service.etcd().contents() = old_contents;
+    simulator.RunFor(15s);
+    AddStorageNodes(3);
+    simulator.RunFor(5s);
+    pb::RevokeKeyRequest revocation;
+    revocation.set_name(key_name);
+    revocation.set_known_epoch(std::numeric_limits<uint64_t>::max());
+    ASSERT_OK(Call(kRevokeKey, revocation));
+    if (should_reuse_name) ASSERT_OK(CreateKey(key_name, /*salt=*/2));
+    pb::RestoreRequest request;
+    for (const char* name : {"s1", "s2", "s3", "s4", "s5", "s6"}) GetProcess(name).Restart();
+    for (const char* address : {"s1:7000", "s7:7000"}) request.add_storage_addresses(address);
+    simulator.RunFor(15s);
+    ASSERT_TRUE(GetProblemCodes().contains("etcd_state_lost"));
+    ASSERT_OK(simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
+    GetProcess("s7").Crash();
+    EXPECT_EQ(Call(kReadManifest).value().body(), "lost by etcd");
+    const pb::ListKeysResponse response = Call(kListKeys).value();
+    const auto key =
+        std::ranges::find(response.keys(), revocation.name(), &pb::ListKeysResponse::Key::name);
+    ASSERT_NE(key, response.keys().end());
+    EXPECT_NE(key->revocation_epoch(), 0);
+  }
+};
+
+TEST_F(DiscardedRevocationTest, IsKept) {
+  ExpectRevocationIsKept("shared-consumer", /*should_reuse_name=*/false);
+}
+
+TEST_F(DiscardedRevocationTest, IsKeptIfTheNameWasReused) {
+  ASSERT_OK(CreateKey("laptop", /*salt=*/1));
+  ExpectRevocationIsKept("laptop", /*should_reuse_name=*/true);
 }
 
 TEST_F(RestoreTest, ShardsRelyOnlyOnManifestsThatThreeMirrorsHave) {
