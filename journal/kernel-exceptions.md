@@ -19,13 +19,3 @@ These were found by models' audits, and remain open. `test_known_issues_kernel_c
 - **`stat` during the mount's own truncation** returns at most the kernel's cached size. That size now includes every change that has
   returned, so the result can lack only another client's change that overlaps the truncation or the `stat`. The checker accepts only
   that case. Its test races for 3 s, and has not shown it.
-
-## Possible, but not attempted
-
-- **`..` after another client's move.** A walk now sends a getattr before it follows `..`. The mount could move the kernel's entry
-  then, by looking up the new path with the old node. It would have to find that path by listing each ancestor, and to handle a second node
-  at the new location. Moving entries also brings back the faults that `directory_nodes.h` describes.
-- **`link` gives `ENOENT`** if the mount's own concurrent `unlink` has lowered the cached link count to 0, while another client has added
-  a link. No request lies between that decrement and the check. The `unlink` could be restarted if the shard's count differs from the
-  kernel's, which needs a new precondition, and a record of which replies the kernel has applied. Reporting a higher count in lookups
-  would suppress `IN_DELETE_SELF`.

@@ -8,10 +8,6 @@ create request can only answer `ESTALE`, because its reply must be a regular fil
 race reaches the caller. The mount cannot follow the link itself, because the target may be in another file system. A fix would
 have to keep the name absent from the restarted lookup until the create.
 
-**`RENAME_NOREPLACE` can give `EEXIST` although the source and the destination never existed together.** A model's audit of the
-history checker noticed that it accepts this. The kernel looks up the two names separately, and answers without a rename request
-if it finds both. The shard checks the source first, so the libraries are not affected. Nothing is changed by the failed call.
-
 **A file with hard links in two trees counts in only one of their quotas,** if the links are older than the quotas. A model's audit
 of the documents listed it. An inode records one quota, and later links between quotas give `EXDEV`. A fix needs a set of quotas in
 each inode, which changes the stored format.

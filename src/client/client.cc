@@ -90,6 +90,11 @@ bool Client::HasTimesGrants(InodeId directory) {
          supervisor_->instance().namespace_reader().HasTimesGrants(directory);
 }
 
+bool Client::HasRemovedLastLink(InodeId inode) {
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().namespace_reader().IsKnownUnlinked(inode);
+}
+
 void Client::SetDirectoryObserver(DirectoryObserver* observer) {
   supervisor_->options().directory_observer = observer;
 }

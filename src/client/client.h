@@ -83,6 +83,8 @@ class Client {
   Task<Result<pb::Attributes>> Link(const Credentials& caller, InodeId inode, InodeId parent,
                                     std::string_view name);
   Task<Status> Unlink(const Credentials& caller, InodeId parent, std::string_view name);
+  // Returns true only if a response to a recent mutation has shown that `inode` has no name left.
+  bool HasRemovedLastLink(InodeId inode);
   // With an `expected_inode`, these fail with kStale rather than remove or replace anything else.
   Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name,
                                InodeId expected_inode = {});

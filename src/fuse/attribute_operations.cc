@@ -47,11 +47,23 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
-Task<Result<pb::Attributes>> ReadAttributes(Request& request, InodeId inode) {
+Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node) {
+  MountState& mount = request.mount();
+  const InodeId inode = node.inode();
   Freshness freshness = Freshness::kExact;
-  if (request.mount().directory_nodes.IsDirectory(inode))
+  if (mount.directory_nodes.IsDirectory(inode))
     freshness = co_await PrepareDirectoryReply(request, inode);
-  co_return co_await request.client().GetAttributes(inode, freshness);
+  auto attributes = co_await mount.client.GetAttributes(inode, freshness);
+  if (attributes && mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
+    co_await mount.directory_mover.MoveEntry(request, node, InodeId{attributes->parent()});
+    attributes = co_await mount.client.GetAttributes(inode, freshness);
+  }
+  while (attributes &&
+         !mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) {
+    co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
+    attributes = co_await mount.client.GetAttributes(inode, freshness);
+  }
+  co_return attributes;
 }
 
 // lseek returns the cached size even if the kernel ignores the reply, and no notification lowers
@@ -73,7 +85,7 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
 }
 
 Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {
-  const auto attributes = co_await ReadAttributes(request, node.inode());
+  const auto attributes = co_await ReadAttributes(request, node);
   if (attributes) {
     co_await (is_seek ? PrepareSeekReply(request, node, attributes->size())
                       : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));
@@ -92,6 +104,7 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool 
 }
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
+  CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   request.AllowThreadedReply();
   const bool is_seek = file_info != nullptr;  // stat sends no handle.
   if (is_seek) CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));

@@ -61,10 +61,33 @@ pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mas
 void ReportedAttributes::Record(const pb::Attributes& attributes) {
   const InodeId inode{attributes.inode()};
   attributes_.Store(inode, attributes);
+  const Names reported{attributes.name_change_count(), ++sequence_, attributes.link_count()};
+  const Names previous = names_.Find(inode).value_or(reported);
+  Names names = reported.change_count > previous.change_count ? reported : previous;
+  names.min_link_count = std::min(previous.min_link_count, reported.min_link_count);
+  names_.Store(inode, names);
   if (GetSetIdBits(attributes.mode()) != 0) {
     set_id_inodes_.insert(inode);
   } else {
     set_id_inodes_.erase(inode);
+  }
+}
+
+std::optional<bool> ReportedAttributes::HasSameNamesSince(const pb::Attributes& attributes,
+                                                          uint64_t sequence) const {
+  return names_.Find(InodeId{attributes.inode()}).transform([&](const Names& names) {
+    return names.change_count == attributes.name_change_count() && names.first_sequence <= sequence;
+  });
+}
+
+uint32_t ReportedAttributes::GetMinLinkCount(InodeId inode) const {
+  return names_.Find(inode).value_or(Names()).min_link_count;
+}
+
+void ReportedAttributes::SetMinLinkCount(InodeId inode, uint32_t link_count) {
+  if (std::optional<Names> names = names_.Find(inode)) {
+    names->min_link_count = link_count;
+    names_.Store(inode, *names);
   }
 }
 

@@ -25,6 +25,14 @@ class ReportedAttributes {
   // Finds only recently recorded inodes.
   std::optional<pb::Attributes> Find(InodeId inode) const { return attributes_.Find(inode); }
   bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
+  // Increases with each Record.
+  uint64_t sequence() const { return sequence_; }
+  // Returns whether the inode's names were recorded by `sequence`, and are still the same in
+  // `attributes`. Returns nullopt unless the inode was recently recorded.
+  std::optional<bool> HasSameNamesSince(const pb::Attributes& attributes, uint64_t sequence) const;
+  // A lower bound of the kernel's link count, because the kernel may ignore any reply but a link's.
+  uint32_t GetMinLinkCount(InodeId inode) const;
+  void SetMinLinkCount(InodeId inode, uint32_t link_count);
   // A target never changes.
   void RecordSymlinkTarget(InodeId inode, const std::string& target) {
     symlink_targets_.Store(inode, target);
@@ -34,6 +42,14 @@ class ReportedAttributes {
   }
 
  private:
+  struct Names {
+    uint64_t change_count = 0;
+    uint64_t first_sequence = 0;  // Of the records with that change_count.
+    uint32_t min_link_count = 0;
+  };
+
+  uint64_t sequence_ = 0;
+  GenerationalMap<InodeId, Names, 14'000> names_;
   GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;
   GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;
   absl::flat_hash_set<InodeId> set_id_inodes_;

@@ -45,14 +45,35 @@ std::optional<KernelNode> DirectoryNodes::FindNode(const Location& location) con
   return entry->second;
 }
 
-void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location) {
+void DirectoryNodes::AddLookup(KernelNode node) {
+  ++std::ranges::find(directories_.at(node.inode()), node.id, &Node::id)->lookup_count;
+}
+
+void DirectoryNodes::RemoveFromIndex(KernelNode node) {
+  const Node& entry = *std::ranges::find(directories_.at(node.inode()), node.id, &Node::id);
+  if (IsIndexed(entry)) RemoveLocation(entry.location);
+}
+
+std::optional<KernelNode> DirectoryNodes::FindOutdatedParent(KernelNode node,
+                                                             InodeId parent) const {
+  const auto directory = directories_.find(node.inode());
+  if (directory == directories_.end()) return std::nullopt;
+  for (const Node& entry : directory->second) {
+    const KernelNode entry_parent = entry.location.first;
+    if (entry.id == node.id && entry_parent.id != 0 && entry_parent.inode() != parent)
+      return entry_parent;
+  }
+  return std::nullopt;
+}
+
+void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location, bool is_private) {
   const auto directory = directories_.find(node.inode());
   if (directory == directories_.end()) return;
   for (Node& entry : directory->second) {
     if (entry.id != node.id) continue;
     if (IsIndexed(entry)) RemoveLocation(entry.location);
     entry.location = new_location;
-    node_ids_by_location_[new_location] = node.id;
+    if (!is_private) node_ids_by_location_[new_location] = node.id;
   }
 }
 

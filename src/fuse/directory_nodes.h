@@ -3,7 +3,7 @@
 // The kernel keeps one entry per directory node, and moves it when a lookup returns that node under
 // another name. That move fails with ESTALE while a rename or the old parent holds a lock, and it
 // makes the kernel answer rename(a, b) by itself after another client has moved a to b. With one
-// node per location, only this mount's own renames move an entry.
+// node per location, only this mount's own renames and directory_mover.h move an entry.
 //
 // A process keeps the old node for as long as it uses the directory.
 #pragma once
@@ -28,13 +28,22 @@ class DirectoryNodes {
   // Returns the node for an entry reply, and counts that lookup. Fails if the kernel still uses
   // KernelNode::kAliasCount other nodes of `directory`. No other lookup gets a private node.
   Result<KernelNode> AcquireNode(InodeId directory, const Location& location, bool is_private);
+  // Counts another lookup of a node that has one.
+  void AddLookup(KernelNode node);
   // Returns whether `node` was a directory node and has no lookup left.
   bool ForgetLookups(KernelNode node, uint64_t lookup_count);
   // Call when the kernel removes or replaces its entry at `location`.
   void RemoveLocation(const Location& location) { node_ids_by_location_.erase(location); }
   std::optional<KernelNode> FindNode(const Location& location) const;
+  bool HasNodeAt(const Location& location, InodeId directory) const {
+    return FindNode(location).value_or(0).inode() == directory;
+  }
+  // Makes `node` private.
+  void RemoveFromIndex(KernelNode node);
   // Call when the kernel moves its entry for `node` to `new_location`.
-  void MoveNode(KernelNode node, const Location& new_location);
+  void MoveNode(KernelNode node, const Location& new_location, bool is_private = false);
+  // Returns the kernel's `..` of `node`, unless it is a node of `parent` or outside the mount.
+  std::optional<KernelNode> FindOutdatedParent(KernelNode node, InodeId parent) const;
   // Returns the kernel's entries for `directory` that name another parent inode or name.
   std::vector<Location> FindOutdatedLocations(InodeId directory, InodeId parent,
                                               std::string_view name) const;

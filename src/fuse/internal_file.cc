@@ -30,7 +30,8 @@ Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, KernelNode 
 }
 
 Task<Status> LookUpInodePath(Request& request, KernelNode node) {
-  CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(node.inode()));
+  CO_ASSIGN_OR_RETURN(auto attributes, co_await request.client().GetAttributes(node.inode()));
+  request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
   request.mount().reported_attributes.Record(attributes);
   SendFileEntry(request, {.ino = node.id, .attr = ToStat(attributes)});
   co_return {};

@@ -8,12 +8,14 @@
 #include "fuse/attributes.h"
 #include "fuse/caller.h"
 #include "fuse/directory_gate.h"
+#include "fuse/directory_mover.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/entry_invalidator.h"
 #include "fuse/file_nodes.h"
 #include "fuse/io_uring_tracker.h"
 #include "fuse/kernel_acls.h"
 #include "fuse/kernel_cache_updater.h"
+#include "fuse/kernel_link_counts.h"
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
@@ -49,6 +51,8 @@ struct MountState {
                                [this](InodeId inode) { return directory_gate.IsContended(inode); }};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
   WorkerPool path_readers{runtime, /*max_thread_count=*/2};
+  // A thread may wait for a request to this mount until then.
+  WorkerPool path_walkers{runtime, /*max_thread_count=*/16};
   KernelSession session{dispatcher, *this};
   BusyPollPolicy busy_poll_policy{runtime};
   CredentialCache credential_cache;
@@ -64,6 +68,8 @@ struct MountState {
   PageDropper page_dropper{runtime, session, mount_point};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
   KernelCacheUpdater kernel_cache_updater{*this};
+  KernelLinkCounts kernel_link_counts{*this};
+  DirectoryMover directory_mover{*this};
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

@@ -42,6 +42,25 @@ Task<bool> NeedsAlias(Request& request, const LookupHistory::Lookup& previous) {
   co_return MayBeRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall()));
 }
 
+// For a lookup that has found `inode` directly after that of `source`. See lookup_history.h.
+Task<bool> ShouldHideDestination(Request& request, LookupHistory::Lookup source, KernelNode parent,
+                                 const std::string& name, InodeId inode) {
+  if (!MayBeExclusiveRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall())))
+    co_return false;
+  MountState& mount = request.mount();
+  const auto current_source = co_await mount.client.Lookup(
+      request.caller(), KernelNode(source.parent_node_id).inode(), source.name);
+  if (current_source && InodeId{current_source->inode()} == source.inode &&
+      current_source->name_change_count() == source.name_change_count) {
+    co_return false;
+  }
+  // ENOENT would detach an entry that is older than the call from its users and its submounts.
+  const auto destination = co_await mount.client.Lookup(request.caller(), parent.inode(), name);
+  if (!destination || InodeId{destination->inode()} != inode) co_return true;
+  co_return !mount.reported_attributes.HasSameNamesSince(*destination, source.start_sequence)
+      .value_or(mount.directory_nodes.HasNodeAt({parent.id, name}, inode));
+}
+
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
   GetMountState(handle).directory_nodes.ForgetLookups(inode, lookup_count);
   fuse_reply_none(handle);
@@ -49,6 +68,9 @@ void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
 
 Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   MountState& mount = request.mount();
+  if (mount.directory_mover.has_moves()) {
+    if (co_await mount.directory_mover.TryReplyToLookup(request, parent, name)) co_return {};
+  }
   request.KeepAdmission();
   RecordLookupDuringListing(request, parent.inode());
   const auto look_up = [&] {
@@ -56,19 +78,35 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
                                Freshness::kDirectoryPermissions);
   };
   const bool is_restarted = request.thread().IsRestarted(KernelClock::now());
+  LookupHistory& history = request.lookup_history();
+  history.BeginLookup(parent, name);
+  // Unrelated threads share the history of the id 0.
+  const bool is_destination = history.previous().inode != InodeId{} && request.thread_id() != 0;
+  const uint64_t start_sequence = mount.reported_attributes.sequence();
   auto attributes = co_await look_up();
   while (attributes) {
     const InodeId inode{attributes->inode()};
+    if (is_destination &&
+        co_await ShouldHideDestination(request, history.previous(), parent, name, inode)) {
+      attributes = MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
+      break;
+    }
     bool exists = true;
     if (S_ISLNK(attributes->mode())) exists = co_await TryRetainSymlink(mount, inode);
     if (is_restarted && S_ISREG(attributes->mode())) exists = co_await TryRetainFile(mount, inode);
-    if (exists) break;
+    if (S_ISDIR(attributes->mode())) break;
+    if (exists) {
+      if (mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) break;
+      co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
+    }
     attributes = co_await look_up();
   }
   // A deleted directory is empty.
   if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
-  LookupHistory& history = request.lookup_history();
-  history.BeginLookup(parent, name);
+  if (attributes) {
+    history.RecordEntry(InodeId{attributes->inode()}, attributes->name_change_count(),
+                        start_sequence);
+  }
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   KernelNode node = is_file ? mount.file_nodes.GetNode(InodeId{attributes->inode()}) : 0;
   if (is_file) {
@@ -77,6 +115,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
     history.RecordFile(node, attributes->version());
   }
   request.thread().trace.lookup_history = history;
+  request.thread().has_looked_up_destination = is_destination;
+  request.thread().found_file = node;
   request.thread().found_directory_name = attributes && !is_file ? name : "";
   if (is_file || !attributes)
     request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
@@ -123,13 +163,28 @@ Task<Status> MakeLink(Request& request, KernelNode node, KernelNode parent, std:
   request.BeginDirectoryChange(parent);
   const auto attributes =
       co_await request.client().Link(request.caller(), node.inode(), parent.inode(), name);
-  co_return ReplyWithEntry(request, parent, name, attributes);
+  const bool is_applied = !request.is_answered();
+  CO_RETURN_IF_ERROR(ReplyWithEntry(request, parent, name, attributes));
+  if (is_applied)
+    request.mount().reported_attributes.SetMinLinkCount(node.inode(), attributes->link_count());
+  co_return {};
+}
+
+// `file` is 0 if the request has removed no file's name.
+Task<bool> PrepareRemovalReply(Request& request, KernelNode file, KernelNode parent,
+                               KernelNode other_parent) {
+  if (file.id == 0) co_return true;
+  const uint64_t root_id = request.mount().session.root().id;
+  co_return co_await request.mount().kernel_link_counts.PrepareRemovalReply(
+      request.thread_id(), file, /*locks_root=*/parent.id == root_id || other_parent.id == root_id);
 }
 
 Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
   request.BeginDirectoryChange(parent);
-  request.AllowThreadedReply();
-  co_return co_await request.client().Unlink(request.caller(), parent.inode(), name);
+  const KernelNode file = request.thread().found_file;
+  CO_RETURN_IF_ERROR(co_await request.client().Unlink(request.caller(), parent.inode(), name));
+  if (co_await PrepareRemovalReply(request, file, parent, parent)) request.AllowThreadedReply();
+  co_return {};
 }
 
 // Runs `remove`, which removes `target` or replaces it with `source`, and replies if that succeeds.
@@ -144,10 +199,14 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   ThreadRecord& thread = request.thread();
   const bool is_restarted = thread.IsRestartedRemoval(target.second);
   thread.FinishRestartedCall();
+  thread.has_looked_up_destination = false;
+  const KernelNode target_file = thread.found_file;
   // Read first, because a concurrent lookup can already show the result of this request.
   const std::optional<KernelNode> source_node = source ? nodes.FindNode(*source) : std::nullopt;
   const KernelNode target_node = nodes.FindNode(target).value_or(0);
   const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
+  if (status)
+    co_await PrepareRemovalReply(request, target_file, target.first, source.value_or(target).first);
   if (status && request.Reply(fuse_reply_err, 0)) {
     nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdio>
 #include <filesystem>
 
 #include "runtime/compute_on_worker.h"
@@ -88,6 +89,11 @@ bool MayBeRename(const SystemCall& call) {
   const PathCall* path_call = FindPathCall(call);
   return path_call != nullptr && path_call->effect == Effect::kRemove &&
          path_call->second_path_index != 0;
+}
+
+bool MayBeExclusiveRename(const SystemCall& call) {
+  return call.number == SystemCall().number ||
+         (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0);
 }
 
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {

@@ -8,8 +8,9 @@ namespace epochfs::fuse {
 
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
-// Also true if the call could not be read.
+// These two are also true if the call could not be read.
 bool MayBeRename(const SystemCall& call);
+bool MayBeExclusiveRename(const SystemCall& call);
 
 // Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
 // attributes of `directory`. It costs several times as much as a getattr, and waits for any page

@@ -59,6 +59,7 @@ class Request {
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
   // The calling thread's history. It ends with this request unless the handler stores it again.
   LookupHistory& lookup_history() { return previous_trace_.lookup_history; }
+  const ThreadRecord::FormerParent& former_parent() const { return previous_trace_.former_parent; }
   // Hides this request from the thread's next one, which then sees the previous request's trace.
   void KeepTrace() { thread_->trace = previous_trace_; }
   // Returns whether the thread's previous request read the file capabilities of `inode`.

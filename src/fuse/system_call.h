@@ -1,6 +1,8 @@
 // The system call behind a request, read from /proc.
 #pragma once
 
+#include <absl/hash/hash.h>
+
 #include <array>
 #include <optional>
 #include <string_view>
@@ -24,7 +26,10 @@ struct SystemCall {
   // These two are set for a synchronous call, and for an unrelated call of a 64-bit thread.
   // The arguments are also set for kAio.
   uint64_t number = UINT64_MAX;
-  std::array<uint64_t, 4> arguments{};
+  std::array<uint64_t, 5> arguments{};
+
+  // Equal for all requests of one call.
+  size_t ComputeHash() const { return absl::HashOf(number, arguments); }
 };
 
 // The type is relative to the content of `inode`. Fails if the caller is killed meanwhile.

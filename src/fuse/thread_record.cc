@@ -12,6 +12,7 @@ constexpr Duration kRestartRetentionTime = 10min;
 
 ThreadRecord::RequestTrace ThreadRecord::BeginRequest(TimePoint now) {
   if (restart_time_ && now - *restart_time_ > kRestartRetentionTime) FinishRestartedCall();
+  ++request_count_;
   return std::exchange(trace, {});
 }
 

@@ -26,11 +26,18 @@ class ThreadRecord {
   // Bounds the time between two requests of a restarted call.
   static constexpr Duration kRestartTimeout = 2s;
 
+  // The outdated `..` of the directory in a getattr, and that request's SystemCall::ComputeHash.
+  struct FormerParent {
+    uint64_t node_id = 0;
+    size_t call_hash = 0;
+  };
+
   // The state that a request passes to the thread's next request, and to no later one.
   struct RequestTrace {
     LookupHistory lookup_history;
     std::optional<InodeId> capability_query;  // The file whose capabilities the request read.
     DirectoryGate::Admission admission{};
+    FormerParent former_parent;
   };
 
   // What a copy_file_range has written, but the kernel has yet to repeat as writes.
@@ -43,6 +50,7 @@ class ThreadRecord {
   explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}
 
   pid_t thread_id() const { return thread_id_; }
+  uint64_t request_count() const { return request_count_; }
 
   // Returns the trace of the previous request.
   RequestTrace BeginRequest(TimePoint now);
@@ -63,9 +71,12 @@ class ThreadRecord {
   bool has_found_symlink = false;                   // In its last lookup that found no directory.
   uint64_t page_watch_version = 0;                  // At the last read.
   uint64_t page_read_count = 0;
+  KernelNode found_file = 0;               // In its last lookup.
+  bool has_looked_up_destination = false;  // Its last lookup was that of a rename's new name.
 
  private:
   pid_t thread_id_;
+  uint64_t request_count_ = 0;
   std::optional<TimePoint> restart_time_;
   std::string removed_name_;
 };

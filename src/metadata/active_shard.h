@@ -28,7 +28,7 @@ class ActiveShard : public ShardServices {
 
  private:
   const ShardContext& shard_;
-  InodeTable inodes_;
+  InodeTable inodes_{shard_.runtime};
   CapabilityTable capabilities_{shard_.runtime, shard_.map(), shard_.takeover_epoch,
                                 shard_.grant_budget_bytes};
   SessionTable sessions_{shard_, capabilities_};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "metadata/prepared_locks.h"
+#include "metadata/removal_delays.h"
 #include "proto/stored_inode.pb.h"
 #include "shard/shard_store.h"
 
@@ -11,6 +12,8 @@ namespace epochfs {
 
 class InodeTable {
  public:
+  explicit InodeTable(Runtime& runtime) : removal_delays_(runtime) {}
+
   // Fails with kStale if the inode does not exist, and with kRetry while a prepared cross-shard
   // transaction holds a lock that conflicts with `mode`. With the default mode, the caller may
   // expose, change and grant everything. Whatever a revocation waits for (a stream's commit or
@@ -45,6 +48,7 @@ class InodeTable {
   static Status Delete(Transaction& transaction, const pb::StoredInode& inode);
 
   PreparedLocks& locks() { return locks_; }
+  RemovalDelays& removal_delays() { return removal_delays_; }
 
   // See metadata/paths/.
   struct LinkState {
@@ -57,6 +61,7 @@ class InodeTable {
   Task<> WaitForBatch(uint64_t batch_count);
 
   PreparedLocks locks_;
+  RemovalDelays removal_delays_;
   LinkState link_state_;
   uint64_t received_batch_count_ = 0;
   Condition entries_received_;

@@ -63,6 +63,8 @@ void AddPartitionAttributes(const pb::Attributes& partition, pb::Attributes& dir
     directory.set_mtime_change_ns(partition.mtime_change_ns());
     directory.set_mtime_ns(partition.mtime_ns());
   }
+  directory.set_subdirectory_removal_count(directory.subdirectory_removal_count() +
+                                           partition.subdirectory_removal_count());
   // Renames within the directory do not count, because the states may include only one half of one.
   const auto get_net_delta = [](const pb::Attributes& attributes) {
     return attributes.subdirectory_delta() - attributes.renamed_subdirectory_delta();

@@ -116,9 +116,6 @@ def get_next_state(state: State, operation: Operation, may_fill_feed: bool) -> S
         if may_fill_feed and is_repeatable_change(state, operation):
             return state
         return None if operation.kind in KINDS_THAT_NEED_NO_SPACE else state
-    if (operation.kind, operation.error) == ("rename_exclusive", "EEXIST"):
-        # The kernel's own answer, after two separate lookups: the source may be gone by now.
-        return None if state[operation.name_index] is None else state
     next_state, expected_error = apply_operation(state, operation)
     if is_indeterminate(operation):
         return next_state

@@ -165,7 +165,6 @@ class SystemCaller:
             self.close_files(operation.key)
             self._descriptors[entry] = descriptor
         elif operation.kind == "hard_link":
-            os.fstat(self._descriptors[entry])  # The kernel checks its cached link count.
             link_descriptor(self._descriptors[entry], path)
         else:
             if operation.kind in DESCRIPTOR_KINDS:

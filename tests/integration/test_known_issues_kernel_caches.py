@@ -90,49 +90,6 @@ def test_io_uring_read_without_ptrace_access_advances_the_position(
             assert run_io_uring(IORING_OP_READ, 0, file.fileno(), bytearray(3), -1) == file.tell()
 
 
-@pytest.mark.xfail(reason="an unlink decrements the kernel's outdated link count", strict=False)
-def test_link_finds_a_file_that_another_client_linked_during_an_unlink(cluster: Cluster) -> None:
-    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
-    for name in ("old", "new"):
-        (first / name).mkdir()
-    (first / "old/file").touch()
-    with ExitStack() as stack:
-        own, other = (
-            stack.enter_context(open(mount / "old/file", "rb")) for mount in (first, second)
-        )
-        root = os.open(first.path, os.O_PATH)
-        stack.callback(os.close, root)
-        executor = stack.enter_context(ThreadPoolExecutor(2))
-        os.stat(paused / "old/file")
-        os.utime(other.fileno())
-        paused.pause()  # It has a grant on the name only, which blocks the unlink.
-        try:
-            unlink = executor.submit(os.unlink, first / "old/file")
-            time.sleep(0.3)
-            own_path = f"/proc/self/fd/{own.fileno()}"
-            link = executor.submit(os.link, own_path, first / "new/link", src_dir_fd=root)
-            time.sleep(0.3)  # It now waits for the kernel's lock on the file.
-            os.link(f"/proc/self/fd/{other.fileno()}", second / "new/file", src_dir_fd=root)
-        finally:
-            paused.resume()
-        unlink.result()
-        link.result()
-
-
-@pytest.mark.xfail(
-    reason="the kernel resolves .. from its own entries", raises=AssertionError, strict=True
-)
-def test_parent_follows_a_remote_move(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    (first / "old/work").mkdir(parents=True)
-    descriptor = os.open(second / "old/work", os.O_PATH)
-    try:
-        (first / "old/work").rename(first / "work")
-        assert os.stat("..", dir_fd=descriptor).st_ino == first.stat().st_ino
-    finally:
-        os.close(descriptor)
-
-
 @pytest.mark.xfail(
     reason="the kernel sends no request for a lock on a directory",
     raises=pytest.fail.Exception,

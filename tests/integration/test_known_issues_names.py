@@ -1,6 +1,5 @@
 """Open bugs of names and hard links. See journal/open-limits-of-names.md."""
 
-import errno
 import os
 from contextlib import suppress
 
@@ -8,9 +7,8 @@ import pytest
 
 from harness import Cluster
 from harness.quota import get_quota
-from harness.system_calls import RENAME_NOREPLACE, renameat2
 from test_known_issues_kernel_caches import Directories, run_race
-from test_mount_eviction import get_errno
+from test_link_counts import check_link_beside_an_unlink
 
 
 @pytest.mark.xfail(reason="the kernel restarts a call only once", strict=False)
@@ -29,23 +27,21 @@ def test_create_succeeds_beside_a_changing_symbolic_link(mounted_directories: Di
         run_race(open_name, replace_name_with_link, replace_name_with_link)
 
 
-@pytest.mark.xfail(reason="the kernel answers from two separate lookups", strict=False)
-def test_rename_noreplace_without_a_source_gives_enoent(mounted_directories: Directories) -> None:
-    """Only one of the names exists at any time, so no moment explains EEXIST."""
+@pytest.mark.xfail(reason="correcting the link count needs the root's lock", strict=False)
+def test_link_beside_an_unlink_in_the_root_directory(cluster: Cluster) -> None:
+    check_link_beside_an_unlink(cluster, "file")
 
-    def move_back_and_forth() -> None:
-        for source, destination in ("a", "b"), ("b", "a"):
-            with suppress(FileNotFoundError):
-                (first / source).rename(first / destination)
 
-    def check_rename() -> None:
-        error_number = get_errno(lambda: renameat2(second / "a", second / "b", RENAME_NOREPLACE))
-        assert error_number in (None, errno.ENOENT)
-
+@pytest.mark.xfail(reason="getcwd sends no request", raises=AssertionError, strict=True)
+def test_getcwd_follows_a_remote_move(
+    mounted_directories: Directories, monkeypatch: pytest.MonkeyPatch
+) -> None:
     first, second = mounted_directories
-    (first / "a").touch()
-    for _ in range(5):
-        run_race(check_rename, move_back_and_forth)
+    (first / "old").mkdir()
+    with monkeypatch.context() as context:
+        context.chdir(second / "old")
+        (first / "old").rename(first / "new")
+        assert os.getcwd() == str(second / "new")
 
 
 @pytest.mark.xfail(reason="an inode has one quota", raises=AssertionError, strict=True)

@@ -1,29 +1,12 @@
 """Open limits of locks and split directories. See journal/open-limits-of-shared-state.md."""
 
 import fcntl
-import os
-import signal
-import subprocess
-import sys
-import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import pytest
 
-from epochfs import Client
-from harness import Cluster, wait_until
-from test_directory_split import SPLIT_ENTRY_COUNT, is_split, split_small_directories
+from harness import Cluster
 from test_mount_locks import Directories, open_lock_file
-
-LINK_COUNT_SCRIPT = """
-import sys
-from epochfs import Client
-client, link_counts = Client(sys.argv[1]), set()
-while True:
-    if (link_count := client.stat("/").link_count) not in link_counts:
-        link_counts.add(link_count)
-        print(link_count, flush=True)
-"""
 
 
 # Not strict: a stalled test process may look only after the eviction.
@@ -56,35 +39,3 @@ def test_lock_deadlock_is_detected(mounted_directories: Directories) -> None:
         for offset, file in enumerate((first, second)):
             fcntl.lockf(file, fcntl.LOCK_UN, 1, offset)
     assert finished
-
-
-# Not strict: two changes must fall between the answers of two partitions.
-@pytest.mark.xfail(reason="the partitions are read at different times", strict=False)
-def test_link_count_of_a_split_directory_is_atomic(cluster: Cluster) -> None:
-    split_small_directories(cluster)
-    with Client(cluster.config_path) as writer:
-        for index in range(8 * SPLIT_ENTRY_COUNT):
-            writer.symlink("target", f"link{index}")
-
-        def is_split_after_a_request() -> bool:
-            writer.symlink("target", "temporary")
-            writer.unlink("temporary")
-            return is_split(cluster, "/")
-
-        wait_until(is_split_after_a_request, "the directory is split")
-        command = [sys.executable, "-c", LINK_COUNT_SCRIPT, str(cluster.config_path)]
-        writer.mkdir("0")
-        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as reader:
-            try:
-                for index in range(200):
-                    time.sleep(0.01)
-                    reader.send_signal(signal.SIGSTOP)
-                    writer.rmdir(str(index))
-                    writer.mkdir(str(index + 1))
-                    reader.send_signal(signal.SIGCONT)
-            finally:
-                reader.kill()
-            link_counts = set(reader.communicate()[0].split())
-    assert b"3" in link_counts
-    assert link_counts <= {b"2", b"3"}

@@ -14,7 +14,10 @@ from pathlib import Path
 
 import pytest
 
+from harness.system_calls import RENAME_NOREPLACE, renameat2
 from harness.waiting import DEFAULT_TIMEOUT_S
+from test_known_issues_kernel_caches import run_race
+from test_mount_eviction import get_errno
 
 MOVE_ATTEMPT_COUNT = 120
 
@@ -43,6 +46,50 @@ def test_one_of_two_concurrent_renames_succeeds(
         first_indexes, second_indexes = executor.map(claim_files, mounted_directories)
     assert len(first_indexes) + len(second_indexes) == entry_count
     assert set(first_indexes).isdisjoint(second_indexes)
+
+
+@pytest.mark.parametrize("create_entry", [Path.touch, Path.mkdir])
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
+def test_rename_noreplace_without_a_source_gives_enoent(
+    paths_without_ptrace: tuple[Path, Path], mount_index: int, create_entry: Callable[[Path], None]
+) -> None:
+    """Only one of the names exists at any time, so no moment explains EEXIST."""
+
+    def move_back_and_forth() -> None:
+        for source, destination in ("a", "b"), ("b", "a"):
+            with suppress(FileNotFoundError):
+                (first / source).rename(first / destination)
+
+    def check_rename() -> None:
+        error_number = get_errno(lambda: renameat2(second / "a", second / "b", RENAME_NOREPLACE))
+        assert error_number in (None, errno.ENOENT)
+
+    first, second = paths_without_ptrace[1 - mount_index], paths_without_ptrace[mount_index]
+    first.mkdir()
+    create_entry(first / "a")
+    for _ in range(5):
+        run_race(check_rename, move_back_and_forth)
+
+
+def test_rename_noreplace_keeps_an_old_destination_attached(
+    mounted_directories: tuple[Path, Path]
+) -> None:
+    def create_and_remove() -> None:
+        (first / "source").mkdir()
+        (first / "source").rename(first / "destination/child")
+
+    def check_rename() -> None:
+        with pytest.raises((FileExistsError, FileNotFoundError)):
+            renameat2(second / "source", second / "destination", RENAME_NOREPLACE)
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(second / "destination")
+
+    first, second = mounted_directories
+    (first / "destination").mkdir()
+    descriptor = os.open(second / "destination", os.O_PATH)
+    try:
+        run_race(check_rename, create_and_remove)
+    finally:
+        os.close(descriptor)
 
 
 def test_open_never_fails_while_the_name_is_replaced(

@@ -49,6 +49,7 @@ CHMOD = ("chmod", {"mode": 0o640})
         ),
         ("file", ["create"], "create 0 EEXIST", "create"),
         ("file", ["create", "create 1"], "rename_exclusive 1 EEXIST", "rename_exclusive 1"),
+        ("file", ["create 1"], "rename_exclusive 1 ENOENT", "rename_exclusive 1 EEXIST"),
         ("file", ["create"], "rename_exclusive 1", "rename_exclusive 1 EEXIST"),
         ("file", ["create"], "list", "list 0 ENOENT"),
         ("xattr", ["link", "unlink"], "list 0 ENOENT", "list"),

@@ -65,6 +65,12 @@ class InodeCache {
   // Reports every grant to the DirectoryObserver as released.
   void ReportEviction();
 
+  // Only the recently recorded inodes are known.
+  void RecordLastUnlink(InodeId inode_id) { unlinked_inodes_.Store(inode_id, true); }
+  bool IsKnownUnlinked(InodeId inode_id) const {
+    return unlinked_inodes_.Find(inode_id).has_value();
+  }
+
  private:
   // Renews `held`, acquires `grant` or releases it. Returns whether it is newly acquired.
   bool AcceptGrant(CachedInode& inode, const GrantKey& key, HeldGrant& held, const pb::Grant& grant,
@@ -97,6 +103,7 @@ class InodeCache {
   absl::node_hash_map<InodeId, CachedInode> inodes_;
   absl::btree_set<InodeId> open_inodes_;
   RecencyList<CachedInode> recency_list_;  // Every inode with a grant.
+  GenerationalMap<InodeId, bool, 200> unlinked_inodes_;
 };
 
 }  // namespace epochfs

@@ -19,6 +19,25 @@ TimePoint GetTimesExpiry(const CachedInode& directory, TimePoint now) {
   return (directory.times_grant ? now : directory.attributes_time) + kDirectoryCacheTimeout;
 }
 
+// Doubles with each pass over the partitions, until it spans three of them.
+uint32_t GetRemovalDelayMs(int pass_index) {
+  return pass_index < 2 ? 0 : 1U << std::min(pass_index - 1, 12);
+}
+
+// Returns the result of a pass whose link count the directory had at some time, if one is known.
+// Between two passes with equal removal counts, the link count only increases, in steps of 1.
+const pb::Attributes* FindAtomicPass(std::span<const pb::Attributes> passes) {
+  const auto get_counts = [&](size_t age) {
+    const pb::Attributes& pass = passes[passes.size() - 1 - age];
+    return std::pair(pass.subdirectory_removal_count(),
+                     pass.link_count() + pass.subdirectory_delta());
+  };
+  if (passes.size() >= 2 && get_counts(0) == get_counts(1)) return &passes.back();
+  if (passes.size() >= 3 && get_counts(0).first == get_counts(2).first)
+    return &passes[passes.size() - 2];
+  return nullptr;
+}
+
 }  // namespace
 
 Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, InodeId parent,
@@ -146,28 +165,45 @@ Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshne
   co_return {};
 }
 
-Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& directory,
-                                                               Freshness freshness) {
-  if (freshness == Freshness::kDirectoryPermissions) co_return directory.attributes;
+Task<Result<std::vector<InodeReference>>> NamespaceReader::RefreshPartitions(CachedInode& directory,
+                                                                             Freshness freshness,
+                                                                             int pass_index) {
+  pb::GetInodeRequest request;
+  request.set_removal_delay_ms(GetRemovalDelayMs(pass_index));
   std::vector<InodeReference> partitions;
   const auto refresh_partition =
       [&](const pb::DirectorySplit& split) -> Task<Result<DirectorySplits>> {
     CachedInode& partition = *partitions.emplace_back(cache_.GetInode(InodeId{split.partition()}));
-    bool is_cached = &partition == &directory;
-    if (!is_cached) is_cached = co_await TryUseCacheAfterRenewal(partition, freshness);
+    bool is_cached = &partition == &directory && pass_index == 0;
+    if (!is_cached && request.removal_delay_ms() == 0)
+      is_cached = co_await TryUseCacheAfterRenewal(partition, freshness);
     const DirectorySplits& splits = cache_.splits().GetSplits(partition.id);
     if (std::cmp_greater_equal(splits.size(), partition.attributes.split_count()) && is_cached) {
       co_return splits;
     }
-    CO_ASSIGN_OR_RETURN(const auto response, co_await FetchInode(partition, {}));
+    CO_ASSIGN_OR_RETURN(const auto response, co_await FetchInode(partition, request));
     co_return response.state().splits();
   };
   std::vector<pb::DirectorySplit> splits = cache_.splits().ListAllSplits(directory.id);
   splits.insert(splits.begin(), MakeRootSplit(directory.id));
   CO_RETURN_IF_ERROR(co_await VisitPartitions(std::move(splits), refresh_partition));
-  pb::Attributes attributes = directory.attributes;
-  for (const InodeReference& partition : std::span(partitions).subspan(1))
-    AddPartitionAttributes(partition->attributes, attributes);
+  co_return partitions;
+}
+
+Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& directory,
+                                                               Freshness freshness) {
+  if (freshness == Freshness::kDirectoryPermissions) co_return directory.attributes;
+  std::vector<InodeReference> partitions;
+  std::vector<pb::Attributes> passes;
+  const pb::Attributes* result = nullptr;
+  for (int pass_index = 0; result == nullptr; ++pass_index) {
+    CO_ASSIGN_OR_RETURN(partitions, co_await RefreshPartitions(directory, freshness, pass_index));
+    pb::Attributes& pass = passes.emplace_back(directory.attributes);
+    for (const InodeReference& partition : std::span(partitions).subspan(1))
+      AddPartitionAttributes(partition->attributes, pass);
+    result = freshness == Freshness::kRecentDirectoryTimes ? &pass : FindAtomicPass(passes);
+  }
+  const pb::Attributes& attributes = *result;
   // A later change in any partition must get a time above the one that the caller sees.
   TaskScope clock_calls;
   for (const InodeReference& partition : partitions) {

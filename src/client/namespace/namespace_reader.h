@@ -29,6 +29,7 @@ class NamespaceReader {
   uint32_t CountTimesRefreshCalls(InodeId directory);
   bool HasTimesGrants(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
+  bool IsKnownUnlinked(InodeId inode_id) const { return cache_.IsKnownUnlinked(inode_id); }
 
   // Returns whether the cached state of `inode` may answer a query now.
   bool TryUseCache(CachedInode& inode, Freshness freshness);
@@ -46,6 +47,9 @@ class NamespaceReader {
 
  private:
   absl::InlinedVector<InodeReference, 1> ListCachedPartitions(InodeId directory);
+  // Returns all partitions, starting with `directory`, which it skips in the first pass.
+  Task<Result<std::vector<InodeReference>>> RefreshPartitions(CachedInode& directory,
+                                                              Freshness freshness, int pass_index);
   Task<Status> RefreshInode(CachedInode& inode, Freshness freshness);
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
                                                      CachedInode& directory, std::string_view name);

@@ -64,6 +64,9 @@ void PendingMutation::ListExemptInodes(pb::RequestHeader& header) const {
 void PendingMutation::ApplyResult(const pb::ResponseHeader& header, const pb::InodeState& state,
                                   CallStamp stamp) {
   if (state.has_attributes()) described_inode_ = cache_.ApplyState(state, stamp);
+  for (const pb::Attributes& attributes : header.changed_inodes()) {
+    if (attributes.link_count() == 0) cache_.RecordLastUnlink(InodeId{attributes.inode()});
+  }
   const auto update_attributes = [&](const InodeReference& inode) {
     bool is_updated = inode == described_inode_;
     for (const pb::Attributes& attributes : header.changed_inodes()) {

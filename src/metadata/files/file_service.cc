@@ -5,6 +5,7 @@
 
 #include "metadata/files/inode_describer.h"
 #include "metadata/paths/link_table.h"
+#include "protocol/directory_partition.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/permissions.h"
 
@@ -45,6 +46,11 @@ Task<Result<pb::InodeResponse>> FileService::GetInode(CallContext& call,
     if (request.should_open()) {
       RETURN_IF_ERROR(
           CheckAccess(context.credentials(), inode.attributes(), request.access_mask()));
+    }
+    if (request.removal_delay_ms() > 0 && BelongsToSplitDirectory(inode.attributes())) {
+      transaction.OnCommit([this, inode_id, delay = request.removal_delay_ms() * 1ms] {
+        inodes_.removal_delays().ExtendDelay(inode_id, delay);
+      });
     }
     std::optional<uint64_t> extents_offset;
     if (request.has_extents_offset()) extents_offset = request.extents_offset();

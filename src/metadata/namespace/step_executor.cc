@@ -27,6 +27,18 @@ void CountEntry(pb::StoredInode& directory, const pb::EntryTarget& target, int d
   }
 }
 
+// A rename within the directory does not count, unless it replaces a subdirectory.
+bool LowersLinkCount(const pb::ShardSteps& steps, uint64_t partition) {
+  int delta = 0;
+  for (const pb::EntryStep& step : steps.entries()) {
+    if (step.parent() != partition || !step.has_replacement()) continue;
+    if (S_ISDIR(step.replacement().file_type())) ++delta;
+    if (S_ISDIR(step.expected().file_type())) --delta;
+    delta -= step.renamed_subdirectory_delta();
+  }
+  return delta < 0;
+}
+
 bool MeetsRequirement(const pb::StoredInode& inode, const pb::InodeStep& step) {
   const pb::Attributes& attributes = inode.attributes();
   return attributes.mode() == step.expected_mode() && attributes.uid() == step.expected_uid() &&
@@ -66,6 +78,10 @@ Status StepExecutor::ResolveConflicts(Transaction& transaction, const pb::ShardS
                                       RevocationSet& revocations) {
   for (const NamespaceLock& lock : ListLocks(steps)) {
     RETURN_IF_ERROR(inodes_.locks().CheckAvailable(transaction, lock));
+  }
+  for (const pb::EntryStep& step : steps.entries()) {
+    if (!LowersLinkCount(steps, step.parent())) continue;
+    RETURN_IF_ERROR(inodes_.removal_delays().CheckNotDelayed(transaction, InodeId{step.parent()}));
   }
   for (const pb::EntryStep& step : steps.entries()) {
     if (step.has_replacement()) revocations.RevokeEntry(InodeId{step.parent()}, step.name());
@@ -138,6 +154,8 @@ Status StepExecutor::ChangeInode(Transaction& transaction, const pb::InodeStep& 
     CopyReplicatedAttributes(step.replicated_attributes(), attributes);
   attributes.set_link_count(attributes.link_count() + step.link_delta());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
+  if (step.has_added_link() || step.has_removed_link())
+    attributes.set_name_change_count(attributes.name_change_count() + 1);
   RETURN_IF_ERROR(ChangeLinks(transaction, step, record.time_ns(), inode));
   if (S_ISDIR(attributes.mode()) && step.link_delta() < 0) {
     attributes.set_link_count(0);
@@ -174,7 +192,11 @@ Status StepExecutor::ChangeEntries(Transaction& transaction, const pb::ShardStep
     pb::Attributes& attributes = *directory.mutable_attributes();
     attributes.set_ctime_ns(record.time_ns());
     attributes.set_mtime_ns(attributes.ctime_ns());
-    if (BelongsToSplitDirectory(attributes)) attributes.set_mtime_change_ns(record.time_ns());
+    if (BelongsToSplitDirectory(attributes)) {
+      attributes.set_mtime_change_ns(record.time_ns());
+      if (LowersLinkCount(steps, attributes.inode()))
+        attributes.set_subdirectory_removal_count(attributes.subdirectory_removal_count() + 1);
+    }
     InodeTable::Store(transaction, directory);
     AddChangedInode(attributes, record);
   }

@@ -1,0 +1,24 @@
+# `link` gave ENOENT for a file that had a name
+
+**Found by** a model's audit with the history checker, which then called `fstat` before each `link` to avoid it.
+
+**How it showed.** One mount removed a name while another client linked the file. A `link` through a descriptor then failed.
+
+**Cause.** After an unlink or a replacing rename, the kernel decrements its cached link count, and `link` refuses a count of 0
+without a request. The cached count may lack the other link, or a concurrent reply may already have lowered it.
+
+**Fix** (`fuse/kernel_link_counts.h`). The mount keeps a lower bound of the cached count. If the file may still have a name and
+that bound is below 2, a worker looks up the inode before the reply, and is told a count of 2. The caller holds the file's lock
+meanwhile. Replies to other threads with a count of 1 wait until the decrement is over. The checker no longer calls `fstat`.
+
+Rejected: restarting the unlink if the shard's count differs. The second attempt must be unconditional, and the mount cannot know
+whether the kernel has ignored a reply.
+
+**What remains.** The worker needs the lock of the mount's root directory. After a removal there, it runs after the reply, and later
+path walks wait for it, so only a `link` that overlaps the removal can fail. The same holds if the worker takes over 1 s.
+
+**Tests.** `test_link_counts.py`; the 5 cases with a remote link failed before. The case with a concurrent `fstat` did not, because
+the next `fstat` corrects the count. `test_link_beside_an_unlink_in_the_root_directory` is the expected failure for what remains.
+
+**Cost.** One query after the removal of a file whose inode is on another shard. After the removal of one of two names, another
+thread's `stat` of that file can wait for up to 100 ms if the removing thread stays busy.

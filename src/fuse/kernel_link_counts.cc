@@ -1,0 +1,93 @@
+#include "fuse/kernel_link_counts.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "fuse/mount_state.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The lowest count that is positive after the decrement.
+constexpr uint32_t kMinLinkCountBeforeRemoval = 2;
+// A thread that is still running this long after its reply has presumably left the call.
+constexpr Duration kDecrementTimeout = 100ms;
+// The kernel ignores a reply that another change of its inode has overtaken.
+constexpr int kMaxRefreshLookupCount = 32;
+
+void LookUpUntilLinkCountIsRaised(const std::string& path) {
+  struct statx attributes{};
+  for (int count = 0; count < kMaxRefreshLookupCount; ++count) {
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_NLINK,
+              &attributes) != 0 ||
+        attributes.stx_nlink >= kMinLinkCountBeforeRemoval) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode file,
+                                                 bool locks_root) {
+  if (mount_.client.HasRemovedLastLink(file.inode())) co_return true;
+  const auto removal = std::make_shared<Removal>();
+  removal->thread = mount_.threads.GetRecord(thread_id);
+  last_removals_.Store(file.inode(), removal);
+  const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
+  if (min_link_count < kMinLinkCountBeforeRemoval) {
+    refreshes_.Spawn(RefreshLinkCount(file, removal));
+    if (!locks_root)
+      co_await RunUntil(removal->refreshed.Wait(), mount_.runtime.Sleep(kRootLockTimeout));
+  }
+  mount_.reported_attributes.SetMinLinkCount(
+      file.inode(), std::max(min_link_count, kMinLinkCountBeforeRemoval) - 1);
+  removal->request_count = removal->thread->request_count();
+  removal->reply_time = mount_.runtime.GetTime();
+  co_return false;
+}
+
+bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attributes) {
+  // A `link` sends a request for a directory before it checks the count.
+  if (S_ISDIR(attributes.mode())) {
+    const auto is_late = [this](const std::shared_ptr<Removal>& removal) {
+      return removal->reply_time && mount_.runtime.GetTime() < removal->refresh_deadline;
+    };
+    return std::ranges::none_of(refreshing_removals_, is_late) ||
+           ReadProcessId(thread_id) == getpid();
+  }
+  if (attributes.link_count() != 1) return true;
+  const InodeId inode{attributes.inode()};
+  const std::shared_ptr<Removal> removal = last_removals_.Find(inode).value_or(nullptr);
+  if (!removal) return true;
+  if (!IsPending(*removal)) {
+    last_removals_.Extract(inode);
+    return true;
+  }
+  if (ReadProcessId(thread_id) != getpid()) return false;
+  attributes.set_link_count(kMinLinkCountBeforeRemoval);
+  return true;
+}
+
+bool KernelLinkCounts::IsPending(const Removal& removal) const {
+  const TimePoint now = mount_.runtime.GetTime();
+  if (!removal.reply_time || now < removal.refresh_deadline) return true;
+  return now < *removal.reply_time + kDecrementTimeout &&
+         removal.thread->request_count() == removal.request_count &&
+         !IsSleepingOrExited(removal.thread->thread_id());
+}
+
+Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal) {
+  removal->refresh_deadline = mount_.runtime.GetDeadline(kRootLockTimeout);
+  const auto entry = refreshing_removals_.insert(refreshing_removals_.end(), removal);
+  const auto attributes = co_await mount_.client.GetAttributes(file.inode());
+  if (attributes && attributes->link_count() > 0) {
+    co_await mount_.path_walkers.RunOnWorker(
+        std::bind_front(LookUpUntilLinkCountIsRaised, GetInodePath(mount_.mount_point, file)));
+  }
+  refreshing_removals_.erase(entry);
+  removal->refresh_deadline = {};
+  removal->refreshed.Set();
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,99 @@
+"""`..` follows another client's move, although the kernel resolves it from its own entries."""
+
+import errno
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+from test_known_issues_kernel_caches import Directories, run_race
+from test_mount_eviction import get_errno
+
+
+@contextmanager
+def open_directory(path: Path) -> Iterator[int]:
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def get_kernel_path(descriptor: int) -> Path:
+    return Path(os.readlink(f"/proc/self/fd/{descriptor}"))
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
+def test_parent_follows_a_remote_move(paths_without_ptrace: Directories, mount_index: int) -> None:
+    first, second = paths_without_ptrace[1 - mount_index], paths_without_ptrace[mount_index]
+    (first / "old/work").mkdir(parents=True)
+    with open_directory(second / "old/work") as descriptor:
+        (first / "old/work").rename(first / "renamed")
+        assert os.stat("..", dir_fd=descriptor).st_ino == first.stat().st_ino
+        assert (second / "renamed").is_dir()
+        assert get_kernel_path(descriptor) == second / "renamed"
+        (second / "renamed").rename(second / "old/again")
+        assert get_kernel_path(descriptor) == second / "old/again"
+
+
+def test_relative_path_follows_moves_of_several_ancestors(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "a/b/c/d").mkdir(parents=True)
+    with open_directory(second / "a/b/c/d") as inner, open_directory(second / "a") as outer:
+        for source, target in ("a/b/c", "c"), ("a/b", "c/b"), ("a", "c/b/a"):
+            (first / source).rename(first / target)
+        os.mkdir("../../new", dir_fd=inner)
+        assert os.stat("../../../new", dir_fd=outer).st_ino == (first / "new").stat().st_ino
+
+
+def test_move_keeps_a_user_of_the_new_path_attached(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "old/work").mkdir(parents=True)
+    with open_directory(second / "old/work") as old_descriptor:
+        (first / "old/work").rename(first / "work")
+        (first / "old").rmdir()
+        with open_directory(second / "work") as new_descriptor:
+            assert os.stat("..", dir_fd=old_descriptor).st_ino == first.stat().st_ino
+            assert get_kernel_path(new_descriptor) == second / "work"
+            assert get_kernel_path(old_descriptor).name.endswith(" (deleted)")
+
+
+def test_parent_outside_the_mount_gives_estale(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    first = mounted_directories[0]
+    (first / "root/work").mkdir(parents=True)
+    root = shared_cluster.mount("--subdirectory", f"{first.name}/root").path
+    with open_directory(root / "work") as descriptor, open_directory(root) as root_descriptor:
+        (first / "root/work").rename(first / "work")
+        assert get_errno(lambda: os.mkdir("../wrong", dir_fd=descriptor)) == errno.ESTALE
+        os.mkdir("child", dir_fd=descriptor)
+        assert os.fstat(descriptor).st_nlink == 3
+        assert os.fstat(root_descriptor).st_nlink == 2
+
+
+def test_parent_is_current_beside_local_renames(mounted_directories: Directories) -> None:
+    """Those renames hold the locks that the kernel's move needs."""
+
+    def move_file() -> None:
+        (second / "a/file").rename(second / "b/file")
+        (second / "b/file").rename(second / "a/file")
+
+    def check_parent() -> None:
+        (parents[0] / "work").rename(parents[1] / "work")
+        parents.reverse()
+        try:
+            assert os.stat("..", dir_fd=descriptor).st_ino == parents[0].stat().st_ino
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+
+    first, second = mounted_directories
+    parents = [first / "a", first / "b"]
+    (first / "a/work/child").mkdir(parents=True)
+    (first / "b").mkdir()
+    (first / "a/file").touch()
+    with open_directory(second / "a/work") as descriptor:
+        run_race(check_parent, move_file, lambda: os.stat("child", dir_fd=descriptor))
