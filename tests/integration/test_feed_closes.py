@@ -1,10 +1,18 @@
 """Each open that changes a file ends with one close_reason, even without a write."""
 
+import mmap
 import os
+import time
 from contextlib import suppress
+from typing import IO, Any
+
+import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
+from harness.kernel import KERNEL_VERSION
+
+FILE_COUNT = 20
 
 
 def list_closes(cluster: Cluster) -> list[tuple[str, str, int]]:
@@ -41,6 +49,51 @@ def test_creation_and_truncation_each_report_one_close(cluster: Cluster) -> None
     with Client(cluster.config_path) as client:
         client.open_raw("/file", os.O_RDONLY | os.O_TRUNC).close()
         expect_close(0)
+
+
+def write_after_delay(file: IO[Any]) -> None:
+    time.sleep(0.02)  # Lets a late close arrive while the file is empty.
+    file.write(b"second")
+
+
+def check_closes_of_rewritten_files(cluster: Cluster) -> None:
+    def list_sizes() -> list[int]:
+        return [size for _, _, size in list_closes(cluster)]
+
+    wait_until(lambda: list_sizes().count(len(b"second")) == FILE_COUNT, "the last closes arrive")
+    assert 0 not in list_sizes()
+
+
+@pytest.mark.parametrize("writer", ["mount", "library"])
+def test_truncation_follows_the_close_of_a_shared_stream(cluster: Cluster, writer: str) -> None:
+    def open_file(name: str) -> IO[Any]:
+        return open(first / name, "wb") if writer == "mount" else client.open(f"/{name}", "wb")
+
+    first, second = cluster.mount(), cluster.mount()
+    cluster.run("feed", "register", "closes")
+    names = [f"file{index}" for index in range(FILE_COUNT)]
+    with Client(cluster.config_path) as client:
+        for name in names:
+            with open_file(name) as file:
+                (second / name).read_bytes()  # Makes the stream of the next write shared.
+                file.write(b"first")
+            with open_file(name) as file:
+                write_after_delay(file)
+        check_closes_of_rewritten_files(cluster)
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="needs Linux 6.6")
+def test_release_of_a_page_grant_reports_no_later_truncation(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    cluster.run("feed", "register", "closes")
+    for index in range(FILE_COUNT):
+        with open(mount / f"file{index}", "w+b", 0) as file:
+            file.write(b"first")
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                assert mapping[:] == b"first"
+        with open(mount / f"file{index}", "wb", 0) as file:
+            write_after_delay(file)
+    check_closes_of_rewritten_files(cluster)
 
 
 def test_creation_and_truncation_report_an_eviction(cluster: Cluster) -> None:

@@ -66,6 +66,8 @@ class FileStream final : private SegmentAllocator {
   Task<> Close();
   // Call it at the file's last close. The closing commit reports that, unless it is already sent.
   void MarkFileClosed() { is_file_closed_ = true; }
+  // Leaves that report to the next last close. Requires !is_closing().
+  void MarkFileReopened() { is_file_closed_ = false; }
   bool is_file_closed() const { return is_file_closed_; }
   bool has_reported_file_close() const { return has_reported_file_close_; }
   Task<> WaitForCloseRequest() { return close_requested_.Wait(); }

@@ -239,6 +239,7 @@ Task<Result<FileWriter::UsedStream>> FileWriter::AcquireStream(const OpenFile& f
 Task<Result<FileWriter::UsedStream>> FileWriter::OpenStream(
     const OpenFile& file, const PageReleaseHandler* release_pages) {
   const InodeReference inode = &file.inode();
+  co_await WaitForCloseReports(inode->id);  // A late one would include this stream's writes.
   auto request = MakeInodeRequest<pb::OpenStreamRequest>(file.opener(), inode->id);
   request.set_write_token(file.write_token());
   request.set_is_page_stream(release_pages != nullptr);
@@ -297,12 +298,22 @@ void FileWriter::CloseStreamLater(InodeId inode_id) {
   }
 }
 
-// The release of pages can wait for the caller's truncation.
+// The release of pages can wait for the caller's truncation. A report cannot: it revokes only
+// the file's readers, which release their grants at once.
 Task<> FileWriter::FinishPreviousClose(InodeId inode_id) {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  if (stream && stream->is_file_closed() && stream->is_close_requested() &&
-      !stream->is_page_stream())
-    co_await stream->WaitUntilClosed();
+  if (stream && stream->is_file_closed() && stream->is_close_requested()) {
+    if (stream->is_closing()) {
+      co_await stream->WaitUntilClosed();
+    } else if (cache_.GetInode(inode_id)->writable_open_count > 0) {
+      stream->MarkFileReopened();  // It is still releasing its pages.
+    }
+  }
+  co_await WaitForCloseReports(inode_id);
+}
+
+Task<> FileWriter::WaitForCloseReports(InodeId inode_id) {
+  return close_reports_.WaitForEnd(ToInteger(inode_id), ToInteger(inode_id));
 }
 
 void FileWriter::RecordChange(const CachedInode& inode) {
@@ -334,6 +345,7 @@ Task<> FileWriter::CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> 
 Task<> FileWriter::ReportFileClose(InodeId inode_id) {
   pb::CloseFileRequest request;
   request.set_inode(ToInteger(inode_id));
+  const PendingOperations::Guard report = close_reports_.Begin(ToInteger(inode_id));
   // After a failure, the shard reports the file when this instance ends.
   std::ignore =
       co_await sessions_.GetSession(inode_id).Mutate(metadata_methods::kCloseFile, request);

@@ -7,6 +7,7 @@
 
 #include "client/files/file_stream.h"
 #include "client/files/open_file.h"
+#include "runtime/pending_operations.h"
 
 namespace epochfs {
 
@@ -51,7 +52,7 @@ class FileWriter {
   // The same at the file's last close, which it reports for the feed. The stream closes together
   // with the next mutation, which is usually a rename or a create.
   void CloseStreamLater(InodeId inode_id);
-  // Lets a stream that remains from an earlier open report that close before a new change.
+  // Call before a truncation, which the report of an earlier open's close must not include.
   Task<> FinishPreviousClose(InodeId inode_id);
   // These two make the last close report a truncation, or a creation without a stream, to the feed.
   void RecordChange(const CachedInode& inode);
@@ -83,6 +84,7 @@ class FileWriter {
   bool IsPoolFull() const;
   Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);
   Task<> ReportFileClose(InodeId inode_id);
+  Task<> WaitForCloseReports(InodeId inode_id);
   Task<> CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> stream);
 
   InstanceContext& context_;
@@ -90,6 +92,7 @@ class FileWriter {
   InodeCache& cache_;
   absl::btree_map<InodeId, std::shared_ptr<FileStream>> streams_;
   absl::btree_set<InodeId> unclosed_files_;  // Open for writing, and their stream is closed.
+  PendingOperations close_reports_;          // The CloseFile requests. The keys are inode ids.
   TaskScope closing_streams_;
 };
 
