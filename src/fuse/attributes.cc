@@ -32,6 +32,8 @@ struct stat ToStat(const pb::Attributes& attributes) {
   result.st_size = attributes.size();
   result.st_blksize = S_ISDIR(attributes.mode()) ? kPreferredDirectoryIoSize : kPreferredIoSize;
   result.st_blocks = (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE;
+  // tar reads nothing of a file without blocks, but a mapping may hold stores to its holes.
+  if (S_ISREG(result.st_mode) && result.st_size > 0 && result.st_blocks == 0) result.st_blocks = 1;
   result.st_atim = ToTimespec(attributes.atime_ns());
   result.st_mtim = ToTimespec(attributes.mtime_ns());
   result.st_ctim = ToTimespec(attributes.ctime_ns());

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -84,6 +85,23 @@ def test_seek_finds_a_store_that_is_not_written_back(mounted_directories: Direct
         with mmap.mmap(file.fileno(), 0) as mapping:
             mapping[5 * mmap.PAGESIZE] = 1
             assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 5 * mmap.PAGESIZE
+
+
+@pytest.mark.parametrize("reader_index", [0, 1])
+def test_sparse_archive_has_a_store_that_is_not_written_back(
+    mounted_directories: Directories, reader_index: int
+) -> None:
+    with open(mounted_directories[0] / "file", "w+b", 0) as file:
+        file.truncate(10 * mmap.PAGESIZE)
+        with mmap.mmap(file.fileno(), 0) as mapping, subprocess.Popen(
+            "read line; tar --sparse -c file | tar -xO",  # A later fork would flush the store.
+            shell=True,
+            cwd=mounted_directories[reader_index],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        ) as archiver:
+            mapping[5 * mmap.PAGESIZE] = 1
+            assert archiver.communicate()[0].find(1) == 5 * mmap.PAGESIZE
 
 
 def write_at_offset(source: int, target: int, offset: int) -> None:
