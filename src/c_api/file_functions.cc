@@ -90,10 +90,14 @@ int64_t epochfs_open(epochfs_client* client, const char* path, int flags, uint32
 int epochfs_close(epochfs_client* client, int64_t file) {
   Status close_status;
   const Status status = client->executor.Run([&]() -> Task<Status> {
+    const Result<InodeId> inode = client->core->GetInodeId(ToHandle(file));
     // Also runs after an interrupt.
-    const absl::Cleanup close_file = [&] { close_status = client->core->Close(ToHandle(file)); };
+    absl::Cleanup close_file = [&] { close_status = client->core->Close(ToHandle(file)); };
     // This fails only for a handle that is invalid or evicted, and then holds no lock.
     std::ignore = co_await SetLock(client, file, F_UNLCK, 0, 0, /*should_wait=*/false);
+    std::move(close_file).Invoke();
+    // The process may exit next without a disconnect, and the feed would then report an eviction.
+    if (inode) co_await client->core->FlushClose(*inode);
     co_return {};
   });
   return ToReturnValue(status ? close_status : status);

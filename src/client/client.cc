@@ -231,6 +231,12 @@ Task<Result<OpenedFile>> Client::Create(const Credentials& caller, InodeId paren
 
 Status Client::Close(FileHandle file) { return supervisor_->CloseFile(file); }
 
+Task<> Client::FlushClose(InodeId inode) {
+  if (!supervisor_->IsInstanceUsable()) co_return;
+  std::ignore = co_await supervisor_->RunQuery(
+      [=](ClientInstance& instance) { return instance.file_writer().FlushClose(inode); });
+}
+
 void Client::ReleaseLocks(FileHandle file) { supervisor_->ReleaseLocks(file); }
 
 Result<InodeId> Client::GetInodeId(FileHandle file) const {

@@ -2,6 +2,8 @@
 
 import mmap
 import os
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from typing import IO, Any
@@ -11,8 +13,15 @@ import pytest
 from epochfs import Client
 from harness import Cluster, wait_until
 from harness.kernel import KERNEL_VERSION
+from harness.program import REPOSITORY_DIRECTORY
 
 FILE_COUNT = 20
+ABRUPT_EXIT_PROGRAM = """
+import epochfs, os, sys
+with epochfs.Client(sys.argv[1]).open("/file", "w") as file:
+    file.write(sys.argv[2])
+os._exit(0)
+"""
 
 
 def list_closes(cluster: Cluster) -> list[tuple[str, str, int]]:
@@ -94,6 +103,16 @@ def test_release_of_a_page_grant_reports_no_later_truncation(cluster: Cluster) -
         with open(mount / f"file{index}", "wb", 0) as file:
             write_after_delay(file)
     check_closes_of_rewritten_files(cluster)
+
+
+def test_library_reports_a_close_before_an_exit_without_a_disconnect(cluster: Cluster) -> None:
+    cluster.run("feed", "register", "closes")
+    subprocess.run(
+        [sys.executable, "-c", ABRUPT_EXIT_PROGRAM, cluster.config_path, "text"],
+        cwd=REPOSITORY_DIRECTORY / "python",
+        check=True,
+    )
+    assert list_closes(cluster) == [("/file", "closed", 4)]
 
 
 def test_creation_and_truncation_report_an_eviction(cluster: Cluster) -> None:

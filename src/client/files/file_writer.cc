@@ -298,6 +298,13 @@ void FileWriter::CloseStreamLater(InodeId inode_id) {
   }
 }
 
+Task<Status> FileWriter::FlushClose(InodeId inode_id) {
+  if (const auto stream = FindStream(inode_id); stream && stream->is_file_closed())
+    CloseStream(inode_id);
+  co_await FinishPreviousClose(inode_id);
+  co_return {};
+}
+
 // The release of pages can wait for the caller's truncation. A report cannot: it revokes only
 // the file's readers, which release their grants at once.
 Task<> FileWriter::FinishPreviousClose(InodeId inode_id) {
