@@ -18,7 +18,9 @@ wait for the lease.
 
 **Test.** `test_python_files.py::test_wrappers_of_open_files_are_flushed`.
 
-**Cost.** Closing a client that still has writable files scans the heap once. With `gc.get_referrers`, an independent test
+**Cost.** Closing a client that still has writable files scans the heap with `gc.get_referrers`. An independent test
 measured 9.5 s for 1,000 files and 2.5 million objects, since that compares each reference with each file.
+A faster scan with `gc.get_objects` (141e492) was undone: another independent test showed that its list refers to tuples that other
+threads are building, which then get `SystemError` (`test_close_does_not_break_a_tuple_that_another_thread_builds`).
 A first version missed wrappers after `gc.freeze`. The scan now unfreezes the heap and freezes it again,
 which also freezes newer objects.

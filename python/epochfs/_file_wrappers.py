@@ -13,21 +13,16 @@ from typing import Any
 _CLOSED_BY_DESTRUCTOR = io.IOBase, zipfile.ZipFile
 
 
-def _list_writable_objects() -> list[Any]:
+def _list_referrers(objects: list[Any]) -> list[Any]:
+    """Return the referrers of `objects`, also those that refer to them through a dictionary."""
     is_frozen = gc.get_freeze_count() > 0
-    gc.unfreeze()  # `get_objects` omits frozen objects.
+    gc.unfreeze()  # `get_referrers` omits frozen objects.
     try:
-        return [item for item in gc.get_objects() if hasattr(type(item), "write")]
+        referrers = gc.get_referrers(*objects)
+        return referrers + gc.get_referrers(*(item for item in referrers if type(item) is dict))
     finally:
         if is_frozen:
             gc.freeze()
-
-
-def _get_referent_ids(referrer: object) -> set[int]:
-    """Include the objects to which `referrer` refers through a dictionary."""
-    referents = gc.get_referents(referrer)
-    referents += gc.get_referents(*(item for item in referents if type(item) is dict))
-    return set(map(id, referents))
 
 
 def list_file_wrappers(files: Iterable[io.IOBase]) -> list[Any]:
@@ -35,20 +30,19 @@ def list_file_wrappers(files: Iterable[io.IOBase]) -> list[Any]:
     inner_layers: list[Any] = list(files)
     layers = {id(file): file for file in inner_layers}
     file_count = len(layers)
-    candidates = _list_writable_objects() if layers else []
     while inner_layers:
-        inner_ids = set(map(id, inner_layers))
+        referrers = _list_referrers(inner_layers)
         inner_layers = [
-            item
-            for item in candidates
-            if id(item) not in layers and not inner_ids.isdisjoint(_get_referent_ids(item))
+            item for item in referrers if hasattr(type(item), "write") and id(item) not in layers
         ]
         layers.update((id(layer), layer) for layer in inner_layers)
 
     def count_reachable_layers(wrapper: object) -> int:
         reachable_ids, pending = {id(wrapper)}, [wrapper]
         while pending:
-            new_ids = (_get_referent_ids(pending.pop()) & layers.keys()) - reachable_ids
+            referents = gc.get_referents(pending.pop())
+            referents += gc.get_referents(*(item for item in referents if type(item) is dict))
+            new_ids = (set(map(id, referents)) & layers.keys()) - reachable_ids
             reachable_ids |= new_ids
             pending += map(layers.__getitem__, new_ids)
         return len(reachable_ids)

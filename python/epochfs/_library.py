@@ -203,7 +203,7 @@ class Handle:
 
     def call_function(self, name: str, *arguments: object, results: list[int] | None = None) -> int:
         """Call epochfs_`name` with this handle and `arguments`. A failure raises OSError."""
-        if os.getpid() != self._process_id:
+        if self.is_inherited():
             raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
         call = object()
         try:
@@ -230,13 +230,17 @@ class Handle:
             raise errors[0]
         return values
 
+    def is_inherited(self) -> bool:
+        """Return whether the handle belongs to the process from which this one was forked."""
+        return os.getpid() != self._process_id
+
     def is_idle(self) -> bool:
-        """Return whether this process owns the handle and no thread is inside a call."""
-        return os.getpid() == self._process_id and not self._calling_thread_ids
+        """Return whether no thread is inside a call."""
+        return not self._calling_thread_ids
 
     def close(self) -> None:
         """Wait for the calls in progress and free the handle."""
-        if os.getpid() != self._process_id:
+        if self.is_inherited():
             return
         with self._condition:
             if threading.get_ident() in list(self._calling_thread_ids.values()):

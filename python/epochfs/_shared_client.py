@@ -22,7 +22,7 @@ class SharedClient:
         with self._lock:
             if self._client is None or self._client.closed:
                 self._client = Client(self._config_path)
-                # At exit, the client closes itself unless another thread is inside a call.
+                # At exit, the client closes its files itself.
                 weakref.finalize(self, self._client.close).atexit = False
             return self._client
 

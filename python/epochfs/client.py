@@ -57,15 +57,20 @@ class Client(HandleOwner):
     def close(self) -> None:
         """Close the open files and their wrappers, wait for calls in progress, and disconnect."""
         atexit.unregister(self._close_at_exit)
+        self._close_files(should_disconnect=True)
+
+    def _close_files(self, should_disconnect: bool) -> None:
         with self._close_lock, contextlib.ExitStack() as stack:
             if self._is_closing:  # The `close` method of a wrapper has called this one.
                 return
             stack.callback(setattr, self, "_is_closing", False)
             self._is_closing = True
-            stack.callback(super().close)
-            for file in list(self._open_files):
-                stack.callback(file.close)
+            if should_disconnect:
+                stack.callback(super().close)
             raw_files = [file for file in self._raw_files if file.writable() and not file.closed]
+            files: list[Any] = list(self._open_files) if should_disconnect else raw_files
+            for file in files:
+                stack.callback(file.close)
             for wrapper in reversed(list_file_wrappers(raw_files)):
                 stack.callback(wrapper.close)
 
@@ -176,8 +181,9 @@ class Client(HandleOwner):
         return {os.fsdecode(entry.name): entry.attributes for entry in entries}
 
     def _close_at_exit(self) -> None:
-        if self._handle.is_idle():
-            self.close()
+        if not self._handle.is_inherited():
+            # A disconnect would wait for a daemon thread's call, which may never return.
+            self._close_files(should_disconnect=self._handle.is_idle())
 
     def _call_with_path(self, name: str, path: PathArgument, *arguments: object) -> int:
         with _add_path_to_error(path):

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import zipfile
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +30,7 @@ DECOMPRESSORS: dict[str, Callable[[bytes], bytes]] = {
     "zip": lambda data: zipfile.ZipFile(io.BytesIO(data)).read("file"),
 }
 WRITER_PROGRAM = """
-import gc, gzip, io, os, sys, fsspec
+import fcntl, gc, gzip, io, os, sys, threading, time, fsspec
 from epochfs.fsspec_adapter import EpochFileSystem
 fsspec.register_implementation("epochfs", EpochFileSystem)
 directory, ending, *extensions = sys.argv[1:]
@@ -47,6 +48,13 @@ for file in files:
     file.write("text")
 if ending == "freeze":
     gc.freeze()
+if ending == "busy_thread":
+    holder = client.open_raw("/lock", os.O_RDONLY | os.O_CREAT)
+    holder.set_lock(fcntl.F_RDLCK)
+    waiter = client.open_raw("/lock", os.O_WRONLY)
+    threading.Thread(target=lambda: waiter.set_lock(fcntl.F_WRLCK), daemon=True).start()
+    while client._handle.is_idle():
+        time.sleep(0.001)
 if ending == "close":
     client.close()
     os._exit(0)
@@ -60,7 +68,7 @@ def file_system(shared_cluster: Cluster) -> Iterator[EpochFileSystem]:
         yield file_system
 
 
-@pytest.mark.parametrize("ending", ["exit", "close", "freeze"])
+@pytest.mark.parametrize("ending", ["exit", "close", "freeze", "busy_thread"])
 def test_wrappers_of_open_files_are_flushed(
     shared_cluster: Cluster, file_system: EpochFileSystem, ending: str
 ) -> None:
@@ -90,6 +98,20 @@ def test_wrapper_may_close_its_client(
     file.write("text")
     client.close()
     assert client.closed and file_system.cat_file("/owner") == b"text"
+
+
+def test_close_does_not_break_a_tuple_that_another_thread_builds(shared_cluster: Cluster) -> None:
+    def close_clients() -> None:
+        for _ in range(10):
+            with Client(shared_cluster.config_path) as client:
+                file = client.open("/left-open", "w")
+            assert file.closed
+
+    with ThreadPoolExecutor(1) as executor:
+        closing = executor.submit(close_clients)
+        while not closing.done():
+            assert len(tuple(str(index) for index in range(1000))) == 1000
+        closing.result()
 
 
 @pytest.mark.parametrize("new_size", [3, 1000])
