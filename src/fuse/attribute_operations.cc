@@ -162,6 +162,23 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   co_return {};
 }
 
+// A shard keeps only a regular file after its last name. The attributes of any other type remain in
+// this mount, and the kernel has checked the caller's rights. A call by path restarts instead.
+Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
+                                              const pb::AttributeChanges& changes) {
+  MountState& mount = request.mount();
+  auto result = co_await mount.client.SetAttributes(request.caller(), inode, changes);
+  if (!HasErrorCode(result, ErrorCode::kStale)) co_return result;
+  const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+  std::optional<pb::Attributes> attributes = mount.reported_attributes.Find(inode);
+  if (!IsChangeByDescriptor(call) || !attributes || S_ISREG(attributes->mode())) co_return result;
+  ApplyAttributeChanges(request.caller(), changes,
+                        std::max(mount.runtime.GetWallTimeNs(), attributes->ctime_ns() + 1),
+                        *attributes);
+  attributes->set_link_count(0);
+  co_return *attributes;
+}
+
 Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
@@ -179,7 +196,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     co_return co_await TruncateFile(request, node, changes, file);
   }
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
-                      co_await mount.client.SetAttributes(request.caller(), node.inode(), changes));
+                      co_await ChangeAttributes(request, node.inode(), changes));
   if (changes.has_mode()) mount.kernel_acls.InvalidateAcls(node.inode());
   co_await ReplyWithAttributes(request, node, attributes);
   co_return {};

@@ -27,6 +27,12 @@ Status ReplyWithDirectory(Request& request, KernelNode parent, const std::string
 
 }  // namespace
 
+Task<bool> TryRetainSymlink(MountState& mount, InodeId inode) {
+  const Result<std::string> target = co_await mount.client.ReadSymlink(inode);
+  if (target) mount.reported_attributes.RecordSymlinkTarget(inode, *target);
+  co_return !HasErrorCode(target, ErrorCode::kStale);
+}
+
 fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::string& name,
                                const pb::Attributes& attributes) {
   mount.reported_attributes.Record(attributes);

@@ -9,6 +9,9 @@
 
 namespace epochfs::fuse {
 
+// Keeps the target for the request that follows the lookup. Returns false if the link is deleted.
+Task<bool> TryRetainSymlink(MountState& mount, InodeId inode);
+
 // Describes an entry that is not a directory.
 fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::string& name,
                                const pb::Attributes& attributes);

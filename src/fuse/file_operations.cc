@@ -6,12 +6,15 @@
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/read_buffer.h"
+#include "fuse/restarted_create.h"
 
 namespace epochfs::fuse {
 namespace {
 
 // __FMODE_EXEC: the kernel sets it in the flags of the open for execve, and a caller cannot.
 constexpr int kExecOpenFlag = 0x20;
+constexpr Duration kCreateConflictTimeout = 2s;
+constexpr Duration kCreateRetryInterval = 1ms;
 // Bounds the repeated reads of a page at the end of a file that keeps growing.
 constexpr int kMaxShortPageReadCount = 8;
 
@@ -27,6 +30,8 @@ Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags)
   RETURN_IF_ERROR(mount.client.GetInodeId(file));  // An eviction may have followed the open.
   RETURN_IF_ERROR(mount.file_nodes.RecordOpen(node, file, flags,
                                               request.thread().IsRestarted(KernelClock::now())));
+  request.thread().has_restarted_since_open = false;
+  request.thread().create_conflict.reset();
   mount.page_cache.RecordOpen(node, file, flags);
   return {};
 }
@@ -87,13 +92,25 @@ Task<Status> OpenFile(Request& request, KernelNode node, fuse_file_info* file_in
 // Another client may create or remove the name at any time after the kernel's lookup.
 Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std::string_view name,
                                           mode_t mode, int flags) {
+  // A restarted call cannot restart again, so it first waits for a conflicting entry's removal.
+  Runtime& runtime = request.mount().runtime;
+  const bool is_restarted =
+      request.thread().has_restarted_since_open && request.thread().IsRestarted(KernelClock::now());
+  const TimePoint deadline = runtime.GetDeadline(is_restarted ? kCreateConflictTimeout : 0s);
   while (true) {
     auto file = co_await request.client().Create(request.caller(), parent, name, mode, flags);
     if (!HasErrorCode(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL) != 0) co_return file;
     const auto existing = co_await request.client().Lookup(request.caller(), parent, name);
     if (HasErrorCode(existing, ErrorCode::kNotFound)) continue;
     CO_RETURN_IF_ERROR(existing);
+    if (S_ISDIR(existing->mode()))
+      co_return MakeError(ErrorCode::kIsDirectory, "name={} is a directory", name);
     if (!S_ISREG(existing->mode())) {  // ESTALE makes the kernel resolve the path again.
+      if (runtime.GetTime() < deadline) {
+        co_await runtime.Sleep(kCreateRetryInterval);
+        continue;
+      }
+      if (!co_await TryRecordCreateConflict(request, parent, name, *existing)) continue;
       co_return MakeError(ErrorCode::kStale, "name={} is not a regular file", name);
     }
     // The kernel makes no check of its own, because it takes the file for a new one.

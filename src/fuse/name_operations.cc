@@ -5,6 +5,7 @@
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/path_calls.h"
+#include "fuse/restarted_create.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -19,13 +20,6 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
   const auto file = co_await mount.client.Open(GetRootCredentials(), inode, O_RDONLY);
   if (file) mount.delayed_closes.Spawn(CloseAfterRestartTimeout(mount, file->handle));
   co_return !HasErrorCode(file, ErrorCode::kStale);
-}
-
-// Keeps the target for the request that follows the lookup. Returns false if the link is deleted.
-Task<bool> TryRetainSymlink(MountState& mount, InodeId inode) {
-  const Result<std::string> target = co_await mount.client.ReadSymlink(inode);
-  if (target) mount.reported_attributes.RecordSymlinkTarget(inode, *target);
-  co_return !HasErrorCode(target, ErrorCode::kStale);
 }
 
 // For a lookup that has found the same file as `previous`. See lookup_history.h.
@@ -103,6 +97,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   }
   // A deleted directory is empty.
   if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
+  if (request.thread().create_conflict)
+    co_await ApplyCreateConflict(request, parent.inode(), name, attributes);
   if (attributes) {
     history.RecordEntry(InodeId{attributes->inode()}, attributes->name_change_count(),
                         start_sequence);

@@ -84,6 +84,11 @@ bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path
 
 bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
 
+bool IsChangeByDescriptor(const SystemCall& call) {
+  return call.number == SYS_fchmod || call.number == SYS_fchown ||
+         (call.number == SYS_utimensat && call.arguments[1] == 0);
+}
+
 bool MayBeRename(const SystemCall& call) {
   if (call.number == SystemCall().number) return true;
   const PathCall* path_call = FindPathCall(call);

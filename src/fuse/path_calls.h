@@ -8,6 +8,8 @@ namespace epochfs::fuse {
 
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
+// Returns true only if `call` certainly changes attributes through a descriptor.
+bool IsChangeByDescriptor(const SystemCall& call);
 // These two are also true if the call could not be read.
 bool MayBeRename(const SystemCall& call);
 bool MayBeExclusiveRename(const SystemCall& call);

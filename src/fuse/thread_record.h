@@ -47,6 +47,15 @@ class ThreadRecord {
     Bytes data;
   };
 
+  // See restarted_create.h.
+  struct CreateConflict {
+    InodeId parent{};
+    std::string name;
+    pb::Attributes attributes;
+    size_t call_hash = 0;
+    uint64_t max_request_count = UINT64_MAX;
+  };
+
   explicit ThreadRecord(pid_t thread_id) : thread_id_(thread_id) {}
 
   pid_t thread_id() const { return thread_id_; }
@@ -57,7 +66,10 @@ class ThreadRecord {
 
   // After ESTALE, the kernel restarts the system call, but only once, so the requests of the second
   // attempt must not cause another ESTALE.
-  void RecordRestart(TimePoint now) { restart_time_ = now; }
+  void RecordRestart(TimePoint now) {
+    restart_time_ = now;
+    has_restarted_since_open = true;
+  }
   bool IsRestarted(TimePoint now) const;
   // Call before RecordRestart for an rmdir or a rename, with the name that it removes or replaces.
   void RecordRemoval(std::string name) { removed_name_ = std::move(name); }
@@ -66,6 +78,8 @@ class ThreadRecord {
 
   RequestTrace trace;
   std::optional<AppliedCopy> applied_copy;
+  std::unique_ptr<CreateConflict> create_conflict;
+  bool has_restarted_since_open = false;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.
   bool has_found_symlink = false;                   // In its last lookup that found no directory.

@@ -100,4 +100,25 @@ uint32_t GetSetIdBits(uint32_t mode) {
   return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
 }
 
+void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
+                           int64_t time_ns, pb::Attributes& attributes) {
+  if (changes.has_uid() || changes.has_gid() || (HasContentChange(changes) && caller.uid() != 0)) {
+    attributes.set_mode(GetModeWithoutPrivileges(caller, attributes));
+  }
+  if (changes.has_uid()) attributes.set_uid(changes.uid());
+  if (changes.has_gid()) attributes.set_gid(changes.gid());
+  if (changes.has_mode()) {
+    uint32_t permissions = changes.mode() & ALLPERMS;
+    if (!MayKeepSetgid(caller, attributes)) permissions &= ~S_ISGID;
+    attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
+  }
+  if (changes.is_atime_now()) attributes.set_atime_ns(time_ns);
+  if (changes.is_mtime_now() || HasContentChange(changes)) attributes.set_mtime_ns(time_ns);
+  if (changes.has_atime_ns()) attributes.set_atime_ns(changes.atime_ns());
+  if (changes.has_mtime_ns()) attributes.set_mtime_ns(changes.mtime_ns());
+  if (attributes.split_count() > 0 && (changes.has_mtime_ns() || changes.is_mtime_now()))
+    attributes.set_mtime_change_ns(time_ns);
+  attributes.set_ctime_ns(time_ns);
+}
+
 }  // namespace epochfs

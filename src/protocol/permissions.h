@@ -43,6 +43,10 @@ inline bool HasContentChange(const pb::AttributeChanges& changes) {
   return changes.has_size() || changes.hole_length() != 0;
 }
 
+// Applies `changes` and their side effects on the mode and times, but leaves the size unchanged.
+void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
+                           int64_t time_ns, pb::Attributes& attributes);
+
 inline bool IsChangeOfOpenFile(const pb::SetAttributesRequest& request) {
   return HasContentChange(request.changes()) && !request.write_token().empty();
 }

@@ -1,30 +1,13 @@
 """Open bugs of names and hard links. See journal/open-limits-of-names.md."""
 
 import os
-from contextlib import suppress
 
 import pytest
 
 from harness import Cluster
 from harness.quota import get_quota
-from test_known_issues_kernel_caches import Directories, run_race
+from test_known_issues_kernel_caches import Directories
 from test_link_counts import check_link_beside_an_unlink
-
-
-@pytest.mark.xfail(reason="the kernel restarts a call only once", strict=False)
-def test_create_succeeds_beside_a_changing_symbolic_link(mounted_directories: Directories) -> None:
-    def replace_name_with_link() -> None:
-        with suppress(FileExistsError):
-            (first / "name").symlink_to("target")
-        (first / "name").unlink(missing_ok=True)
-
-    def open_name() -> None:
-        os.close(os.open(second / "name", os.O_WRONLY | os.O_CREAT))
-
-    first, second = mounted_directories
-    (first / "target").touch()
-    for _ in range(10):
-        run_race(open_name, replace_name_with_link, replace_name_with_link)
 
 
 @pytest.mark.xfail(reason="correcting the link count needs the root's lock", strict=False)

@@ -1,7 +1,6 @@
 """Open differences of a mount from a local file system."""
 
 import os
-import stat
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,22 +10,6 @@ import pytest
 
 Directories = tuple[Path, Path]
 THREAD_COUNT = 800
-
-
-# Not strict: on a loaded machine, the deletion may follow the deadline.
-@pytest.mark.xfail(
-    reason="only a regular file outlives its last name", raises=OSError, strict=False
-)
-def test_unlinked_fifo_accepts_fchmod(mounted_directories: Directories) -> None:
-    path = mounted_directories[0] / "fifo"
-    os.mkfifo(path)
-    with open(os.open(path, os.O_RDWR), "rb") as fifo:
-        path.unlink()
-        # The shard may delete an inode some time after its unlink.
-        deadline = time.monotonic() + 10
-        while time.monotonic() < deadline:
-            os.fchmod(fifo.fileno(), 0o600)
-            assert stat.S_IMODE(os.fstat(fifo.fileno()).st_mode) == 0o600
 
 
 # Not strict: on a loaded machine, the threads may not overload the mount.

@@ -2,6 +2,8 @@
 
 import os
 import random
+import stat
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -9,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-Directories = tuple[Path, Path]
+from test_known_issues_kernel_caches import Directories, run_race
 
 
 @pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
@@ -42,6 +44,49 @@ def test_paths_resolve_while_symbolic_links_are_removed(mounted_directories: Dir
 
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(use_links, range(8)))
+
+
+def test_create_succeeds_beside_a_changing_symbolic_link(mounted_directories: Directories) -> None:
+    def replace_name_with_link() -> None:
+        with suppress(FileExistsError):
+            (first / "name").symlink_to("target")
+        (first / "name").unlink(missing_ok=True)
+
+    def open_name() -> None:
+        os.close(os.open(second / "name", os.O_WRONLY | os.O_CREAT))
+
+    first, second = mounted_directories
+    (first / "target").touch()
+    for _ in range(10):
+        run_race(open_name, replace_name_with_link, replace_name_with_link)
+
+
+def check_attribute_changes(descriptor: int) -> None:
+    for value in (0o600, 0o640):
+        os.fchmod(descriptor, value)
+        os.utime(descriptor, (value, value))
+        status = os.fstat(descriptor)
+        assert (stat.S_IMODE(status.st_mode), status.st_mtime, status.st_nlink) == (value, value, 0)
+
+
+def test_unlinked_fifo_accepts_fchmod(mounted_directories: Directories) -> None:
+    path = mounted_directories[0] / "fifo"
+    os.mkfifo(path)
+    with open(os.open(path, os.O_RDWR), "rb") as fifo:
+        path.unlink()
+        # The shard may delete an inode some time after its unlink.
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            check_attribute_changes(fifo.fileno())
+
+
+def test_removed_directory_accepts_fchmod(mounted_directories: Directories) -> None:
+    descriptor = os.open(mounted_directories[0], os.O_DIRECTORY)
+    try:
+        mounted_directories[1].rmdir()
+        check_attribute_changes(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def test_removed_directory_has_no_xattrs(mounted_directories: Directories) -> None:

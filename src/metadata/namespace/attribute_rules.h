@@ -23,9 +23,6 @@ void SetCreationTime(pb::Attributes& attributes, int64_t time_ns);
 // Checks that `caller` may make `changes`. `is_open_for_writing` replaces the write permission.
 Status CheckAttributeChanges(const pb::Credentials& caller, const pb::Attributes& attributes,
                              const pb::AttributeChanges& changes, bool is_open_for_writing);
-// Applies `changes` and their side effects on the mode and times, but leaves the size unchanged.
-void ApplyAttributeChanges(const pb::Credentials& caller, const pb::AttributeChanges& changes,
-                           int64_t time_ns, pb::Attributes& attributes);
 // Sets or removes the ACL that `request` names. After an error, discard `attributes`.
 Status ChangeAcl(const pb::SetXattrRequest& request, pb::Attributes& attributes);
 
