@@ -159,8 +159,11 @@ Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std
   PathWalker walker(client, caller, path);
   CO_RETURN_IF_ERROR(co_await walker.WalkToLastComponent());
   const bool should_create = (flags & O_CREAT) != 0;
-  if (should_create && walker.has_trailing_slash())
-    co_return MakeError(ErrorCode::kIsDirectory, "path={:?} ends with a slash", path);
+  const auto check_trailing_slash = [&]() -> Status {
+    if (!should_create || !walker.has_trailing_slash()) return {};
+    return MakeError(ErrorCode::kIsDirectory, "path={:?} or its target ends with a slash", path);
+  };
+  CO_RETURN_IF_ERROR(check_trailing_slash());
   const auto create_file = [&] {
     return client.Create(caller, walker.entry().parent, walker.entry().name, mode, flags);
   };
@@ -169,6 +172,7 @@ Task<Result<OpenedFile>> OpenPath(Client& client, const Credentials& caller, std
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto attributes,
                         co_await walker.ResolveLastComponent((flags & O_NOFOLLOW) == 0));
+    CO_RETURN_IF_ERROR(check_trailing_slash());
     if (!attributes && !should_create) co_return MakeMissingPathError(path);
     if (attributes && S_ISLNK(attributes->mode()))
       co_return MakeError(ErrorCode::kSymlinkLoop, "path={:?} is a symbolic link", path);

@@ -1,6 +1,7 @@
 """Open bugs of names and hard links. See journal/open-limits-of-names.md."""
 
 import os
+import time
 
 import pytest
 
@@ -38,3 +39,19 @@ def test_older_hard_link_counts_in_both_quotas(cluster: Cluster) -> None:
     for directory in directories:
         cluster.run("quota", "set", f"/{directory.name}", "--bytes", "1MiB")
     assert [get_quota(cluster, directory)["used_files"] for directory in directories] == [1, 1]
+
+
+@pytest.mark.xfail(reason="an O_PATH open sends no request", raises=AssertionError, strict=False)
+def test_path_descriptor_has_the_last_size_of_a_removed_file(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    (first / "file").touch()
+    descriptor = os.open(second / "file", os.O_PATH)
+    try:
+        (first / "file").write_text("data")
+        (first / "file").unlink()
+        time.sleep(0.5)  # No call shows when the shard deletes the inode.
+        assert os.fstat(descriptor).st_size == 4
+    finally:
+        os.close(descriptor)

@@ -100,6 +100,24 @@ def test_modes_and_flags_are_not_truncated(shared_cluster: Cluster) -> None:
                 call()
 
 
+@pytest.mark.parametrize("flag", [os.O_DIRECTORY, os.O_PATH, os.O_TMPFILE])
+def test_unsupported_open_flag_truncates_nothing(shared_cluster: Cluster, flag: int) -> None:
+    with Client(shared_cluster.config_path) as client:
+        with client.open(f"/flag{flag}", "w") as file:
+            file.write("data")
+        with pytest.raises(OSError, match="opens only regular files"):
+            client.open_raw(f"/flag{flag}", os.O_WRONLY | os.O_TRUNC | flag)
+        assert client.stat(f"/flag{flag}").size == 4
+
+
+def test_no_file_is_created_through_a_link_that_ends_with_a_slash(shared_cluster: Cluster) -> None:
+    with Client(shared_cluster.config_path) as client:
+        client.symlink("slash-target/", "/slash-link")
+        with pytest.raises(IsADirectoryError):
+            client.open("/slash-link", "w")
+        assert "slash-target" not in client.listdir("/")
+
+
 PROTECTED_CALLS_SCRIPT = """
 import json, os, sys
 from epochfs import Client
