@@ -74,8 +74,10 @@ def drop_refused_writes(operations: Iterable[Operation]) -> list[Operation]:
 
 def is_refused_by_quota_count(operation: Operation, interval_ns: tuple[int, int] | None) -> bool:
     """A link or rename that overlaps a quota's count may give EXDEV. It must have no effect."""
-    if interval_ns is None or operation.error != "EXDEV":
+    if interval_ns is None or operation.error != "EXDEV" or operation.object_type == "xattr":
         return False
+    if operation.kind.startswith("rename") and operation.name_index == operation.source_index:
+        return False  # The indexes select the directories.
     start_ns, end_ns = interval_ns
     is_overlapping = operation.start_ns < end_ns and start_ns < (operation.end_ns or 0)
     # The "unlink" of a "directory" is a rename.

@@ -212,3 +212,6 @@ def test_exdev_is_accepted_only_from_a_link_or_rename_during_a_quota_count() -> 
         assert not judge.is_refused_by_quota_count(refused, interval_ns)
     for call in (RENAME, replace(RENAME, error="EIO"), replace(UNLINK, error="EXDEV")):
         assert not judge.is_refused_by_quota_count(call, (15, 30))
+    within_directory = replace(refused, name_index=refused.source_index)
+    for call in (within_directory, replace(refused, kind="link", object_type="xattr")):
+        assert not judge.is_refused_by_quota_count(call, (15, 30))
