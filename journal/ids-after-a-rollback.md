@@ -15,7 +15,7 @@ an append of the same offset and length for a duplicate: it acknowledged the rec
 
 A new journal id would have been simpler, but it discards every replica, also one that is the last copy of a lost
 checkpoint. The periodic comparison of replicas still uses only ids and lengths: the index has no checksums, so it would
-have to read all data. Feed record numbers are not skipped, because consumers rely on their being consecutive.
+have to read all data. Feed record numbers were [skipped later](feed-after-a-rollback.md).
 
 Tests: `test_no_id_is_reused_after_an_accepted_loss`, `test_fsck_finds_replicas_with_different_content`,
 `StorageServiceTest.RecordWithOtherContentIsNoDuplicate` and `JournalRollbackTest`. A duplicate append costs one read.

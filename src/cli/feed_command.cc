@@ -72,7 +72,7 @@ Task<Status> RunList(SystemRuntime& /*runtime*/, FeedClient& client,
     for (const auto& [shard_index, cursor] : cursors) {
       const uint64_t acknowledged_record = cursor.acknowledged_record();
       const pb::FeedStatus& shard = shards[shard_index];
-      const uint64_t lag = shard.last_record() - acknowledged_record;
+      const uint64_t lag = cursor.lag();
       total_lag += lag;
       shard_cursors.push_back({{"shard", shard_index},
                                {"acknowledged_record", acknowledged_record},

@@ -90,16 +90,21 @@ Result<FeedBatch> FeedConsumer::ParseBatch(const Bytes& serialized_batch) {
                      shard_id_);
   }
   batch.records.reserve(parsed.records_size());
+  uint64_t expected_record = next_record_;
   for (pb::FeedRecord& record : *parsed.mutable_records()) {
     if (batch.records.empty() && record.record() < next_record_) continue;
-    const uint64_t expected_record = next_record_ + batch.records.size();
-    if (record.record() != expected_record) {
+    // A consumer that has read lost records continues inside the gap.
+    const bool is_end_of_gap = record.type() == pb::FeedRecord::ROLLBACK &&
+                               record.previous_record() < expected_record &&
+                               expected_record < record.record();
+    if (record.record() != expected_record && !is_end_of_gap) {
       return MakeError(ErrorCode::kCorrupt, "shard={} sent record={}; expected_record={}",
                        shard_id_, record.record(), expected_record);
     }
     batch.records.push_back(&record);
+    expected_record = record.record() + 1;
   }
-  next_record_ += batch.records.size();
+  next_record_ = expected_record;
   return batch;
 }
 

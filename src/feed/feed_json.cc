@@ -91,6 +91,8 @@ void AppendRecord(ShardId shard_id, const pb::FeedRecord& record, std::string& o
   object.AddText("type", absl::AsciiStrToLower(pb::FeedRecord::Type_Name(record.type())));
   object.AddInteger("time", record.time_ns());
   object.AddInteger("inode", record.inode());
+  if (record.type() == pb::FeedRecord::ROLLBACK)
+    object.AddInteger("previous_record", record.previous_record());
   object.AddArray("partitions", record.partitions(), AppendAttributes);
   if (record.parent() != 0) {
     object.AddInteger("parent", record.parent());

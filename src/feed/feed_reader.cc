@@ -136,7 +136,8 @@ Task<Result<FeedBatch>> FeedReader::FetchBatch(Shard& shard) {
   while (batch.records.empty()) {
     CO_ASSIGN_OR_RETURN(batch, co_await shard.consumer.ReadBatch(should_wait ? kMaxFeedWait : 0s));
     if (!shard.end_record) shard.end_record = batch.last_record;
-    shard.cursor = shard.consumer.cursor() - batch.records.size();
+    shard.cursor =
+        batch.records.empty() ? shard.consumer.cursor() : batch.records.front()->record() - 1;
     if (!should_wait) break;
   }
   if (options_.should_add_paths || options_.filter.has_subtree()) {
@@ -176,17 +177,20 @@ Result<ShardBatch> FeedReader::TakeBatch(ShardId shard_id) {
   const auto end = std::ranges::find_if(batch.records, [&](const pb::FeedRecord* record) {
     return !IsNeeded(shard, record->record()) || !AreDependenciesMet(*record);
   });
+  const uint64_t last_record = (*std::prev(end))->record();
+  shard.cursor = last_record;
   if (end != batch.records.end()) {
+    shard.cursor = (*end)->record() - 1;  // Covers the gap before a ROLLBACK record.
     shard.fetched = batch;
     shard.fetched->records.assign(end, batch.records.end());
     batch.records.erase(end, batch.records.end());
   }
-  shard.cursor = batch.records.back()->record();
   for (pb::FeedRecord* record : batch.records) options_.filter.SelectSubtreePath(*record);
   std::erase_if(batch.records, [&](const pb::FeedRecord* record) {
+    if (record->type() == pb::FeedRecord::ROLLBACK) return false;
     return !options_.filter.MatchesType(*record) || !options_.filter.MatchesSubtree(*record);
   });
-  return ShardBatch{std::move(batch), shard_id, shard.cursor};
+  return ShardBatch{std::move(batch), shard_id, last_record};
 }
 
 }  // namespace epochfs

@@ -151,12 +151,16 @@ void PathResolver::StoreLinks(Shard& shard, pb::GetDirectoryLinksResponse& respo
   shard.request_time = request_time;
   for (auto& interval : *response.mutable_intervals()) {
     pb::Link& link = *interval.mutable_link();
-    links_[{InodeId{interval.directory()}, link.begin_time_ns()}] = {
-        .parent = InodeId{link.parent()},
-        .name = std::move(*link.mutable_name()),
-        .end_time_ns = interval.end_time_ns(),
-        .request_time = request_time,
-        .generation = shard.generation};
+    const InodeId directory{interval.directory()};
+    if (interval.end_time_ns() == 0) {  // A rollback can undo the renames that followed this name.
+      links_.erase(links_.upper_bound({directory, link.begin_time_ns()}),
+                   links_.upper_bound({directory, INT64_MAX}));
+    }
+    links_[{directory, link.begin_time_ns()}] = {.parent = InodeId{link.parent()},
+                                                 .name = std::move(*link.mutable_name()),
+                                                 .end_time_ns = interval.end_time_ns(),
+                                                 .request_time = request_time,
+                                                 .generation = shard.generation};
   }
 }
 

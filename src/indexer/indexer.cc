@@ -177,6 +177,13 @@ Status Indexer::AddBatch(const ShardBatch& batch) {
   progress_.resize(client_.shard_count());
   uint64_t& cursor = progress_[ToInteger(batch.shard_id)].record;
   for (const pb::FeedRecord* record : batch.records) {
+    if (record->type() == pb::FeedRecord::ROLLBACK) {
+      return MakeError(ErrorCode::kOutOfRange,
+                       "shard={} was rolled back to record={}, so database={:?} may contain "
+                       "lost changes; delete it and run `epochfs feed deregister {}`",
+                       batch.shard_id, record->previous_record(), options_.database_path,
+                       options_.consumer_name);
+    }
     if (record->record() != cursor + 1) {
       return MakeError(ErrorCode::kOutOfRange,
                        "record={} of shard={} was acknowledged but is not in database={:?}",

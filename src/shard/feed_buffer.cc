@@ -48,6 +48,15 @@ void FeedBuffer::SetArchiveRefused(bool is_refused) {
   if (is_refused) release_ended_.NotifyAll();
 }
 
+uint64_t FeedBuffer::CountRecords(uint64_t after_record, uint64_t through_record) const {
+  uint64_t record_count = through_record - after_record;
+  for (const auto& [previous_record, next_record] : gaps_) {
+    record_count -= std::clamp(through_record, previous_record, next_record - 1) -
+                    std::clamp(after_record, previous_record, next_record - 1);
+  }
+  return record_count;
+}
+
 std::vector<FeedChunk> FeedBuffer::GetChunks(uint64_t start_record, uint64_t max_bytes) const {
   std::vector<FeedChunk> chunks;
   uint64_t total_bytes = 0;

@@ -9,7 +9,7 @@
 
 namespace epochfs {
 
-// The feed records of one journal entry.
+// The feed records of one journal entry. The range includes the numbers that they skip.
 struct FeedChunk {
   uint64_t first_record = 0;
   uint64_t last_record = 0;
@@ -27,6 +27,10 @@ class FeedBuffer {
   // Call when the entry is acknowledged, before any of its replies. Requires
   // chunk.first_record == last_record() + 1.
   void Append(FeedChunk chunk);
+  // Declares that no record has a number between `previous_record` and `next_record`.
+  void AddGap(uint64_t previous_record, uint64_t next_record) {
+    gaps_.emplace_back(previous_record, next_record);
+  }
   // Call when an entry with a release is acknowledged.
   void Release(uint64_t through_record);
   // Asks the feed service to release the records through `record`. Waits until it has, or until
@@ -39,6 +43,9 @@ class FeedBuffer {
 
   // Returns the chunks from the one that holds `start_record` on, until they exceed `max_bytes`.
   std::vector<FeedChunk> GetChunks(uint64_t start_record, uint64_t max_bytes) const;
+  // Returns the number of records in (after_record, through_record], buffered or not.
+  uint64_t CountRecords(uint64_t after_record, uint64_t through_record) const;
+  uint64_t CountRecordsAfter(uint64_t record) const { return CountRecords(record, last_record_); }
   bool is_release_needed() const {
     return size_bytes_ >= release_threshold_ || requested_record_ > released_record_;
   }
@@ -59,6 +66,7 @@ class FeedBuffer {
 
  private:
   std::deque<FeedChunk> chunks_;
+  std::vector<std::pair<uint64_t, uint64_t>> gaps_;
   uint64_t released_record_ = 0;
   uint64_t last_record_ = 0;
   uint64_t requested_record_ = 0;

@@ -10,13 +10,7 @@ import test_cluster_identity
 from checker.faults import has_problem
 from harness import Cluster, wait_until
 from stored_cluster import CLUSTER_OPTIONS, ETCD_KEY_RANGE, call_etcd
-from test_cluster_identity import (
-    MINIMAL_CLUSTER_OPTIONS,
-    erase_etcd,
-    roll_back_storage,
-    start_until_halted,
-    write_files,
-)
+from test_cluster_identity import erase_etcd, start_until_halted
 from test_keys import get_key_states
 
 
@@ -50,18 +44,6 @@ def test_forced_restore_without_mirrors_keeps_a_revocation(unstarted_cluster: Cl
     cluster.start_nodes(*cluster.list_node_names("map"))
     cluster.run("map", "restore", backup_path, "--force")
     assert get_key_states(cluster)["host"] == "revoked"
-
-
-@pytest.mark.xfail(reason="record numbers are consecutive", raises=AssertionError, strict=True)
-def test_no_feed_record_number_is_reused_after_an_accepted_loss(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
-    cluster.run("feed", "register", "reader")
-    with roll_back_storage(cluster):
-        write_files(cluster, "old")
-        lost_numbers = {record["record"] for record in cluster.read_feed("reader")}
-    write_files(cluster)
-    assert lost_numbers.isdisjoint(record["record"] for record in cluster.read_feed("reader"))
 
 
 @pytest.mark.long_scenario

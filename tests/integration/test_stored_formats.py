@@ -45,13 +45,16 @@ def cluster(unstarted_cluster: Cluster, content_directory: Path) -> Cluster:
     return unstarted_cluster
 
 
-def check_content(cluster: Cluster, content_directory: Path) -> None:
+def check_content(cluster: Cluster, content_directory: Path, has_rollback: bool = False) -> None:
     expected = json.loads((content_directory / "expected.json").read_text())
     with Client(cluster.config_path) as client:
         assert describe_tree(client) == expected["tree"]
     records = cluster.read_feed(CONSUMER_NAME)
     records_by_id = {(record["shard"], record["record"]): record for record in records}
-    assert len(records) == len(expected["feed"])
+    last_records = {record["shard"]: record["record"] for record in expected["feed"]}
+    gaps = [(row["shard"], row["previous_record"]) for row in records if row["type"] == "rollback"]
+    assert sorted(gaps) == (sorted(last_records.items()) if has_rollback else [])
+    assert len(records) == len(expected["feed"]) + len(gaps)
     for record in expected["feed"]:  # A later release may add fields.
         assert record.items() <= records_by_id[record["shard"], record["record"]].items()
     pools = {pool["name"]: pool for pool in cluster.get_status()["pools"]}
@@ -97,7 +100,7 @@ def test_stored_checkpoints_and_backups_replace_lost_disks(
     cluster.run("map", "restore", content_directory / "map.backup", "--force")
     cluster.stop_all()
     cluster.start_all()
-    check_content(cluster, content_directory)
+    check_content(cluster, content_directory, has_rollback=True)
 
 
 def wait_for_log_message(cluster: Cluster, log_pattern: str, message: str) -> None:

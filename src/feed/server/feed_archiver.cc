@@ -112,8 +112,8 @@ Task<Status> FeedArchiver::DeleteObsoleteSegments() {
     }));
     retention_ = std::move(retention);
     archive_bytes_gauge_.Set(static_cast<double>(retention_.archive_bytes));
-    lag_gauge_.Set(static_cast<double>(shard_.feed_buffer.last_record() -
-                                       retention_.lowest_cursor.acknowledged_record()));
+    lag_gauge_.Set(static_cast<double>(
+        shard_.feed_buffer.CountRecordsAfter(retention_.lowest_cursor.acknowledged_record())));
     if (segments.empty()) co_return Status{};
     shard_.runtime.ReachTracePoint("feed.segments_deregistered");
     // A node that misses the request collects the deregistered segments by itself.
@@ -150,7 +150,7 @@ Task<Status> FeedArchiver::ArchiveRecords() {
   }));
   shard_.runtime.ReachTracePoint("feed.run_indexed");
   kArchivedRecordCount.Increment(
-      static_cast<double>(last_record - run.blocks(0).first_record() + 1));
+      static_cast<double>(buffer.CountRecords(run.blocks(0).first_record() - 1, last_record)));
   co_return Status{};
 }
 

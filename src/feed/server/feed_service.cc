@@ -225,6 +225,8 @@ Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/
     status.set_shard_epoch(shard_.map().shard_epoch());
     status.set_archive_bytes(archive_bytes);
     status.mutable_cursors()->Assign(cursors.begin(), cursors.end());
+    for (pb::FeedCursor& cursor : *status.mutable_cursors())
+      cursor.set_lag(shard_.feed_buffer.CountRecordsAfter(cursor.acknowledged_record()));
     return {};
   }));
   co_return status;
@@ -317,8 +319,8 @@ void FeedService::AddProblems(pb::ShardReport& report) const {
       pb::HealthProblem::CONSUMER_LAGGING,
       fmt::format("feed consumer {} is {} records behind on shard {} and holds {}",
                   cursor.consumer_name(),
-                  shard_.feed_buffer.last_record() - cursor.acknowledged_record(), shard_.shard_id,
-                  FormatSize(archive_bytes)),
+                  shard_.feed_buffer.CountRecordsAfter(cursor.acknowledged_record()),
+                  shard_.shard_id, FormatSize(archive_bytes)),
       fmt::format("resume the consumer, or run `epochfs feed deregister {}`",
                   cursor.consumer_name()));
 }

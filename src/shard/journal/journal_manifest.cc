@@ -94,6 +94,9 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
                       co_await RecoverStream(writer_.storage, std::move(request), &tail_allocator));
   const pb::ShardImage& image = body.image();
   journal_id_ = body.has_image() ? image.journal_id() : 1 + writer_.runtime().GetRandom(UINT64_MAX);
+  const ClusterMap& map = writer_.storage.map();
+  const bool is_new = !body.has_image() && map.FindShard(writer_.shard_id)->creation_epoch() != 0;
+  initial_rollback_count_ = is_new ? map.rollback_count() : image.initial_rollback_count();
   end_offset_ = writes.empty() ? image.end_offset() : writes.back().end_offset();
   extents_ = {};
   for (const pb::Extent& extent : image.extents()) extents_.Insert(extent);
@@ -170,6 +173,7 @@ pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) 
   pb::ShardImage image;
   image.set_journal_id(journal_id_);
   *image.mutable_rollback_offsets() = rollback_offsets_;
+  image.set_initial_rollback_count(initial_rollback_count_);
   if (position.journal_id() == journal_id_ && position.offset() >= begin_offset_ &&
       !IsInsideCompactedRange(compacted_ranges_, position.offset())) {
     image.set_begin_offset(std::min(position.offset(), end_offset_));

@@ -68,6 +68,7 @@ class JournalManifest {
   const google::protobuf::RepeatedField<uint64_t>& rollback_offsets() const {
     return rollback_offsets_;
   }
+  uint64_t initial_rollback_count() const { return initial_rollback_count_; }
   const pb::Checkpoint& checkpoint() const { return checkpoint_; }
   uint64_t begin_offset() const { return begin_offset_; }
   uint64_t end_offset() const { return end_offset_; }
@@ -93,6 +94,7 @@ class JournalManifest {
   ExtentMap extents_;
   google::protobuf::RepeatedPtrField<pb::CompactedRange> compacted_ranges_;
   google::protobuf::RepeatedField<uint64_t> rollback_offsets_;
+  uint64_t initial_rollback_count_ = 0;
   uint64_t last_sequence_ = 0;
   absl::flat_hash_set<SegmentId> finished_segment_ids_;
   std::optional<TimePoint> recovery_start_time_;

@@ -50,7 +50,8 @@ ShardActivation::RecoveredState::RecoveredState(ShardActivation& activation)
 Task<Status> ShardActivation::Run() {
   CO_RETURN_IF_ERROR(co_await TakeOver());
   state_ = std::make_unique<RecoveredState>(*this);
-  if (const Status status = co_await state_->store.Load(manifest_.rollback_offsets().size());
+  if (const Status status = co_await state_->store.Load(manifest_.rollback_offsets().size(),
+                                                        manifest_.initial_rollback_count());
       !status) {
     replica_.ReportFailure(status.error());
     co_return status;

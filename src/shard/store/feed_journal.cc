@@ -27,6 +27,8 @@ Task<Status> FeedJournal::Load(KeyValueStore& database, const pb::ShardCounters&
     buffer_.Append({range.first_record, range.last_record, Bytes::FromString(std::move(value))});
   }
   buffer_.Release(released_record_);
+  for (const auto& gap : counters.feed_gaps())
+    buffer_.AddGap(gap.previous_record(), gap.next_record());
   co_return {};
 }
 
@@ -38,6 +40,20 @@ void FeedJournal::AddRecord(pb::FeedRecord& record) {
   const size_t offset = open_chunk_.size();
   open_chunk_.resize(offset + size);
   record.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(open_chunk_.data() + offset));
+}
+
+void FeedJournal::AddRollbackRecord(uint64_t skipped_count, int64_t time_ns,
+                                    pb::ShardCounters& counters) {
+  pb::FeedRecord record;
+  record.set_type(pb::FeedRecord::ROLLBACK);
+  record.set_time_ns(time_ns);
+  record.set_previous_record(last_record_);
+  last_record_ += skipped_count;
+  AddRecord(record);
+  pb::ShardCounters::FeedGap& gap = *counters.add_feed_gaps();
+  gap.set_previous_record(record.previous_record());
+  gap.set_next_record(record.record());
+  buffer_.AddGap(gap.previous_record(), gap.next_record());
 }
 
 void FeedJournal::ReleaseRecords(uint64_t last_record) {
@@ -74,7 +90,8 @@ void FeedJournal::CompleteBatch(BatchBuilder& batch, pb::ShardCounters& counters
 void FeedJournal::HandleAcknowledgement() {
   SentBatch& batch = sent_batches_.front();
   if (batch.chunk) {
-    kRecordCount.Increment(static_cast<double>(batch.chunk->last_record - buffer_.last_record()));
+    kRecordCount.Increment(
+        static_cast<double>(buffer_.CountRecords(buffer_.last_record(), batch.chunk->last_record)));
     sent_bytes_ -= batch.chunk->batch.size();
     buffer_.Append(*std::move(batch.chunk));
   }

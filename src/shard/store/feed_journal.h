@@ -25,6 +25,7 @@ class FeedJournal {
 
   // Each changes the open batch.
   void AddRecord(pb::FeedRecord& record);
+  void AddRollbackRecord(uint64_t skipped_count, int64_t time_ns, pb::ShardCounters& counters);
   void ReleaseRecords(uint64_t last_record);
   Savepoint GetSavepoint() const { return {last_record_, released_record_, open_chunk_.size()}; }
   void Rollback(const Savepoint& savepoint);

@@ -17,7 +17,7 @@ constexpr Duration kWriteDeferral = 5ms;
 // Keeps one stall from outweighing lasting slowness.
 constexpr Duration kMaxLatencySample = 100ms;
 constexpr int kLatencySmoothingBatchCount = 32;
-// Exceeds the ids that a shard issues in the lost end of its journal.
+// Exceeds the ids and feed record numbers that a shard issues in the lost end of its journal.
 constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
 
 const Counter kTransactionCount("epochfs_shard_transactions_total",
@@ -36,21 +36,24 @@ JournaledStore::JournaledStore(Runtime& runtime, SpaceBudget& space, LocalReplic
              .cache = PartitionCache(cache_budget_bytes)},
       clock_(runtime) {}
 
-Task<Status> JournaledStore::Load(uint64_t rollback_count) {
+Task<Status> JournaledStore::Load(uint64_t rollback_count, uint64_t initial_rollback_count) {
   KeyValueStore& database = state_.replica.database();
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await database.Get(EncodeStoredKey(kStatePartition, kCountersKey)));
   CO_RETURN_IF_ERROR(ParseValue(value.value_or(""), state_.counters));
-  // Storage nodes, clients and other shards may still know the ids that the lost batches issued.
-  if (pb::ShardCounters& counters = state_.counters; counters.rollback_count() < rollback_count) {
-    counters.set_allocated_id_count(
-        counters.allocated_id_count() +
-        ((rollback_count - counters.rollback_count()) * kRollbackIdMargin));
+  pb::ShardCounters& counters = state_.counters;
+  clock_.ObserveTimestamp(counters.clock_ns());
+  CO_RETURN_IF_ERROR(co_await state_.feed.Load(database, counters));
+  // Other processes may still know the ids and record numbers that the lost batches issued.
+  if (counters.rollback_count() < rollback_count) {
+    const uint64_t skipped_count = (rollback_count - counters.rollback_count()) * kRollbackIdMargin;
+    counters.set_allocated_id_count(counters.allocated_id_count() + skipped_count);
     counters.set_rollback_count(rollback_count);
+    if (rollback_count > initial_rollback_count)
+      state_.feed.AddRollbackRecord(skipped_count, clock_.GenerateTimestamp(), counters);
   }
-  state_.committed_id_count = state_.counters.allocated_id_count();
-  clock_.ObserveTimestamp(state_.counters.clock_ns());
-  co_return co_await state_.feed.Load(database, state_.counters);
+  state_.committed_id_count = counters.allocated_id_count();
+  co_return {};
 }
 
 Task<Status> JournaledStore::Execute(absl::FunctionRef<Status(Transaction&)> body) {

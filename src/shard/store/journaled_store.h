@@ -14,7 +14,8 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
 
   // Call it first. The replica's database must have the whole journal. `rollback_count` counts
   // the losses that the journal may have had, after each of which a range of ids is skipped.
-  Task<Status> Load(uint64_t rollback_count);
+  // Those beyond `initial_rollback_count` also skip feed record numbers, and add a ROLLBACK record.
+  Task<Status> Load(uint64_t rollback_count, uint64_t initial_rollback_count);
 
   Task<Status> Execute(absl::FunctionRef<Status(Transaction&)> body) override;
   Task<Result<std::vector<uint64_t>>> ListOwners(Table table, uint64_t begin_owner,

@@ -1,0 +1,95 @@
+"""The feed after `node accept-loss` has discarded records that consumers had read."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from epochfs import Client, Feed, FeedReader
+from harness import Cluster
+from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, roll_back_storage, write_files
+from test_feed_paths import get_lag
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    unstarted_cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    unstarted_cluster.run("feed", "register", "reader")
+    return unstarted_cluster
+
+
+def create_symlinks(cluster: Cluster, *paths: str) -> None:
+    with Client(cluster.config_path) as client:
+        for path in paths:
+            client.symlink("target", path)
+
+
+def read_through_name(reader: FeedReader, name: str) -> list[dict[str, Any]]:
+    records: list[dict[str, Any]] = []
+    while not records or records[-1].get("name") != name:
+        batch = reader.read_batch(timeout=60)
+        assert batch, f"no record has name={name}"
+        records += batch
+    return records
+
+
+def test_no_feed_record_number_is_reused_after_an_accepted_loss(cluster: Cluster) -> None:
+    with roll_back_storage(cluster):
+        write_files(cluster, "old")
+        lost_numbers = {record["record"] for record in cluster.read_feed("reader")}
+    write_files(cluster)
+    assert lost_numbers.isdisjoint(record["record"] for record in cluster.read_feed("reader"))
+
+
+def test_cursor_of_a_lost_record_skips_no_new_record(cluster: Cluster) -> None:
+    create_symlinks(cluster, "/kept")
+    with roll_back_storage(cluster):
+        create_symlinks(cluster, "/lost-0", "/lost-1")
+        cursor = cluster.read_feed("reader")[-1]["record"]
+    create_symlinks(cluster, "/0", "/1", "/2")
+    records = cluster.read_feed("reader", "--shard", "0", "--from", str(cursor + 1))
+    assert [record.get("name") for record in records] == [None, "0", "1", "2"]
+    assert (records[0]["type"], records[0]["previous_record"]) == ("rollback", 1)
+    assert cluster.read_feed("reader", "--type", "write", "--under", "/other") == records[:1]
+
+    cluster.restart_nodes("metadata-0")
+    assert cluster.read_feed("reader")[1:] == records
+    assert get_lag(cluster, "reader") == 5
+    cluster.run("feed", "ack", "reader", "--shard", 0, "--through", cursor)
+    assert cluster.read_feed("reader") == records
+    assert get_lag(cluster, "reader") == 4
+
+
+def test_open_reader_continues_without_the_lost_directory_names(cluster: Cluster) -> None:
+    with Client(cluster.config_path) as client:
+        client.mkdir("/kept")
+    with Feed(cluster.config_path) as feed, feed.open_reader("reader", paths=True) as reader:
+        with roll_back_storage(cluster), Client(cluster.config_path) as client:
+            client.rename("/kept", "/lost")
+            client.symlink("target", "/lost/old")
+            assert read_through_name(reader, "old")[-1]["path"] == "/lost/old"
+        paths = [f"/kept/{index}" for index in range(3)]
+        create_symlinks(cluster, *paths)
+        assert [record.get("path") for record in read_through_name(reader, "2")] == [None, *paths]
+
+
+def test_indexer_refuses_a_database_with_lost_changes(cluster: Cluster, tmp_path: Path) -> None:
+    command = "feed", "index", "reader", "--database", tmp_path / "index", "--until-current"
+    cluster.run(*command)
+    with roll_back_storage(cluster):
+        create_symlinks(cluster, "/lost")
+        cluster.run(*command)
+    create_symlinks(cluster, "/0", "/1")
+    assert "rolled back to record=0" in cluster.run(*command, check=False).stderr
+    os.remove(tmp_path / "index")
+    cluster.run("feed", "deregister", "reader")
+    cluster.run(*command)
+
+
+def test_shard_that_is_added_after_a_loss_starts_at_record_1(cluster: Cluster) -> None:
+    with roll_back_storage(cluster):
+        create_symlinks(cluster, "/lost")
+    cluster.run("shard", "add", "--count", 1)
+    with Feed(cluster.config_path) as feed:
+        assert feed.get_last_records()[1] == 0
