@@ -11,10 +11,7 @@ waits only while the shard produces records faster than it archives them.
 **An ended process is not protected from another with its name and key.** No fix is possible; see
 [feed-consumer-takeover.md](feed-consumer-takeover.md).
 
-**With skewed clocks, a change just after a directory's rename can have the old path.** The path is right
-for the record's `time`, but that time precedes the rename's. It needs a client that has heard from none of
-the rename's shards since, as with a file that is already open. A fix would have each rename of a directory
-exchange clocks with every shard before and after it, so that one unavailable shard stops them all. That was not built.
+A wrong path beside a rename with skewed clocks was [fixed later](feed-paths-and-clocks.md).
 
 A review also suspected that skewed renames could form a cycle, and leave a record without a path. That
 did not occur in 2,770 random renames by four clients on real processes with one clock 60 s ahead, nor in

@@ -50,6 +50,10 @@ inline constexpr Method<pb::ReadFeedRequest, pb::ReadFeedResponse> kReadFeed{
 inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kRenewConsumerLease{
     {506, "RenewConsumerLease", kFeedRoles}};
 
+// See feed/server/clock_exchange.h.
+inline constexpr Method<pb::ExchangeClockRequest, pb::ExchangeClockResponse> kExchangeClock{
+    {507, "ExchangeClock", Role::kServer}};
+
 inline constexpr size_t kMaxLinkQueryCount = 256;
 
 // Returns the names that the shard's directories had at the times of retained records.

@@ -7,6 +7,7 @@
 
 #include "base/size.h"
 #include "feed/consumer_keys.h"
+#include "feed/server/clock_exchange.h"
 #include "feed/server/feed_tables.h"
 #include "feed/server/shard_addition.h"
 #include "map/health_problem.h"
@@ -89,6 +90,7 @@ void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
   routes.Add(kRenewConsumerLease, &FeedService::RenewConsumerLease);
   routes.Add(kGetFeedStatus, &FeedService::GetFeedStatus);
   routes.Add(kReadFeed, &FeedService::ReadFeed);
+  routes.Add(kExchangeClock, &FeedService::ExchangeClock);
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
@@ -121,6 +123,8 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RegisterConsumer(
     transaction.OnCommit([this, cursors] { leases_.RetainLeases(cursors); });
     return {};
   }));
+  // A rename without consumers has not published its time.
+  CO_RETURN_IF_ERROR(co_await PublishClock(shard_));
   co_return MakeConsumerResponse(shard_.map());
 }
 
@@ -210,6 +214,7 @@ Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/
   CO_RETURN_IF_ERROR(
       co_await shard_.map_follower.WaitForEpoch(Epoch{request.min_epoch()}, kMaxFeedWait));
   pb::FeedStatus status;
+  status.set_clock_ns(shard_.clock.latest_ns());
   if (request.should_journal_clock()) {
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
       RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
@@ -257,6 +262,11 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
   }
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute(select_records));
   co_return response;
+}
+
+Task<Result<pb::ExchangeClockResponse>> FeedService::ExchangeClock(
+    CallContext& /*context*/, pb::ExchangeClockRequest& request) {
+  return AnswerClockExchange(shard_, request);
 }
 
 Result<uint64_t> FeedService::ResolveStartRecord(Transaction& transaction,

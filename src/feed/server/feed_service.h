@@ -31,6 +31,8 @@ class FeedService {
   Task<Result<pb::FeedStatus>> GetFeedStatus(CallContext& context,
                                              pb::GetFeedStatusRequest& request);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);
+  Task<Result<pb::ExchangeClockResponse>> ExchangeClock(CallContext& context,
+                                                        pb::ExchangeClockRequest& request);
 
   Status ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor,
                      const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,

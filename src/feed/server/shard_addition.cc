@@ -17,6 +17,7 @@ Task<Result<pb::FeedStatus>> AnnounceShard(const ShardContext& shard, uint64_t c
     request.set_shard_id(index);
     CO_ASSIGN_OR_RETURN(status, co_await CallShard(shard.rpc, shard.map_follower, ShardId{index},
                                                    kGetFeedStatus, request));
+    shard.clock.ObserveTimestamp(status.clock_ns());  // Covers the earlier calls of PublishClock.
   }
   co_return status;
 }

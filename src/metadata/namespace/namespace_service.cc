@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "feed/server/clock_exchange.h"
 #include "metadata/files/file_operations.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/unclosed_files.h"
@@ -159,9 +160,13 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
                                                           pb::RenameRequest& request) {
   Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
   std::optional<pb::EntryTarget> target;
+  std::optional<Status> clock_status;
+  const auto collect_clocks = [&]() -> Task<> { clock_status = co_await CollectClocks(context_); };
   const auto planner = [&](OperationPlan& plan) -> Status {
     ASSIGN_OR_RETURN(target, PlanRename(plan, request));
-    return {};
+    if (!target || !S_ISDIR(target->file_type())) return {};
+    if (!clock_status) return plan.transaction().RetryAfter(collect_clocks());
+    return *clock_status;
   };
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::RenameResponse& response) -> Status {
@@ -178,7 +183,15 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
     }
     return {};
   };
-  co_return co_await executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body);
+  CO_ASSIGN_OR_RETURN(
+      pb::RenameResponse response,
+      co_await executor_.ExecuteMutation<pb::RenameResponse>(call, request.header(), body));
+  // Also for a journaled response, whose server may have failed at this point.
+  if (S_ISDIR(response.entry().file_type())) {
+    context_.runtime.ReachTracePoint("rename.directory_committed");
+    CO_RETURN_IF_ERROR(co_await PublishClock(context_));
+  }
+  co_return response;
 }
 
 Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& call,
