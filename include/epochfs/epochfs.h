@@ -170,7 +170,8 @@ int epochfs_feed_acknowledge(epochfs_feed* feed, const char* consumer, uint32_t 
 
 // Follows every shard, and delivers each record after those that it depends on. `cursors` holds
 // each shard's last processed record. A cursor of 0, or NULL for all, starts at the first
-// unacknowledged record.
+// unacknowledged record. While the reader is open, no other connection can start to acknowledge
+// its shards for `consumer`.
 int epochfs_feed_open_reader(epochfs_feed* feed, const char* consumer, const uint64_t* cursors,
                              epochfs_feed_reader** reader);
 

@@ -101,6 +101,7 @@ int epochfs_feed_open_reader_with_options(epochfs_feed* feed, const char* consum
           {options->cursors, options->cursors == nullptr ? 0 : options->cursor_count}),
       .worker_index = options->worker_index,
       .worker_count = std::max(options->worker_count, 1U),
+      .should_hold_leases = true,
       .should_add_paths = options->should_add_paths != 0};
   return ToReturnValue(feed->executor.Run([&]() -> Task<Status> {
     RecordFilter& filter = reader_options.filter;

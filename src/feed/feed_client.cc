@@ -90,12 +90,18 @@ Task<Status> FeedClient::DeregisterConsumer(std::string name) {
   co_return Status{};
 }
 
-Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_t through_record,
-                                     AcknowledgeOptions options) {
+pb::AcknowledgeFeedRequest FeedClient::MakeAcknowledgeRequest(const std::string& name,
+                                                              ShardId shard_id) const {
   pb::AcknowledgeFeedRequest request;
   request.set_shard_id(ToInteger(shard_id));
   request.set_consumer_name(name);
   request.set_has_held_lease(acquired_leases_.contains({name, shard_id}));
+  return request;
+}
+
+Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_t through_record,
+                                     AcknowledgeOptions options) {
+  pb::AcknowledgeFeedRequest request = MakeAcknowledgeRequest(name, shard_id);
   request.set_through_record(through_record);
   request.set_is_transient(options.is_transient);
   request.set_index_id(options.index_id);
@@ -105,6 +111,18 @@ Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_
     lease_renewals_.Spawn(RunLeaseRenewal(std::move(name), shard_id));
   }
   co_return Status{};
+}
+
+Task<> FeedClient::HoldLease(std::string name, ShardId shard_id) {
+  pb::AcknowledgeFeedRequest request = MakeAcknowledgeRequest(name, shard_id);
+  request.set_is_lease_only(true);
+  while (true) {
+    const auto response = co_await Call(kAcknowledgeFeed, request);
+    if (response) break;
+    if (!HasErrorCode(response, ErrorCode::kNotFound)) co_return;
+    co_await rpc_.runtime().Sleep(kLeaseRenewalInterval);
+  }
+  co_await RunLeaseRenewal(std::move(name), shard_id);
 }
 
 Task<> FeedClient::RunLeaseRenewal(std::string name, ShardId shard_id) {

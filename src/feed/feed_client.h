@@ -54,6 +54,9 @@ class FeedClient {
   // renews it.
   Task<Status> Acknowledge(std::string name, ShardId shard_id, uint64_t through_record,
                            AcknowledgeOptions options = {});
+  // Acquires the lease like Acknowledge, once `name` is registered, and renews it until the task is
+  // cancelled. Returns if the shard refuses the lease.
+  Task<> HoldLease(std::string name, ShardId shard_id);
   // Returns each shard's last record and cursors, indexed by shard.
   Task<Result<std::vector<pb::FeedStatus>>> GetStatus();
   Task<Result<pb::FeedStatus>> GetShardStatus(ShardId shard_id);
@@ -66,6 +69,8 @@ class FeedClient {
   FeedClient(ConnectionPool& pool, std::unique_ptr<MapServiceClient> map_service,
              Registration registration, Duration retry_timeout);
 
+  pb::AcknowledgeFeedRequest MakeAcknowledgeRequest(const std::string& name,
+                                                    ShardId shard_id) const;
   Task<> RunLeaseRenewal(std::string name, ShardId shard_id);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(pb::ReadFeedRequest request, Bytes* payload);
   template <typename Request, typename Response>

@@ -35,7 +35,9 @@ FeedReader::FeedReader(FeedClient& client, std::string name, FeedReaderOptions o
       options_(std::move(options)),
       map_subscription_(client.map_follower().Subscribe(
           [this](const MapChange& /*change*/) { state_changed_.NotifyAll(); })) {
+  options_.start_records.resize(client_.shard_count());
   StartFetches();
+  if (options_.should_hold_leases) lease_tasks_.Spawn(RunShardDiscovery());
 }
 
 Task<Result<ShardBatch>> FeedReader::ReadBatch(Duration max_wait) {
@@ -100,14 +102,29 @@ void FeedReader::RequireDependencies() {
   }
 }
 
+void FeedReader::AddShards() {
+  for (uint32_t index = shards_.size(); index < client_.shard_count(); ++index) {
+    // An added shard's cursor would hide the records that another process has acknowledged.
+    const uint64_t start_record =
+        index < options_.start_records.size() ? options_.start_records[index] : 1;
+    shards_.push_back({.consumer = FeedConsumer(client_, name_, ShardId{index}, start_record)});
+    if (!IsSelected(index)) continue;
+    shards_.back().cursor = shards_.back().consumer.cursor();
+    if (options_.should_hold_leases) lease_tasks_.Spawn(client_.HoldLease(name_, ShardId{index}));
+  }
+}
+
+// Acquires the leases of added shards between the calls of ReadBatch too.
+Task<> FeedReader::RunShardDiscovery() {
+  while (true) {
+    co_await state_changed_.Wait();
+    AddShards();
+  }
+}
+
 void FeedReader::StartFetches() {
   has_unexamined_reply_ = false;
-  for (uint32_t index = shards_.size(); index < client_.shard_count(); ++index) {
-    const uint64_t start_record =
-        index < options_.start_records.size() ? options_.start_records[index] : 0;
-    shards_.push_back({.consumer = FeedConsumer(client_, name_, ShardId{index}, start_record)});
-    if (IsSelected(index)) shards_.back().cursor = shards_.back().consumer.cursor();
-  }
+  AddShards();
   RequireDependencies();
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = shards_[index];

@@ -18,6 +18,7 @@ struct ShardBatch : FeedBatch {
 
 struct FeedReaderOptions {
   // Indexed by shard. A value of 0, or none, selects the consumer's first unacknowledged record.
+  // A shard that is added while the reader exists starts at record 1.
   std::vector<uint64_t> start_records;
   // Reads only this shard, and ignores its records' dependencies.
   std::optional<ShardId> shard_id;
@@ -27,6 +28,8 @@ struct FeedReaderOptions {
   uint32_t worker_count = 1;
   // Reads the records that exist at the start and those that they depend on, lowest shard first.
   bool should_stop_at_end = false;
+  // Keeps other processes from acknowledging the selected shards. See FeedClient::HoldLease.
+  bool should_hold_leases = false;
   bool should_add_paths = false;  // A filter with a subtree implies it.
   RecordFilter filter;            // A batch omits the other records, but its cursor covers them.
 };
@@ -68,6 +71,8 @@ class FeedReader {
   bool AreDependenciesMet(const pb::FeedRecord& record) const;
   bool IsDeliverable(const Shard& shard) const;
   void RequireDependencies();
+  void AddShards();
+  Task<> RunShardDiscovery();
   void StartFetches();
   Task<> RunFetch(Shard& shard, Task<Result<FeedBatch>> fetch);
   Task<Result<FeedBatch>> FetchBatch(Shard& shard);
@@ -85,6 +90,7 @@ class FeedReader {
   Condition state_changed_;
   MapFollower::Subscription map_subscription_;
   TaskScope fetches_;
+  TaskScope lease_tasks_;
 };
 
 }  // namespace epochfs

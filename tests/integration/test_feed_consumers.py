@@ -16,6 +16,7 @@ from epochfs import Client, Feed
 from epochfs._library import Handle
 from harness import Cluster
 from harness.program import REPOSITORY_DIRECTORY
+from test_mount_eviction import get_errno
 
 PAUSED_CONSUMER_PROGRAM = """
 import errno, os, signal, sys
@@ -149,6 +150,31 @@ def test_idle_connection_keeps_its_consumer_until_it_is_unreachable(cluster: Clu
         assert cluster.read_feed("idle") == records[1:]
         del feed
         second_feed.acknowledge_records("idle", 0, 5)
+
+
+def test_reader_holds_a_shard_before_its_first_acknowledgement(cluster: Cluster) -> None:
+    with Feed(cluster.config_path) as feed, Feed(cluster.config_path) as second_feed:
+        feed.register_consumer("reading")
+        add_records(cluster, "reading")
+        with feed.open_reader("reading") as reader:
+            assert reader.read_batch(timeout=60)
+            error_number = get_errno(lambda: second_feed.acknowledge_records("reading", 0, 5))
+            assert error_number == errno.EBUSY
+
+
+def test_idle_reader_holds_an_added_shard_until_it_is_closed(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--metadata-servers", 1, "--storage-nodes", 3)
+    with Feed(cluster.config_path) as feed, Feed(cluster.config_path) as second_feed:
+        feed.register_consumer("reading")
+        with feed.open_reader("reading", worker_index=1, worker_count=2):
+            cluster.run("shard", "add", "--count", 2)
+            assert len(feed.get_last_records()) == len(second_feed.get_last_records()) == 3
+            time.sleep(3)  # The reader retries a starting shard at intervals of up to 250 ms.
+            error_number = get_errno(lambda: second_feed.acknowledge_records("reading", 1, 0))
+            assert error_number == errno.EBUSY
+            second_feed.acknowledge_records("reading", 2, 0)  # Another worker's shard.
+        second_feed.acknowledge_records("reading", 1, 0)
 
 
 def test_library_calls_wait_through_a_long_outage(cluster: Cluster) -> None:

@@ -163,7 +163,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
     cursor.set_acknowledged_record(
         std::max(cursor.acknowledged_record(), request.through_record()));
     cursor.set_index_id(request.index_id());
-    if (cursor.key_name().empty() && context.role == Role::kConsumer)
+    if (cursor.key_name().empty() && context.role == Role::kConsumer && !request.is_lease_only())
       cursor.set_key_name(context.key->label.GetDisplayName());
     if (cursor.SerializeAsString() == previous_value) return {};
     RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
