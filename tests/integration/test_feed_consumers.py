@@ -186,11 +186,25 @@ def test_library_calls_wait_through_a_long_outage(cluster: Cluster) -> None:
         try:
             acknowledgement = executor.submit(feed.acknowledge_records, "waiting", 0, 0)
             read = executor.submit(feed.open_reader("waiting").read_batch, timeout=300)
-            time.sleep(63)  # Longer than the retry timeout of the commands.
+            time.sleep(63)  # Longer than FeedClient::kDefaultRetryTimeout.
         finally:
             cluster.start_nodes(*names)
         acknowledgement.result()
         assert list(read.result() or []) == records
+
+
+@pytest.mark.long_scenario
+def test_feed_command_waits_through_a_long_outage(cluster: Cluster) -> None:
+    cluster.run("feed", "register", "waiting")
+    add_records(cluster, "waiting")
+    names = cluster.list_node_names("metadata")
+    cluster.kill_nodes(*names)
+    try:
+        command = cluster.spawn("feed", "ack", "waiting", "--shard", "0", "--through", "1")
+        time.sleep(70)
+    finally:
+        cluster.start_nodes(*names)
+    assert command.wait(timeout=120) == 0
 
 
 def test_threads_share_a_reader(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
