@@ -17,6 +17,11 @@ whether the kernel has ignored a reply.
 **What remains.** The worker needs the lock of the mount's root directory. After a removal there, it runs after the reply, and later
 path walks wait for it, so only a `link` that overlaps the removal can fail. The same holds if the worker takes over 1 s.
 
+An independent test of this fix, by a model, showed that a create or rename in the root can wait for the removal while the worker
+waits for the root, until that 1 s ends. That slowed `rm` after another client's `cp -al`. The worker now runs only for a file that is open
+on the mount (`test_unlink_of_a_closed_file_does_not_wait_for_the_root`). Such a file can still wait, and a `link` through
+an `O_PATH` descriptor, or one whose lookup overlaps the removal, can still fail.
+
 **Tests.** `test_link_counts.py`; the 5 cases with a remote link failed before. The case with a concurrent `fstat` did not, because
 the next `fstat` corrects the count. `test_link_beside_an_unlink_in_the_root_directory` is the expected failure for what remains.
 

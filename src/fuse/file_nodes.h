@@ -26,6 +26,7 @@ class FileNodes {
   // A bind mount of a file or an O_PATH descriptor keeps its node, so a call that `is_restarted`
   // may open any node whose pages no other node or evicted mapping can change.
   Status RecordOpen(KernelNode node, FileHandle handle, int open_flags, bool is_restarted);
+  bool IsOpen(InodeId inode) const { return open_nodes_.contains(inode); }
   void RecordClose(KernelNode node, FileHandle handle);
   void RecordEviction();
   std::optional<FileHandle> FindWritableHandle(InodeId inode) const;

@@ -35,7 +35,8 @@ Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode fil
   removal->thread = mount_.threads.GetRecord(thread_id);
   last_removals_.Store(file.inode(), removal);
   const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
-  if (min_link_count < kMinLinkCountBeforeRemoval) {
+  // A `link` by path looks up the file, which refreshes the count.
+  if (min_link_count < kMinLinkCountBeforeRemoval && mount_.file_nodes.IsOpen(file.inode())) {
     refreshes_.Spawn(RefreshLinkCount(file, removal));
     if (!locks_root)
       co_await RunUntil(removal->refreshed.Wait(), mount_.runtime.Sleep(kRootLockTimeout));

@@ -154,3 +154,23 @@ def test_link_follows_an_unlink_that_overlapped_a_stat(mounted_directories: Dire
     with open(directory / "file", "wb") as file:
         os.fchmod(file.fileno(), SETUID_MODE)
         run_race(link_and_unlink, *[lambda: os.fstat(file.fileno())] * 4)
+
+
+def test_unlink_of_a_closed_file_does_not_wait_for_the_root(cluster: Cluster) -> None:
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+    (first / "data").mkdir()
+    names = [str(index) for index in range(20)]  # Waits of 1 s each would outlast a lease.
+    for name in names:
+        (first / "data" / name).touch()
+        os.link(second / "data" / name, second / f"data/link{name}")
+    assert not (paused / "blocked").exists()
+    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+        directory = os.open(first / "data", os.O_PATH)
+        stack.callback(os.close, directory)
+        paused.pause()  # Its grant blocks the mkdir, which has the kernel's lock on the root.
+        stack.callback(paused.resume)
+        creation = executor.submit(os.mkdir, first / "blocked")
+        time.sleep(0.3)
+        for name in names:
+            os.unlink(name, dir_fd=directory)
+        assert not creation.done()
