@@ -111,7 +111,7 @@ class Client {
   // Never waits: written data is already durable. Starts to remove the locks of each owner whose
   // latest lock request used `file`, even if that request was cancelled or is still in progress.
   Status Close(FileHandle file);
-  // Waits until the feed has the record for the last Close of `inode`, or until an eviction.
+  // Waits until the feed has the record for the last Close of `inode`, or until the lease ends.
   Task<> FlushClose(InodeId inode);
   // Queues the unlocks that Close would queue, and keeps the file open.
   void ReleaseLocks(FileHandle file);

@@ -5,7 +5,9 @@ import os
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from operator import methodcaller
 from typing import IO, Any
 
 import pytest
@@ -113,6 +115,18 @@ def test_library_reports_a_close_before_an_exit_without_a_disconnect(cluster: Cl
         check=True,
     )
     assert list_closes(cluster) == [("/file", "closed", 4)]
+
+
+def test_library_close_returns_during_an_outage(cluster: Cluster) -> None:
+    server_names = cluster.list_node_names("metadata")
+    with Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+        files = [client.open(f"/{index}", "w") for index in range(FILE_COUNT)]
+        cluster.pause_nodes(*server_names)
+        try:
+            list(executor.map(methodcaller("close"), files, timeout=60))
+        finally:
+            cluster.resume_nodes(*server_names)
+        assert all(file.closed for file in files)
 
 
 def test_creation_and_truncation_report_an_eviction(cluster: Cluster) -> None:

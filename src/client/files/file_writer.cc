@@ -301,7 +301,12 @@ void FileWriter::CloseStreamLater(InodeId inode_id) {
 Task<Status> FileWriter::FlushClose(InodeId inode_id) {
   if (const auto stream = FindStream(inode_id); stream && stream->is_file_closed())
     CloseStream(inode_id);
-  co_await FinishPreviousClose(inode_id);
+  const auto wait_for_lease_end = [&]() -> Task<> {
+    const ShardSession& session = sessions_.GetSession(inode_id);
+    while (context_.runtime.GetTime() < session.lease_expiry())
+      co_await context_.runtime.Sleep(session.lease_expiry() - context_.runtime.GetTime());
+  };
+  co_await RunUntil(FinishPreviousClose(inode_id), wait_for_lease_end());
   co_return {};
 }
 

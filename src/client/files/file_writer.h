@@ -52,7 +52,7 @@ class FileWriter {
   // The same at the file's last close, which it reports for the feed. The stream closes together
   // with the next mutation, which is usually a rename or a create.
   void CloseStreamLater(InodeId inode_id);
-  // Sends a report that CloseStreamLater has deferred, and waits for it.
+  // Sends a report that CloseStreamLater has deferred, and waits for it while the lease lasts.
   Task<Status> FlushClose(InodeId inode_id);
   // Call before a truncation, which the report of an earlier open's close must not include.
   Task<> FinishPreviousClose(InodeId inode_id);
