@@ -15,7 +15,7 @@ constexpr size_t kPageSize = 248 * kKiB;
 constexpr size_t kMaxBatchSize = 2 * kMiB;
 // The deletion log is slow, and only a sealed container is released: a large one grows for hours.
 constexpr size_t kMaxDeletionContainerSize = 512 * kKiB;
-// Until the marker follows it, a damaged last commit cannot be told from a torn one.
+// A marker repeats the last commit mark in its container, where it outlasts the mark's slot.
 constexpr Duration kMarkerDelay = 1s;
 // A file of zeros is sized to last this long, so zeros cost about as much as the log itself.
 constexpr Duration kPreparedFileDuration = 30s;
@@ -40,10 +40,11 @@ Task<Status> WaitForCommit(CommitPtr commit) {
   co_return commit->status;
 }
 
-ContainerLog::ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache,
-                           Lsn& next_lsn, LogKind kind, CommitCallback on_commit)
+ContainerLog::ContainerLog(Runtime& runtime, ContainerSet& containers, CommitMarks& marks,
+                           RangeCache& cache, Lsn& next_lsn, LogKind kind, CommitCallback on_commit)
     : runtime_(runtime),
       containers_(containers),
+      marks_(marks),
       cache_(cache),
       next_lsn_(next_lsn),
       kind_(kind),
@@ -90,6 +91,7 @@ void ContainerLog::OpenBatch() {
   batches_.push_back({.container = container_,
                       .offset = offset_,
                       .first_entry_index = entry_count_,
+                      .commit_index = commit_count_++,
                       .commit = std::make_shared<Commit>(kind_)});
   // Its write may overlap those from this batch on, but no earlier one.
   const Batch& overlapped = *(batches_.end() - std::min(batches_.size(), GetMaxWriteCount(kind_)));
@@ -123,7 +125,10 @@ void ContainerLog::AppendEntry(EntryHeader& header, std::string_view payload) {
   std::array<char, kMaxEntryHeaderSize> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   AppendBytes(EncodeEntryHeader(header, offset_, buffer));
   AppendBytes(payload);
-  batches_.back().needs_marker |= header.fields.type == EntryType::kRecord;
+  if (header.fields.type == EntryType::kRecord) {
+    batches_.back().needs_marker = true;
+    batches_.back().record_end_index = entry_count_;
+  }
   container_->last_lsn = std::max(container_->last_lsn, header.fields.lsn);
   containers_.Extend(*container_, offset_);
 }
@@ -170,7 +175,8 @@ Task<> ContainerLog::RunCommitLoop() {
       if (started_count_ + 1 == batches_.size()) co_await runtime_.WaitForIdle();
       if (!CanStartWrite()) continue;
       if (started_count_ + 1 == batches_.size() && is_batch_open_) CloseBatch();
-      if (started_count_ > 0) runtime_.ReachTracePoint("storage.writes_overlapped");
+      if (started_count_ > CountSyncedBatches())
+        runtime_.ReachTracePoint("storage.writes_overlapped");
       writes_.Spawn(WriteBatch(batches_[started_count_++]));
     } else {
       co_await changed_.Wait();
@@ -178,13 +184,19 @@ Task<> ContainerLog::RunCommitLoop() {
   }
 }
 
+size_t ContainerLog::CountSyncedBatches() const {
+  return std::ranges::find(batches_, false, &Batch::is_synced) - batches_.begin();
+}
+
 bool ContainerLog::CanStartWrite() const {
-  if (started_count_ >= std::min(batches_.size(), GetMaxWriteCount(kind_))) return false;
-  if (started_count_ == 0) return true;
+  if (started_count_ >= std::min(batches_.size(), CommitMarks::kSlotsPerLog)) return false;
+  const size_t synced_count = CountSyncedBatches();
+  if (started_count_ == synced_count) return true;
+  if (started_count_ - synced_count >= GetMaxWriteCount(kind_)) return false;
   // A container's header is synced after the previous container, and before its other commits. An
   // extension runs alone, because only one of the concurrent syncs would get a metadata error.
   const Batch& batch = batches_[started_count_];
-  return batches_.front().offset > 0 && batch.offset > 0 &&
+  return batches_[synced_count].offset > 0 && batch.offset > 0 &&
          batch.offset + batch.size <= batch.container->allocated_size;
 }
 
@@ -193,12 +205,28 @@ Task<> ContainerLog::WriteBatch(Batch& batch) {
   if (batch.is_extension && kind_ == LogKind::kJournal)
     runtime_.ReachTracePoint("storage.journal_file_extended");
   const TimePoint start_time = runtime_.GetTime();
-  batch.status =
+  Status status =
       co_await containers_.WriteAndSync(*batch.container, batch.offset, std::move(batch.pages));
+  batch.is_synced = status.has_value();
+  if (batch.is_synced && batch.record_end_index > 0) {
+    changed_.NotifyAll();
+    status = co_await WriteCommitMark(batch);
+  }
+  batch.status = std::move(status);
   changed_.NotifyAll();
   if (!*batch.status) co_return;
   kCommitLatency.Observe(runtime_.GetTime() - start_time);
   kWrittenBytes.Increment(batch.size);
+}
+
+Task<Status> ContainerLog::WriteCommitMark(const Batch& batch) {
+  // The mark also covers the earlier commits, whose writes may overlap this one.
+  while (batches_.front().commit_index + CountSyncedBatches() <= batch.commit_index) {
+    if (const auto& failure = batches_[CountSyncedBatches()].status) co_return *failure;
+    co_await changed_.Wait();
+  }
+  co_return co_await marks_.WriteMark(batch.container->header, batch.record_end_index,
+                                      batch.commit_index);
 }
 
 void ContainerLog::AvoidSmallExtensions(const Batch& synced_batch) {

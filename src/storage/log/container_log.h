@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "storage/log/commit_marks.h"
 #include "storage/log/container_set.h"
 #include "storage/log/range_cache.h"
 #include "storage/log/small_commit_detector.h"
@@ -27,7 +28,7 @@ Task<Status> WaitForCommit(CommitPtr commit);
 // A write takes everything that was queued meanwhile. One is in flight at a time, or a few in the
 // journal log, and they finish in order. Only those can be torn. A failed write also fails every
 // later commit that is queued, and the log continues in a new container: the failed range is never
-// written or synced again.
+// written or synced again. A commit with records succeeds only once CommitMarks has it.
 class ContainerLog {
  public:
   struct Position {
@@ -39,8 +40,8 @@ class ContainerLog {
   using CommitCallback = std::function<void(const Commit&)>;
 
   // `next_lsn` is shared by all logs. The log adds the pages that it writes to `cache`.
-  ContainerLog(Runtime& runtime, ContainerSet& containers, RangeCache& cache, Lsn& next_lsn,
-               LogKind kind, CommitCallback on_commit);
+  ContainerLog(Runtime& runtime, ContainerSet& containers, CommitMarks& marks, RangeCache& cache,
+               Lsn& next_lsn, LogKind kind, CommitCallback on_commit);
 
   // Copies an entry into the next commit. Sets the header's nonce, index and synced_entry_count.
   Position Append(EntryHeader header, std::string_view payload);
@@ -52,13 +53,16 @@ class ContainerLog {
     Container* container;
     uint32_t offset;
     uint32_t first_entry_index;
+    uint64_t commit_index;
     CommitPtr commit;
     BytesList pages;
     uint32_t size = 0;
     uint32_t synced_entry_count = 0;  // See EntryFields.
+    uint32_t record_end_index = 0;    // The entry index after its last record; 0 without a record.
     bool needs_marker = false;  // It has records, or cannot prove that earlier ones are synced.
     bool is_extension = false;
-    std::optional<Status> status;  // Set when its write has ended.
+    bool is_synced = false;
+    std::optional<Status> status;  // Set when its write and that of its mark have ended.
   };
 
   void OpenBatch();
@@ -68,8 +72,11 @@ class ContainerLog {
   void AppendBytes(std::string_view data);
   void AddPageToBatch();
   Task<> RunCommitLoop();
+  // Counts the leading batches that are synced. Their marks may overlap later writes.
+  size_t CountSyncedBatches() const;
   bool CanStartWrite() const;
   Task<> WriteBatch(Batch& batch);
+  Task<Status> WriteCommitMark(const Batch& batch);
   void FinishBatch(const Status& status);
   void AbandonContainer(const Status& error);
   void ScheduleMarker();
@@ -77,6 +84,7 @@ class ContainerLog {
 
   Runtime& runtime_;
   ContainerSet& containers_;
+  CommitMarks& marks_;
   RangeCache& cache_;
   Lsn& next_lsn_;
   LogKind kind_;
@@ -85,6 +93,7 @@ class ContainerLog {
   Container* container_ = nullptr;  // The open container.
   uint32_t offset_ = 0;             // Of the next byte in container_.
   uint32_t entry_count_ = 0;
+  uint64_t commit_count_ = 0;
   SmallCommitDetector small_commit_detector_{kind_};
   ContainerId last_id_{};
   ContainerId last_abandoned_id_{};

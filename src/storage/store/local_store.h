@@ -107,6 +107,7 @@ class LocalStore {
   std::unique_ptr<DiskFile> space_probe_;  // An empty file, for the free space of its disk.
 
   ContainerSet containers_;
+  CommitMarks commit_marks_{runtime_, options_.directory};
   RangeCache write_cache_;
   ContainerReader container_reader_;
   SegmentIndex index_;

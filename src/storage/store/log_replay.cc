@@ -15,11 +15,15 @@ constexpr size_t kScanConcurrency = 8;
 
 class LogReplay {
  public:
-  LogReplay(ContainerSet& containers, SegmentIndex& index)
-      : containers_(containers), index_(index) {
+  LogReplay(ContainerSet& containers, const SyncedEntryCounts& synced_counts, SegmentIndex& index)
+      : containers_(containers), synced_counts_(synced_counts), index_(index) {
     result_.last_lsn = index.tail().checkpoint_lsn;
     for (const auto& [id, container] : containers.containers()) {
       newest_headers_[ToInteger(container.header.log)] = container.header;
+      result_.last_lsn = std::max(result_.last_lsn, ToInteger(id));
+    }
+    // A mark may outlast its container, and must not apply to a later one.
+    for (const auto& [id, count] : synced_counts) {
       result_.last_lsn = std::max(result_.last_lsn, ToInteger(id));
     }
   }
@@ -82,7 +86,7 @@ class LogReplay {
     uint32_t expected_count = entries.empty() ? 0 : entries.back().fields.index + 1;
     // A rebuild also scans the containers that were the newest at earlier crashes.
     if (id == newest.id || id <= newest.last_abandoned_id || IsRebuild()) {
-      CO_ASSIGN_OR_RETURN(expected_count, co_await TruncateLastCommit(entries));
+      CO_ASSIGN_OR_RETURN(expected_count, co_await TruncateLastCommit(id, entries));
     } else if (entries.empty() || entries.back().fields.type != EntryType::kSeal) {
       ++expected_count;
     }
@@ -96,26 +100,38 @@ class LogReplay {
   void FindMissingTailContainers() {
     for (const auto& [id, container] : containers_.containers()) {
       const ContainerId previous_id = container.header.previous_id;
-      if (index_.tail().Contains(previous_id) && !containers_.containers().contains(previous_id) &&
-          !released_ids_.contains(previous_id) &&
-          previous_id > container.header.last_abandoned_id) {
+      if (IsMissingFromTail(previous_id) && previous_id > container.header.last_abandoned_id) {
         ReportLoss(previous_id);
       }
     }
+    for (const auto& [id, count] : synced_counts_) {
+      if (IsMissingFromTail(id)) ReportLoss(id);
+    }
+  }
+
+  bool IsMissingFromTail(ContainerId id) const {
+    return index_.tail().Contains(id) && !containers_.containers().contains(id) &&
+           !released_ids_.contains(id);
   }
 
   // Keeps the intact prefix of the last commit and every later intact record, which may have been
   // acknowledged. Returns the number of entries that must remain if the earlier commits are whole.
-  Task<Result<uint32_t>> TruncateLastCommit(std::vector<ScannedEntry>& entries) {
+  Task<Result<uint32_t>> TruncateLastCommit(ContainerId id, std::vector<ScannedEntry>& entries) {
+    const uint32_t marked_count = synced_counts_.contains(id) ? synced_counts_.at(id) : 0;
     const uint32_t first_index = entries.empty() ? 0 : entries.back().fields.synced_entry_count;
     const auto begin = std::ranges::find_if(
         entries, [&](const ScannedEntry& other) { return other.fields.index >= first_index; });
     const std::vector<ScannedEntry> last_commit(begin, entries.end());
     entries.erase(begin, entries.end());
-    uint32_t expected_count = first_index;
+    uint32_t expected_count = std::max(first_index, marked_count);
     bool is_torn = false;
     for (const ScannedEntry& entry : last_commit) {
       CO_ASSIGN_OR_RETURN(const bool is_intact, co_await IsPayloadIntact(entry));
+      if (entry.fields.index < marked_count) {
+        if (!is_intact) result_.damaged_segments.push_back(GetSegmentKey(entry));
+        entries.push_back(entry);
+        continue;
+      }
       is_torn |= !is_intact || entry.fields.index != expected_count;
       if (!is_intact || (is_torn && entry.fields.type != EntryType::kRecord)) continue;
       entries.push_back(entry);
@@ -168,6 +184,7 @@ class LogReplay {
   }
 
   ContainerSet& containers_;
+  const SyncedEntryCounts& synced_counts_;
   SegmentIndex& index_;
   std::array<ContainerHeader, kLogCount> newest_headers_;
   absl::flat_hash_set<ContainerId> released_ids_;
@@ -177,8 +194,9 @@ class LogReplay {
 
 }  // namespace
 
-Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers, SegmentIndex& index) {
-  LogReplay replay(containers, index);
+Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers,
+                                      const SyncedEntryCounts& synced_counts, SegmentIndex& index) {
+  LogReplay replay(containers, synced_counts, index);
   co_return co_await replay.Run();
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <vector>
+
 #include "storage/index/segment_index.h"
+#include "storage/log/commit_marks.h"
 #include "storage/log/container_set.h"
 
 namespace epochfs {
@@ -8,14 +11,17 @@ namespace epochfs {
 struct ReplayResult {
   Lsn last_lsn = 0;  // At least every LSN and container id on the disk.
   bool has_torn_commit = false;
-  bool may_have_lost_records = false;  // Entries that were synced are missing or unreadable.
+  bool may_have_lost_records = false;        // Entries that were synced are missing or unreadable.
+  std::vector<SegmentKey> damaged_segments;  // Only the last commit of each log is verified.
 };
 
 // Applies the entries after the index's checkpoint to it, and syncs their containers.
 //
-// Damage in the last commit of a log counts as a torn write: the damaged entries are dropped,
-// and the intact records are kept. Damage anywhere else is corruption. There, a record with a valid
-// header stays in the index until it is repaired, and a missing entry sets may_have_lost_records.
-Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers, SegmentIndex& index);
+// Damage at the end of a log counts as a torn write unless `synced_counts` or a later entry shows
+// that it was synced: the damaged entries are dropped, and the intact records are kept. Any other
+// damage is corruption. There, a record with a valid header stays in the index until it is
+// repaired, and a missing entry sets may_have_lost_records.
+Task<Result<ReplayResult>> ReplayLogs(ContainerSet& containers,
+                                      const SyncedEntryCounts& synced_counts, SegmentIndex& index);
 
 }  // namespace epochfs

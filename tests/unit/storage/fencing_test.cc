@@ -9,6 +9,8 @@ using FencingTest = GroupTestFixture;
 
 TEST_F(FencingTest, AdmittedAppendsDrainBeforeTheEpochIsAdopted) {
   simulator().Run([&]() -> Task<> {
+    // Creates the container's file, so that the slow append has only its commit and its mark.
+    CO_ASSERT_OK(co_await Append(node_a_, GrantSegment(group_.group_id), 0, kRecordSize));
     GetProcess(node_a_).disk().SetLatency({1s, 1s});
     TaskScope append;
     append.Spawn([&]() -> Task<> { EXPECT_OK(co_await Append(node_a_, grant_, 0, kRecordSize)); });

@@ -146,7 +146,54 @@ TEST_F(LogReplayTest, ReportsATruncatedContainerOfTheIndex) {
   EXPECT_TRUE(store().damage().is_scrub_needed);
 }
 
-// No marker follows the commit, so its damage counts as a torn write.
+TEST_F(LogReplayTest, ReportsZeroedBlocksAtTheEndOfALog) {
+  std::string content = GetContainerFile(2).Read(0, kMiB);
+  std::fill(content.end() - (2 * kSegmentSize), content.end(), '\0');
+  GetContainerFile(2) = SimulatedFile(content);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::Contains(kSegmentCount));
+  EXPECT_TRUE(HasReportedLoss());
+}
+
+TEST_F(LogReplayTest, ReportsTheLossOfTheNewestContainer) {
+  RemoveFiles(disk().ListFiles(kContainerDirectory).at(2));
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::Contains(kSegmentCount));
+  EXPECT_TRUE(HasReportedLoss());
+}
+
+TEST_F(LogReplayTest, DamagedCommitMarksAreNoLoss) {
+  SimulatedFile& file = *disk().FindFile("/data/commit-marks");
+  for (size_t slot = 0; slot < kLogCount * CommitMarks::kSlotsPerLog; ++slot) {
+    file.CorruptByte((slot * kDiskBlockSize) + offsetof(EntryFields, synced_entry_count));
+  }
+  file.MakeUnreadable(0);
+  EXPECT_THAT(ReopenAndListUnreadableSegments(), testing::IsEmpty());
+  EXPECT_FALSE(HasReportedLoss());
+}
+
+// The store crashes directly after it has acknowledged the record of segment 101.
+class AcknowledgedLastCommitTest : public LogReplayTest {
+ protected:
+  AcknowledgedLastCommitTest() {
+    Reopen();
+    RunInStore([&]() -> Task<> { EXPECT_OK(co_await Append(101, 0, kSegmentSize)); });
+    process().CutPower();
+  }
+};
+
+TEST_F(AcknowledgedLastCommitTest, DamagedPayloadKeepsTheLength) {
+  ASSERT_EQ(disk().CorruptPattern(MakePayload(SegmentId{101}, 800, 16)), 1U);
+  Reopen();
+  RunInStore([&]() -> Task<> { EXPECT_EQ(co_await GetLength(101), kSegmentSize); });
+  EXPECT_TRUE(store().damage().segments.contains(GetKey(101)));
+}
+
+TEST_F(AcknowledgedLastCommitTest, DamagedHeaderIsALoss) {
+  ASSERT_EQ(disk().CorruptPattern(MakeRecord(SegmentId{101}, 0, 1).metadata), 1U);
+  Reopen();
+  EXPECT_TRUE(HasReportedLoss());
+}
+
+// The commit has no mark, as after a crash during its write, so its damage counts as a torn write.
 TEST_F(LogReplayTest, DamageInTheLastCommitKeepsItsIntactRecords) {
   Reopen();
   RunInStore([&]() -> Task<> {
@@ -157,6 +204,7 @@ TEST_F(LogReplayTest, DamageInTheLastCommitKeepsItsIntactRecords) {
     for (const Status& status : co_await WaitForAll(std::move(appends))) EXPECT_OK(status);
   });
   process().Crash();
+  RemoveFiles("/data/commit-marks");
   ASSERT_EQ(disk().CorruptPattern(MakePayload(SegmentId{101}, 800, 16)), 1U);
   ASSERT_EQ(disk().CorruptPattern(MakeRecord(SegmentId{103}, 0, 1).metadata), 1U);
   Reopen();
