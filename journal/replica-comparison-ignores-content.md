@@ -1,10 +1,21 @@
-# The periodic comparison of replicas ignores their content (open)
+# The periodic comparison of replicas ignored their content
 
 **Found by** a model that read the comparison while it fixed the adoption of foreign disks.
 
 **How it shows.** An operator uses `adopt-disk` for another cluster's disk, whose segments have the same ids and lengths. After the
 members' comparison, `status` reports no problem, while `fsck` finds 7 of 20 files with different replicas.
 
-**Cause.** The digests cover ids and lengths, and each record's own checksum is valid. No fix was built; run `fsck` after `adopt-disk`.
+**Cause.** The digests cover ids and lengths, and each record's own checksum is valid.
 
-**Test.** `test_periodic_comparison_finds_different_content`, which is expected to fail.
+**Fix.** The scrub, which reads every segment anyway, asks the next member for the checksum of their common prefix. Other content
+arrives only with another disk, so a pass also begins 30 to 60 s after each start with records. `status` reports a difference
+until the segment is deleted or equal.
+
+Rejected: checksums in the digests need a new index format, and a read of all old records. Repair by majority would destroy
+the only right copy after an erased member has copied from the foreign disk.
+
+**Limit.** Until the operator erases the foreign disk, a read can return its content.
+
+**Tests.** `test_periodic_comparison_finds_different_content` and `RepairTest.StatusWarnsWhileReplicasHaveDifferentContent`.
+
+**Cost.** A scrub reads each replica twice, sends one request for each segment, and also runs after each restart.

@@ -208,6 +208,7 @@ class NodeInstance {
     tasks.Spawn(collector_.RunPasses(options_.collection_interval));
     tasks.Spawn(scrubber_.RunPasses(options_.scrub_interval));
     tasks.Spawn(scrubber_.RunRepairs());
+    tasks.Spawn(content_comparer_.RunRechecks());
     co_await failed.Wait();
     co_return failure;
   }
@@ -246,6 +247,7 @@ class NodeInstance {
     report.set_is_namespace_full(store_.is_namespace_full());
     report.set_damaged_segment_count(store_.damage().segments.size());
     report.set_has_unlocated_damage(scrubber_.HasUnlocatedDamage());
+    report.set_has_different_content(content_comparer_.has_differences());
     group_tracker_.FillReport(report);
 
     kUsedBytes.Set(static_cast<double>(report.used_bytes()));
@@ -282,7 +284,8 @@ class NodeInstance {
 
   OrphanCollector collector_{rpc_, map_client_, follower_.map(), store_};
   ReplicaCopier copier_{rpc_, node_epoch_, store_, buffer_bytes_};
-  Scrubber scrubber_{runtime_, store_, copier_, collector_};
+  ContentComparer content_comparer_{rpc_, node_epoch_, store_, collector_};
+  Scrubber scrubber_{runtime_, store_, copier_, collector_, content_comparer_};
   RepairThrottle repair_throttle_{runtime_};
   GroupCatchUp catch_up_{runtime_, node_epoch_, copier_, collector_, repair_throttle_};
   MemberComparer comparer_{

@@ -175,6 +175,22 @@ def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) 
     assert "has replicas with different content" in cluster.run("fsck", check=False).stdout
 
 
+@pytest.mark.long_scenario
+def test_periodic_comparison_finds_different_content(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    test_fsck_finds_replicas_with_different_content(cluster)
+    wait_until(  # A node compares its replicas 30 to 60 s after its start.
+        lambda: "different content" in str(cluster.get_status()["problems"]),
+        "status reports the difference",
+        120,
+    )
+    cluster.kill_nodes("storage-0")
+    cluster.erase_nodes("storage-0")
+    cluster.start_nodes("storage-0")
+    cluster.wait_until_healthy()
+    cluster.run("fsck")
+
+
 @contextmanager
 def roll_back_storage(cluster: Cluster) -> Iterator[None]:
     """Lose the changes that the block makes in a minimal cluster, and accept the loss."""

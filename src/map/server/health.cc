@@ -50,6 +50,14 @@ void CheckReplicas(const std::string& node_name, const pb::StorageReport& report
   } else if (report.has_unlocated_damage()) {
     add_warning(pb::HealthProblem::SEGMENTS_DAMAGED, "is scrubbing its disk for damaged records");
   }
+  if (report.has_different_content()) {
+    problems.AddWarning(
+        pb::HealthProblem::SEGMENTS_DAMAGED,
+        fmt::format("storage node {} and another member have replicas with different content",
+                    node_name),
+        "`epochfs fsck` names the files and nodes; restart the node that has another cluster's "
+        "disk with an empty one");
+  }
   if (report.incomplete_group_count() > 0) {
     add_warning(pb::HealthProblem::GROUPS_DEGRADED,
                 fmt::format("lacks records in {} replica groups", report.incomplete_group_count()));

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kScrubTimePerByte = 31ns;
 constexpr Duration kScrubTimePerSegment = 1ms;
 constexpr Duration kScrubRetryInterval = 1min;
+// A start may have brought another disk. The delay lets the catch-up run first.
+constexpr Duration kFirstPassDelay = 1min;
 
 const Counter kScrubbedBytes("epochfs_storage_scrubbed_bytes_total",
                              "Payload bytes that scrub passes verified.");
@@ -22,10 +24,11 @@ const Counter kRepairedCount("epochfs_storage_repaired_records_total",
 Task<> Scrubber::RunPasses(Duration interval) {
   DamageReports& damage = store_.damage();
   Backoff jittered_interval(runtime_, interval, interval);
+  const Duration first_delay =
+      store_.usage().record_count() > 0 ? std::min(interval, kFirstPassDelay) : interval;
+  Duration delay = Backoff(runtime_, first_delay, first_delay).TakeNextDelay();
   while (true) {
-    const TimePoint start_time =
-        runtime_.GetTime() +
-        (is_locating_damage_ ? kScrubRetryInterval : jittered_interval.TakeNextDelay());
+    const TimePoint start_time = runtime_.GetTime() + delay;
     while (!damage.is_scrub_needed && runtime_.GetTime() < start_time) {
       co_await runtime_.WaitUntil(damage.changed, start_time);
     }
@@ -35,6 +38,7 @@ Task<> Scrubber::RunPasses(Duration interval) {
     } else {
       LOG(kError, "the scrub pass failed: {}", status.error().message);
     }
+    delay = is_locating_damage_ ? kScrubRetryInterval : jittered_interval.TakeNextDelay();
   }
 }
 
@@ -45,7 +49,7 @@ Task<Status> Scrubber::ScrubAllSegments() {
     if (keys.empty()) co_return {};
     for (const SegmentKey& key : keys) {
       CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
-      co_await store_.reader().FindDamagedRecords(*segment);
+      co_await comparer_.VerifyAndCompare(*segment);
       kScrubbedBytes.Increment(static_cast<double>(segment->length()));
       co_await runtime_.Sleep(kScrubTimePerSegment +
                               (static_cast<int64_t>(segment->length()) * kScrubTimePerByte));

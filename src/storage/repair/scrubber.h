@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/repair/content_comparer.h"
 #include "storage/repair/orphan_collector.h"
 #include "storage/repair/replica_copier.h"
 
@@ -8,12 +9,17 @@ namespace epochfs {
 // Finds damaged records and replaces them with other members' copies.
 class Scrubber {
  public:
-  Scrubber(Runtime& runtime, LocalStore& store, ReplicaCopier& copier, OrphanCollector& collector)
-      : runtime_(runtime), store_(store), copier_(copier), collector_(collector) {}
+  Scrubber(Runtime& runtime, LocalStore& store, ReplicaCopier& copier, OrphanCollector& collector,
+           ContentComparer& comparer)
+      : runtime_(runtime),
+        store_(store),
+        copier_(copier),
+        collector_(collector),
+        comparer_(comparer) {}
 
   // Each runs until it is cancelled.
-  // Verifies all records at a throttled rate, with `interval` between passes unless the store
-  // requests one.
+  // Verifies and compares all records at a throttled rate, with `interval` between passes unless
+  // the store requests one. If the store has records, the first pass starts within a minute.
   Task<> RunPasses(Duration interval);
   // Repairs the segments that any read has reported as damaged.
   Task<> RunRepairs();
@@ -29,6 +35,7 @@ class Scrubber {
   LocalStore& store_;
   ReplicaCopier& copier_;
   OrphanCollector& collector_;
+  ContentComparer& comparer_;
   bool is_locating_damage_ = false;
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/checksum.h"
 #include "base/metrics.h"
 #include "runtime/for_each.h"
 
@@ -190,15 +189,8 @@ Task<Result<pb::VerifySegmentsResponse>> StorageService::VerifySegments(
         const uint64_t min_length = request.segments(response.replicas_size()).min_length();
         pb::VerifySegmentsResponse::Replica& replica = *response.add_replicas();
         CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
-        replica.set_length(segment->length());
         if (segment->length() < min_length) group_tracker_.RequestComparison(key.group_id);
-        const auto add_checksum = [&](const Record& record) {
-          if (record.segment_offset >= min_length) return;
-          replica.set_content_checksum(
-              ComputeCrc32c(std::to_string(record.checksum()), replica.content_checksum()));
-        };
-        replica.set_is_corrupt(
-            !(co_await store_.reader().FindDamagedRecords(*segment, add_checksum)).empty());
+        replica = co_await store_.reader().VerifySegment(*segment, min_length);
         co_return {};
       }));
   co_return response;

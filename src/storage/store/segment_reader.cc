@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace epochfs {
 namespace {
 
@@ -72,6 +74,21 @@ Task<std::vector<uint64_t>> SegmentReader::FindDamagedRecords(
     }
   }
   co_return damaged_offsets;
+}
+
+Task<pb::VerifySegmentsResponse::Replica> SegmentReader::VerifySegment(const Segment& segment,
+                                                                       uint64_t min_length) {
+  const uint32_t deletion_count = segment.deletion_count();
+  pb::VerifySegmentsResponse::Replica replica;
+  replica.set_length(segment.length());
+  const auto add_checksum = [&](const Record& record) {
+    if (record.segment_offset >= std::min(min_length, replica.length())) return;
+    replica.set_content_checksum(
+        ComputeCrc32c(std::to_string(record.checksum()), replica.content_checksum()));
+  };
+  replica.set_is_corrupt(!(co_await FindDamagedRecords(segment, add_checksum)).empty());
+  if (segment.deletion_count() != deletion_count) replica.Clear();
+  co_return replica;
 }
 
 Task<Result<BytesList>> SegmentReader::TryReadPayload(const Segment& segment, uint64_t offset,

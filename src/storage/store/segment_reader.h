@@ -27,6 +27,10 @@ class SegmentReader {
   // `visit` gets the others, in order.
   Task<std::vector<uint64_t>> FindDamagedRecords(const Segment& segment,
                                                  std::function<void(const Record&)> visit = {});
+  // The same, for one element of the response to kVerifySegments. The length is 0 if the segment
+  // is deleted meanwhile.
+  Task<pb::VerifySegmentsResponse::Replica> VerifySegment(const Segment& segment,
+                                                          uint64_t min_length);
 
  private:
   template <typename Function>

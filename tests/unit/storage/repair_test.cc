@@ -259,6 +259,23 @@ TEST_F(RepairTest, StatusWarnsWhileAScrubLocatesDamage) {
   });
 }
 
+TEST_F(RepairTest, StatusWarnsWhileReplicasHaveDifferentContent) {
+  simulator().Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(node_a_, grant_, kLength, kRecordSize));
+    co_await Sleep(5min);
+    EXPECT_FALSE(co_await HasHealthProblem(pb::HealthProblem::SEGMENTS_DAMAGED));
+  });
+  simulator().Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await Append(node_b_, grant_, kLength, kRecordSize / 2));
+    CO_ASSERT_OK(co_await Append(node_b_, grant_, kLength + (kRecordSize / 2), kRecordSize / 2));
+    co_await Sleep(5min);
+    EXPECT_TRUE(co_await HasHealthProblem(pb::HealthProblem::SEGMENTS_DAMAGED));
+    co_await RestartWithEmptyDisk(node_b_);
+    co_await Sleep(30s);
+    EXPECT_FALSE(co_await HasHealthProblem(pb::HealthProblem::SEGMENTS_DAMAGED));
+  });
+}
+
 TEST_F(RepairTest, VerificationOfAShortReplicaStartsItsRepair) {
   simulator().Run([&]() -> Task<> {
     co_await MakeTrustedReplicaIncomplete();

@@ -1,0 +1,84 @@
+#include "storage/repair/content_comparer.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kVerifyTimeout = 15s;
+// Keeps an unreachable member from costing the scrub one timeout for each segment.
+constexpr Duration kRetryDelay = 1min;
+constexpr Duration kRecheckInterval = 10s;
+constexpr size_t kMaxDifferenceCount = 10'000;  // The next pass finds the others again.
+
+}  // namespace
+
+Task<> ContentComparer::VerifyAndCompare(const Segment& segment) {
+  const SegmentKey key = segment.key();
+  const auto local = co_await store_.reader().VerifySegment(segment, segment.length());
+  const ReplicaGroup* group = node_epoch_.map().FindGroup(key.group_id);
+  const auto index =
+      group != nullptr ? group->FindMemberIndex(node_epoch_.node_id()) : std::nullopt;
+  if (!index) co_return;
+  const GroupMembers members = group->node_ids;
+  for (size_t distance = 1; distance < kReplicaCount; ++distance) {
+    const NodeId node_id = members[(*index + distance) % kReplicaCount];
+    const Outcome outcome = co_await CompareWithNode(segment, local, node_id);
+    if (outcome == Outcome::kEqual) co_return;
+    if (outcome != Outcome::kDifferent) continue;
+    if (differences_.size() < kMaxDifferenceCount && differences_.emplace(key, node_id).second) {
+      LOG(kError, "segment_id={} has different content on node_id={}", key.segment_id, node_id);
+    }
+    collector_.AddCandidates({&key, 1});  // No file may refer to it.
+    co_return;
+  }
+}
+
+Task<ContentComparer::Outcome> ContentComparer::CompareWithNode(
+    const Segment& segment, pb::VerifySegmentsResponse::Replica local, NodeId node_id) {
+  if (local.length() == 0) co_return Outcome::kEqual;
+  const pb::NodeInfo* node = node_epoch_.map().FindNode(node_id);
+  if (local.is_corrupt() || node == nullptr || !node->is_up() ||
+      rpc_.runtime().GetTime() < retry_times_[node_id]) {
+    co_return Outcome::kUnknown;
+  }
+  pb::VerifySegmentsRequest request;
+  pb::SegmentReference& reference = *request.add_segments();
+  reference.set_segment_id(ToInteger(segment.key().segment_id));
+  reference.set_group_id(ToInteger(segment.key().group_id));
+  reference.set_min_length(local.length());
+  const Address address = node->address();
+  const auto response =
+      co_await rpc_.Call(kVerifySegments, address, request, {.timeout = kVerifyTimeout});
+  if (HasErrorCode(response, ErrorCode::kTimeout)) {
+    retry_times_[node_id] = rpc_.runtime().GetDeadline(kRetryDelay);
+  }
+  if (!response || response->replicas_size() != 1) co_return Outcome::kUnknown;
+  const auto& remote = response->replicas(0);
+  const bool is_shorter = remote.length() < local.length();
+  if (is_shorter) local = co_await store_.reader().VerifySegment(segment, remote.length());
+  if (remote.is_corrupt() || local.is_corrupt() || local.length() == 0) co_return Outcome::kUnknown;
+  if (remote.content_checksum() != local.content_checksum()) co_return Outcome::kDifferent;
+  co_return is_shorter ? Outcome::kEqualPrefix : Outcome::kEqual;
+}
+
+Task<> ContentComparer::RunRechecks() {
+  while (true) {
+    co_await rpc_.runtime().Sleep(kRecheckInterval);
+    while (!differences_.empty()) {
+      const auto [key, node_id] = *differences_.begin();
+      if (!co_await IsResolved(key, node_id)) break;
+      differences_.erase(key);
+    }
+  }
+}
+
+Task<bool> ContentComparer::IsResolved(SegmentKey key, NodeId node_id) {
+  const ReplicaGroup* group = node_epoch_.map().FindGroup(key.group_id);
+  if (group == nullptr || !group->HasMember(node_id)) co_return true;
+  const Result<SegmentPtr> segment = co_await store_.LoadSegment(key);
+  if (!segment) co_return false;
+  const auto local = co_await store_.reader().VerifySegment(**segment, (*segment)->length());
+  const Outcome outcome = co_await CompareWithNode(**segment, local, node_id);
+  co_return outcome == Outcome::kEqual || outcome == Outcome::kEqualPrefix;
+}
+
+}  // namespace epochfs
