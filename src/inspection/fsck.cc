@@ -61,6 +61,10 @@ void InodeSummary::CompareWith(const pb::InodeDump& dump) {
   if (S_ISDIR(attributes.mode())) {
     compare_field("link_count", attributes.link_count(), 2 + subdirectory_count);
   }
+  if (dump.may_have_lost_writes()) {
+    problems.emplace_back(
+        "its last writes may be lost, because it was open in a group with an accepted loss");
+  }
   if (end_offset > attributes.size()) {
     problems.push_back(
         fmt::format("the extents end at offset={}, beyond size={}", end_offset, attributes.size()));

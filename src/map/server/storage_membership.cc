@@ -73,6 +73,15 @@ Status DeclareNodeLost(MapEditor& editor, const pb::NodeInfo& node) {
   return {};
 }
 
+void RecordAcceptedLoss(MapEditor& editor, const ReplicaGroup& group) {
+  auto& losses = *editor.EditPool(GetPool(group.group_id)).mutable_accepted_losses();
+  const auto previous =
+      std::ranges::find(losses, ToInteger(group.group_id), &pb::AcceptedLoss::group_id);
+  pb::AcceptedLoss& loss = previous != losses.end() ? *previous : *losses.Add();
+  loss.set_group_id(ToInteger(group.group_id));
+  loss.set_group_version(group.version);
+}
+
 // Declares that the members of the node's unrecoverable groups hold everything that is left. Each
 // then copies from all the others before it is trusted.
 Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
@@ -110,6 +119,7 @@ Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
     }
     group.version = editor.next_epoch();
     editor.PutGroup(group);
+    RecordAcceptedLoss(editor, group);
   }
   return {};
 }

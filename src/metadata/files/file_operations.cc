@@ -43,6 +43,7 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
 Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& inode,
                                      const pb::AttributeChanges& changes) {
   pb::Attributes& attributes = *inode.mutable_attributes();
+  if (changes.has_size()) inode.mutable_content()->clear_may_have_lost_writes();
   const bool is_resized = changes.has_size() && changes.size() != attributes.size();
   if (!is_resized && changes.hole_length() == 0) return {};
   const uint64_t old_allocated_bytes = attributes.allocated_bytes();

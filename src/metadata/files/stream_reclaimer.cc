@@ -29,6 +29,8 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
     ASSIGN_OR_RETURN(stream, StreamTable::LoadStream(transaction, stream_id));
     ASSIGN_OR_RETURN(pb::StoredInode inode,
                      inodes_.Load(transaction, InodeId{stream.inode()}, LockMode::kNone));
+    if (StreamTable::MayHaveLostWrites(stream, shard_.map()))
+      inode.mutable_content()->set_may_have_lost_writes(true);
     transaction.OnCommit([this] { unclosed_files_.RequestScan(); });
     return streams_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode);
   });

@@ -163,6 +163,18 @@ Result<pb::StoredStream> StreamTable::LoadStream(Transaction& transaction, Strea
   return *std::move(stream);
 }
 
+bool StreamTable::MayHaveLostWrites(const pb::StoredStream& stream, const ClusterMap& map) {
+  if (stream.capability() != pb::CAPABILITY_EXCLUSIVE_WRITE) return false;
+  for (const pb::AcceptedLoss& loss : map.pool(PoolId::kData).accepted_losses()) {
+    for (const pb::SegmentGrant& segment : stream.segments()) {
+      if (segment.group_id() == loss.group_id() && segment.group_version() < loss.group_version()) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 Status StreamTable::CheckSpace() const {
   for (const PoolId pool_id : {PoolId::kData, PoolId::kFeed}) {
     if (!shard_.map().pool(pool_id).is_full()) continue;

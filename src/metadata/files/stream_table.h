@@ -29,6 +29,9 @@ class StreamTable {
                                                             StreamId stream_id);
   // Fails with kBadDescriptor if the stream is not open.
   static Result<pb::StoredStream> LoadStream(Transaction& transaction, StreamId stream_id);
+  // Whether uncommitted writes of `stream` may have been acknowledged in a group whose loss was
+  // then accepted. Only the writer and the lost replicas knew of those.
+  static bool MayHaveLostWrites(const pb::StoredStream& stream, const ClusterMap& map);
 
   // Fails with kNoSpace if the data or feed pool is full. A commit cannot be refused later.
   Status CheckSpace() const;

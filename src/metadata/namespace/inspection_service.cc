@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "metadata/files/extent_table.h"
+#include "metadata/files/stream_table.h"
 #include "metadata/namespace/directory_table.h"
 #include "stream/extent_map.h"
 
@@ -63,11 +64,25 @@ Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& call,
     ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, InodeId{request.inode()}));
     RETURN_IF_ERROR(inodes_.CheckReceived(transaction, inode, request.min_received_cookie()));
     ASSIGN_OR_RETURN(dump, ReadDump(transaction, inode, request.cursor(), call.role));
+    ASSIGN_OR_RETURN(const bool may_have_lost_writes, MayHaveLostWrites(transaction, inode));
+    dump.set_may_have_lost_writes(may_have_lost_writes);
     return {};
   }));
   dump.set_epoch(ToInteger(context_.map().epoch()));
   dump.set_shard_epoch(context_.map().shard_epoch());
   co_return dump;
+}
+
+Result<bool> InspectionService::MayHaveLostWrites(Transaction& transaction,
+                                                  const pb::StoredInode& inode) {
+  if (inode.content().may_have_lost_writes()) return true;
+  const auto* writers =
+      capabilities_.FindHolders(MakeStreamKey(InodeId{inode.attributes().inode()}));
+  if (writers == nullptr) return false;
+  ASSIGN_OR_RETURN(
+      const auto stream,
+      StreamTable::FindStream(transaction, StreamId{writers->begin()->second.sequence}));
+  return stream && StreamTable::MayHaveLostWrites(*stream, context_.map());
 }
 
 }  // namespace epochfs

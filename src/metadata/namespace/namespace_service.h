@@ -49,7 +49,7 @@ class NamespaceService {
   ListingCache listings_{context_.listing_budget_bytes};
   DirectoryReader reader_{inodes_, capabilities_, listings_};
   AttributeService attributes_{inodes_, executor_, capabilities_, files_};
-  InspectionService inspection_{context_, inodes_};
+  InspectionService inspection_{context_, inodes_, capabilities_};
   StepExecutor steps_{inodes_, files_, listings_};
   DirectoryPlacement placement_{context_};
   DecisionLog decisions_{context_};
