@@ -22,11 +22,16 @@ The count is exact, as POSIX allows. The libraries write any size atomically.
 ## Recovery of a dead writer needs space
 
 If a replica of the last write is down, recovery cannot know that it has three copies, so it copies it. On full nodes
-that uses the repair reserve. A larger write makes the file's readers wait until the node returns or space is freed.
+that uses the repair reserve. One library write of any size could exceed it, and the file's readers then waited until the node
+returned or space was freed.
 
-Committing the write in place was rejected. A member that was only cut off stays trusted, and the scrub does not compare
-segments of the group's current version, so the file could keep two replicas unnoticed. A higher space class would take
-the reserve of checkpoints. A fix needs the map service to make that member catch up first.
+Fix: a write above 2 MiB is committed at its shard before it returns, so no recovery copies it. That costs one journal commit for
+each such write, which also waits for a failover of the shard. Test: `test_recovery_on_full_nodes.py`.
+
+Still open: the last writes of many files can exceed the reserve together, and so can a large write whose writer dies between its
+last record and its commit. Committing such a write in place is unsafe. The absent member may lack it, and the loss of the two others
+would then destroy the acknowledged bytes that it replaced. Dropping it is unsafe too, since it may have been acknowledged. A higher
+space class would take the reserve of checkpoints.
 
 ## Garbage takes space until it is compacted
 

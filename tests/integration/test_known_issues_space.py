@@ -1,9 +1,6 @@
 """Open limits of full pools. See journal/space-open-limits.md."""
 
 import os
-import signal
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -11,14 +8,8 @@ import pytest
 
 import epochfs
 from harness import Cluster
-from test_space_reclamation import CREATE_FLAGS, MIB, read_file, try_write_file
-
-WRITE_AND_DIE = """
-import epochfs, os, signal, sys
-file = epochfs.Client(sys.argv[1]).open_raw("/file", os.O_WRONLY | os.O_CREAT)
-file.append(bytes(int(sys.argv[2])))
-os.kill(os.getpid(), signal.SIGKILL)
-"""
+from test_recovery_on_full_nodes import check_files_of_dead_writer
+from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
 
 
 @pytest.mark.xfail(
@@ -36,26 +27,11 @@ def test_large_write_on_a_mount_applies_completely_or_not_at_all(
     assert path.stat().st_size in (0, 64 * MIB)
 
 
-@pytest.mark.xfail(reason="recovery needs space for a copy of the last write", strict=False)
-def test_file_of_a_dead_writer_is_readable_with_full_nodes_and_one_down(
+@pytest.mark.xfail(reason="recovery needs space for a copy of each last write", strict=False)
+def test_many_files_of_a_dead_writer_are_readable_with_full_nodes_and_one_down(
     unstarted_cluster: Cluster,
 ) -> None:
-    cluster, size = unstarted_cluster, 24 * MIB
-    cluster.start_all("--storage-nodes", 4, "--storage-quota", "64MiB")
-    writer = subprocess.run(
-        [sys.executable, "-c", WRITE_AND_DIE, cluster.config_path, str(size)],
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
-    )
-    assert writer.returncode == -signal.SIGKILL
-    with epochfs.Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
-        while try_write_file(client, f"/{os.urandom(8).hex()}", bytes(MIB)):
-            pass
-        cluster.kill_nodes("storage-0")
-        read = executor.submit(read_file, client, "/file")
-        try:
-            assert read.result(timeout=35) == bytes(size)
-        finally:
-            cluster.start_nodes("storage-0")
+    check_files_of_dead_writer(unstarted_cluster, file_count=20, size=2 * MIB)
 
 
 @pytest.mark.xfail(reason="a file with an open stream is not compacted", strict=True)

@@ -10,6 +10,9 @@ namespace {
 // These bound the work of a recovery, the size of a commit and the delay of a feed record.
 constexpr Duration kCommitInterval = 3s;
 constexpr size_t kMaxUncommittedExtentCount = 512;
+// While a replica is down, a recovery copies the last uncommitted writes. A write of this size fits
+// the repair reserve of the smallest full node.
+constexpr size_t kMaxUncommittedWriteSize = 2 * kMiB;
 
 // Lets a faulting thread use its page before a contending client takes the file back.
 constexpr Duration kMinPageGrantDuration = 5ms;
@@ -147,6 +150,7 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
   }
   pending_end_offset_ = std::max(pending_end_offset_, stream_offset + data.size());
   write_permit.reset();
+  const bool should_commit = data.size() > kMaxUncommittedWriteSize;
   // A refused write would also fail the later writebacks, so all of a page stream uses a reserve.
   const Result<StreamWrite> result = co_await writer_.Write(
       stream_offset, context_.clock.GenerateTimestamp(), std::move(data),
@@ -161,6 +165,7 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
     co_return co_await CommitSharedWrite(write, /*is_append=*/!offset, is_end_required);
   for (const pb::Extent& extent : write.extents) inode_->layout.AddWrite(extent, write.mtime_ns);
   if (!commit_timer_.is_armed()) ScheduleCommit();
+  if (should_commit) co_await CommitAcknowledgedWrites(/*should_close=*/false);
   co_return stream_offset;
 }
 
