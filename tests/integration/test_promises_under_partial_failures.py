@@ -10,7 +10,7 @@ import pytest
 from checker.faults import OUTAGE_DURATION_S, get_active_node, get_instance_id
 from checker.partition import drop_random_packets, restart_with_group_ids
 from checker.scenario import check_promises, enable_audit_trace
-from harness import Cluster, DiskFault, DiskFaultInjector
+from harness import Cluster, DiskFault, DiskFaultInjector, wait_until
 
 pytestmark = pytest.mark.long_scenario
 
@@ -58,6 +58,38 @@ def test_disk_fault_evicts_no_client(
         for node_name in ("storage-0", "storage-1", get_active_node(cluster, "metadata")):
             faults.enter_context(inject_disk_fault(cluster, disk_faults, node_name, fault_name))
         time.sleep(2 * OUTAGE_DURATION_S)
+
+
+def test_clients_are_served_while_a_node_hangs_in_an_aio_submission(
+    cluster: Cluster, disk_faults: DiskFaultInjector
+) -> None:
+    def is_node_down() -> bool:
+        nodes = cluster.get_status()["nodes"]
+        return any(node["name"] == "storage-0" and not node["up"] for node in nodes)
+
+    with check_promises(cluster) as scenario:
+        disk_faults.set_fault("storage-0", DiskFault(blocks_aio_submissions=True))
+        try:
+            time.sleep(2 * OUTAGE_DURATION_S)
+            has_used_aio = is_node_down()
+            scenario.recorder.wait_for_progress()
+        finally:
+            disk_faults.clear_fault("storage-0")
+    if not has_used_aio:
+        pytest.skip("storage-0 does not use AIO on this file system or at this disk latency")
+
+
+@pytest.mark.parametrize("is_full", [False, True], ids=["EIO", "ENOSPC"])
+def test_clients_are_served_after_a_disk_error_ends_a_metadata_server(
+    cluster: Cluster, disk_faults: DiskFaultInjector, is_full: bool
+) -> None:
+    with check_promises(cluster) as scenario:
+        name = get_active_node(cluster, "metadata")
+        disk_faults.set_fault(name, DiskFault(fails_writes=True, fails_syncs=True, is_full=is_full))
+        wait_until(lambda: cluster.get_node(name).pid is None, f"{name} has exited", 150)
+        scenario.recorder.wait_for_progress()
+        disk_faults.clear_fault(name)
+        cluster.start_nodes(name)
 
 
 @pytest.mark.parametrize("role", ["map", "metadata", "storage"])

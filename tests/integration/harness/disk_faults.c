@@ -22,7 +22,7 @@
 // The fields of DiskFault in disk_faults.py, in the same order.
 struct DiskFault {
   int64_t read_delay_ms, write_delay_ms, max_jitter_ms, bytes_per_s;
-  int64_t is_hung, fails_reads, fails_writes, fails_syncs;
+  int64_t is_hung, fails_reads, fails_writes, fails_syncs, is_full, blocks_aio_submissions;
 };
 
 enum { kHangPollIntervalUs = 10000, kMaxSyscallArgumentCount = 6 };
@@ -47,6 +47,8 @@ __attribute__((constructor)) static void MapFaultFile(int argument_count, char**
   }
 }
 
+static int GetErrorNumber(void) { return fault->is_full ? ENOSPC : EIO; }
+
 // Delays a call that transfers `size` bytes. Returns false, with errno set, if `*should_fail`.
 static bool InjectFault(int64_t delay_ms, size_t size, const volatile int64_t* should_fail) {
   while (fault->is_hung) usleep(kHangPollIntervalUs);
@@ -59,7 +61,7 @@ static bool InjectFault(int64_t delay_ms, size_t size, const volatile int64_t* s
     pthread_mutex_unlock(&transfer_mutex);
   }
   if (!*should_fail) return true;
-  errno = EIO;
+  errno = GetErrorNumber();
   return false;
 }
 
@@ -116,6 +118,7 @@ static bool DelaysWrites(void) {
 long syscall(long number, ...) {
   static __typeof__(syscall)* _Atomic next_function;
   if (next_function == NULL) next_function = dlsym(RTLD_NEXT, "syscall");
+  while (number == SYS_io_submit && fault->blocks_aio_submissions) usleep(kHangPollIntervalUs);
   if (number == SYS_io_submit && DelaysWrites()) {
     errno = EAGAIN;
     return -1;
@@ -130,7 +133,7 @@ long syscall(long number, ...) {
                                     arguments[4], arguments[5]);
   if (number == SYS_io_getevents && (fault->fails_writes || fault->fails_syncs)) {
     for (long index = 0; index < result; ++index)
-      ((struct io_event*)arguments[3])[index].res = -EIO;
+      ((struct io_event*)arguments[3])[index].res = -GetErrorNumber();
   }
   return result;
 }

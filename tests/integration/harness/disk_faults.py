@@ -22,6 +22,8 @@ class DiskFault:
     fails_reads: bool = False
     fails_writes: bool = False
     fails_syncs: bool = False
+    is_full: bool = False  # A failed call returns ENOSPC instead.
+    blocks_aio_submissions: bool = False  # That stops the node's event loop.
 
 
 class DiskFaultInjector:
