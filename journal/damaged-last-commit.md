@@ -16,17 +16,33 @@ Deletions and releases after the damage are still dropped. There is no cost and 
 
 Test: `LogReplayTest.DamageInTheLastCommitKeepsItsIntactRecords`.
 
-## What no fix can change
+## The loss of the damaged record was silent
 
-The damaged record itself is dropped, and is copied from another member. If both other copies are
-gone too, no intact copy exists, and the only question is whether the node reports the loss. It cannot
-know. Take two histories: in one, a sector of the commit never reached the disk before the crash; in the
-other, the commit was acknowledged, and the disk then lost that sector's write. Every byte is equal.
+The damaged record itself was dropped, and the node passed its disk check. With both other disks lost, `status` was `ok`
+without an acknowledged write. An independent test by a model gave a second lead, which a test confirmed: zeroed sectors
+at the end of a log erased any number of commits together with their marker, and so did the loss of the newest container.
 
-A second sync before the acknowledgement separates the two only for damage to one of the two writes, and
-halves the append rate. Distrusting every node that stopped within a second of a write would make each
-crash after two lost disks wait for `node accept-loss`. Neither was built.
+Cause: the only evidence that a commit was synced lay directly behind it, and was written up to a second after the
+acknowledgement.
 
-## Test of the open part
+| Option | Result |
+| --- | --- |
+| Sync the marker before the acknowledgement | Not built: one fault at the end of the file erases both, and each commit takes 4 KiB more |
+| Distrust a node with a torn commit | Not built: a plain power loss after two lost disks would need `node accept-loss`, and zeros leave no torn commit |
+| Sync a mark in another file before the acknowledgement | Built |
 
-`test_known_issues_storage.py`.
+`commit-marks` has six blocks for each log, which are overwritten in turn with a container id and its synced entry count.
+The replay requires these entries. A directory of an earlier release has no marks and is replayed as before, and an earlier
+release ignores the file, so the format version stays.
+
+Two mistakes of the first version, which existing tests found:
+
+- It no longer read the payloads of a marked last commit, so their damage waited for the scrub. They are now verified, and repaired at once.
+- A log started no write while a mark was in flight. The next write now overlaps the mark.
+
+Limit: the loss is still silent if the disk loses both the commit and its mark, which equals a disk that ignores syncs.
+
+Tests: `test_lost_records.py`, `AcknowledgedLastCommitTest`, `ReportsZeroedBlocksAtTheEndOfALog` and `ReportsTheLossOfTheNewestContainer`.
+`AdmittedAppendsDrainBeforeTheEpochIsAdopted` gives each disk operation 1 s within a timeout of 4 s, so it now creates the container first.
+
+Cost: a second synced write, of 4 KiB, in the latency of each commit. COSTFIGURES
