@@ -47,6 +47,8 @@ Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const Cluster
     if (node.is_up() && group.HasTrustedMember(member_id)) trusted_ids.push_back(member_id);
   }
   if (!trusted_ids.empty()) return std::vector{trusted_ids[runtime.GetRandom(trusted_ids.size())]};
+  // A disk that passed the check may be a recent snapshot, so any holder may have the only copy.
+  std::ranges::remove_copy(group.former_node_ids, std::back_inserter(other_ids), NodeId{});
   if (map.IsGroupRecoverable(group)) return other_ids;
   return MakeError(ErrorCode::kUnavailable, "no member of group_id={} has passed the disk check",
                    group.group_id);

@@ -446,5 +446,36 @@ TEST_F(RepairTest, CatchUpFindsMissedDeletions) {
   });
 }
 
+class FormerMemberTest : public GroupTestFixture {
+ protected:
+  FormerMemberTest() : GroupTestFixture({.node_count = 4}) {}
+};
+
+// A snapshot of a running node passes the disk check.
+TEST_F(FormerMemberTest, CatchUpWithoutATrustedMemberIncludesTheFormerMember) {
+  simulator().Run([&]() -> Task<> {
+    const SimulatedDisk::Snapshot snapshot = GetProcess(node_a_).disk().TakeSnapshot();
+    CO_ASSERT_OK(co_await AppendToAllMembers(grant_, 0, kRecordSize));
+    for (const auto& [node_id, node] : map().nodes()) {
+      if (group_.HasMember(node_id)) continue;
+      simulator().network().Partition(GetProcess(node_id), GetProcess(node_a_));
+      simulator().network().Partition(GetProcess(node_id), GetProcess(node_b_));
+    }
+    co_await ChangeNode(node_c_, pb::ChangeNodeRequest::DRAIN);
+    while (!map().FindGroup(group_.group_id)->HasFormerMember(node_c_)) co_await Sleep(10ms);
+    GetProcess(node_c_).Crash();
+    while (map().FindNode(node_c_)->is_up()) co_await Sleep(10ms);
+    GetProcess(node_b_).Crash();
+    co_await RestartNode(node_a_, snapshot);
+    co_await RestartWithEmptyDisk(node_b_);
+    simulator().network().Heal();
+    co_await Sleep(20s);
+    EXPECT_ERROR(co_await FenceSegment(node_a_, grant_), ErrorCode::kUntrusted);
+    co_await RestartNode(node_c_);
+    co_await Sleep(1min);
+    EXPECT_OK(co_await ReadAndCompare(node_a_, grant_, kRecordSize));
+  });
+}
+
 }  // namespace
 }  // namespace epochfs
