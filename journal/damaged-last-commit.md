@@ -45,4 +45,10 @@ Limit: the loss is still silent if the disk loses both the commit and its mark, 
 Tests: `test_lost_records.py`, `AcknowledgedLastCommitTest`, `ReportsZeroedBlocksAtTheEndOfALog` and `ReportsTheLossOfTheNewestContainer`.
 `AdmittedAppendsDrainBeforeTheEpochIsAdopted` gives each disk operation 1 s within a timeout of 4 s, so it now creates the container first.
 
-Cost: a second synced write, of 4 KiB, in the latency of each commit. COSTFIGURES
+Cost: a second synced write, of 4 KiB, in the latency of each commit. Median latency of a library append on three nodes, in three
+alternating runs on an overloaded machine:
+
+| Size | Before | After |
+| --- | --- | --- |
+| 4 KiB | 1.8, 1.8, 1.9 ms | 3.8, 4.6, 2.4 ms |
+| 1 MiB | 8.2, 7.8, 9.4 ms | 9.8, 11.7, 12.5 ms |

@@ -43,6 +43,12 @@ The third row has a price. If a never-acknowledged record is damaged on its only
 member is erased, the group stays degraded until that segment is deleted. Nothing on the nodes tells
 this from an acknowledged record behind a transient read error and a rolled-back disk.
 
+A later attempt let one intact member's lack of the record suffice. It failed `EmptyMemberDoesNotProveARecordUnacknowledged`
+and `DamagedRecordBlocksCatchUpWhileTheThirdMemberIsDown`, in which a member without an acknowledged record must not be trusted.
+A snapshot of a running node passes the disk check, so the disks are equal in both histories, and only the writer knows which
+one happened. If it is dead, every automatic rule hides a loss in one of them. So the group keeps waiting, and the operator
+decides by erasing the node with the damage.
+
 ## Replicas that are already incomplete
 
 The upgrade restarts every node, and the first member to be trusted copies from all others. A cluster

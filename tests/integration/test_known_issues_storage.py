@@ -13,7 +13,11 @@ from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from test_lost_records import CONTENT, NODE_NAMES, becomes_redundant, damage_record
 
 
-@pytest.mark.xfail(reason="an erased member cannot prove a record unacknowledged", strict=False)
+@pytest.mark.xfail(
+    reason="an erased member cannot prove a record unacknowledged",
+    raises=AssertionError,
+    strict=False,
+)
 def test_damaged_unacknowledged_record_leaves_no_group_degraded(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
@@ -37,4 +41,9 @@ def test_damaged_unacknowledged_record_leaves_no_group_degraded(unstarted_cluste
     damage_record(cluster, "storage-0")
     cluster.erase_nodes("storage-1")
     cluster.start_nodes(*NODE_NAMES)
-    assert becomes_redundant(cluster)
+    has_recovered = becomes_redundant(cluster)
+    cluster.kill_nodes("storage-0")  # The operator's remedy must work in either case.
+    cluster.erase_nodes("storage-0")
+    cluster.start_nodes("storage-0")
+    cluster.wait_until_healthy()
+    assert has_recovered
