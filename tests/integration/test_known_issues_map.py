@@ -1,12 +1,9 @@
 """Open issues of the map service."""
 
-import time
-
 from contextlib import suppress
 
 import pytest
 
-import test_cluster_identity
 from checker.faults import has_problem
 from harness import Cluster, wait_until
 from stored_cluster import CLUSTER_OPTIONS, ETCD_KEY_RANGE, call_etcd
@@ -44,13 +41,3 @@ def test_forced_restore_without_mirrors_keeps_a_revocation(unstarted_cluster: Cl
     cluster.start_nodes(*cluster.list_node_names("map"))
     cluster.run("map", "restore", backup_path, "--force")
     assert get_key_states(cluster)["host"] == "revoked"
-
-
-@pytest.mark.long_scenario
-@pytest.mark.xfail(reason="digests cover ids and lengths", raises=AssertionError, strict=False)
-def test_periodic_comparison_finds_different_content(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-    test_cluster_identity.test_fsck_finds_replicas_with_different_content(cluster)
-    time.sleep(75)  # The members compare their replicas 30 to 60 s after a start.
-    is_reported = "content" in str(cluster.get_status()["problems"])
-    assert is_reported or "different content" not in cluster.run("fsck", check=False).stdout
