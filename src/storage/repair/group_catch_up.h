@@ -9,8 +9,8 @@
 namespace epochfs {
 
 // Returns the other nodes whose records `node_id` must hold before it may be trusted in `group`:
-// any one trusted member, or else all members and former members that are not lost, provided that the group is
-// recoverable. Fails with kUnavailable if neither exists.
+// any one trusted member, or else all members and former members that are not lost, provided that
+// the group is recoverable. Fails with kUnavailable if neither exists.
 Result<std::vector<NodeId>> ChooseCatchUpSources(Runtime& runtime, const ClusterMap& map,
                                                  const ReplicaGroup& group, NodeId node_id);
 
