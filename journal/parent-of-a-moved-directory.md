@@ -17,6 +17,8 @@ moves the entry, which also corrects `getcwd`. The names come from the mount's n
 - The kernel's move only tries its locks, so the worker repeats it for 10 s. Callers wait for the first second.
 - A rename sends getattrs while it holds those locks, so those do not wait.
 - If the entry cannot move, for example out of a subdirectory mount, the same call's getattr of the old parent gives `ESTALE`.
+  An independent test of this fix, by a model, got that error for a rename into the old parent. It now needs a path that may have `..`
+  (`test_rename_from_a_directory_that_left_a_subdirectory_mount`).
 
 Rejected: failing each getattr of the moved directory, which breaks its plain use, and returning the old node to any lookup,
 which brings back the faults in `fuse-adapter.md`.

@@ -61,6 +61,8 @@ Task<Status> DirectoryMover::CheckNotFormerParent(Request& request, KernelNode n
   if (request.former_parent().node_id != node.id) co_return {};
   const SystemCall call = (co_await ReadSystemCall(request, node.inode())).value_or(SystemCall());
   if (request.former_parent().call_hash != call.ComputeHash()) co_return {};
+  // A rename or link into the former parent sends the same two requests.
+  if (!co_await MayResolveParentEntry(request, call)) co_return {};
   request.thread().has_looked_up_destination = false;
   co_return MakeError(ErrorCode::kStale, "directory={} is no longer the parent", node.inode());
 }

@@ -69,6 +69,20 @@ std::filesystem::path ReadAbsolutePath(pid_t thread_id, const SystemCall& call) 
          ReadPath(thread_id, call.arguments[1]);
 }
 
+// Returns nullopt after a timeout.
+Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(Request& request,
+                                                                  PathCall path_call,
+                                                                  SystemCall call) {
+  const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
+    std::vector paths{ReadPath(thread_id, call.arguments[path_call.path_index])};
+    if (path_call.second_path_index != 0)
+      paths.push_back(ReadPath(thread_id, call.arguments[path_call.second_path_index]));
+    return paths;
+  };
+  co_return co_await request.mount().runtime.RunWithTimeout(
+      ComputeOnWorker(request.mount().path_readers, read_paths), kPathReadTimeout);
+}
+
 // Judges only by the parent's name, because the call may just pass through `directory`.
 bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path,
                       InodeId directory) {
@@ -99,6 +113,16 @@ bool MayBeRename(const SystemCall& call) {
 bool MayBeExclusiveRename(const SystemCall& call) {
   return call.number == SystemCall().number ||
          (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0);
+}
+
+Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call) {
+  const PathCall* path_call = FindPathCall(call);
+  if (path_call == nullptr || request.thread().has_found_symlink) co_return true;
+  const auto may_have_parent_entry = [](const std::filesystem::path& path) {
+    return path.empty() || std::find(path.begin(), path.end(), "..") != path.end();
+  };
+  const auto paths = co_await ReadPaths(request, *path_call, call);
+  co_return !paths || std::ranges::any_of(*paths, may_have_parent_entry);
 }
 
 Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
@@ -143,14 +167,7 @@ Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& 
   const bool is_removal = path_call->effect == Effect::kRemove;
   if (!is_creation && !is_removal) co_return;
 
-  const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
-    std::vector paths{ReadPath(thread_id, call.arguments[path_call->path_index])};
-    if (path_call->second_path_index != 0)
-      paths.push_back(ReadPath(thread_id, call.arguments[path_call->second_path_index]));
-    return paths;
-  };
-  const auto paths = co_await mount.runtime.RunWithTimeout(
-      ComputeOnWorker(mount.path_readers, read_paths), kPathReadTimeout);
+  const auto paths = co_await ReadPaths(request, *path_call, call);
   if (!paths) co_return;
 
   bool will_change = false;

@@ -14,6 +14,9 @@ bool IsChangeByDescriptor(const SystemCall& call);
 bool MayBeRename(const SystemCall& call);
 bool MayBeExclusiveRename(const SystemCall& call);
 
+// Returns false only if `call` certainly follows no "..".
+Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call);
+
 // Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
 // attributes of `directory`. It costs several times as much as a getattr, and waits for any page
 // fault on the path, so the caller must be able to cancel it.

@@ -55,18 +55,3 @@ def test_path_descriptor_has_the_last_size_of_a_removed_file(
         assert os.fstat(descriptor).st_size == 4
     finally:
         os.close(descriptor)
-
-
-@pytest.mark.xfail(reason="the second path looks like `..`", raises=OSError, strict=False)
-def test_rename_from_a_directory_that_left_a_subdirectory_mount(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    other = cluster.mount()
-    (other / "group/job").mkdir(parents=True)
-    (other / "group/job/output").touch()
-    group = cluster.mount("--subdirectory", "group")
-    with monkeypatch.context() as context:
-        context.chdir(group / "job")
-        (other / "group/job").rename(other / "job")
-        os.rename("output", group / "output")
-    assert (other / "group/output").exists()

@@ -97,3 +97,17 @@ def test_parent_is_current_beside_local_renames(mounted_directories: Directories
     (first / "a/file").touch()
     with open_directory(second / "a/work") as descriptor:
         run_race(check_parent, move_file, lambda: os.stat("child", dir_fd=descriptor))
+
+
+def test_rename_from_a_directory_that_left_a_subdirectory_mount(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    other = cluster.mount()
+    (other / "group/job").mkdir(parents=True)
+    (other / "group/job/output").touch()
+    group = cluster.mount("--subdirectory", "group")
+    with monkeypatch.context() as context:
+        context.chdir(group / "job")
+        (other / "group/job").rename(other / "job")
+        os.rename("output", group / "output")
+    assert (other / "group/output").exists()
