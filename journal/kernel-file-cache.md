@@ -72,8 +72,7 @@ These were rejected by reasoning, not built.
 
 ## What remains
 
-- The waits for the kernel have timeouts: 5 s for a drop and 1 s for the size. They end the cycle of two mounts that both
-  write a file and fault on it, and apply in a storage outage. The notification still takes effect afterwards.
+- The waits for the kernel had timeouts, which gave wrong answers; see `confirmation-after-a-timeout.md`.
 - A mount that is stopped or cut off cannot update its kernel. No FUSE setting gives pages or sizes a timeout.
 - While a change is in progress, one mount can see it before another mount's cached pages do.
 - The position after an append is the cached size plus the count. The reply has no offset, and no request sets the position,

@@ -120,7 +120,9 @@ Task<> ClientInstance::UpdateKernelCache(const pb::Revocation& check) {
   if (check.should_drop_pages()) co_await observer->DropPages(inode->id);
   if (!check.has_attributes()) co_return;
   co_await observer->UpdateAttributes(inode->id, [inode] {
-    return inode->IsSettled() ? inode->GetVisibleAttributes() : inode->attributes;
+    return KnownAttributes{
+        .attributes = inode->IsSettled() ? inode->GetVisibleAttributes() : inode->attributes,
+        .includes_own_writes = inode->IsSettled()};
   });
 }
 

@@ -33,8 +33,15 @@ class DirectoryObserver {
 // Writes back and drops the pages of a file. It must continue if the client cancels the task.
 using PageReleaseHandler = std::function<Task<>(InodeId)>;
 
+// The newest attributes of a file that the client has seen.
+struct KnownAttributes {
+  pb::Attributes attributes;
+  bool includes_own_writes = false;  // Is false only during a commit of an exclusive stream.
+};
+using KnownAttributesGetter = std::function<KnownAttributes()>;
+
 // Updates a kernel's cache of an open file during another client's change, which waits for that.
-// Its tasks may be cancelled. Those that update the cache must end within seconds.
+// Its tasks may be cancelled. Those that update the cache must not wait for that client.
 class KernelCacheObserver {
  public:
   virtual ~KernelCacheObserver() = default;
@@ -42,9 +49,7 @@ class KernelCacheObserver {
   // Waits for the reads into the page cache that are in progress, during which a file stays open.
   virtual Task<> WaitForPageReads(InodeId inode) = 0;
   virtual Task<> DropPages(InodeId inode) = 0;
-  // `get_attributes` returns the newest that the client has seen.
-  virtual Task<> UpdateAttributes(InodeId inode,
-                                  std::function<pb::Attributes()> get_attributes) = 0;
+  virtual Task<> UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) = 0;
 };
 
 struct ClientOptions {

@@ -198,6 +198,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await ChangeAttributes(request, node.inode(), changes));
   if (changes.has_mode()) mount.kernel_acls.InvalidateAcls(node.inode());
+  co_await mount.kernel_sizes.PrepareChangeReply(node, attributes.size());
   co_await ReplyWithAttributes(request, node, attributes);
   co_return {};
 }

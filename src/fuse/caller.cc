@@ -136,6 +136,14 @@ bool IsSleepingOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "S
 
 bool IsBlockedOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "SZDTtI"); }
 
+bool IsInUninterruptibleSleepOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "DZ"); }
+
+bool IsBlockedOnPage(pid_t thread_id) {
+  return ReadTextFile(fmt::format("/proc/self/task/{}/wchan", thread_id))
+      .value_or("")
+      .starts_with("folio_");
+}
+
 pid_t ReadProcessId(pid_t thread_id) {
   constexpr std::string_view kField = "\nTgid:";
   const std::string status = ReadTextFile(fmt::format("/proc/{}/status", thread_id)).value_or("");

@@ -45,6 +45,10 @@ bool HasFatalSignalPending(pid_t thread_id);
 bool IsSleepingOrExited(pid_t thread_id);
 // The same, but also true for a thread that is stopped or in an uninterruptible sleep.
 bool IsBlockedOrExited(pid_t thread_id);
+// A wait for a lock is uninterruptible, and one for a reply is not.
+bool IsInUninterruptibleSleepOrExited(pid_t thread_id);
+// Returns whether a thread of this process waits for the lock or the writeback of a page.
+bool IsBlockedOnPage(pid_t thread_id);
 
 // Returns 0 for a thread that this process cannot see.
 pid_t ReadProcessId(pid_t thread_id);

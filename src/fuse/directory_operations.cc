@@ -31,11 +31,13 @@ namespace {
 
 constexpr uint64_t kDotCookie = 1;
 constexpr uint64_t kDotDotCookie = 2;
+// Both kinds of handle are keys of MountState::abandoned_requests.
+constexpr uint64_t kDirectoryHandleBit = uint64_t{1} << 63;
 
 Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* /*file_info*/) {
   MountState& mount = request.mount();
   fuse_file_info file_info{};
-  file_info.fh = ++mount.last_directory_handle;
+  file_info.fh = kDirectoryHandleBit | ++mount.last_directory_handle;
   if (request.Reply(fuse_reply_open, &file_info)) {
     const auto stream =
         std::make_shared<DirectoryStream>(DirectoryStream{.directory = InodeId{inode}});

@@ -16,10 +16,10 @@ constexpr int kExecOpenFlag = 0x20;
 constexpr Duration kCreateConflictTimeout = 2s;
 constexpr Duration kCreateRetryInterval = 1ms;
 // Bounds the repeated reads of a page at the end of a file that keeps growing.
-constexpr int kMaxShortPageReadCount = 8;
+constexpr int kMaxShortPageReadCount = 64;
 
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
-  mount.kernel_sizes.RecordClose(node, flags);
+  mount.kernel_sizes.RecordClose(node, file, flags);
   mount.file_nodes.RecordClose(node, file);
   mount.io_uring_tracker.RecordClose(file);
   mount.page_cache.RecordClose(file, flags);
@@ -41,13 +41,13 @@ Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& 
                            const fuse_entry_param* entry) {
   MountState& mount = request.mount();
   co_await mount.page_cache.PrepareOpen(node.inode(), flags);
-  co_await mount.kernel_sizes.PrepareOpenReply(node, file.attributes.size(), flags,
+  co_await mount.kernel_sizes.PrepareOpenReply(node, file.handle, file.attributes.size(), flags,
                                                request.thread_id());
   // Until now, KernelCacheUpdater may have missed another client's writes.
   if (const auto attributes = co_await mount.client.GetAttributes(node.inode()))
     co_await mount.kernel_sizes.EnsureSize(node, attributes->size());
   if (const Status status = RecordOpen(request, node, file.handle, flags); !status) {
-    mount.kernel_sizes.RecordClose(node, flags);
+    mount.kernel_sizes.RecordClose(node, file.handle, flags);
     std::ignore = mount.client.Close(file.handle);
     co_return status;
   }
@@ -158,15 +158,21 @@ void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply)
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
-  const auto page_read = mount.kernel_cache_updater.BeginPageRead(node.inode());
+  const auto page_read =
+      mount.kernel_cache_updater.BeginPageRead(node.inode(), GetPageRange(offset, size));
   CO_ASSIGN_OR_RETURN(BytesList data,
                       co_await mount.page_cache.ReadPages(file, offset, size, request.thread()));
-  for (int read_count = 1; GetTotalSize(data) < size; ++read_count) {
-    const bool is_end_current = co_await mount.kernel_sizes.PrepareShortPageRead(
-        node, offset + GetTotalSize(data), GetInodePath(mount.mount_point, node));
-    if (is_end_current || read_count == kMaxShortPageReadCount) break;
+  for (int read_count = 1;; ++read_count) {
+    bool is_end_current = true;
+    if (GetTotalSize(data) < size) {
+      is_end_current = co_await mount.kernel_sizes.PrepareShortPageRead(
+          node, offset + GetTotalSize(data), GetInodePath(mount.mount_point, node));
+    }
+    if (!page_read->TakeRepetition() && (is_end_current || read_count >= kMaxShortPageReadCount))
+      break;
     CO_ASSIGN_OR_RETURN(data, co_await mount.client.Read(file, offset, size));
   }
+  mount.kernel_sizes.RecordPadding(node, offset + GetTotalSize(data));
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   mount.page_cache.RecordLoadedPages(node.inode(), offset, data);
   co_return {};

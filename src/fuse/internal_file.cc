@@ -29,8 +29,25 @@ Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, KernelNode 
   co_return MakeError(ErrorCode::kNotFound, "the kernel has forgotten node_id={}", node.id);
 }
 
+Task<Result<pb::Attributes>> GetRefreshedAttributes(Request& request, InodeId inode) {
+  auto attributes = request.mount().kernel_sizes.refresher().FindReply(request.thread_id(), inode);
+  if (attributes) co_return *std::move(attributes);
+  co_return co_await request.client().GetAttributes(inode);
+}
+
+Task<Status> ReplyToRefresh(Request& request, KernelNode node) {
+  CO_ASSIGN_OR_RETURN(auto attributes, co_await GetRefreshedAttributes(request, node.inode()));
+  co_await request.mount().kernel_sizes.DropPaddedPages(node, attributes.size());
+  request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
+  request.mount().kernel_sizes.RecordSize(node, attributes.size());
+  request.mount().reported_attributes.Record(attributes);
+  const struct stat values = ToStat(attributes);
+  request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
+  co_return {};
+}
+
 Task<Status> LookUpInodePath(Request& request, KernelNode node) {
-  CO_ASSIGN_OR_RETURN(auto attributes, co_await request.client().GetAttributes(node.inode()));
+  CO_ASSIGN_OR_RETURN(auto attributes, co_await GetRefreshedAttributes(request, node.inode()));
   request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
   request.mount().reported_attributes.Record(attributes);
   SendFileEntry(request, {.ino = node.id, .attr = ToStat(attributes)});
@@ -68,7 +85,11 @@ bool InterceptLookup(fuse_req_t handle, fuse_ino_t /*parent*/, absl::string_view
 }
 
 bool InterceptGetattr(fuse_req_t handle, KernelNode node, fuse_file_info* /*file_info*/) {
-  const MountState& mount = GetMountState(handle);
+  MountState& mount = GetMountState(handle);
+  if (mount.kernel_sizes.refresher().FindReply(fuse_req_ctx(handle)->pid, node.inode())) {
+    StartHandler(handle, ReplyToRefresh, node);
+    return true;
+  }
   if (!mount.page_dropper.FindOpeningNode(fuse_req_ctx(handle)->pid) ||
       node.id == mount.session.root().id) {
     return false;

@@ -5,9 +5,10 @@
 namespace epochfs::fuse {
 namespace {
 
-// Ends a deadlock: a drop can wait for a page whose read is held by this mount's own write, which
-// waits for the other client's mount in the same way.
-constexpr Duration kPageDropTimeout = 5s;
+constexpr Duration kMinDropRetryInterval = 5ms;
+constexpr Duration kMaxDropRetryInterval = 1s;
+// Continuous changes would otherwise starve a slow read.
+constexpr int kMaxReadRepetitionCount = 3;
 
 }  // namespace
 
@@ -17,29 +18,53 @@ KernelCacheUpdater::KernelCacheUpdater(MountState& mount) : mount_(mount) {
 
 KernelCacheUpdater::~KernelCacheUpdater() { mount_.client.SetKernelCacheObserver(nullptr); }
 
-std::shared_ptr<void> KernelCacheUpdater::BeginPageRead(InodeId inode) {
-  const auto entry = page_reads_.emplace(inode, std::make_shared<Event>());
-  return {nullptr, [this, entry](void*) { page_reads_.extract(entry).mapped()->Set(); }};
+std::shared_ptr<KernelCacheUpdater::PageRead> KernelCacheUpdater::BeginPageRead(InodeId inode,
+                                                                                PageRange range) {
+  const auto entry = page_reads_.emplace(inode, PageRead{.range = range});
+  return {&entry->second,
+          [this, entry](PageRead*) { page_reads_.extract(entry).mapped().ended->Set(); }};
 }
 
 Task<> KernelCacheUpdater::WaitForPageReads(InodeId inode) {
   std::vector<std::shared_ptr<Event>> reads;
   for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry)
-    reads.push_back(entry->second);
+    reads.push_back(entry->second.ended);
   for (const std::shared_ptr<Event>& read : reads) co_await read->Wait();
 }
 
 Task<> KernelCacheUpdater::DropPages(InodeId inode) {
-  co_await RunUntil(mount_.page_cache.DropOutdatedPages(inode),
-                    mount_.runtime.Sleep(kPageDropTimeout));
+  co_await RunUntil(mount_.page_cache.DropOutdatedPages(inode), DropPagesAroundReads(inode));
 }
 
-Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode,
-                                            std::function<pb::Attributes()> get_attributes) {
+// A drop blocks on the pages of a read. That read can wait for a storage node, or for this mount's
+// own write, which waits for the other client's mount in the same way. So this omits those pages,
+// and has their reads repeated.
+Task<> KernelCacheUpdater::DropPagesAroundReads(InodeId inode) {
+  Event dropped;
+  TaskScope drops;
+  for (Duration interval = kMinDropRetryInterval;
+       !co_await RunUntil(dropped.Wait(), mount_.runtime.Sleep(interval));
+       interval = std::min(2 * interval, kMaxDropRetryInterval)) {
+    PageSet locked_pages;
+    for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry) {
+      PageRead& read = entry->second;
+      if (read.repetition_count == kMaxReadRepetitionCount) continue;
+      read.is_outdated = true;
+      locked_pages += read.range;
+    }
+    if (locked_pages.empty()) continue;
+    drops.Spawn([&, pages = PageSet(GetPageRange(0)) - locked_pages]() -> Task<> {
+      co_await mount_.page_dropper.DropPages(mount_.file_nodes.GetNode(inode), pages);
+      dropped.Set();
+    });
+  }
+}
+
+Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) {
   const KernelNode node = mount_.file_nodes.GetNode(inode);
   KernelSizes& kernel_sizes = mount_.kernel_sizes;
   co_await kernel_sizes.WaitForChangingThread(node);
-  const pb::Attributes attributes = get_attributes();
+  const pb::Attributes attributes = get_attributes().attributes;
   const std::optional<pb::Attributes> reported = mount_.reported_attributes.Find(inode);
   const bool has_new_owner =
       !reported || reported->uid() != attributes.uid() || reported->gid() != attributes.gid();
@@ -48,7 +73,7 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode,
   // No notification lowers the size or sets the owner.
   if (has_new_owner || kernel_sizes.MayExceedSize(node, attributes.size()))
     co_await kernel_sizes.RefreshSize(node, GetInodePath(mount_.mount_point, node),
-                                      kRootLockTimeout);
+                                      kWorkerDeadlockTimeout, std::move(get_attributes));
 }
 
 }  // namespace epochfs::fuse

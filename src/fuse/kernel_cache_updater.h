@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/client_types.h"
+#include "fuse/page_gate.h"
 #include "runtime/sync.h"
 
 namespace epochfs::fuse {
@@ -12,23 +13,37 @@ struct MountState;
 
 // Brings the kernel's pages, size and owner of an open file up to date before another client's
 // change returns. Mappings, copies, asynchronous reads, appends and fchmod use them without any
-// request. See journal/kernel-file-cache.md.
+// request. See journal/kernel-file-cache.md and journal/confirmation-after-a-timeout.md.
 class KernelCacheUpdater final : private KernelCacheObserver {
  public:
+  struct PageRead {
+    // Call directly before the reply. Returns whether the data must be read again first.
+    bool TakeRepetition() {
+      if (is_outdated) ++repetition_count;
+      return std::exchange(is_outdated, false);
+    }
+
+    PageRange range;
+    bool is_outdated = false;
+    int repetition_count = 0;
+    std::shared_ptr<Event> ended = std::make_shared<Event>();
+  };
+
   explicit KernelCacheUpdater(MountState& mount);
   KernelCacheUpdater(const KernelCacheUpdater&) = delete;
   ~KernelCacheUpdater() override;
 
   // Hold the result until the reply to a read into the page cache.
-  std::shared_ptr<void> BeginPageRead(InodeId inode);
+  std::shared_ptr<PageRead> BeginPageRead(InodeId inode, PageRange range);
 
  private:
   Task<> WaitForPageReads(InodeId inode) override;
   Task<> DropPages(InodeId inode) override;
-  Task<> UpdateAttributes(InodeId inode, std::function<pb::Attributes()> get_attributes) override;
+  Task<> UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) override;
+  Task<> DropPagesAroundReads(InodeId inode);
 
   MountState& mount_;
-  std::multimap<InodeId, std::shared_ptr<Event>> page_reads_;  // Each is set at its end.
+  std::multimap<InodeId, PageRead> page_reads_;
 };
 
 }  // namespace epochfs::fuse

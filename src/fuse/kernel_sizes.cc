@@ -2,75 +2,33 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
 
-#include "base/file_descriptor.h"
-#include "base/text_file.h"
 #include "fuse/caller.h"
-#include "fuse/process_mappings.h"
 
 namespace epochfs::fuse {
 namespace {
 
 // A notification may block on a page that stays locked until the calling request is answered.
 constexpr Duration kNotificationTimeout = 200ms;
-// The same, for a notification that another client awaits. The size changes before it blocks.
-constexpr Duration kRemoteNotificationTimeout = 1s;
 constexpr Duration kMinThreadPollInterval = 50us;
-constexpr int kMaxFetchCount = 100;
-
-// A failure leaves the cached size to the reply that follows.
-void FetchSizeUntilCached(const std::string& path) {
-  const auto get_size_and_owner = [&](int flags) {
-    struct statx attributes{};
-    statx(AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS, &attributes);
-    return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
-  };
-  for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
-    const auto size_and_owner = get_size_and_owner(AT_STATX_FORCE_SYNC);
-    if (get_size_and_owner(AT_STATX_DONT_SYNC) == size_and_owner) return;
-  }
-}
-
-// Unlike a path in the mount, this needs no lock of a directory. Returns false if the thread has no
-// descriptor of the file.
-bool TryFetchSizeThroughThread(pid_t thread_id, dev_t device, InodeId inode) {
-  const auto is_file = [&](const std::string& path) {
-    const Result<FileIdentity> file = ReadFileIdentity(path);
-    return file && file->device == device && file->inode_number == ToInteger(inode);
-  };
-  bool has_descriptor = false;
-  // After an eviction, its descriptors can refer to several nodes of the file.
-  for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
-    if (!is_file(link)) continue;
-    // The thread can replace its descriptor, but not this one.
-    const FileDescriptor reference(open(link.c_str(), O_PATH | O_CLOEXEC));
-    const std::string path = fmt::format("/proc/self/fd/{}", reference.get());
-    if (!is_file(path)) continue;
-    FetchSizeUntilCached(path);
-    has_descriptor = true;
-  }
-  return has_descriptor;
-}
-
-bool IsBlockedOnPage(pid_t worker_id) {
-  return ReadTextFile(fmt::format("/proc/self/task/{}/wchan", worker_id))
-      .value_or("")
-      .starts_with("folio_");
-}
+constexpr Duration kMaxThreadPollInterval = 50ms;
+// Distinguishes the lock of a read from the brief ones of a fault or another drop.
+constexpr Duration kMinPageReadLockDuration = 50ms;
+// For a refresh whose getattr may wait for the page of the calling read.
+constexpr Duration kPageReadRefreshTimeout = 1s;
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 }  // namespace
 
 // Removes the sizes from before another client's writes. Without a writer, no append has taken one.
-Task<> KernelSizes::PrepareOpenReply(KernelNode node, uint64_t size, int open_flags,
-                                     pid_t thread_id) {
+Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size,
+                                     int open_flags, pid_t thread_id) {
   OpenNode& state = AcquireNode(node);
-  state.opening_thread = thread_id;
+  state.opening_threads[file] = thread_id;
   if (!IsWritable(open_flags)) co_return;
   const std::optional<pid_t> changing_thread = state.sizes.changing_thread;
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
@@ -85,7 +43,8 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, uint64_t size, int open_fl
   ++state.writer_count;
 }
 
-void KernelSizes::RecordClose(KernelNode node, int open_flags) {
+void KernelSizes::RecordClose(KernelNode node, FileHandle file, int open_flags) {
+  open_nodes_.at(node.id).opening_threads.erase(file);
   if (IsWritable(open_flags)) --open_nodes_.at(node.id).writer_count;
   ReleaseNode(node);
 }
@@ -112,6 +71,7 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
 
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
+  if (HasPaddingBelow(node, size)) session_.InvalidateAttributes(node);
   if (size < state.raised_size) ++state.decrease_count;
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);
@@ -131,14 +91,8 @@ Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, uint64_t end_offse
   bool is_end_current = true;
   // Under a page grant, every change of the size has passed through this kernel.
   if (!client_.HasPageGrant(node.inode()) && MayExceedSize(node, end_offset)) {
-    const auto worker_id = std::make_shared<std::atomic<pid_t>>(0);
-    const auto wait_until_blocked = [&]() -> Task<> {
-      for (Duration delay = kMinThreadPollInterval; !IsBlockedOnPage(*worker_id); delay *= 2)
-        co_await runtime_.Sleep(delay);
-    };
     ++state.held_read_count;
-    co_await RunUntil(RefreshSize(node, std::move(path), kRemoteNotificationTimeout, worker_id),
-                      wait_until_blocked());
+    co_await RefreshSize(node, std::move(path), kPageReadRefreshTimeout);
     --state.held_read_count;
     const auto attributes = co_await client_.GetAttributes(node.inode());
     is_end_current = !attributes || attributes->size() <= end_offset;
@@ -159,6 +113,8 @@ void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
   if (!state.HasPendingNotification()) state.sizes.possible = {};
   RecordMinSize(node, size);
+  state.padding_offsets.erase(state.padding_offsets.lower_bound(size), state.padding_offsets.end());
+  if (state.has_read_pages) RecordPadding(node, size);
   ReleaseNode(node);
 }
 
@@ -202,6 +158,7 @@ Task<> KernelSizes::PrepareAttributesReply(KernelNode node, uint64_t size) {
   if (const OpenNode* state = FindNode(node); state != nullptr && state->is_size_frozen) {
     co_await FollowGrowth(node, size, /*should_drop_pages=*/true);
   }
+  co_await DropPaddedPages(node, size);
   RecordSize(node, size);
 }
 
@@ -229,21 +186,14 @@ bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
 }
 
 Task<> KernelSizes::RefreshSize(KernelNode node, std::string path, Duration timeout,
-                                std::shared_ptr<std::atomic<pid_t>> worker_id) {
-  if (is_stopped_) co_return;
-  const OpenNode* state = FindNode(node);
-  const pid_t thread_id = state == nullptr ? 0 : state->opening_thread;
-  const auto fetch_size = [node, path = std::move(path), worker_id, thread_id, device = device_] {
-    if (worker_id) *worker_id = gettid();
-    if (!TryFetchSizeThroughThread(thread_id, device, node.inode())) FetchSizeUntilCached(path);
-    if (worker_id) *worker_id = 0;
-  };
-  const auto refreshed = std::make_shared<Event>();
-  notifications_.Spawn([this, fetch_size, refreshed]() -> Task<> {
-    co_await refresh_workers_.RunOnWorker(fetch_size);
-    refreshed->Set();
-  });
-  co_await RunUntil(refreshed->Wait(), runtime_.Sleep(timeout));
+                                KnownAttributesGetter get_attributes) {
+  AttributeRefresher::Target target{.node = node, .path = std::move(path)};
+  if (const OpenNode* state = FindNode(node)) {
+    for (const auto& [file, thread_id] : state->opening_threads)
+      target.thread_ids.push_back(thread_id);
+  }
+  co_await RunUntil(refresher_.RefreshAttributes(std::move(target), std::move(get_attributes)),
+                    runtime_.Sleep(timeout));
 }
 
 // The cached last page has zeros after the old size.
@@ -253,8 +203,12 @@ Task<Status> KernelSizes::PrepareCopyReply(KernelNode node) {
 
 // Only a read of the last page can be the end of a call, and it replaces that page's content.
 Task<Status> KernelSizes::PreparePageRead(KernelNode node, uint64_t offset, uint64_t length) {
-  const OpenNode* state = FindNode(node);
-  if (state == nullptr || state->sizes.last <= offset || state->sizes.last > offset + length) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr) co_return {};
+  state->has_read_pages = true;
+  auto& offsets = state->padding_offsets;  // The kernel reads only pages that it lacks.
+  offsets.erase(offsets.lower_bound(offset), offsets.lower_bound(offset + length));
+  if (state->sizes.last <= offset || state->sizes.last > offset + length) {
     co_return {};
   }
   co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/false);
@@ -269,32 +223,39 @@ Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t end_offset)
 Task<> KernelSizes::WaitForChangingThread(KernelNode node) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await state.delayed_replies.WaitForEnd(0, state.operation_count);
   const pid_t thread_id = state.sizes.changing_thread.value_or(0);
   if (thread_id == 0 || state.is_changing_thread_busy) co_return;
   for (Duration delay = kMinThreadPollInterval; delay < kNotificationTimeout; delay *= 2) {
-    if (IsSleepingOrExited(thread_id)) co_return;
+    if (IsBlockedOrExited(thread_id)) co_return;
     co_await runtime_.Sleep(delay);
   }
   state.is_changing_thread_busy = true;
 }
 
 Task<> KernelSizes::EnsureSize(KernelNode node, uint64_t size) {
-  const OpenNode* state = FindNode(node);
+  OpenNode* state = FindNode(node);
   if (state == nullptr) co_return;
+  LimitDelayedRaises(*state, size);
   if (state->sizes.possible.HasValueBelow(size))
     StartRaise(node, size, /*should_drop_pages=*/false);
-  co_await WaitForNotifications(node, kRemoteNotificationTimeout);
+  co_await WaitForRunningRaises(node, kWorkerDeadlockTimeout);
 }
 
 Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages) {
   if (const OpenNode* state = FindNode(node); state != nullptr && size > state->sizes.last) {
     StartRaise(node, size, should_drop_pages);
-    co_await WaitForNotifications(node, kNotificationTimeout);
+    if (should_drop_pages) {
+      co_await WaitForNotifications(node, kNotificationTimeout);
+    } else {  // An earlier drop can block on the page of the calling read.
+      co_await WaitForRunningRaises(node, kNotificationTimeout);
+    }
   }
 }
 
 Task<> KernelSizes::Stop() {
   is_stopped_ = true;
+  co_await refresher_.Stop();
   co_await notifications_.Join();
 }
 
@@ -347,14 +308,109 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
                               std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent) {
   OpenNode& state = AcquireNode(node);
   const uint64_t decrease_count = state.decrease_count;
-  co_await runtime_.RunOnWorker([this, node, size, should_drop_pages] {
-    if (should_drop_pages) session_.InvalidatePages(node);
-    session_.RaiseSize(node, size);
-  });
+  if (should_drop_pages) {
+    const auto delayed_size = state.delayed_raises.insert(state.delayed_raises.end(), size);
+    co_await runtime_.RunOnWorker([this, node] { session_.InvalidatePages(node); });
+    size = *delayed_size;
+    state.delayed_raises.erase(delayed_size);
+  }
+  if (size > 0) co_await RaiseSize(node, size);
   if (state.decrease_count == decrease_count) state.sizes.last = std::max(state.sizes.last, size);
   ReleaseNode(node);
   if (earlier_sent) co_await earlier_sent->Wait();
   sent->Set();
+}
+
+// The notification changes the size before it locks a page.
+Task<> KernelSizes::RaiseSize(KernelNode node, uint64_t size) {
+  OpenNode& state = open_nodes_.at(node.id);
+  const PendingOperations::Guard raise = state.running_raises.Begin(++state.operation_count);
+  // The reply to a setattr or a link would lower the size again.
+  co_await WaitForChangingThread(node);
+  co_await DropPaddedPagesAndRaise(node, size);
+}
+
+// If the reply changed the size, the kernel would later zero the last page after it, even if that
+// page has meanwhile been read with newer bytes.
+Task<> KernelSizes::PrepareChangeReply(KernelNode node, uint64_t size) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  if (!state.has_read_pages || !state.sizes.possible.HasValueBelow(size)) co_return;
+  const PendingOperations::Guard reply = state.delayed_replies.Begin(++state.operation_count);
+  state.sizes.possible.Add(size);
+  co_await DropPaddedPagesAndRaise(node, size);
+}
+
+Task<> KernelSizes::DropPaddedPagesAndRaise(KernelNode node, uint64_t size) {
+  co_await DropPaddedPages(node, size);
+  co_await RunUntilBlocked([this, node, size] { session_.RaiseSize(node, size); },
+                           kMinThreadPollInterval);
+}
+
+// A page that stays locked is being read again. PrepareShortPageRead then sees `size`.
+Task<> KernelSizes::DropPaddedPages(KernelNode node, uint64_t size) {
+  if (!HasPaddingBelow(node, size)) co_return;
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  state.sizes.possible.Add(size);
+  while (HasPaddingBelow(node, size)) {
+    const uint64_t offset = *state.padding_offsets.begin();
+    const auto drop_page = [this, node, offset] {
+      session_.InvalidatePages(node, offset, /*length=*/1);
+    };
+    co_await RunUntil(RunUntilBlocked(drop_page, kMinPageReadLockDuration),
+                      runtime_.Sleep(kWorkerDeadlockTimeout));
+    state.padding_offsets.erase(offset);
+  }
+}
+
+// Under a page grant, the file grows only through this kernel, and the grant's end drops all pages.
+bool KernelSizes::HasPaddingBelow(KernelNode node, uint64_t size) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr || state->padding_offsets.empty()) return false;
+  if (!client_.HasPageGrant(node.inode())) return *state->padding_offsets.begin() < size;
+  state->padding_offsets.clear();
+  return false;
+}
+
+void KernelSizes::RecordPadding(KernelNode node, uint64_t offset) {
+  OpenNode* state = FindNode(node);
+  if (state != nullptr && offset % getpagesize() != 0 && !client_.HasPageGrant(node.inode()))
+    state->padding_offsets.insert(offset);
+}
+
+Task<> KernelSizes::RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval) {
+  if (is_stopped_) co_return;
+  const auto worker_id = std::make_shared<std::atomic<pid_t>>(0);
+  const auto ended = std::make_shared<Event>();
+  notifications_.Spawn([=, this]() -> Task<> {
+    co_await raise_workers_.RunOnWorker([notify_kernel, worker_id] {
+      *worker_id = gettid();
+      notify_kernel();
+    });
+    ended->Set();
+  });
+  while (!co_await RunUntil(ended->Wait(), runtime_.Sleep(poll_interval))) {
+    if (IsBlockedOnPage(*worker_id)) break;
+    poll_interval = std::min(2 * poll_interval, kMaxThreadPollInterval);
+  }
+}
+
+void KernelSizes::LimitDelayedRaises(OpenNode& state, uint64_t max_size) {
+  for (uint64_t& size : state.delayed_raises) {
+    if (size <= max_size) continue;
+    size = max_size;
+    state.ensured_size = std::min(state.ensured_size, max_size);
+    ++state.decrease_count;
+  }
+}
+
+Task<> KernelSizes::WaitForRunningRaises(KernelNode node, Duration timeout) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  if (state.HasPendingNotification())
+    co_await RunUntil(state.running_raises.WaitForEnd(0, state.operation_count),
+                      runtime_.Sleep(timeout));
 }
 
 Task<bool> KernelSizes::WaitForNotifications(KernelNode node, Duration timeout) {

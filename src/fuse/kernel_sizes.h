@@ -1,14 +1,18 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
-#include <atomic>
+#include <list>
 #include <memory>
 
 #include "base/generational_map.h"
 #include "client/client.h"
+#include "fuse/attribute_refresher.h"
 #include "fuse/kernel_session.h"
 #include "fuse/size_set.h"
+#include "runtime/pending_operations.h"
 #include "runtime/system/worker_pool.h"
 
 namespace epochfs::fuse {
@@ -26,18 +30,27 @@ class KernelSizes {
   KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
       : runtime_(runtime), client_(client), session_(session) {}
 
-  void set_device(dev_t device) { device_ = device; }
+  AttributeRefresher& refresher() { return refresher_; }
 
   // Call before the reply to an open or a create.
-  Task<> PrepareOpenReply(KernelNode node, uint64_t size, int open_flags, pid_t thread_id);
-  void RecordClose(KernelNode node, int open_flags);
-  // Call for a setattr or a create, whose reply the kernel never ignores.
+  Task<> PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size, int open_flags,
+                          pid_t thread_id);
+  void RecordClose(KernelNode node, FileHandle file, int open_flags);
+  // Call for a setattr, a link or a create, whose reply the kernel never ignores.
   void RecordChangingThread(KernelNode node, pid_t thread_id);
   // Enclose the change of a setattr request that sets the size. The node need not be open.
   void BeginTruncation(KernelNode node);
   Task<> EndTruncation(KernelNode node);
 
-  // Call with each reply that makes the kernel replace the cached size.
+  // A cached last page has zeros after the file's end, which a larger cached size would turn into
+  // content. Call the first with the end of each page read, and the second before reporting `size`.
+  void RecordPadding(KernelNode node, uint64_t offset);
+  Task<> DropPaddedPages(KernelNode node, uint64_t size);
+  // Call before the reply to a link, or to a setattr that leaves the size unchanged.
+  Task<> PrepareChangeReply(KernelNode node, uint64_t size);
+
+  // Call with each reply that makes the kernel replace the cached size. If DropPaddedPages was
+  // needed first, this makes the kernel ignore the reply to a lookup or a getattr.
   void RecordSize(KernelNode node, uint64_t size);
   // Call before the reply to a short read into the page cache. `path` is that of GetInodePath.
   // Returns false if the file has meanwhile grown beyond `end_offset`.
@@ -63,11 +76,10 @@ class KernelSizes {
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
-  // Makes the kernel cache the current size and owner, even if the size is lower. It uses a
-  // descriptor of the thread that last opened the node, or else `path`. `worker_id`, if set, has
-  // the id of the thread that makes the calls, and otherwise 0.
+  // Makes the kernel cache the current size and owner, even if the size is lower. See
+  // AttributeRefresher.
   Task<> RefreshSize(KernelNode node, std::string path, Duration timeout,
-                     std::shared_ptr<std::atomic<pid_t>> worker_id = nullptr);
+                     KnownAttributesGetter get_attributes = nullptr);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
@@ -76,7 +88,8 @@ class KernelSizes {
   Task<Status> PrepareReadReply(KernelNode node, uint64_t end_offset);
   // Waits briefly until the kernel has applied the last reply to a setattr or a create.
   Task<> WaitForChangingThread(KernelNode node);
-  // Raises the cached size of an open node if it may be below the file's `size`.
+  // Raises the cached size of an open node if it may be below the file's current `size`, and
+  // keeps earlier notifications from raising it further afterwards. Waits for no page.
   Task<> EnsureSize(KernelNode node, uint64_t size);
   // Raises the cached size if `size` exceeds the last that the kernel was told.
   Task<> FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages);
@@ -98,7 +111,7 @@ class KernelSizes {
 
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
-    pid_t opening_thread = 0;
+    absl::btree_map<FileHandle, pid_t> opening_threads;
     uint32_t held_read_count = 0;  // The page reads that wait for RefreshSize.
     ReportedSizes sizes;
     uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
@@ -109,6 +122,12 @@ class KernelSizes {
     bool is_changing_thread_busy = false;   // It did not sleep during WaitForChangingThread.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
     std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
+    std::list<uint64_t> delayed_raises;  // The sizes of the notifications that wait for a drop.
+    PendingOperations running_raises;    // The others.
+    PendingOperations delayed_replies;   // Those in PrepareChangeReply.
+    uint64_t operation_count = 0;        // The last key of those two.
+    bool has_read_pages = false;
+    absl::btree_set<uint64_t> padding_offsets;
   };
 
   OpenNode& AcquireNode(KernelNode node);
@@ -120,19 +139,26 @@ class KernelSizes {
   void StartRaise(KernelNode node, uint64_t size, bool should_drop_pages);
   Task<> SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
                    std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent);
+  Task<> RaiseSize(KernelNode node, uint64_t size);
+  Task<> DropPaddedPagesAndRaise(KernelNode node, uint64_t size);
+  bool HasPaddingBelow(KernelNode node, uint64_t size);
+  // Returns once `notify_kernel` has ended or waits for a page.
+  Task<> RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval);
+  static void LimitDelayedRaises(OpenNode& state, uint64_t max_size);
+  Task<> WaitForRunningRaises(KernelNode node, Duration timeout);
   // Returns false after the timeout.
   Task<bool> WaitForNotifications(KernelNode node, Duration timeout);
 
   SystemRuntime& runtime_;
   Client& client_;
   const KernelSession& session_;
-  dev_t device_ = 0;
   bool is_stopped_ = false;
-  // They block on pages and on getattr requests, which can both wait for the runtime's workers.
-  WorkerPool refresh_workers_{runtime_, /*max_thread_count=*/64};
-  TaskScope notifications_;
+  AttributeRefresher refresher_{runtime_};
+  // A notification must not queue behind workers whose pages stay locked until it is sent.
+  WorkerPool raise_workers_{runtime_, /*max_thread_count=*/1024};
   absl::node_hash_map<uint64_t, OpenNode> open_nodes_;
   GenerationalMap<uint64_t, ReportedSizes, 14'000> closed_nodes_;
+  TaskScope notifications_;
 };
 
 }  // namespace epochfs::fuse

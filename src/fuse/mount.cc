@@ -45,7 +45,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.session.set_root(root);
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   CO_RETURN_IF_ERROR(mount.page_dropper.RecordDevice());
-  mount.kernel_sizes.set_device(mount.page_dropper.device());
+  mount.kernel_sizes.refresher().SetMount(options.mount_point, mount.page_dropper.device());
   if (const Status started = watchdog.Start(options.mount_point); !started) {
     LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
         started.error().message);

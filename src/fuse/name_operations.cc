@@ -159,6 +159,9 @@ Task<Status> MakeLink(Request& request, KernelNode node, KernelNode parent, std:
   request.BeginDirectoryChange(parent);
   const auto attributes =
       co_await request.client().Link(request.caller(), node.inode(), parent.inode(), name);
+  if (attributes)
+    co_await request.mount().kernel_sizes.PrepareChangeReply(node, attributes->size());
+  request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
   const bool is_applied = !request.is_answered();
   CO_RETURN_IF_ERROR(ReplyWithEntry(request, parent, name, attributes));
   if (is_applied)

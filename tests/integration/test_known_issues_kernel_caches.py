@@ -9,14 +9,19 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from threading import Event
 
 import pytest
 
 from harness import Cluster
 from harness.io_uring import IORING_OP_READ, run_io_uring
+from harness.mount import WITHOUT_FILE_HANDLES
 from harness.system_calls import RWF_NOAPPEND, write_with_aio
 from harness.waiting import DEFAULT_TIMEOUT_S
+from test_mount_open_files import (
+    check_truncation_after_the_openers_exit,
+    repeat_calls,
+    requires_root,
+)
 
 Directories = tuple[Path, Path]
 RACE_DURATION_S = 3
@@ -24,16 +29,8 @@ USER_ID = 61001
 
 
 def run_race(check: Callable[[], None], *background_calls: Callable[[], object]) -> None:
-    def repeat_call(call: Callable[[], object]) -> None:
-        while not is_finished.is_set():
-            call()
-
-    is_finished = Event()
     deadline = time.monotonic() + RACE_DURATION_S
-    with ThreadPoolExecutor(len(background_calls)) as executor, ExitStack() as cleanup:
-        for call in background_calls:
-            cleanup.callback(executor.submit(repeat_call, call).result)
-        cleanup.callback(is_finished.set)
+    with repeat_calls(*background_calls):
         while time.monotonic() < deadline:
             check()
 
@@ -139,3 +136,12 @@ def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> No
                 assert os.pread(target.fileno(), 3, 3) != b"old"
             finally:
                 second.resume()
+
+
+@requires_root
+@pytest.mark.xfail(
+    reason="the mount can reach the file only through its root", raises=AssertionError, strict=False
+)
+def test_truncation_reaches_an_unprivileged_locked_root(cluster: Cluster) -> None:
+    mount = cluster.mount(command_prefix=WITHOUT_FILE_HANDLES)
+    check_truncation_after_the_openers_exit(cluster, mount)

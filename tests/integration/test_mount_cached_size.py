@@ -7,7 +7,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -159,16 +159,21 @@ def test_seek_to_the_end_is_exact_after_a_late_size_notification(
     }
     first = cluster.mount()
     second = cluster.mount(environment=environment, command_prefix=command_prefix)
-    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
+    (first / "file").touch()
+    third = cluster.mount()
+    with open(second / "file", "rb", 0) as reader, ThreadPoolExecutor(2) as writers:
         with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
             stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")
-            writer.truncate(1000)
+            truncations = [writers.submit(os.truncate, first / "file", 1000)]
             wait_until(marker_path.exists, "the second mount is about to raise its cached size")
             cleanup.callback(marker_path.unlink)
-            writer.truncate(10)
+            truncations.append(writers.submit(os.truncate, third / "file", 10))
+            wait_until(lambda: os.fstat(reader.fileno()).st_size == 10, "the file has shrunk")
+            assert not wait(truncations, timeout=1.2).done
             end_offset = executor.submit(reader.seek, 0, os.SEEK_END)
             wait_until(lambda: "fuse_do_getattr" in stack_path.read_text(), "lseek has a request")
     assert end_offset.result() == 10
+    assert [truncation.exception() for truncation in truncations] == [None, None]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="reading a kernel stack requires root")

@@ -2,18 +2,27 @@
 
 import mmap
 import os
+import random
+import resource
+import signal
 import subprocess
 import sys
 import threading
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 import epochfs
-from harness import Cluster
+from checker.partition import MOUNT_GROUP_ID, drop_packets, mount_with_group_id
+from harness import Cluster, Mount
 from harness.kernel import KERNEL_VERSION
-from harness.system_calls import read_with_aio
+from harness.mount import WITHOUT_FILE_HANDLES
+from harness.system_calls import get_cached_size, read_with_aio
 from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 Directories = tuple[Path, Path]
@@ -22,6 +31,10 @@ ROUND_COUNT = 20
 USER_ID = 61001
 
 requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="needs Linux 6.6")
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs capabilities or kernel stacks")
+each_refresh_method = pytest.mark.parametrize(
+    "command_prefix", [(), WITHOUT_FILE_HANDLES], ids=["handle", "descriptor"]
+)
 
 
 def read_with_sendfile(descriptor: int, size: int, offset: int) -> bytes:
@@ -160,21 +173,185 @@ def test_write_of_a_library_client_waits_for_a_paused_reader(cluster: Cluster) -
                 assert read_with_sendfile(reader.fileno(), PAGE_SIZE, 3) == b"new"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="requires ptrace access and a kernel stack")
+@contextmanager
+def lock_root(mount: Mount, paused: Mount) -> Iterator[None]:
+    with ThreadPoolExecutor(1) as executor:
+        stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")
+        assert not (paused / "directory").exists()
+        paused.pause()  # Its grant blocks the mkdir, which has the kernel's lock on the root.
+        try:
+            mkdir = executor.submit(os.mkdir, mount / "directory")
+            wait_until(lambda: "fuse_mkdir" in stack_path.read_text(), "mkdir has a request")
+            yield
+        finally:
+            paused.resume()
+        mkdir.result()
+
+
+@requires_root
 def test_truncation_reaches_a_mount_whose_root_is_locked(cluster: Cluster) -> None:
     first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
     (first / "file").write_bytes(b"abcdef")
     with open(first / "file", "ab", 0) as other, open(second / "file", "ab", 0) as file:
-        with ThreadPoolExecutor(1) as executor:
-            stack_path = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/stack")
-            assert not (paused / "directory").exists()
-            paused.pause()  # Its grant blocks the mkdir, which has the kernel's lock on the root.
+        with lock_root(second, paused):
+            other.truncate(2)
+            file.write(b"x")
+            assert file.tell() == 3
+
+
+@requires_root
+@each_refresh_method
+def test_truncation_reaches_a_locked_root_after_another_opener(
+    cluster: Cluster, command_prefix: tuple[str, ...]
+) -> None:
+    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    (first / "file").write_bytes(b"abcdef")
+    with open(first / "file", "ab", 0) as other, open(second / "file", "rb", 0) as file:
+        subprocess.run(["cat", second / "file"], stdout=subprocess.DEVNULL, check=True)
+        with lock_root(second, cluster.mount()):
+            other.truncate(2)
+            assert get_cached_size(file.fileno()) == 2
+
+
+def check_truncation_after_the_openers_exit(cluster: Cluster, mount: Mount) -> None:
+    path = cluster.mount() / "file"
+    path.write_bytes(b"abcdef")
+    with ThreadPoolExecutor(1) as executor:
+        descriptor = executor.submit(os.open, mount / "file", os.O_RDONLY).result()
+    with open(descriptor, "rb"), open(path, "ab", 0) as other, lock_root(mount, cluster.mount()):
+        other.truncate(2)
+        assert get_cached_size(descriptor) == 2
+
+
+@requires_root
+def test_truncation_reaches_a_locked_root_after_the_openers_exit(cluster: Cluster) -> None:
+    check_truncation_after_the_openers_exit(cluster, cluster.mount())
+
+
+@requires_root
+@each_refresh_method
+@pytest.mark.parametrize("trigger", ["many_descriptors", "pause"])
+def test_parallel_truncations_lower_the_cached_sizes(
+    cluster: Cluster, trigger: str, command_prefix: tuple[str, ...]
+) -> None:
+    def truncate_file(index: int) -> int:
+        os.truncate(first / f"file{index}", 1)
+        return get_cached_size(files[index].fileno())
+
+    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    with ExitStack() as stack:
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        files = []
+        for index in range(128):
+            (first / f"file{index}").write_bytes(b"abcdef")
+            files.append(stack.enter_context(open(second / f"file{index}", "rb", 0)))
+        # For a pause, a few descriptors make it likely to begin during an update.
+        for _ in range(min(10_000 if trigger == "many_descriptors" else 500, limits[1] // 2)):
+            stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+        executor = stack.enter_context(ThreadPoolExecutor(len(files)))
+        sizes = [executor.submit(truncate_file, index) for index in range(len(files))]
+        if trigger == "pause":
+            second.process.send_signal(signal.SIGSTOP)  # A worker in a statx does not stop.
             try:
-                mkdir = executor.submit(os.mkdir, second / "directory")
-                wait_until(lambda: "fuse_mkdir" in stack_path.read_text(), "mkdir has a request")
-                other.truncate(2)
-                file.write(b"x")
-                assert file.tell() == 3
+                time.sleep(1.2)
             finally:
-                paused.resume()
-            mkdir.result()
+                second.resume()
+        assert [size.result() for size in sizes] == [1] * len(files)
+
+
+@requires_shared_mappings
+def test_truncation_under_a_page_grant_lowers_the_cached_size(
+    mounted_directories: Directories
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(bytes(2 * PAGE_SIZE))
+    with open(first / "file", "r+b", 0) as writer, mmap.mmap(writer.fileno(), 1) as mapping:
+        with open(second / "file", "rb", 0) as reader, ThreadPoolExecutor(1) as executor:
+            for size in range(2 * PAGE_SIZE, PAGE_SIZE, -40):
+                mapping[0] = 1
+                # It revokes the grant, whose writeback waits for the truncation.
+                read = executor.submit(os.pread, reader.fileno(), 1, 0)
+                writer.truncate(size)
+                assert get_cached_size(reader.fileno()) == size
+                read.result()
+
+
+@pytest.mark.long_scenario
+def test_write_drops_the_pages_beside_a_read_that_waits_for_storage(cluster: Cluster) -> None:
+    offset = 48 << 20  # Beyond the readahead.
+    first, second = cluster.mount(), mount_with_group_id(cluster)
+    (first / "file").write_bytes(b"old!" * (offset // 4 + 1024))
+    with open(first / "file", "r+b", 0) as writer, open(second / "file", "rb", 0) as reader:
+        assert read_with_sendfile(reader.fileno(), 4, offset) == b"old!"
+        with ThreadPoolExecutor(2) as executor:
+            with drop_packets(cluster, MOUNT_GROUP_ID, cluster.list_node_names("storage")):
+                blocked_read = executor.submit(read_with_sendfile, reader.fileno(), 4, 0)
+                assert not wait([blocked_read], timeout=0.3).done
+                for write_offset in (0, offset):
+                    os.pwrite(writer.fileno(), b"new!", write_offset)
+                read = executor.submit(read_with_sendfile, reader.fileno(), 4, offset)
+                wait([read], timeout=0.3)
+            assert read.result() == read_with_sendfile(reader.fileno(), 4, 0) == b"new!"
+
+
+@contextmanager
+def repeat_calls(*calls: Callable[[], object]) -> Iterator[None]:
+    def repeat_call(call: Callable[[], object]) -> None:
+        while not is_finished.is_set():
+            call()
+
+    is_finished = threading.Event()
+    with ThreadPoolExecutor(len(calls)) as executor, ExitStack() as cleanup:
+        for call in calls:
+            cleanup.callback(executor.submit(repeat_call, call).result)
+        cleanup.callback(is_finished.set)
+        yield
+
+
+def test_changes_beside_page_reads_are_visible(mounted_directories: Directories) -> None:
+    def read_pages() -> None:
+        read_with_sendfile(reader.fileno(), 20_000, random.randrange(30_000))
+
+    first, second = mounted_directories
+    with open(first / "file", "ab", 0) as writer, open(second / "file", "rb", 0) as reader:
+        with repeat_calls(read_pages, read_pages):
+            for size in random.Random(0).sample(range(40_000), 60):
+                writer.truncate(size)
+                writer.write(b"x" * 3000)
+                assert read_with_sendfile(reader.fileno(), PAGE_SIZE, size) == b"x" * 3000
+
+
+@pytest.mark.parametrize("call", [os.stat, os.utime])
+def test_new_size_in_a_reply_exposes_no_zeros_of_the_last_page(
+    mounted_directories: Directories, call: Callable[[Path], object]
+) -> None:
+    def check_tail() -> None:
+        offset = max(get_cached_size(reader.fileno()) - 3000, 0)
+        assert 0 not in read_with_sendfile(reader.fileno(), 2 * PAGE_SIZE, offset)
+
+    first, second = mounted_directories
+    with open(first / "file", "ab", 0) as writer, open(second / "file", "rb", 0) as reader:
+        with repeat_calls(check_tail, lambda: call(second / "file")):
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
+                writer.write(b"x" * 700)
+
+
+@requires_shared_mappings
+def test_stores_progress_beside_the_page_reads_of_other_mounts(cluster: Cluster) -> None:
+    script = """
+import mmap, os, sys, time
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+deadline = time.monotonic() + 3
+while (start_time := time.monotonic()) < deadline:
+    mapping[0] = 1
+    assert time.monotonic() - start_time < 4
+"""
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(PAGE_SIZE))
+    with ExitStack() as stack:
+        files = [stack.enter_context(open(cluster.mount() / "file", "rb")) for _ in range(3)]
+        with repeat_calls(*(partial(read_with_sendfile, file.fileno(), 1, 0) for file in files)):
+            subprocess.run([sys.executable, "-c", script, path], check=True, timeout=30)

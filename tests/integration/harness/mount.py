@@ -10,6 +10,8 @@ from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 # A command prefix.
 WITHOUT_PTRACE = ("setpriv", "--bounding-set=-sys_ptrace")
+# Like a mount by another user than root, it cannot call open_by_handle_at.
+WITHOUT_FILE_HANDLES = ("setpriv", "--bounding-set=-dac_read_search")
 
 
 class Mount:

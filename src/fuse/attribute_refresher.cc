@@ -1,0 +1,147 @@
+#include "fuse/attribute_refresher.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "fuse/caller.h"
+#include "fuse/internal_file.h"
+#include "fuse/process_mappings.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kMinPollInterval = 50us;
+constexpr Duration kMaxPollInterval = 50ms;
+constexpr int kMaxFetchCount = 100;
+// FILEID_INO64_GEN: the high and low halves of a node id, and a generation.
+constexpr int kNodeHandleType = 0x81;
+
+std::string GetDescriptorPath(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get());
+}
+
+// Unlike a path in the mount, this and VisitFilesOfThread need no lock of a directory.
+FileDescriptor OpenByNodeId(const std::string& mount_point, dev_t device, KernelNode node) {
+  const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Result<FileIdentity> identity = ReadFileIdentity(GetDescriptorPath(root));
+  if (!identity || identity->device != device) return {};
+  const struct {
+    uint32_t size = sizeof(words);
+    int type = kNodeHandleType;
+    std::array<uint32_t, 3> words;
+  } handle{.words = {static_cast<uint32_t>(node.id >> 32), static_cast<uint32_t>(node.id), 0}};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
+}
+
+// After an eviction, the thread's descriptors can refer to several nodes of the file. Returns false
+// if it has none.
+bool VisitFilesOfThread(pid_t thread_id, dev_t device, InodeId inode,
+                        const std::function<void(const FileDescriptor&)>& visit_file) {
+  const auto is_file = [&](const std::string& path) {
+    const Result<FileIdentity> file = ReadFileIdentity(path);
+    return file && file->device == device && file->inode_number == ToInteger(inode);
+  };
+  bool has_descriptor = false;
+  for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
+    if (!is_file(link)) continue;
+    // The thread can replace its descriptor, but not this one.
+    const FileDescriptor file(open(link.c_str(), O_PATH | O_CLOEXEC));
+    if (!is_file(GetDescriptorPath(file))) continue;
+    visit_file(file);
+    has_descriptor = true;
+  }
+  return has_descriptor;
+}
+
+// A failure leaves the cached size to the reply that follows.
+void FetchUntilCached(const FileDescriptor& file) {
+  const auto get_size_and_owner = [&](int flags) {
+    struct statx attributes{};
+    statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes);
+    return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
+  };
+  for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
+    const auto size_and_owner = get_size_and_owner(AT_STATX_FORCE_SYNC);
+    if (get_size_and_owner(AT_STATX_DONT_SYNC) == size_and_owner) return;
+  }
+}
+
+}  // namespace
+
+void AttributeRefresher::SetMount(std::string mount_point, dev_t device) {
+  mount_point_ = std::move(mount_point);
+  device_ = device;
+}
+
+Task<> AttributeRefresher::RefreshAttributes(Target target, KnownAttributesGetter get_attributes) {
+  if (is_stopped_) co_return;
+  const auto job = std::make_shared<Job>();
+  const auto refresh =
+      refreshes_.insert(refreshes_.end(), {target.node.inode(), job, std::move(get_attributes)});
+  const absl::Cleanup remove_refresh = [&] { refreshes_.erase(refresh); };
+  jobs_.Spawn([this, job, target = std::move(target)]() -> Task<> {
+    co_await workers_.RunOnWorker([this, job, target] { RunJob(*job, target); });
+    job->ended.Set();
+  });
+  co_await RunUntil(job->ended.Wait(), WaitUntilBlocked(*job));
+}
+
+std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, InodeId inode) const {
+  if (thread_id == 0) return std::nullopt;
+  for (const Refresh& refresh : refreshes_) {
+    if (refresh.inode != inode || refresh.job->thread_id != thread_id || !refresh.get_attributes)
+      continue;
+    KnownAttributes known = refresh.get_attributes();
+    if (known.includes_own_writes) return std::move(known.attributes);
+  }
+  return std::nullopt;
+}
+
+Task<> AttributeRefresher::Stop() {
+  is_stopped_ = true;
+  co_await jobs_.Join();
+}
+
+void AttributeRefresher::RunJob(Job& job, const Target& target) const {
+  job.thread_id = gettid();
+  const absl::Cleanup clear_thread_id = [&] { job.thread_id = 0; };
+  const auto fetch_attributes = [&](const FileDescriptor& file) {
+    job.is_fetching = true;
+    FetchUntilCached(file);
+    job.is_fetching = false;
+  };
+  FileDescriptor file = OpenByNodeId(mount_point_, device_, target.node);
+  if (!file.is_valid()) {
+    for (const pid_t thread_id : target.thread_ids) {
+      if (VisitFilesOfThread(thread_id, device_, target.node.inode(), fetch_attributes)) return;
+    }
+    job.is_fetching = true;  // The lookup stores the attributes too.
+    job.is_resolving_path = true;
+    file = FileDescriptor(open(target.path.c_str(), O_PATH | O_CLOEXEC));
+    job.is_resolving_path = false;
+  }
+  fetch_attributes(file);
+}
+
+// The kernel stores the attributes before it locks any page in order to drop it. The sum of the
+// intervals omits a pause of this process.
+Task<> AttributeRefresher::WaitUntilBlocked(const Job& job) {
+  Duration lock_wait_duration{};
+  for (Duration interval = kMinPollInterval; lock_wait_duration < kRootLockTimeout;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    co_await runtime_.Sleep(interval);
+    const pid_t thread_id = job.thread_id;
+    if (job.is_fetching && IsBlockedOnPage(thread_id)) co_return;
+    if (job.is_resolving_path && IsInUninterruptibleSleepOrExited(thread_id))
+      lock_wait_duration += interval;
+  }
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client_types.h"
+#include "fuse/kernel_session.h"
+#include "runtime/system/worker_pool.h"
+
+namespace epochfs::fuse {
+
+// Makes the kernel cache a file's current size and owner. No notification lowers the size or sets
+// the owner, so a worker calls statx. See journal/confirmation-after-a-timeout.md.
+class AttributeRefresher {
+ public:
+  // Without CAP_DAC_READ_SEARCH, the mount cannot open `node` by its id. It then uses a descriptor
+  // of one of `thread_ids`, or else `path`.
+  struct Target {
+    KernelNode node;
+    std::vector<pid_t> thread_ids;
+    std::string path;
+  };
+
+  explicit AttributeRefresher(SystemRuntime& runtime) : runtime_(runtime) {}
+
+  void SetMount(std::string mount_point, dev_t device);
+
+  // Returns once the kernel has stored the attributes, or the path has been locked for
+  // kRootLockTimeout. Waits for no page. May be cancelled.
+  Task<> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
+  // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
+  // Asking the shard instead could wait for the client that waits for this refresh.
+  std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;
+
+  // Call before the session is destroyed, while it still serves requests.
+  Task<> Stop();
+
+ private:
+  struct Job {
+    std::atomic<pid_t> thread_id = 0;  // While it runs.
+    std::atomic<bool> is_resolving_path = false;
+    std::atomic<bool> is_fetching = false;
+    Event ended;
+  };
+  struct Refresh {
+    InodeId inode;
+    std::shared_ptr<Job> job;
+    KnownAttributesGetter get_attributes;
+  };
+
+  void RunJob(Job& job, const Target& target) const;
+  Task<> WaitUntilBlocked(const Job& job);
+
+  SystemRuntime& runtime_;
+  std::string mount_point_;
+  dev_t device_ = 0;
+  bool is_stopped_ = false;
+  std::list<Refresh> refreshes_;  // Those that are awaited.
+  // A job must not queue behind workers whose pages stay locked until it has run.
+  WorkerPool workers_{runtime_, /*max_thread_count=*/1024};
+  TaskScope jobs_;
+};
+
+}  // namespace epochfs::fuse
