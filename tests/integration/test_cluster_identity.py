@@ -79,7 +79,7 @@ def wait_for_refusal(cluster: Cluster, name: str) -> None:
     assert "another cluster" in (cluster.log_directory / f"{name}.log").read_text()
 
 
-def check_disk_is_refused(cluster: Cluster, source_directory: Path) -> None:
+def check_disk_is_refused(cluster: Cluster, source_directory: Path, should_exit: bool) -> None:
     log_path = cluster.log_directory / "storage-0.log"
     start_count = log_path.read_text().count("started as node_id")
     start_with_disk(cluster, "storage-0", source_directory)
@@ -89,7 +89,10 @@ def check_disk_is_refused(cluster: Cluster, source_directory: Path) -> None:
     check_files(cluster)
     assert "nothing to restore" in cluster.run("map", "restore", "--force", check=False).stderr
     assert log_path.read_text().count("started as node_id") == start_count
-    if cluster.get_node("storage-0").pid:  # With this cluster's keys, it waits for a restore.
+    if should_exit:
+        wait_for_refusal(cluster, "storage-0")
+    else:  # Without another cluster's id on its disk, it waits for a restore.
+        assert cluster.get_node("storage-0").pid is not None
         cluster.kill_nodes("storage-0")
     cluster.erase_nodes("storage-0")
     cluster.start_nodes("storage-0")
@@ -114,7 +117,8 @@ def restart_all(cluster: Cluster) -> None:
 
 
 def test_storage_node_refuses_a_foreign_disk(cluster: Cluster, foreign_directory: Path) -> None:
-    check_disk_is_refused(cluster, foreign_directory / "nodes")
+    has_cluster_id = (foreign_directory / "keys").exists()
+    check_disk_is_refused(cluster, foreign_directory / "nodes", should_exit=has_cluster_id)
 
 
 def test_storage_node_refuses_a_disk_of_an_earlier_cluster_with_the_same_keys(
@@ -125,7 +129,7 @@ def test_storage_node_refuses_a_disk_of_an_earlier_cluster_with_the_same_keys(
     cluster.start_all()
     write_files(cluster)
     start_with_disk(cluster, "metadata-0", old_directory)
-    check_disk_is_refused(cluster, old_directory)
+    check_disk_is_refused(cluster, old_directory, should_exit=False)
 
 
 def test_restore_recovers_from_a_start_without_etcd_data_and_disks(cluster: Cluster) -> None:
