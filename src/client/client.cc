@@ -69,22 +69,6 @@ Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness fres
   });
 }
 
-bool Client::HasEntryGrants(InodeId parent, std::string_view name,
-                            const pb::Attributes& attributes) {
-  return supervisor_->IsInstanceUsable() &&
-         supervisor_->instance().namespace_reader().HasEntryGrants(parent, name, attributes);
-}
-
-Duration Client::LeaseAttributes(const pb::Attributes& attributes) {
-  if (!supervisor_->IsInstanceUsable()) return 0s;
-  return supervisor_->instance().namespace_reader().LeaseAttributes(attributes);
-}
-
-uint32_t Client::CountTimesRefreshCalls(InodeId directory) {
-  if (!supervisor_->IsInstanceUsable()) return 1;
-  return supervisor_->instance().namespace_reader().CountTimesRefreshCalls(directory);
-}
-
 bool Client::HasTimesGrants(InodeId directory) {
   return supervisor_->IsInstanceUsable() &&
          supervisor_->instance().namespace_reader().HasTimesGrants(directory);

@@ -52,13 +52,6 @@ class Client {
                                       Freshness freshness = Freshness::kExact);
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode,
                                              Freshness freshness = Freshness::kExact);
-  // For a DirectoryObserver, directly after the operation that returned a directory's `attributes`.
-  // Returns whether grants keep other clients from changing its entry and its owner.
-  bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
-  // Returns how long the observer may cache `attributes` unless it is notified. Possibly 0.
-  Duration LeaseAttributes(const pb::Attributes& attributes);
-  // Returns how many calls to shards Freshness::kRecentDirectoryTimes would cost now.
-  uint32_t CountTimesRefreshCalls(InodeId directory);
   // Returns whether the exact attributes of `directory` would cost no call to a shard now.
   bool HasTimesGrants(InodeId directory);
   // `observer` may be null.

@@ -116,7 +116,7 @@ Task<> ClientInstance::UpdateKernelCache(const pb::Revocation& check) {
   KernelCacheObserver* const observer = options_.kernel_cache_observer;
   const InodeReference inode = cache_.GetInode(InodeId{check.inode()});
   if (observer == nullptr || inode->open_count == 0) co_return;
-  if (check.has_attributes()) inode->UpdateAttributes(check.attributes(), /*read_time=*/{});
+  if (check.has_attributes()) inode->UpdateAttributes(check.attributes());
   if (check.should_drop_pages()) co_await observer->DropPages(inode->id);
   if (!check.has_attributes()) co_return;
   co_await observer->UpdateAttributes(inode->id, [inode] {

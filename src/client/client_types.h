@@ -26,8 +26,6 @@ class DirectoryObserver {
   // Runs before a grant on a directory or on one of its entries is
   // released. If the grant was lost, it runs before the next operation at that shard succeeds.
   virtual void HandleGrantRelease(const GrantKey& key) = 0;
-  // Runs before an operation shows a change that the leased attributes of `directory` lack.
-  virtual void HandleTimesChange(InodeId directory) = 0;
 };
 
 // Writes back and drops the pages of a file. It must continue if the client cancels the task.
@@ -75,14 +73,9 @@ enum class Freshness : uint8_t {
   kExact,
   // Like a read, it also ends another client's page grant, so that its stores count as writes.
   kWithMappedStores,
-  // A directory's times and link count may lag other clients' changes by kDirectoryCacheTimeout,
-  // but include each change of an entry that this client has seen.
-  kRecentDirectoryTimes,
   // Of a directory, only the type, mode, owner, ACLs and parent are current, as a path needs.
   kDirectoryPermissions,
 };
-
-inline constexpr Duration kDirectoryCacheTimeout = 250ms;
 
 // A write whose condition is false fails with kVersionMismatch, without effect.
 enum class WriteCondition : uint8_t {

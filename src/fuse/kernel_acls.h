@@ -37,7 +37,6 @@ class KernelAcls final : public DirectoryObserver {
   void HandleGrantRelease(const GrantKey& key) override {
     if (key.capability == pb::CAPABILITY_PERMISSIONS) InvalidateAcls(key.inode_id);
   }
-  void HandleTimesChange(InodeId /*directory*/) override {}
 
   const KernelSession& session_;
   absl::btree_set<std::pair<InodeId, uint64_t>> cached_nodes_;

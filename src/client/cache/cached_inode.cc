@@ -4,8 +4,7 @@
 
 namespace epochfs {
 
-void CachedInode::UpdateAttributes(const pb::Attributes& new_attributes, TimePoint read_time) {
-  attributes_time = std::max(attributes_time, read_time);
+void CachedInode::UpdateAttributes(const pb::Attributes& new_attributes) {
   // A compaction changes only the content_version.
   if (std::pair(new_attributes.version(), new_attributes.content_version()) <
       std::pair(attributes.version(), attributes.content_version()))

@@ -38,7 +38,7 @@ struct CachedInode : RecencyListEntry {
 
   bool is_directory() const { return S_ISDIR(attributes.mode()); }
   // Ignores an older version, and discards the extents of another content_version.
-  void UpdateAttributes(const pb::Attributes& new_attributes, TimePoint read_time);
+  void UpdateAttributes(const pb::Attributes& new_attributes);
   // Returns the attributes with this client's uncommitted writes. Requires IsSettled().
   pb::Attributes GetVisibleAttributes() const;
   // False if `attributes` may already include the commit in flight and other clients' later
@@ -52,7 +52,6 @@ struct CachedInode : RecencyListEntry {
   uint32_t reference_count = 0;
 
   pb::Attributes attributes;  // Committed at the shard.
-  TimePoint attributes_time;  // They were current at or after this time.
   std::string symlink_target;
   Epoch barrier_epoch{};       // The highest of any state or grant received.
   bool was_granted = false;    // A state came with any grant, even one that was declined.
@@ -65,15 +64,13 @@ struct CachedInode : RecencyListEntry {
   InodeId directory_id = id;  // Differs for a partition of a split directory.
   HeldGrant complete_grant;
   HeldGrant times_grant;
-  Semaphore refresh_mutex{1};        // Held while a call refreshes the times or the splits.
+  Semaphore refresh_mutex{1};        // Held while a call refreshes the splits.
   uint32_t split_refresh_count = 0;  // The calls that have started to refresh the splits.
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;
   absl::btree_set<std::string, std::less<>> locked_names;  // Changed by a mutation in flight.
   // The first Lookup call in flight for each name, which owns the key and signals its own end.
   absl::btree_map<std::string_view, std::shared_ptr<Condition>> pending_lookups;
-  uint32_t file_miss_count = 0;     // Lookups of files at the shard since the last prefetch.
-  TimePoint last_seen_change_time;  // Attributes that were read before it lack a known change.
-  uint64_t leased_version = 0;      // Of the last Client::LeaseAttributes.
+  uint32_t file_miss_count = 0;  // Lookups of files at the shard since the last prefetch.
 
   // Regular files.
   FileLayout layout;

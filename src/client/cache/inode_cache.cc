@@ -1,7 +1,5 @@
 #include "client/cache/inode_cache.h"
 
-#include <absl/hash/hash.h>
-
 #include <algorithm>
 
 #include "base/metrics.h"
@@ -22,10 +20,6 @@ CachedEntry GetEntry(const CachedInode& directory, std::string_view name) {
 
 GrantKey MakeKey(pb::Capability capability, const CachedInode& inode, std::string_view name = {}) {
   return {.capability = capability, .inode_id = inode.id, .name = std::string(name)};
-}
-
-size_t HashEntry(const CachedInode& directory, std::string_view name) {
-  return absl::HashOf(directory.directory_id, name);
 }
 
 }  // namespace
@@ -67,9 +61,8 @@ std::optional<InodeId> InodeCache::TryUseEntry(CachedInode& directory, std::stri
 InodeReference InodeCache::ApplyState(const pb::InodeState& state, CallStamp stamp) {
   EvictLeastRecentlyUsed();
   InodeReference inode = GetInode(InodeId{state.attributes().inode()});
-  inode->UpdateAttributes(state.attributes(), stamp.start_time);
+  inode->UpdateAttributes(state.attributes());
   splits_.StoreSplits(inode->id, state.splits());
-  if (inode->is_directory()) ReportVersion(*inode, inode->attributes.version());
   if (S_ISLNK(state.attributes().mode())) inode->symlink_target = state.symlink_target();
   if (S_ISREG(state.attributes().mode()) &&
       state.attributes().content_version() == inode->attributes.content_version()) {
@@ -121,24 +114,6 @@ void InodeCache::ApplyListing(const pb::ReadDirectoryResponse& listing, CallStam
   }
 }
 
-// A missing name is a change only for a client that has seen it exist. Otherwise, each create in a
-// busy directory would fetch its attributes.
-void InodeCache::ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
-                                       const Reply<pb::EntryResponse>& reply, TimePoint now) {
-  const pb::EntryResponse& lookup = reply.message;
-  if (lookup.directory_version() == directory.attributes.version())
-    directory.attributes_time = std::max(directory.attributes_time, reply.stamp.start_time);
-  if (lookup.entry().inode() == 0 && !revoked_entries_.Extract(HashEntry(directory, name))) return;
-  // An entry's change sets its inode's ctime, and a state comes from the directory's own shard.
-  const bool is_entry_older =
-      lookup.entry().has_state() &&
-      lookup.entry().state().attributes().ctime_ns() <= directory.attributes.ctime_ns();
-  const uint64_t min_version =
-      is_entry_older ? directory.attributes.version() : lookup.directory_version();
-  if (min_version > directory.attributes.version()) directory.last_seen_change_time = now;
-  ReportVersion(directory, min_version);
-}
-
 // No grant on a locked name is acquired from another reply. One that is held now has therefore
 // been held since before the mutation, and no other client has changed the name after it.
 void InodeCache::ApplyEntryChange(CachedInode& directory, const std::string& name,
@@ -159,10 +134,8 @@ void InodeCache::ApplyEntryChange(CachedInode& directory, const std::string& nam
 
 void InodeCache::ReleaseCompleteGrant(CachedInode& directory, uint64_t revoked_sequence) {
   if (directory.complete_grant) {
-    entry_count_ -= absl::erase_if(directory.entries, [&](const auto& entry) {
-      if (revoked_sequence != 0) RecordRevokedEntry(directory, entry.first);
-      return !entry.second.lookup_grant;
-    });
+    entry_count_ -= absl::erase_if(directory.entries,
+                                   [](const auto& entry) { return !entry.second.lookup_grant; });
   }
   ReleaseHeldGrant(directory, MakeKey(pb::CAPABILITY_COMPLETE, directory), directory.complete_grant,
                    revoked_sequence);
@@ -282,7 +255,6 @@ void InodeCache::ReleaseAttributesGrant(CachedInode& inode, pb::Capability capab
 void InodeCache::ReleaseLookupGrant(CachedInode& directory, const std::string& name,
                                     uint64_t revoked_sequence) {
   CachedEntry entry = GetEntry(directory, name);
-  if (revoked_sequence != 0 && entry.inode_id != InodeId{}) RecordRevokedEntry(directory, name);
   ReleaseHeldGrant(directory, MakeKey(pb::CAPABILITY_LOOKUP, directory, name), entry.lookup_grant,
                    revoked_sequence);
   StoreEntry(directory, name, entry);
@@ -310,11 +282,6 @@ void InodeCache::SendRelease(CachedInode& inode, GrantKey key, uint64_t sequence
   session.releases().Add({.key = std::move(key), .sequence = sequence, .is_open = is_open});
 }
 
-void InodeCache::RecordRevokedEntry(const CachedInode& directory, std::string_view name) {
-  if (options_.directory_observer != nullptr)
-    revoked_entries_.Store(HashEntry(directory, name), {});
-}
-
 void InodeCache::ReportRelease(const CachedInode& directory, GrantKey key) {
   const bool is_partition = directory.directory_id != directory.id;
   if (options_.directory_observer == nullptr ||
@@ -322,11 +289,6 @@ void InodeCache::ReportRelease(const CachedInode& directory, GrantKey key) {
     return;
   key.inode_id = directory.directory_id;
   options_.directory_observer->HandleGrantRelease(key);
-}
-
-void InodeCache::ReportVersion(const CachedInode& directory, uint64_t version) {
-  if (options_.directory_observer != nullptr && version > directory.leased_version)
-    options_.directory_observer->HandleTimesChange(directory.directory_id);
 }
 
 void InodeCache::MarkRecentlyUsed(CachedInode& inode) { recency_list_.MarkUsed(inode); }

@@ -4,7 +4,6 @@
 
 #include <optional>
 #include <string_view>
-#include <variant>
 #include <vector>
 
 #include "base/generational_map.h"
@@ -39,10 +38,6 @@ class InodeCache {
   void ApplyEntry(CachedInode& directory, std::string_view name, const pb::DirectoryEntry& entry,
                   CallStamp stamp);
   void ApplyListing(const pb::ReadDirectoryResponse& listing, CallStamp stamp);
-  // Renews the times of `directory` if `reply` shows it unchanged, and otherwise keeps them from
-  // lagging a change of `name`.
-  void ApplyDirectoryVersion(CachedInode& directory, std::string_view name,
-                             const Reply<pb::EntryResponse>& reply, TimePoint now);
   // For this client's own mutation, which has locked `name`. An empty `entry` removes the name.
   void ApplyEntryChange(CachedInode& directory, const std::string& name,
                         const pb::DirectoryEntry& entry, CallStamp stamp);
@@ -87,9 +82,7 @@ class InodeCache {
                         uint64_t revoked_sequence);
   void ReleaseOpenGrantIfClosed(CachedInode& inode);
   void SendRelease(CachedInode& inode, GrantKey key, uint64_t sequence);
-  void RecordRevokedEntry(const CachedInode& directory, std::string_view name);
   void ReportRelease(const CachedInode& directory, GrantKey key);
-  void ReportVersion(const CachedInode& directory, uint64_t version);
   void MarkRecentlyUsed(CachedInode& inode);
   void EvictLeastRecentlyUsed();
 
@@ -98,8 +91,6 @@ class InodeCache {
   const ClientOptions& options_;
   SplitCache splits_;
   size_t entry_count_ = 0;
-  // The hashes of the existing entries whose grants were recently revoked.
-  GenerationalMap<size_t, std::monostate, 14'000> revoked_entries_;
   absl::node_hash_map<InodeId, CachedInode> inodes_;
   absl::btree_set<InodeId> open_inodes_;
   RecencyList<CachedInode> recency_list_;  // Every inode with a grant.

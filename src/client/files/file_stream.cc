@@ -271,7 +271,7 @@ Task<> FileStream::CommitAcknowledgedWrites(bool should_close) {
       inode_->layout.MergeCommit();
       inode_->attributes.set_content_version(attributes.content_version());
     }
-    inode_->UpdateAttributes(attributes, reply->stamp.start_time);
+    inode_->UpdateAttributes(attributes);
   }
   inode_->layout.FinishCommit();
   inode_->version_before_commit.reset();

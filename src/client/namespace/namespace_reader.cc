@@ -12,13 +12,6 @@
 namespace epochfs {
 namespace {
 
-// Returns until when the times of `directory` satisfy Freshness::kRecentDirectoryTimes.
-TimePoint GetTimesExpiry(const CachedInode& directory, TimePoint now) {
-  if (directory.complete_grant) return now + kDirectoryCacheTimeout;
-  if (directory.attributes_time < directory.last_seen_change_time) return now;
-  return (directory.times_grant ? now : directory.attributes_time) + kDirectoryCacheTimeout;
-}
-
 // Doubles with each pass over the partitions, until it spans three of them.
 uint32_t GetRemovalDelayMs(int pass_index) {
   return pass_index < 2 ? 0 : 1U << std::min(pass_index - 1, 12);
@@ -59,7 +52,6 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
       const Reply<pb::EntryResponse>& reply = *result;
       const pb::DirectoryEntry& entry = reply.message.entry();
       cache_.ApplyEntry(*directory, name, entry, reply.stamp);
-      cache_.ApplyDirectoryVersion(*directory, name, reply, context_.runtime.GetTime());
       if (entry.has_state()) {
         const InodeReference inode = cache_.ApplyState(entry.state(), reply.stamp);
         pb::Attributes attributes = co_await WaitUntilUsable(*inode);
@@ -147,18 +139,7 @@ Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Fr
 }
 
 Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshness) {
-  std::optional<Semaphore::Permit> permit;
-  if (inode.is_directory() && freshness == Freshness::kRecentDirectoryTimes) {
-    // Concurrent path walks share a call, so a slow shard gets fewer of them rather than more.
-    const TimePoint start_time = context_.runtime.GetTime();
-    permit.emplace(co_await inode.refresh_mutex.Acquire());
-    if (co_await TryUseCacheAfterRenewal(inode, Freshness::kDirectoryPermissions) &&
-        start_time < GetTimesExpiry(inode, start_time)) {
-      co_return {};
-    }
-  } else if (co_await TryUseCacheAfterRenewal(inode, freshness)) {
-    co_return {};
-  }
+  if (co_await TryUseCacheAfterRenewal(inode, freshness)) co_return {};
   pb::GetInodeRequest request;
   if (freshness == Freshness::kWithMappedStores) request.set_extents_offset(kMaxFileSize);
   CO_RETURN_IF_ERROR(co_await FetchInode(inode, std::move(request)));
@@ -201,7 +182,7 @@ Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& dire
     pb::Attributes& pass = passes.emplace_back(directory.attributes);
     for (const InodeReference& partition : std::span(partitions).subspan(1))
       AddPartitionAttributes(partition->attributes, pass);
-    result = freshness == Freshness::kRecentDirectoryTimes ? &pass : FindAtomicPass(passes);
+    result = FindAtomicPass(passes);
   }
   const pb::Attributes& attributes = *result;
   // A later change in any partition must get a time above the one that the caller sees.
@@ -257,15 +238,6 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
   co_return std::move(reply.message);
 }
 
-bool NamespaceReader::HasEntryGrants(InodeId parent, std::string_view name,
-                                     const pb::Attributes& attributes) {
-  if (!HasAttributesGrant(attributes)) return false;
-  const InodeReference directory = cache_.GetPartition(parent, name);
-  // CAPABILITY_COMPLETE is not enough, because its release does not name the entry.
-  return cache_.TryUseEntry(*directory, name) == InodeId{attributes.inode()} &&
-         directory->entries.find(name)->second.lookup_grant;
-}
-
 absl::InlinedVector<InodeReference, 1> NamespaceReader::ListCachedPartitions(InodeId directory) {
   absl::InlinedVector<InodeReference, 1> partitions = {cache_.GetInode(directory)};
   for (const pb::DirectorySplit& split : cache_.splits().ListAllSplits(directory))
@@ -273,36 +245,10 @@ absl::InlinedVector<InodeReference, 1> NamespaceReader::ListCachedPartitions(Ino
   return partitions;
 }
 
-uint32_t NamespaceReader::CountTimesRefreshCalls(InodeId directory) {
-  return std::ranges::count_if(ListCachedPartitions(directory), [this](const auto& partition) {
-    return !TryUseCache(*partition, Freshness::kRecentDirectoryTimes);
-  });
-}
-
 bool NamespaceReader::HasTimesGrants(InodeId directory) {
   return std::ranges::all_of(ListCachedPartitions(directory), [this](const auto& partition) {
     return TryUseCache(*partition, Freshness::kExact);
   });
-}
-
-Duration NamespaceReader::LeaseAttributes(const pb::Attributes& attributes) {
-  const auto partitions = ListCachedPartitions(InodeId{attributes.inode()});
-  const TimePoint now = context_.runtime.GetTime();
-  TimePoint deadline = TimePoint::max();
-  uint64_t version = 0;
-  size_t split_count = 0;
-  for (const InodeReference& partition : partitions) {
-    if (!cache_.TryUseGrant(*partition, partition->attributes_grant)) return 0s;
-    deadline = std::min({deadline, GetTimesExpiry(*partition, now),
-                         sessions_.GetSession(partition->id).lease_expiry()});
-    version += partition->attributes.version();
-    split_count += partition->attributes.split_count();
-  }
-  if (deadline <= now || version != attributes.version() || split_count >= partitions.size())
-    return 0s;
-  for (const InodeReference& partition : partitions)
-    partition->leased_version = partition->attributes.version();
-  return deadline - now;
 }
 
 bool NamespaceReader::HasAttributesGrant(const pb::Attributes& attributes) {
@@ -319,10 +265,7 @@ bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
            cache_.TryUseGrant(inode,
                               inode.complete_grant ? inode.complete_grant : inode.times_grant);
   }
-  const TimePoint now = context_.runtime.GetTime();
-  const bool are_times_acceptable =
-      freshness == Freshness::kDirectoryPermissions || now < GetTimesExpiry(inode, now);
-  return are_times_acceptable && cache_.TryUseGrant(inode, inode.attributes_grant);
+  return cache_.TryUseGrant(inode, inode.attributes_grant);
 }
 
 Task<bool> NamespaceReader::TryUseCacheAfterRenewal(CachedInode& inode, Freshness freshness) {

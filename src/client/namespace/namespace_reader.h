@@ -24,9 +24,6 @@ class NamespaceReader {
   Task<Result<pb::GetXattrResponse>> GetXattr(const Credentials& caller, InodeId inode_id,
                                               std::string_view name);
 
-  bool HasEntryGrants(InodeId parent, std::string_view name, const pb::Attributes& attributes);
-  Duration LeaseAttributes(const pb::Attributes& attributes);
-  uint32_t CountTimesRefreshCalls(InodeId directory);
   bool HasTimesGrants(InodeId directory);
   bool HasAttributesGrant(const pb::Attributes& attributes);
   bool IsKnownUnlinked(InodeId inode_id) const { return cache_.IsKnownUnlinked(inode_id); }

@@ -177,7 +177,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::GetNewAttributes(CachedInode& inod
     removed.set_mode(response.entry().file_type());
     co_return removed;
   }
-  inode.UpdateAttributes(*changed, TimePoint());
+  inode.UpdateAttributes(*changed);
   co_return co_await reader_.WaitUntilUsable(inode);
 }
 

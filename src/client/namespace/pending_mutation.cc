@@ -71,15 +71,13 @@ void PendingMutation::ApplyResult(const pb::ResponseHeader& header, const pb::In
     bool is_updated = inode == described_inode_;
     for (const pb::Attributes& attributes : header.changed_inodes()) {
       if (InodeId{attributes.inode()} != inode->id) continue;
-      inode->UpdateAttributes(attributes, stamp.start_time);
+      inode->UpdateAttributes(attributes);
       is_updated = true;
     }
     return is_updated;
   };
   for (const EntryName& entry : locked_names_) {
-    if (update_attributes(entry.directory)) continue;
-    cache_.ReleaseCompleteGrant(*entry.directory);
-    entry.directory->attributes_time = {};
+    if (!update_attributes(entry.directory)) cache_.ReleaseCompleteGrant(*entry.directory);
   }
   for (const InodeReference& inode : changed_inodes_) {
     if (header.has_other_mounts()) ++inode->shared_change_count;

@@ -39,9 +39,7 @@ TEST_F(CacheTest, ListingCachesASmallDirectoryUntilAnotherClientChangesIt) {
 TEST_F(CacheTest, TimesOfAWidelyUsedDirectoryAreCachedUntilItChanges) {
   std::vector<Client*> clients = {&first_};
   while (clients.size() < 64) clients.push_back(&cluster_.AddClient());
-  const auto get_times = [](Client* client) {
-    return client->GetAttributes(kRootInodeId, Freshness::kRecentDirectoryTimes);
-  };
+  const auto get_times = [](Client* client) { return client->GetAttributes(kRootInodeId); };
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await MakeDirectory(first_, "initial"));
     for (Client* client : clients) CO_ASSERT_OK(co_await get_times(client));

@@ -18,8 +18,7 @@ TEST(DirectoryTimesTest, EachKindOfChangeReachesEveryHolder) {
       ASSERT_OK_AND_ASSIGN(const auto expected,
                            simulator.Run(fixture.DrawClient().GetAttributes(directory)));
       for (Client* client : fixture.clients()) {
-        ASSERT_OK_AND_ASSIGN(const auto actual, simulator.Run(client->GetAttributes(
-                                                    directory, Freshness::kRecentDirectoryTimes)));
+        ASSERT_OK_AND_ASSIGN(const auto actual, simulator.Run(client->GetAttributes(directory)));
         ASSERT_EQ(actual.ctime_ns(), expected.ctime_ns());
       }
     };
@@ -36,7 +35,6 @@ TEST(DirectoryTimesTest, EachKindOfChangeReachesEveryHolder) {
       expect_current_times();  // Acquires the grants.
       if (simulator.random().DrawInteger(4) == 0) fixture.InjectRandomFault();
       fixture.ExpectSuccess({change});
-      simulator.RunFor(2 * kDirectoryCacheTimeout);  // For the clients without a grant.
       expect_current_times();
     }
     EXPECT_GT(fixture.GetAttributes("/a").split_count(), 0);
