@@ -26,3 +26,7 @@ Refusing reads inside the gap does not notify a consumer that resumes from the s
 `test_feed_rollback.py`. A shard cannot tell whether it has lost anything, so each one reports every rollback, and an index must be
 rebuilt each time. A shard that a forced restore removes from the map, and that is added again, starts at 1; the older shards report
 that rollback. Shard data 4 has three more fields.
+
+An independent test of this fix, by a model, repeated a lost rename before an open reader had resolved the paths between. The reader
+then queried forever, because it dropped lost names only after a name without an end. It now drops every cached name that begins
+inside a returned interval (`test_open_reader_continues_without_the_lost_directory_names[True]`).

@@ -152,9 +152,10 @@ void PathResolver::StoreLinks(Shard& shard, pb::GetDirectoryLinksResponse& respo
   for (auto& interval : *response.mutable_intervals()) {
     pb::Link& link = *interval.mutable_link();
     const InodeId directory{interval.directory()};
-    if (interval.end_time_ns() == 0) {  // A rollback can undo the renames that followed this name.
+    const int64_t end_time_ns = interval.end_time_ns() == 0 ? INT64_MAX : interval.end_time_ns();
+    if (link.begin_time_ns() < end_time_ns) {  // A rollback has undone any rename in the interval.
       links_.erase(links_.upper_bound({directory, link.begin_time_ns()}),
-                   links_.upper_bound({directory, INT64_MAX}));
+                   links_.lower_bound({directory, end_time_ns}));
     }
     links_[{directory, link.begin_time_ns()}] = {.parent = InodeId{link.parent()},
                                                  .name = std::move(*link.mutable_name()),

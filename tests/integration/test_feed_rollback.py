@@ -61,7 +61,10 @@ def test_cursor_of_a_lost_record_skips_no_new_record(cluster: Cluster) -> None:
     assert get_lag(cluster, "reader") == 4
 
 
-def test_open_reader_continues_without_the_lost_directory_names(cluster: Cluster) -> None:
+@pytest.mark.parametrize("should_repeat_rename", [False, True])
+def test_open_reader_continues_without_the_lost_directory_names(
+    cluster: Cluster, should_repeat_rename: bool
+) -> None:
     with Client(cluster.config_path) as client:
         client.mkdir("/kept")
     with Feed(cluster.config_path) as feed, feed.open_reader("reader", paths=True) as reader:
@@ -71,7 +74,13 @@ def test_open_reader_continues_without_the_lost_directory_names(cluster: Cluster
             assert read_through_name(reader, "old")[-1]["path"] == "/lost/old"
         paths = [f"/kept/{index}" for index in range(3)]
         create_symlinks(cluster, *paths)
-        assert [record.get("path") for record in read_through_name(reader, "2")] == [None, *paths]
+        if should_repeat_rename:
+            with Client(cluster.config_path) as client:
+                client.rename("/kept", "/lost")
+            paths += ["/kept", "/lost/last"]
+            create_symlinks(cluster, paths[-1])
+        records = read_through_name(reader, os.path.basename(paths[-1]))
+        assert [record.get("path") for record in records] == [None, *paths]
 
 
 def test_indexer_refuses_a_database_with_lost_changes(cluster: Cluster, tmp_path: Path) -> None:
