@@ -59,6 +59,7 @@ In `test_mount_open_files.py`, each of which failed before: `test_parallel_trunc
 `test_truncation_reaches_a_locked_root_after_*`, `test_truncation_under_a_page_grant_lowers_the_cached_size`,
 `test_write_drops_the_pages_beside_a_read_that_waits_for_storage`, `test_stores_progress_beside_the_page_reads_of_other_mounts`
 and `test_new_size_in_a_reply_exposes_no_zeros_of_the_last_page` (18 of 20 runs).
+`test_mount_followed_files.py` has the case of many growing files, and also failed before.
 
 `test_seek_to_the_end_is_exact_after_a_late_size_notification` relied on the timeout. It now expects both truncations to wait.
 

@@ -17,6 +17,7 @@ from harness.io_uring import IORING_OP_READ, run_io_uring
 from harness.mount import WITHOUT_FILE_HANDLES
 from harness.system_calls import RWF_NOAPPEND, write_with_aio
 from harness.waiting import DEFAULT_TIMEOUT_S
+from test_mount_eviction import evict_mount
 from test_mount_open_files import (
     check_truncation_after_the_openers_exit,
     repeat_calls,
@@ -145,3 +146,15 @@ def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> No
 def test_truncation_reaches_an_unprivileged_locked_root(cluster: Cluster) -> None:
     mount = cluster.mount(command_prefix=WITHOUT_FILE_HANDLES)
     check_truncation_after_the_openers_exit(cluster, mount)
+
+
+@pytest.mark.xfail(reason="only a poll updates its size", raises=AssertionError, strict=False)
+def test_evicted_descriptor_reports_no_false_end_of_file(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    with open(first / "file", "ab", 0) as writer, open(os.memfd_create("copy"), "wb") as copy:
+        with suppress(OSError), open(second / "file", "rb", 0) as reader:
+            evict_mount(cluster, second)
+            for offset in range(10):
+                writer.write(b"x")
+                with suppress(OSError):
+                    assert os.sendfile(copy.fileno(), reader.fileno(), offset, 1) != 0
