@@ -6,7 +6,8 @@
 namespace epochfs {
 namespace {
 
-constexpr uint32_t kBackupFormatVersion = 1;
+// Version 2 adds the lineage and fields of the map, which a restore of version 1 would erase.
+constexpr uint32_t kBackupFormatVersion = 2;
 
 uint32_t ComputeChecksum(const pb::BackupRecord& record) {
   return ComputeCrc32c(record.value(),
@@ -25,8 +26,8 @@ void BackupRecordSet::Add(ShardId key, uint64_t version, std::string value) {
 }
 
 Status BackupRecordSet::Merge(const pb::BackupRecords& message) {
-  if (message.format_version() != kBackupFormatVersion) {
-    return MakeError(ErrorCode::kCorrupt, "backup has format_version={}; expected {}",
+  if (message.format_version() == 0 || message.format_version() > kBackupFormatVersion) {
+    return MakeError(ErrorCode::kCorrupt, "backup has format_version={}; expected 1 to {}",
                      message.format_version(), kBackupFormatVersion);
   }
   for (const pb::BackupRecord& record : message.records()) {

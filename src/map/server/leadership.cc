@@ -27,6 +27,17 @@ Task<bool> HasLeaderExited(RpcClient rpc, const ConsensusStore::Entry& entry,
       HasErrorCode(co_await PingServer(rpc, record.address()), ErrorCode::kConnectionRefused);
 }
 
+// Returns whether both records are acquisitions by one server. A server that cannot load the state,
+// such as one of an earlier release, repeats its acquisition and never renews it.
+bool IsRepeatedAcquisition(const ConsensusStore::Entry& previous_entry,
+                           const ConsensusStore::Entry& entry) {
+  pb::MapLeaderRecord previous_record;
+  pb::MapLeaderRecord record;
+  return previous_record.ParseFromString(previous_entry.value) &&
+         record.ParseFromString(entry.value) && previous_record.address() == record.address() &&
+         previous_record.transaction_count() == 1 && record.transaction_count() == 1;
+}
+
 }  // namespace
 
 Leadership::Leadership(Runtime& runtime, ConsensusStore& store, const Address& address,
@@ -40,7 +51,7 @@ Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Addre
                                      TimePoint& last_read_time) {
   Runtime& runtime = rpc.runtime();
   Backoff backoff(runtime, 10ms, kCandidatePollInterval);
-  int64_t observed_revision = -1;
+  ConsensusStore::Entry observed_entry{.revision = -1};
   TimePoint expiry_time;
   for (bool was_reachable = true;; co_await backoff.Wait()) {
     const Result<ConsensusStore::Entry> entry = co_await ReadLeaderEntry(store);
@@ -48,9 +59,13 @@ Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Addre
     was_reachable = entry.has_value();
     if (!entry) continue;
     last_read_time = runtime.GetTime();
-    if (std::exchange(observed_revision, entry->revision) != entry->revision) {
+    const bool has_changed = observed_entry.revision != entry->revision;
+    if (has_changed && !IsRepeatedAcquisition(observed_entry, *entry)) {
       expiry_time = runtime.GetTime() + kLeaderTimeout;
+    } else if (has_changed && runtime.GetTime() >= expiry_time) {
+      backoff.Reset();  // Most attempts lose against a server that acquires without a delay.
     }
+    observed_entry = *entry;
     if (runtime.GetTime() >= expiry_time || co_await HasLeaderExited(rpc, *entry, address)) {
       Leadership leadership(runtime, store, address, entry->revision);
       if (co_await leadership.Commit({})) co_return leadership;

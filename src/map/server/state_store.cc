@@ -7,6 +7,10 @@
 namespace epochfs {
 namespace {
 
+// Covers every key below. Versions 1 and 2 are those of the map. Version 3 adds the lineage and
+// fields of the map, which a leader of version 2 would erase.
+constexpr uint32_t kStateFormatVersion = 3;
+
 constexpr const char* kStateBegin = "epochfs/state/";
 constexpr const char* kStateEnd = "epochfs/state0";
 constexpr const char* kHeadKey = "epochfs/state/head";
@@ -67,9 +71,9 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
     uint32_t shard_id = 0;
     if (key == kHeadKey) {
       if (!head.ParseFromString(value)) co_return MakeCorruptionError(key);
-      if (!IsKnownMapFormat(head.format_version())) {
+      if (head.format_version() == 0 || head.format_version() > kStateFormatVersion) {
         co_return MakeError(ErrorCode::kUnsupported, "etcd has format_version={}; expected 1 to {}",
-                            head.format_version(), kMapFormatVersion);
+                            head.format_version(), kStateFormatVersion);
       }
     } else if (key.starts_with(kManifestPrefix)) {
       if (!absl::SimpleAtoi(key.substr(kManifestPrefix.size()), &shard_id) ||
@@ -124,6 +128,7 @@ Task<Status> StateStore::Write(Batch batch) {
     transaction_bytes += put.second.size();
     transaction.puts.push_back(std::move(put));
   }
+  batch.head.set_format_version(kStateFormatVersion);
   transaction.puts.emplace_back(kHeadKey, batch.head.SerializeAsString());
   if (batch.is_snapshot) {
     transaction.deletions.push_back({.begin = std::string(kMapPrefix), .end = map_prefix});

@@ -75,6 +75,24 @@ TEST(LeadershipTest, KilledLeaderIsReplacedWithinASecond) {
   EXPECT_LT(cluster.simulator.elapsed(), 1min + 1s);
 }
 
+TEST(LeadershipTest, ServerThatAcquiresRepeatedlyWithoutLeadingIsReplaced) {
+  FakeCluster cluster;
+  cluster.SetDataQuota(kGiB);
+  SimulatedEtcd::Contents& etcd = cluster.service.etcd().contents();
+  ConsensusStore::Entry& entry = etcd.entries.at("epochfs/leader");
+  pb::MapLeaderRecord record;
+  ASSERT_TRUE(record.ParseFromString(entry.value));
+  record.set_transaction_count(1);
+  cluster.service.leader()->Pause();
+  cluster.simulator.RunFor(100ms);
+  for (int round = 0; round < 20; ++round) {
+    entry.value = record.SerializeAsString();
+    entry.revision = ++etcd.revision;
+    cluster.simulator.RunFor(500ms);
+  }
+  EXPECT_GT(cluster.simulator.GetTracePointCount("map.leader_elected"), 1);
+}
+
 TEST(LeadershipTest, EtcdStaysBoundedOverFiftyThousandEpochs) {
   FakeCluster cluster;
   cluster.AddStorageNodes(2);
