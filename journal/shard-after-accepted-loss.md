@@ -29,7 +29,7 @@ writer. The first takeover after a rollback:
 Without a rollback, a gap still stops the recovery, so no loss is accepted silently.
 
 Batches after a gap that the replica does not cover are dropped. They are physical updates that depend on the lost
-ones. A replica that is ahead, on a server without a role for the shard, is not used. If the checkpoint
+ones. If the checkpoint
 is lost and the server has no replica, the shard reports a stall, so that its standby can try.
 
 Test: `test_accepted_metadata_loss.py`. Cost: one failover of each shard per accepted loss of metadata.
@@ -61,3 +61,20 @@ its writer then has the only replica that counts.
 Tests: `test_shards_on_a_server_without_replicas_move_to_their_standby`, and
 `ShardAssignerTest.RecoveringShardKeepsItsStandby`. Cost: one request, and at most one more failover, per shard
 and rollback. That takeover waits while a standby is up but unreachable from the writer.
+
+## The writer and the standby had both lost their roles
+
+Found by a model's independent test of the second fix. With five metadata servers, a pause of 6 s of a shard's writer and
+standby during the outage made `accept-loss` discard 56 of 64 directories. The cause is the limit above.
+
+Fix:
+
+- The salvage asks every server that is up. If one is ahead, the writer sends it `RequestTakeover`. That server names the writer
+  in its heartbeats, and the map service assigns it the shard. This replaces `kStandbyRequiredStallMs`.
+- A server without a role deleted its replica after 2 minutes. It now also waits until another server serves the shard.
+
+Limit: a server that is down at the time of the salvage is not waited for, because it may never return.
+
+Tests: `test_shard_returns_to_a_paused_server_that_has_lost_its_role` and
+`ShardFaultTest.ServerWithoutARoleKeepsItsReplicaUntilTheShardServes`. Cost: one request per server, shard and rollback. That
+takeover waits while any server is up but unreachable from the writer.

@@ -88,6 +88,34 @@ def test_shards_on_a_server_without_replicas_move_to_their_standby(cluster: Clus
     assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
 
 
+def test_shard_returns_to_a_paused_server_that_has_lost_its_role(
+    unstarted_cluster: Cluster,
+) -> None:
+    def get_role_names() -> set[str]:
+        shard = cluster.get_status()["shards"][0]
+        return {shard["server"], shard["standby"]}
+
+    cluster = unstarted_cluster
+    cluster.start_all("--metadata-servers", 4, "--storage-nodes", STORAGE_NODE_COUNT)
+    names = spread_journals(cluster)
+    paused_names = get_role_names()
+    other_names = set(cluster.list_node_names("metadata")) - paused_names
+    node_names = cluster.list_node_names("storage")
+    cluster.kill_nodes(*node_names)
+    cluster.pause_nodes(*paused_names)
+    wait_until(lambda: get_role_names() == other_names, "other servers have the roles of shard 0")
+    cluster.resume_nodes(*paused_names)
+    wait_until(
+        lambda: "metadata_server_down" not in cluster.run("status", "--json").stdout,
+        "every metadata server is up",
+    )
+    lose_disks_and_accept(cluster, node_names)
+
+    mount = cluster.mount()
+    assert sorted(path.name for path in mount.path.iterdir()) == names
+    assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
+
+
 def test_restarted_shards_continue_before_the_gap(cluster: Cluster) -> None:
     spread_journals(cluster)
     cluster.stop_all()

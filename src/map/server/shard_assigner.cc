@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "map/shard_report.h"
 
 namespace epochfs {
 namespace {
@@ -165,9 +164,6 @@ bool ShardAssigner::IsServerAtFaultForStall(const pb::ShardAssignment& shard) co
       editor_.map().ChooseWritableGroup(runtime_, PoolId::kMetadata) == nullptr) {
     return false;
   }
-  if (report->journal_stall_ms() == kStandbyRequiredStallMs) {
-    return FindUpServer(shard.standby()) != nullptr;
-  }
   // If the journals on all other servers stall too, storage is at fault and a failover is useless.
   bool has_stalled_peer = false;
   for (const pb::ShardAssignment& other : editor_.map().shards()) {
@@ -206,6 +202,18 @@ void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
       SetActive(shard, *server, "it had no server");
     }
     return;
+  }
+  // Another server reports the writer's instance id if that writer has called its RequestTakeover.
+  if (const pb::ShardReport* report = FindActiveReport(shard);
+      report != nullptr && !report->is_ready()) {
+    for (const auto& [name, server] : editor_.map().metadata_servers()) {
+      if (name != shard.active().name() && server.is_up() && IsStable(&server) &&
+          FindReport(server.instance_id(), shard.shard_id(), shard.writer_instance_id()) !=
+              nullptr) {
+        SetActive(shard, server, "that server has its newest replica");
+        return;
+      }
+    }
   }
   const bool is_down = FindUpServer(shard.active()) == nullptr;
   if (is_down || IsServerAtFaultForStall(shard)) {

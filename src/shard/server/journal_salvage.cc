@@ -12,6 +12,8 @@
 namespace epochfs {
 namespace {
 
+constexpr Duration kQueryTimeout = 5s;
+
 using Extents = google::protobuf::RepeatedPtrField<pb::Extent>;
 
 // The parts of an image that the storage nodes still have.
@@ -97,50 +99,68 @@ Task<Status> CutImage(StorageClient& storage, pb::ShardImage& image, uint64_t ga
   co_return {};
 }
 
-// Returns the offset of the standby's replica, or 0 if there is none that `image` can continue
-// from.
-Task<Result<uint64_t>> QueryStandbyOffset(const ShardWriter& writer, RpcClient& rpc,
-                                          const pb::ShardImage& image) {
-  const pb::ShardAssignment::Server standby =
-      writer.storage.map().FindShard(writer.shard_id)->standby();
-  if (standby.instance_id() == 0) co_return 0;
+struct RemoteReplica {
+  Address address;
+  uint64_t offset = 0;
+};
+
+// Returns the replica with the highest offset that `image` can continue from, among all other
+// servers that are up: one that has lost its role keeps its replica. The offset is 0 if none
+// exists.
+Task<Result<RemoteReplica>> FindNewestRemoteReplica(const ShardWriter& writer, RpcClient& rpc,
+                                                    const pb::ShardImage& image) {
+  std::vector<Address> addresses;
+  for (const auto& [name, server] : writer.storage.map().metadata_servers()) {
+    if (server.is_up() && server.address() != writer.address) addresses.push_back(server.address());
+  }
   pb::FollowJournalRequest request;
   request.set_shard_id(ToInteger(writer.shard_id));
-  CO_ASSIGN_OR_RETURN(
-      const pb::JournalPosition position,
-      co_await rpc.Call(kGetReplicaPosition, standby.address(), request, {.timeout = 5s}));
-  co_return CanContinueFrom(position, image) ? position.offset() : 0;
+  RemoteReplica newest;
+  for (const Address& address : addresses) {
+    CO_ASSIGN_OR_RETURN(
+        const pb::JournalPosition position,
+        co_await rpc.Call(kGetReplicaPosition, address, request, {.timeout = kQueryTimeout}));
+    if (CanContinueFrom(position, image) && position.offset() > newest.offset) {
+      newest = {address, position.offset()};
+    }
+  }
+  co_return newest;
+}
+
+// If `replica` is ahead of `end_offset`, asks its server to take the shard over, and fails.
+Task<Status> YieldToNewerReplica(const ShardWriter& writer, RpcClient& rpc,
+                                 const RemoteReplica& replica, uint64_t end_offset) {
+  if (replica.offset <= end_offset) co_return {};
+  pb::ConfirmWriterStoppedRequest request;
+  request.set_shard_id(ToInteger(writer.shard_id));
+  request.set_writer_instance_id(ToInteger(writer.instance_id()));
+  CO_RETURN_IF_ERROR(
+      co_await rpc.Call(kRequestTakeover, replica.address, request, {.timeout = kQueryTimeout}));
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "this server reaches offset={}, but the replica at address={} has offset={}",
+                      end_offset, replica.address, replica.offset);
 }
 
 }  // namespace
 
 Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& writer,
                                                            RpcClient& rpc, LocalReplica& replica,
-                                                           pb::ShardImage image,
-                                                           bool& is_standby_required) {
-  is_standby_required = false;
+                                                           pb::ShardImage image) {
   const pb::ShardImage recorded_image = image;
   SurvivingImage remains(recorded_image);
   co_await remains.Load(writer.storage);
-  CO_ASSIGN_OR_RETURN(const uint64_t standby_offset,
-                      co_await QueryStandbyOffset(writer, rpc, recorded_image));
-  const auto check_standby = [&](uint64_t end_offset) -> Status {
-    is_standby_required = standby_offset > end_offset;
-    if (!is_standby_required) return {};
-    return MakeError(ErrorCode::kUnavailable,
-                     "this server reaches offset={}, but the standby's replica has offset={}",
-                     end_offset, standby_offset);
-  };
+  CO_ASSIGN_OR_RETURN(const RemoteReplica newest,
+                      co_await FindNewestRemoteReplica(writer, rpc, recorded_image));
   const bool has_replica = CanContinueFrom(replica.position(), image);
   const uint64_t replica_offset = has_replica ? replica.position().offset() : 0;
   const bool has_checkpoint = remains.HasCheckpoint();
   if (has_checkpoint && remains.FindGap(image.begin_offset()) >= image.end_offset() &&
       replica_offset <= image.end_offset()) {
-    CO_RETURN_IF_ERROR(check_standby(image.end_offset()));
+    CO_RETURN_IF_ERROR(co_await YieldToNewerReplica(writer, rpc, newest, image.end_offset()));
     co_return std::nullopt;
   }
   if (!has_checkpoint && !has_replica) {
-    CO_RETURN_IF_ERROR(check_standby(0));
+    CO_RETURN_IF_ERROR(co_await YieldToNewerReplica(writer, rpc, newest, 0));
     co_return MakeError(
         ErrorCode::kUnavailable,
         "its checkpoint is lost, and this server has no replica at or after offset={}; "
@@ -152,7 +172,7 @@ Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& wr
   image.set_begin_offset(std::max(replica_offset, checkpoint_offset));
   CO_RETURN_IF_ERROR(
       co_await CutImage(writer.storage, image, remains.FindGap(image.begin_offset())));
-  CO_RETURN_IF_ERROR(check_standby(image.end_offset()));
+  CO_RETURN_IF_ERROR(co_await YieldToNewerReplica(writer, rpc, newest, image.end_offset()));
   do {
     CO_RETURN_IF_ERROR(co_await replica.CatchUp(image));
   } while (replica.position().offset() < image.end_offset());

@@ -12,10 +12,9 @@ namespace epochfs {
 // `replica` to the latest state that it and the remains of `image` yield without a gap, and returns
 // a new checkpoint of that state, which must replace the image. Waits for as long as a segment has
 // no trusted replica. Fails if neither the checkpoint nor `replica` reaches the journal's start.
-// Also fails, and sets `is_standby_required`, if the standby's replica is ahead of that state.
+// If another server's replica is ahead of that state, asks that server to take over, and fails.
 Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& writer,
                                                            RpcClient& rpc, LocalReplica& replica,
-                                                           pb::ShardImage image,
-                                                           bool& is_standby_required);
+                                                           pb::ShardImage image);
 
 }  // namespace epochfs

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "map/shard_report.h"
 #include "runtime/backoff.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/journal_salvage.h"
@@ -62,10 +61,10 @@ Task<Status> ShardActivation::Run() {
 }
 
 Task<Status> ShardActivation::TakeOver() {
-  CO_ASSIGN_OR_RETURN(
-      PreviousWriter previous_writer, co_await manifest_.TakeOver([this](pb::ShardImage image) {
-        return SalvageJournal(writer_, rpc_, replica_, std::move(image), is_standby_required_);
-      }));
+  CO_ASSIGN_OR_RETURN(PreviousWriter previous_writer,
+                      co_await manifest_.TakeOver([this](pb::ShardImage image) {
+                        return SalvageJournal(writer_, rpc_, replica_, std::move(image));
+                      }));
   TaskScope lease_wait;
   lease_wait.Spawn(WaitForLeaseEnd(std::move(previous_writer)));
   CO_RETURN_IF_ERROR(co_await CatchUpReplica());
@@ -150,8 +149,7 @@ void ShardActivation::FillReport(pb::ShardReport& report) const {
   const Duration stall_duration =
       state_ ? state_->journal.GetPendingDuration()
              : std::max(manifest_.GetRecoveryDuration() - kRecoveryGracePeriod, 0ns);
-  report.set_journal_stall_ms(is_standby_required_ ? kStandbyRequiredStallMs
-                                                   : stall_duration / 1ms);
+  report.set_journal_stall_ms(stall_duration / 1ms);
   if (!is_serving()) return;
   state_->checkpointer.ReportProblems(report);
   target_->services().ReportProblems(report);

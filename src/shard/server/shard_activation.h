@@ -49,7 +49,6 @@ class ShardActivation {
   JournalManifest manifest_{writer_};
   StandbyTracker standby_{server_.runtime, manifest_};
   bool are_earlier_leases_over_ = false;
-  bool is_standby_required_ = false;  // See SalvageJournal.
   std::unique_ptr<RecoveredState> state_;
   ShardRouter::Target* target_ = nullptr;  // In the frame of Serve.
 };

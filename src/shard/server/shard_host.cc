@@ -16,13 +16,16 @@ constexpr uint64_t kMaxReadyLagBytes = 32 * kMiB;
 // A server that was briefly down usually gets its roles back.
 constexpr Duration kUnusedReplicaRetention = 2min;
 
+std::string GetReplicaDirectory(const ServerResources& server, ShardId shard_id) {
+  return fmt::format("{}/shard-{}", server.server_options.data_directory, shard_id);
+}
+
 }  // namespace
 
 ShardHost::ShardHost(ServerResources& server, ShardId shard_id)
     : server_(server),
       shard_id_(shard_id),
-      replica_(server.storage,
-               fmt::format("{}/shard-{}", server.server_options.data_directory, shard_id)) {}
+      replica_(server.storage, GetReplicaDirectory(server, shard_id)) {}
 
 Task<Status> ShardHost::Run(InstanceId instance_id) {
   instance_id_ = instance_id;
@@ -66,8 +69,7 @@ Task<Status> ShardHost::RunRole(ShardRole role) {
     server_.runtime.ReachTracePoint("shard.fenced");
     server_.map_follower.Refresh();
   } else {
-    co_await server_.runtime.Sleep(kUnusedReplicaRetention);
-    CO_RETURN_IF_ERROR(co_await replica_.Discard());
+    CO_RETURN_IF_ERROR(co_await DiscardUnusedReplica());
   }
   co_return co_await WaitForRoleChange(role);
 }
@@ -110,11 +112,38 @@ Task<Status> ShardHost::RunStandby() {
   }
 }
 
+// Until another server serves the shard, this replica may have the only copy of some batches.
+Task<Status> ShardHost::DiscardUnusedReplica() {
+  pb::FollowJournalRequest request;  // Without a position, the writer does not track the caller.
+  request.set_shard_id(ToInteger(shard_id_));
+  request.set_format_version(kJournalFormatVersion);
+  while (true) {
+    co_await server_.runtime.Sleep(kUnusedReplicaRetention);
+    if (!co_await HasReplicaFiles()) break;
+    if (co_await CallShard(server_.rpc, server_.map_follower, shard_id_, kFollowJournal, request)) {
+      break;
+    }
+  }
+  co_return co_await replica_.Discard();
+}
+
+Task<bool> ShardHost::HasReplicaFiles() {
+  const auto names =
+      co_await server_.runtime.disk().ListDirectory(GetReplicaDirectory(server_, shard_id_));
+  co_return !HasErrorCode(names, ErrorCode::kNotFound);
+}
+
 void ShardHost::SetStandbyReady(bool is_ready) {
   if (std::exchange(is_standby_ready_, is_ready) != is_ready) server_.readiness_changed.NotifyAll();
 }
 
 void ShardHost::AddReport(pb::HeartbeatRequest& heartbeat) const {
+  if (takeover_requester_id_ != InstanceId{} &&
+      takeover_requester_id_ == InstanceId{GetAssignment().writer_instance_id()}) {
+    pb::ShardReport& report = *heartbeat.add_shards();
+    report.set_shard_id(ToInteger(shard_id_));
+    report.set_writer_instance_id(ToInteger(takeover_requester_id_));
+  }
   if (activation_ == nullptr && !is_standby_ready_) return;
   pb::ShardReport& report = *heartbeat.add_shards();
   report.set_shard_id(ToInteger(shard_id_));
@@ -135,10 +164,18 @@ Task<Result<pb::ShardImage>> ShardHost::FollowJournal(const pb::FollowJournalReq
 
 Task<Result<pb::JournalPosition>> ShardHost::GetReplicaPosition(
     const pb::FollowJournalRequest& /*request*/) {
-  if (replica_.position().offset() == 0) {
+  if (replica_.position().offset() == 0 && co_await HasReplicaFiles()) {
     CO_RETURN_IF_ERROR(co_await replica_.Open(server_.GetShardMemoryBudget().replica));
   }
   co_return replica_.position();
+}
+
+Task<Result<pb::ConfirmWriterStoppedResponse>> ShardHost::RequestTakeover(
+    const pb::ConfirmWriterStoppedRequest& request) {
+  takeover_requester_id_ =
+      std::max(takeover_requester_id_, InstanceId{request.writer_instance_id()});
+  server_.readiness_changed.NotifyAll();
+  co_return pb::ConfirmWriterStoppedResponse();
 }
 
 Task<Result<pb::ConfirmWriterStoppedResponse>> ShardHost::ConfirmWriterStopped(

@@ -20,6 +20,8 @@ class ShardHost {
   Task<Result<pb::ConfirmWriterStoppedResponse>> ConfirmWriterStopped(
       const pb::ConfirmWriterStoppedRequest& request);
   Task<Result<pb::JournalPosition>> GetReplicaPosition(const pb::FollowJournalRequest& request);
+  Task<Result<pb::ConfirmWriterStoppedResponse>> RequestTakeover(
+      const pb::ConfirmWriterStoppedRequest& request);
 
  private:
   struct ShardRole {
@@ -36,6 +38,8 @@ class ShardHost {
   Task<Status> RunRole(ShardRole role);
   Task<Status> RunActive();
   Task<Status> RunStandby();
+  Task<Status> DiscardUnusedReplica();
+  Task<bool> HasReplicaFiles();
   void SetStandbyReady(bool is_ready);
 
   ServerResources& server_;
@@ -47,6 +51,7 @@ class ShardHost {
   // No writer up to this one holds a lease any more.
   InstanceId stopped_writer_instance_id_{};
   Condition writer_stopped_;
+  InstanceId takeover_requester_id_{};  // The latest writer that has called RequestTakeover.
 };
 
 }  // namespace epochfs

@@ -19,4 +19,10 @@ inline constexpr Method<pb::ConfirmWriterStoppedRequest, pb::ConfirmWriterStoppe
 inline constexpr Method<pb::FollowJournalRequest, pb::JournalPosition> kGetReplicaPosition{
     {492, "GetReplicaPosition", Role::kServer}};
 
+// The request's writer would discard batches that the receiver's replica has. The receiver then
+// sends a ShardReport with that writer_instance_id, upon which the map service assigns it the
+// shard.
+inline constexpr Method<pb::ConfirmWriterStoppedRequest, pb::ConfirmWriterStoppedResponse>
+    kRequestTakeover{{493, "RequestTakeover", Role::kServer}};
+
 }  // namespace epochfs

@@ -26,6 +26,7 @@ class ShardServer {
     RegisterHostMethod(kFollowJournal, &ShardHost::FollowJournal);
     RegisterHostMethod(kConfirmWriterStopped, &ShardHost::ConfirmWriterStopped);
     RegisterHostMethod(kGetReplicaPosition, &ShardHost::GetReplicaPosition);
+    RegisterHostMethod(kRequestTakeover, &ShardHost::RequestTakeover);
     CO_RETURN_IF_ERROR(co_await cluster_id_file_.Load());
     // Fails for a second process with the same configuration, before it can touch the disk.
     CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));

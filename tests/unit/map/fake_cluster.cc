@@ -42,7 +42,8 @@ pb::HeartbeatRequest BuildHeartbeat(const FakeServer& server, const ClusterMap& 
     if (!is_active && shard.standby().instance_id() != instance_id) continue;
     pb::ShardReport& report = *request.add_shards();
     report.set_shard_id(shard.shard_id());
-    report.set_writer_instance_id(is_active ? shard.writer_instance_id() : 0);
+    const bool is_requested = server.takeover_requester_id == shard.writer_instance_id();
+    report.set_writer_instance_id(is_active || is_requested ? shard.writer_instance_id() : 0);
     report.set_is_ready(server.can_catch_up);
     report.set_journal_stall_ms(server.journal_stall / 1ms);
   }

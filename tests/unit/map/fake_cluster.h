@@ -24,6 +24,7 @@ struct FakeServer {
   bool can_catch_up = true;
   bool are_retired_groups_empty = false;
   Duration journal_stall{};
+  std::optional<uint64_t> takeover_requester_id;  // The writer that has called RequestTakeover.
 };
 
 // A client instance in the simulator's driver process.

@@ -1,4 +1,3 @@
-#include "map/shard_report.h"
 #include "unit/map/fake_cluster.h"
 
 namespace epochfs {
@@ -94,7 +93,8 @@ TEST_F(ShardAssignerTest, RecoveringShardKeepsItsStandby) {
 TEST_F(ShardAssignerTest, WriterThatRequiresItsStandbyFailsOverAlthoughAllJournalsStall) {
   for (const auto& [name, server] : map().metadata_servers()) GetServer(name).journal_stall = 6s;
   simulator.RunFor(1s);
-  GetServer(original_.active().name()).journal_stall = kStandbyRequiredStallMs * 1ms;
+  GetServer(original_.active().name()).can_catch_up = false;
+  GetServer(original_.standby().name()).takeover_requester_id = original_.writer_instance_id();
   EXPECT_TRUE(WaitForFailover(5s));
 }
 

@@ -204,6 +204,26 @@ TEST(ShardFaultTest, NeverCommitsADamagedCheckpoint) {
   ASSERT_TRUE(test.RunUntilVerified());
 }
 
+TEST(ShardFaultTest, ServerWithoutARoleKeepsItsReplicaUntilTheShardServes) {
+  ModelCluster test(1);
+  ASSERT_TRUE(test.RunUntilVerified());
+  SimulatedProcess& server = test.cluster.GetActiveServer(kShard);
+  const auto has_replica = [&] {
+    return server.disk().FindFile("/data/shard-0/database/MANIFEST") != nullptr;
+  };
+  for (SimulatedProcess* node : test.cluster.nodes()) node->Crash();
+  server.Pause();
+  test.simulator.RunFor(30s);
+  server.Resume();
+  test.simulator.RunFor(5min);
+  ASSERT_NE(&test.cluster.GetActiveServer(kShard), &server);
+  ASSERT_NE(&test.cluster.GetStandbyServer(kShard), &server);
+  EXPECT_TRUE(has_replica());
+
+  for (SimulatedProcess* node : test.cluster.nodes()) node->Restart();
+  EXPECT_TRUE(test.simulator.RunUntil([&] { return !has_replica(); }, 1min));
+}
+
 TEST(ShardFaultTest, ServerWithAFailingDiskIsReplaced) {
   for (const DiskFaults& faults : {DiskFaults{.read_error_probability = 0.2},
                                    {.write_error_probability = 0.2},
