@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
+#include <tuple>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
@@ -24,6 +25,18 @@ bool WriteAndSync(const FileDescriptor& file, std::string_view content) {
     content.remove_prefix(written_size);
   }
   return fsync(file.get()) == 0;
+}
+
+// Gives `file` the owner of the file at `path`, if the caller may. That user must own the directory
+// too, so that nobody obtains a key by creating its path in a shared directory.
+void CopyOwner(const std::string& path, const FileDescriptor& file) {
+  const std::string parent_path = std::filesystem::path(path).replace_filename(".");
+  struct stat previous{};
+  struct stat parent{};
+  if (lstat(path.c_str(), &previous) == 0 && previous.st_uid != geteuid() &&
+      stat(parent_path.c_str(), &parent) == 0 && parent.st_uid == previous.st_uid) {
+    std::ignore = fchown(file.get(), previous.st_uid, previous.st_gid);
+  }
 }
 
 }  // namespace
@@ -53,6 +66,7 @@ Status ReplaceTextFile(const std::string& path, std::string_view content, mode_t
   std::string temporary_path = path + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_valid()) return MakeSystemError(errno, path);
+  CopyOwner(path, file);
   if (fchmod(file.get(), mode) != 0 || !WriteAndSync(file, content) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const int error_number = errno;
