@@ -135,7 +135,8 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
   }
   CO_RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.epoch()}));
   const auto server = servers_.find(context.instance_id);
-  if (server == servers_.end()) {
+  // A restored map still names the instances that the restore has blocklisted.
+  if (server == servers_.end() || editor_.map().IsBlocklisted(context.instance_id)) {
     co_return MakeError(ErrorCode::kBlocklisted,
                         "instance_id={} is no longer a server of the cluster", context.instance_id);
   }
