@@ -3,6 +3,7 @@
 
 #include "base/host_name.h"
 #include "base/version.h"
+#include "cli/cluster/etcd_admission.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/cluster/node_resources.h"
 #include "cli/commands.h"
@@ -80,6 +81,9 @@ Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
   const TlsFiles tls_files = GetEtcdTlsFiles(config.ResolvePath(config.key_directory));
   CO_ASSIGN_OR_RETURN(const auto etcd_network, CreateTlsNetwork(runtime.network(), tls_files));
   options.peers = ListPeers(runtime, *etcd_network, config, server_options.name);
+  options.reconcile_etcd_members = [&] {
+    return ReconcileEtcdMembers(runtime, *etcd_network, config);
+  };
   MapServer server(runtime, server_options, options,
                    CreateEtcdStore(runtime, *etcd_network, etcd_addresses));
   co_return co_await server.Run();

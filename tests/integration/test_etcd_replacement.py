@@ -4,9 +4,12 @@ import json
 import re
 from pathlib import Path
 
+import pytest
+
 from epochfs import Client
 from harness import Cluster, create_etcd_tls_context, fetch_url, wait_until
 from test_cluster import assert_quota_and_file_are_kept, read_etcd_member_ids
+from test_operations import wait_for_problem
 
 
 def store_quota_and_file(cluster: Cluster) -> None:
@@ -42,6 +45,14 @@ def assert_two_members_can_fail(cluster: Cluster, *names: str) -> None:
     assert_quota_and_file_are_kept(cluster)
 
 
+def change_ports(cluster: Cluster, *names: str) -> None:
+    tables = cluster.config_path.read_text().split("[[node]]")
+    for index, table in enumerate(tables):
+        if any(f'name = "{name}"' in table for name in names):
+            tables[index] = re.sub(r'(?<=:)\d+(?=")', lambda port: str(int(port[0]) + 999), table)
+    cluster.config_path.write_text("[[node]]".join(tables))
+
+
 def test_restore_after_three_members_lose_their_disks(cluster: Cluster) -> None:
     store_quota_and_file(cluster)
     names = cluster.list_node_names("etcd")
@@ -53,6 +64,18 @@ def test_restore_after_three_members_lose_their_disks(cluster: Cluster) -> None:
     cluster.stop_all()
     cluster.start_all()
     assert_two_members_can_fail(cluster, "etcd-3", "etcd-4")
+
+
+def test_restore_ends_a_storage_node_that_is_not_restarted(cluster: Cluster) -> None:
+    store_quota_and_file(cluster)
+    names = cluster.list_node_names("etcd")
+    cluster.kill_nodes(*names)
+    cluster.erase_nodes(*names)
+    cluster.start_nodes(*names)
+    wait_for_halt(cluster)
+    cluster.run("map", "restore")
+    wait_until(lambda: cluster.get_node("storage-0").pid is None, "storage-0 has exited", 30)
+    wait_for_problem(cluster, "node_down")
 
 
 def test_no_new_etcd_cluster_forms_while_an_earlier_log_may_exist(cluster: Cluster) -> None:
@@ -92,10 +115,52 @@ def test_members_move_to_other_addresses(cluster: Cluster) -> None:
     moved_nodes = cluster.list_nodes("etcd")[3:]
     cluster.stop_all()
     cluster.erase_nodes(*(node.name for node in moved_nodes))
-    tables = cluster.config_path.read_text().split("[[node]]")
-    for index, table in enumerate(tables):
-        if any(f'name = "{node.name}"' in table for node in moved_nodes):
-            tables[index] = re.sub(r'(?<=:)\d+(?=")', lambda port: str(int(port[0]) + 999), table)
-    cluster.config_path.write_text("[[node]]".join(tables))
+    change_ports(cluster, *(node.name for node in moved_nodes))
     cluster.start_all()
     assert_two_members_can_fail(cluster, "etcd-0", "etcd-1")
+
+
+def test_members_move_with_their_data(cluster: Cluster) -> None:
+    def has_configured_peer_urls() -> bool:
+        url = f"https://{cluster.get_node('etcd-2').address}/v3/cluster/member/list"
+        response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
+        return all(
+            member["peerURLs"][0].removeprefix("https://") in cluster.config_path.read_text()
+            for member in json.loads(response)["members"]
+        )
+
+    store_quota_and_file(cluster)
+    cluster.stop_all()
+    change_ports(cluster, "etcd-0", "etcd-1")
+    cluster.start_all()
+    wait_until(has_configured_peer_urls, "etcd has the new peer URLs")
+    assert_two_members_can_fail(cluster, "etcd-3", "etcd-4")
+
+
+@pytest.mark.xfail(reason="a new peer URL needs a quorum", raises=AssertionError, strict=True)
+def test_all_members_move_with_their_data(cluster: Cluster) -> None:
+    cluster.stop_all()
+    change_ports(cluster, *cluster.list_node_names("etcd"))
+    result = cluster.run("cluster", "up", cluster.directory, "--timeout", 25, check=False)
+    assert result.returncode == 0
+
+
+def test_dead_member_is_replaced_under_another_name(cluster: Cluster) -> None:
+    store_quota_and_file(cluster)
+    cluster.kill_nodes("etcd-4")
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("etcd-4", "etcd-5"))
+    change_ports(cluster, "etcd-5")
+    cluster.start_nodes("etcd-5")
+    cluster.restart_nodes(*cluster.list_node_names("map"))
+    assert_two_members_can_fail(cluster, "etcd-0", "etcd-1")
+
+
+def test_status_reports_a_dead_member_that_the_configuration_lacks(cluster: Cluster) -> None:
+    cluster.kill_nodes("etcd-4")
+    tables = cluster.config_path.read_text().split("[[node]]")
+    cluster.config_path.write_text("[[node]]".join(text for text in tables if "etcd-4" not in text))
+    cluster.restart_nodes(*cluster.list_node_names("map"))
+    assert "counts for the quorum" in wait_for_problem(cluster, "etcd_member_down")["message"]
+    cluster.restart_nodes("etcd-0")
+    cluster.run("status", "--wait")
+    assert "etcd-4" not in read_etcd_member_ids(cluster, "etcd-2")

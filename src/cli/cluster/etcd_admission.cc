@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -25,6 +26,7 @@ constexpr const char* kLogIndexMetricName = "epochfs_etcd_member_log_index";
 constexpr const char* kClusterIdMetricName = "epochfs_etcd_member_cluster_id";
 constexpr const char* kNonceMetricName = "epochfs_etcd_member_bootstrap_nonce";
 constexpr const char* kTokenMetricName = "epochfs_etcd_member_bootstrap_token";
+constexpr const char* kReadRequest = R"({"key": "AA=="})";
 // A gauge represents every integer below this exactly.
 constexpr uint64_t kGaugeModulus = uint64_t{1} << 48;
 constexpr Duration kQueryTimeout = 1s;
@@ -101,6 +103,78 @@ Json ParseJson(const std::string& text) {
   return Json::parse(text, /*cb=*/nullptr, /*allow_exceptions=*/false);
 }
 
+// Compares etcd's membership with the configured nodes.
+class MembershipClient {
+ public:
+  MembershipClient(Runtime& runtime, Network& network, const std::vector<NodeConfig>& etcd_nodes)
+      : runtime_(runtime), network_(network), etcd_nodes_(etcd_nodes) {}
+
+  // Sends a POST with `body`, or a GET without one. Any status but 200 is kUnavailable.
+  Task<Result<std::string>> SendRequest(Address address, std::string target,
+                                        std::string body = "") {
+    HttpClient client(runtime_, network_);
+    CO_ASSIGN_OR_RETURN(
+        HttpResponse response,
+        co_await client.Send(address, {body.empty() ? "GET" : "POST", target, body},
+                             body.empty() ? kQueryTimeout : kMembershipChangeTimeout));
+    if (response.status_code == HttpResponse::kOk) co_return std::move(response.body);
+    co_return MakeError(ErrorCode::kUnavailable, "{} returned status={}: {:.200}", target,
+                        response.status_code, response.body);
+  }
+
+  const NodeConfig* FindNode(const Member& member) const {
+    const auto node = std::ranges::find(etcd_nodes_, member.name, &NodeConfig::name);
+    return node == etcd_nodes_.end() ? nullptr : &*node;
+  }
+
+  // An unconfigured URL that answers is not stale: this host's configuration may be outdated.
+  Task<bool> HasStalePeerUrl(const Member& member) {
+    if (std::ranges::count(ListPeerUrls(etcd_nodes_), member.peer_url) > 0) co_return false;
+    const Address address(absl::StripPrefix(member.peer_url, FormatEtcdUrl("")));
+    co_return !co_await SendRequest(address, "/members");
+  }
+
+  Task<Result<std::vector<std::string>>> ReconcileMembers() {
+    const NodeConfig& node = etcd_nodes_[runtime_.GetRandom(etcd_nodes_.size())];
+    // After a linearizable read, the member's list is current.
+    CO_RETURN_IF_ERROR(co_await SendRequest(node.address, "/v3/kv/range", kReadRequest));
+    CO_ASSIGN_OR_RETURN(const std::string list,
+                        co_await SendRequest(node.peer_address, "/members"));
+    std::vector<std::string> stale_urls;
+    for (const Member& member : ParseMembers(ParseJson(list))) {
+      if (!co_await HasStalePeerUrl(member)) continue;
+      if (!co_await UpdatePeerUrl(member)) stale_urls.push_back(member.peer_url);
+    }
+    co_return stale_urls;
+  }
+
+ private:
+  // Fails unless `member` runs with its id at the address that is configured for its name.
+  Task<Status> UpdatePeerUrl(const Member& member) {
+    const NodeConfig* const node = FindNode(member);
+    if (node == nullptr)
+      co_return MakeError(ErrorCode::kNotFound, "no node has name={}", member.name);
+    const std::string member_id = std::to_string(member.id);
+    CO_ASSIGN_OR_RETURN(const std::string body,
+                        co_await SendRequest(node->address, "/v3/kv/range", kReadRequest));
+    const Json response = ParseJson(body);
+    const auto pointer = "/header/member_id"_json_pointer;
+    if (!response.contains(pointer) || response.at(pointer) != Json(member_id)) {
+      co_return MakeError(ErrorCode::kNotFound, "{} lacks member_id={:x}", node->name, member.id);
+    }
+    const std::string peer_url = FormatEtcdUrl(node->peer_address);
+    const Json update = {{"ID", member_id}, {"peerURLs", Json::array({peer_url})}};
+    CO_RETURN_IF_ERROR(
+        co_await SendRequest(node->address, "/v3/cluster/member/update", update.dump()));
+    LOG(kInfo, "etcd member {} has moved to peer_url={}", node->name, peer_url);
+    co_return {};
+  }
+
+  Runtime& runtime_;
+  Network& network_;
+  const std::vector<NodeConfig>& etcd_nodes_;
+};
+
 // Decides how a member enters the cluster.
 class MemberAdmission {
  public:
@@ -121,7 +195,7 @@ class MemberAdmission {
       std::vector<Task<Result<std::string>>> reads;
       reads.reserve(peers.size());
       for (const PeerState& peer : peers) {
-        reads.push_back(SendRequest(peer.node->address, "/v3/kv/range", R"({"key": "AA=="})"));
+        reads.push_back(client_.SendRequest(peer.node->address, "/v3/kv/range", kReadRequest));
       }
       for (const auto& read : co_await WaitForAll(std::move(reads))) {
         if (read) co_return true;
@@ -204,24 +278,13 @@ class MemberAdmission {
   }
 
  private:
-  // Sends a POST with `body`, or a GET without one. Any status but 200 is kUnavailable.
-  Task<Result<std::string>> SendRequest(Address address, std::string target,
-                                        std::string body = "") {
-    HttpClient client(runtime_, network_);
-    CO_ASSIGN_OR_RETURN(
-        HttpResponse response,
-        co_await client.Send(address, {body.empty() ? "GET" : "POST", target, body},
-                             body.empty() ? kQueryTimeout : kMembershipChangeTimeout));
-    if (response.status_code == HttpResponse::kOk) co_return std::move(response.body);
-    co_return MakeError(ErrorCode::kUnavailable, "{} returned status={}: {:.200}", target,
-                        response.status_code, response.body);
-  }
-
   Task<PeerState> QueryPeer(const NodeConfig* node) {
-    const Result<std::string> members = co_await SendRequest(node->peer_address, "/members");
+    const Result<std::string> members =
+        co_await client_.SendRequest(node->peer_address, "/members");
     if (members) co_return {.node = node, .members = ParseMembers(ParseJson(*members))};
     if (members.error().code != ErrorCode::kUnavailable) co_return {.node = node};
-    const Result<std::string> metrics = co_await SendRequest(node->peer_address, "/metrics");
+    const Result<std::string> metrics =
+        co_await client_.SendRequest(node->peer_address, "/metrics");
     if (!metrics) co_return {.node = node};
     if (metrics->contains(kNoDataMetricName)) {
       co_return {.node = node,
@@ -342,16 +405,20 @@ class MemberAdmission {
     CO_ASSIGN_OR_RETURN(const PeerState peer, co_await AcquireJoinLock(node));
     for (const Member& member : peer.members) {
       // A member that has moved to another address keeps its name.
-      if (member.peer_url != peer_url_ && member.name != node_.name) continue;
+      const bool is_own = member.peer_url == peer_url_ || member.name == node_.name;
+      if (!is_own) {
+        if (client_.FindNode(member) != nullptr) continue;
+        if (!co_await client_.HasStalePeerUrl(member)) continue;
+      }
       const Json removal = {{"ID", std::to_string(member.id)}};
-      CO_RETURN_IF_ERROR(
-          co_await SendRequest(peer.node->address, "/v3/cluster/member/remove", removal.dump()));
-      LOG(kInfo, "removed the previous etcd member_id={:x}", member.id);
+      CO_RETURN_IF_ERROR(co_await client_.SendRequest(peer.node->address,
+                                                      "/v3/cluster/member/remove", removal.dump()));
+      LOG(kInfo, "removed the previous etcd member_id={:x} of {}", member.id, member.name);
     }
     const Json addition = {{"peerURLs", Json::array({peer_url_})}};
-    CO_ASSIGN_OR_RETURN(
-        const std::string body,
-        co_await SendRequest(peer.node->address, "/v3/cluster/member/add", addition.dump()));
+    CO_ASSIGN_OR_RETURN(const std::string body,
+                        co_await client_.SendRequest(peer.node->address, "/v3/cluster/member/add",
+                                                     addition.dump()));
     const Json response = ParseJson(body);
     if (!response.contains("members")) {
       co_return MakeError(ErrorCode::kCorrupt, "malformed response to member/add: {:.200}", body);
@@ -368,6 +435,7 @@ class MemberAdmission {
   Network& network_;
   const std::vector<NodeConfig>& etcd_nodes_;
   const NodeConfig& node_;
+  MembershipClient client_{runtime_, network_, etcd_nodes_};
   const std::string peer_url_ = FormatEtcdUrl(node_.peer_address);
   const uint64_t nonce_ = runtime_.GetRandom(kGaugeModulus);
   std::optional<uint64_t> token_;
@@ -382,6 +450,12 @@ std::string FormatEtcdUrl(const Address& address) { return "https://" + address;
 
 Address GetPeerListenAddress(const NodeConfig& node) {
   return ReplaceHost(node.peer_address, GetHost(node.listen_address));
+}
+
+std::vector<NodeConfig> ListEtcdNodes(const ClusterConfig& config) {
+  std::vector<NodeConfig> nodes = config.nodes;
+  std::erase_if(nodes, [](const NodeConfig& node) { return node.role != NodeRole::kEtcd; });
+  return nodes;
 }
 
 std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes) {
@@ -401,6 +475,12 @@ Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLog
 
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context) {
   co_return co_await MemberAdmission(context).AdmitWithoutData();
+}
+
+Task<Result<std::vector<std::string>>> ReconcileEtcdMembers(Runtime& runtime, Network& network,
+                                                            const ClusterConfig& config) {
+  const std::vector<NodeConfig> etcd_nodes = ListEtcdNodes(config);
+  co_return co_await MembershipClient(runtime, network, etcd_nodes).ReconcileMembers();
 }
 
 }  // namespace epochfs

@@ -3,7 +3,7 @@
 // A Raft member that has lost its disk must not return under its old id, because it has forgotten
 // its votes and log. A member without data therefore first asks the others:
 //  - If they have seen it run, it removes its old id and joins under a new one. That needs a
-//    quorum.
+//    quorum. It also removes each member that the configuration lacks and that does not answer.
 //  - If no member has data, all bootstrap a new etcd cluster. Its token combines a random number of
 //    each, so etcd never takes a log of an earlier cluster for one of this cluster.
 //  - Otherwise it waits, and tells the others on its peer address that it has no data.
@@ -41,6 +41,7 @@ struct InitialCluster {
 
 std::string FormatEtcdUrl(const Address& address);
 Address GetPeerListenAddress(const NodeConfig& node);
+std::vector<NodeConfig> ListEtcdNodes(const ClusterConfig& config);
 std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes);
 
 // Returns whether a linearizable read succeeds on another member.
@@ -52,5 +53,10 @@ Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLog
 
 // Waits until the member may start without data.
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);
+
+// Tells etcd the new peer URL of each member that has moved with its data. Returns the peer URLs of
+// the remaining members that `config` lacks and that do not answer. Needs a quorum.
+Task<Result<std::vector<std::string>>> ReconcileEtcdMembers(Runtime& runtime, Network& network,
+                                                            const ClusterConfig& config);
 
 }  // namespace epochfs

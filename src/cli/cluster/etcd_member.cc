@@ -31,8 +31,7 @@ std::string FormatMemberList(const std::vector<NodeConfig>& etcd_nodes,
 
 Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
                                const NodeConfig& node) {
-  std::vector<NodeConfig> etcd_nodes = config.nodes;
-  std::erase_if(etcd_nodes, [](const NodeConfig& other) { return other.role != NodeRole::kEtcd; });
+  const std::vector<NodeConfig> etcd_nodes = ListEtcdNodes(config);
   const std::string data_directory = config.ResolvePath(node.data_directory);
   const TlsFiles tls_files = GetEtcdTlsFiles(config.ResolvePath(config.key_directory));
   CO_ASSIGN_OR_RETURN(const auto network, CreateTlsNetwork(runtime.network(), tls_files));

@@ -12,13 +12,13 @@ namespace epochfs {
 class AdminService {
  public:
   AdminService(RpcClient rpc, std::string leader_name, Committer& committer, ServerMonitor& monitor,
-               const InstanceRegistry& registry, const std::vector<MonitoredPeer>& peers)
+               const InstanceRegistry& registry, const MapServerOptions& options)
       : rpc_(std::move(rpc)),
         leader_name_(std::move(leader_name)),
         committer_(committer),
         monitor_(monitor),
         registry_(registry),
-        peers_(rpc_, peers) {}
+        peers_(rpc_, options.peers, options.reconcile_etcd_members) {}
 
   // Updates the cluster's gauges until it is cancelled.
   Task<> ExportMetrics();

@@ -46,7 +46,7 @@ struct Term {
         registry(rpc, committer),
         monitor(rpc, committer, options, ListOtherMapAddresses(server_options)),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
-        admin(rpc, server_options.name, committer, monitor, registry, options.peers),
+        admin(rpc, server_options.name, committer, monitor, registry, options),
         keys(rpc.pool().keyring(), committer, registry) {}
 
   Committer committer;

@@ -18,6 +18,9 @@ struct MonitoredPeer {
   std::function<Task<Status>(RpcClient)> probe;
 };
 
+// Returns the peer URLs of the etcd members that are neither configured nor running.
+using EtcdMemberReconciler = std::function<Task<Result<std::vector<std::string>>>()>;
+
 struct MapServerOptions {
   uint32_t shard_count = 1;  // Used only to create the first map.
   // How long a storage node is down before its groups are repaired on other nodes.
@@ -26,6 +29,7 @@ struct MapServerOptions {
   // failure domains.
   std::string metadata_device_class = "ssd";
   std::vector<MonitoredPeer> peers;
+  EtcdMemberReconciler reconcile_etcd_members;  // Optional. The leader calls it periodically.
 };
 
 }  // namespace epochfs

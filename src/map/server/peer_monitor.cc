@@ -32,8 +32,9 @@ Task<Status> ProbeWithRetry(const MonitoredPeer& peer, RpcClient rpc) {
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(RpcClient rpc, const std::vector<MonitoredPeer>& peers)
-    : rpc_(std::move(rpc)) {
+PeerMonitor::PeerMonitor(RpcClient rpc, const std::vector<MonitoredPeer>& peers,
+                         EtcdMemberReconciler reconcile_etcd_members)
+    : rpc_(std::move(rpc)), reconcile_etcd_members_(std::move(reconcile_etcd_members)) {
   for (const MonitoredPeer& peer : peers) states_.push_back({.peer = peer});
 }
 
@@ -47,7 +48,25 @@ Task<> PeerMonitor::Run() {
       }
     });
   }
+  if (reconcile_etcd_members_) probes.Spawn(MonitorEtcdMembership());
   co_await probes.Join();
+}
+
+Task<> PeerMonitor::MonitorEtcdMembership() {
+  for (;; co_await rpc_.runtime().Sleep(kProbeInterval)) {
+    const Result<std::vector<std::string>> stale_urls = co_await reconcile_etcd_members_();
+    if (!stale_urls) continue;
+    membership_problems_.clear();
+    for (const std::string& url : *stale_urls) {
+      membership_problems_.push_back(MakeHealthWarning(
+          pb::HealthProblem::ETCD_MEMBER_DOWN,
+          fmt::format(
+              "the etcd member at {} is down and not in epochfs.toml, but counts for the quorum",
+              url),
+          "give every host the same epochfs.toml; then restart the member if it has moved, or any "
+          "other etcd member to remove it"));
+    }
+  }
 }
 
 Task<std::vector<pb::HealthProblem>> PeerMonitor::ProbeAllPeers() {
@@ -55,7 +74,7 @@ Task<std::vector<pb::HealthProblem>> PeerMonitor::ProbeAllPeers() {
   probes.reserve(states_.size());
   for (PeerState& state : states_) probes.push_back(ProbePeer(state, kShortProbeTimeout));
   const std::vector<bool> has_answered = co_await WaitForAll(std::move(probes));
-  std::vector<pb::HealthProblem> problems;
+  std::vector<pb::HealthProblem> problems = membership_problems_;
   for (size_t index = 0; index < states_.size(); ++index) {
     if (!has_answered[index])
       problems.push_back(DescribeDownPeer(states_[index].peer, states_[index].lacks_etcd));
@@ -64,7 +83,7 @@ Task<std::vector<pb::HealthProblem>> PeerMonitor::ProbeAllPeers() {
 }
 
 std::vector<pb::HealthProblem> PeerMonitor::FindProblems() const {
-  std::vector<pb::HealthProblem> problems;
+  std::vector<pb::HealthProblem> problems = membership_problems_;
   for (const PeerState& state : states_) {
     if (state.is_down) problems.push_back(DescribeDownPeer(state.peer, state.lacks_etcd));
   }

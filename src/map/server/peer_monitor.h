@@ -11,7 +11,8 @@ namespace epochfs {
 // depends on the result: it only appears in the cluster's health.
 class PeerMonitor {
  public:
-  PeerMonitor(RpcClient rpc, const std::vector<MonitoredPeer>& peers);
+  PeerMonitor(RpcClient rpc, const std::vector<MonitoredPeer>& peers,
+              EtcdMemberReconciler reconcile_etcd_members = {});
 
   // Probes every peer periodically, until it is cancelled.
   Task<> Run();
@@ -29,9 +30,12 @@ class PeerMonitor {
 
   // Returns whether the peer answered.
   Task<bool> ProbePeer(PeerState& state, Duration timeout);
+  Task<> MonitorEtcdMembership();
 
   RpcClient rpc_;
   std::vector<PeerState> states_;
+  EtcdMemberReconciler reconcile_etcd_members_;
+  std::vector<pb::HealthProblem> membership_problems_;
 };
 
 // The probe of a map server, which need not be the leader. Fails with kWrongServer if that server
