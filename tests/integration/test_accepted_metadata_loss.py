@@ -91,11 +91,12 @@ def test_shards_on_a_server_without_replicas_move_to_their_standby(cluster: Clus
 def test_shard_returns_to_a_paused_server_that_has_lost_its_role(
     unstarted_cluster: Cluster,
 ) -> None:
+    cluster = unstarted_cluster
+
     def get_role_names() -> set[str]:
         shard = cluster.get_status()["shards"][0]
         return {shard["server"], shard["standby"]}
 
-    cluster = unstarted_cluster
     cluster.start_all("--metadata-servers", 4, "--storage-nodes", STORAGE_NODE_COUNT)
     names = spread_journals(cluster)
     paused_names = get_role_names()
