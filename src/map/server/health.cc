@@ -174,6 +174,9 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
       if (node.is_up() && std::exchange(needs_acceptance, false)) damaged_names.insert(node.name());
     }
     if (replica_count > 0) return;
+    if (AreAllMembersLost(map, group)) {
+      damaged_names.insert(map.FindNode(std::ranges::min(group.node_ids))->name());
+    }
     for (const pb::NodeInfo* node : ListAwaitedNodes(map, group))
       awaited_names.insert(node->name());
   });
@@ -187,7 +190,8 @@ void CheckGroups(const ClusterMap& map, ProblemList& problems) {
   if (awaited_names.empty() && !damaged_names.empty()) {
     problems.AddError(
         pb::HealthProblem::GROUPS_UNAVAILABLE,
-        fmt::format("{} replica groups have no trusted member, and their disks failed the check",
+        fmt::format("{} replica groups have no trusted member, and their disks failed the check "
+                    "or are lost",
                     unavailable_count),
         fmt::format("check that the nodes have their latest data directories; then `epochfs node "
                     "accept-loss {}`, and `epochfs fsck`",

@@ -83,9 +83,12 @@ void RecordAcceptedLoss(MapEditor& editor, const ReplicaGroup& group) {
 }
 
 // Declares that the members of the node's unrecoverable groups hold everything that is left. Each
-// then copies from all the others before it is trusted.
+// then copies from all the others before it is trusted. A group whose members are all lost
+// restarts empty on another node, from which repair completes it.
 Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
-  if (!node.is_up()) return MakeError(ErrorCode::kBusy, "{} is down; start it first", node.name());
+  if (!node.is_up() && !node.is_lost()) {
+    return MakeError(ErrorCode::kBusy, "{} is down; start it first", node.name());
+  }
   const ClusterMap& map = editor.map();
   std::vector<ReplicaGroup> groups;
   map.ForEachGroup([&](const ReplicaGroup& group) {
@@ -109,9 +112,18 @@ Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
                        awaited.front()->name(), group.group_id);
     }
   }
+  const auto replacement = std::ranges::find_if(map.nodes(), [](const auto& entry) {
+    return entry.second.is_up() && entry.second.membership() == pb::NodeInfo::IN;
+  });
+  const auto is_lost = [&](const ReplicaGroup& group) { return AreAllMembersLost(map, group); };
+  if (replacement == map.nodes().end() && std::ranges::any_of(groups, is_lost)) {
+    return MakeError(ErrorCode::kBusy, "no storage node can take the groups of {}; start one first",
+                     node.name());
+  }
   const auto get_pool = [](const ReplicaGroup& group) { return GetPool(group.group_id); };
   if (std::ranges::count(groups, PoolId::kMetadata, get_pool) > 0) editor.IncrementRollbackCount();
   for (ReplicaGroup& group : groups) {
+    if (is_lost(group)) group.node_ids[0] = replacement->first;
     for (size_t index = 0; index < kReplicaCount; ++index) {
       group.member_states[index] = map.FindNode(group.node_ids[index])->is_lost()
                                        ? MemberState::kIncomplete

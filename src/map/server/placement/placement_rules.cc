@@ -72,6 +72,11 @@ NodeList ListAwaitedNodes(const ClusterMap& map, const ReplicaGroup& group) {
   return nodes;
 }
 
+bool AreAllMembersLost(const ClusterMap& map, const ReplicaGroup& group) {
+  return std::ranges::all_of(group.node_ids,
+                             [&](NodeId node_id) { return map.FindNode(node_id)->is_lost(); });
+}
+
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id) {
   // No segment is registered while a group has a former member, so that member's copy is complete.
   const bool is_former_member = group.former_node_ids[index] == node_id;

@@ -27,6 +27,9 @@ bool SharesFailureDomain(const ClusterMap& map, const ReplicaGroup& group, size_
 // other node has.
 NodeList ListAwaitedNodes(const ClusterMap& map, const ReplicaGroup& group);
 
+// True if every member of the group has been declared lost.
+bool AreAllMembersLost(const ClusterMap& map, const ReplicaGroup& group);
+
 // Makes `node_id` an untrusted member at `index`. The replaced member keeps its data.
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id);
 
