@@ -19,6 +19,10 @@ timespec ToTimespec(int64_t time_ns) { return absl::ToTimespec(absl::FromUnixNan
 // Saturates outside the years 1678 to 2262.
 int64_t ToNanoseconds(timespec time) { return absl::ToUnixNanos(absl::TimeFromTimespec(time)); }
 
+std::pair<uint32_t, uint32_t> GetOwnerIds(const pb::Attributes& attributes) {
+  return {attributes.uid(), attributes.gid()};
+}
+
 }  // namespace
 
 struct stat ToStat(const pb::Attributes& attributes) {
@@ -68,6 +72,9 @@ void ReportedAttributes::Record(const pb::Attributes& attributes) {
   Names names = reported.change_count > previous.change_count ? reported : previous;
   names.min_link_count = std::min(previous.min_link_count, reported.min_link_count);
   names_.Store(inode, names);
+  const auto ids = GetOwnerIds(attributes);
+  const Owner owner = owners_.Find(inode).value_or(Owner{.ids = ids});
+  owners_.Store(inode, {.ids = ids, .is_confirmed = owner.is_confirmed && owner.ids == ids});
   if (GetSetIdBits(attributes.mode()) != 0) {
     set_id_inodes_.insert(inode);
   } else {
@@ -80,6 +87,17 @@ std::optional<bool> ReportedAttributes::HasSameNamesSince(const pb::Attributes& 
   return names_.Find(InodeId{attributes.inode()}).transform([&](const Names& names) {
     return names.change_count == attributes.name_change_count() && names.first_sequence <= sequence;
   });
+}
+
+bool ReportedAttributes::MayHaveOtherOwner(const pb::Attributes& attributes) const {
+  const std::optional<Owner> owner = owners_.Find(InodeId{attributes.inode()});
+  return !owner || !owner->is_confirmed || owner->ids != GetOwnerIds(attributes);
+}
+
+void ReportedAttributes::ConfirmOwner(const pb::Attributes& attributes) {
+  const InodeId inode{attributes.inode()};
+  if (const auto owner = owners_.Find(inode); owner && owner->ids == GetOwnerIds(attributes))
+    owners_.Store(inode, {.ids = owner->ids});
 }
 
 uint32_t ReportedAttributes::GetMinLinkCount(InodeId inode) const {

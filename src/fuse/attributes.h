@@ -33,6 +33,10 @@ class ReportedAttributes {
   // A lower bound of the kernel's link count, because the kernel may ignore any reply but a link's.
   uint32_t GetMinLinkCount(InodeId inode) const;
   void SetMinLinkCount(InodeId inode, uint32_t link_count);
+  // Returns whether the kernel may have another owner than `attributes`. It may ignore any reply,
+  // so a new owner counts only after ConfirmOwner.
+  bool MayHaveOtherOwner(const pb::Attributes& attributes) const;
+  void ConfirmOwner(const pb::Attributes& attributes);
   // A target never changes.
   void RecordSymlinkTarget(InodeId inode, const std::string& target) {
     symlink_targets_.Store(inode, target);
@@ -48,7 +52,13 @@ class ReportedAttributes {
     uint32_t min_link_count = 0;
   };
 
+  struct Owner {
+    std::pair<uint32_t, uint32_t> ids;
+    bool is_confirmed = true;
+  };
+
   uint64_t sequence_ = 0;
+  GenerationalMap<InodeId, Owner, 14'000> owners_;
   GenerationalMap<InodeId, Names, 14'000> names_;
   GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;
   GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;

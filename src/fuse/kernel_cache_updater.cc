@@ -65,15 +65,14 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   KernelSizes& kernel_sizes = mount_.kernel_sizes;
   co_await kernel_sizes.WaitForChangingThread(node);
   const pb::Attributes attributes = get_attributes().attributes;
-  const std::optional<pb::Attributes> reported = mount_.reported_attributes.Find(inode);
-  const bool has_new_owner =
-      !reported || reported->uid() != attributes.uid() || reported->gid() != attributes.gid();
+  const bool has_new_owner = mount_.reported_attributes.MayHaveOtherOwner(attributes);
   mount_.session.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
   co_await kernel_sizes.EnsureSize(node, attributes.size());
   // No notification lowers the size or sets the owner.
   if (has_new_owner || kernel_sizes.MayExceedSize(node, attributes.size()))
     co_await kernel_sizes.RefreshSize(node, GetInodePath(mount_.mount_point, node),
                                       kWorkerDeadlockTimeout, std::move(get_attributes));
+  if (has_new_owner) mount_.reported_attributes.ConfirmOwner(attributes);
 }
 
 }  // namespace epochfs::fuse

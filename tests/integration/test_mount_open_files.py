@@ -143,18 +143,27 @@ def test_position_follows_the_appends_and_truncations_of_another_client(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
-def test_new_owner_can_change_the_mode_by_descriptor(mounted_directories: Directories) -> None:
+@pytest.mark.parametrize("is_polled", [False, True])
+def test_new_owner_can_change_the_mode_by_descriptor(
+    mounted_directories: Directories, is_polled: bool
+) -> None:
+    def poll_attributes() -> None:
+        if is_polled:
+            os.fstat(file.fileno())
+        time.sleep(0.001)
+
     script = f"""
 import os, sys
 descriptor = os.open(sys.argv[2], os.O_RDONLY | os.O_CREAT)
-for user_id in range({USER_ID}, {USER_ID} + 5):
+for user_id in range({USER_ID}, {USER_ID} + 200):
     os.chown(sys.argv[1], user_id, -1)
     os.seteuid(user_id)
     os.fchmod(descriptor, 0o640)
     os.seteuid(0)
 """
     paths = [directory / "file" for directory in mounted_directories]
-    subprocess.run([sys.executable, "-c", script, *paths], check=True, timeout=DEFAULT_TIMEOUT_S)
+    with open(paths[1], "x") as file, repeat_calls(poll_attributes):
+        subprocess.run([sys.executable, "-c", script, *paths], check=True, timeout=300)
 
 
 def test_write_of_a_library_client_waits_for_a_paused_reader(cluster: Cluster) -> None:
