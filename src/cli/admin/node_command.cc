@@ -39,6 +39,7 @@ Task<Status> RunChangeNode(AdminConnection& connection, const NodeArguments& arg
   Request request;
   request.set_name(arguments.name);
   request.set_action(arguments.action);
+  request.set_request_id(connection.rpc().runtime().GetRandom(UINT64_MAX));
   CO_ASSIGN_OR_RETURN(const auto response, co_await connection.Call(kChangeNode, request));
   fmt::print("{} is {} from epoch {}\n", arguments.name, arguments.outcome, response.epoch());
   if (arguments.action != Request::DRAIN || arguments.should_not_wait) co_return {};

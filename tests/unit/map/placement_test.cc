@@ -144,6 +144,19 @@ TEST_F(PlacementTest, NodeCanBeRemovedOnlyAfterItIsDrained) {
   EXPECT_EQ(CountWritableGroups(map()), 4);
 }
 
+TEST_F(PlacementTest, RetryOfARemovalSucceeds) {
+  ASSERT_OK(ChangeNode("s1", pb::ChangeNodeRequest::DRAIN));
+  ASSERT_TRUE(WaitUntilHealthy());
+  pb::ChangeNodeRequest request;
+  request.set_name("s1");
+  request.set_action(pb::ChangeNodeRequest::REMOVE);
+  request.set_request_id(1);
+  ASSERT_OK(Call(kChangeNode, request));
+  EXPECT_OK(Call(kChangeNode, request));
+  request.set_request_id(2);
+  EXPECT_ERROR(Call(kChangeNode, request), ErrorCode::kNotFound);
+}
+
 TEST_F(PlacementTest, ReportedRefusalMarksANodeDownAndLostRepairsItAtOnce) {
   service.client().ReportFailure("s2:7000", ErrorCode::kConnectionRefused);
   GetProcess("s1").Crash();
