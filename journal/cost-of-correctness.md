@@ -1,25 +1,28 @@
 # What the fixes after 7726553 cost
 
-Three alternating runs of 7726553 and e2bebea on an otherwise idle 32-vCPU machine, with steal time below 5%:
+Three alternating runs of 7726553 and df265b9 on an otherwise idle 32-vCPU machine, with steal time below 5%:
 
 ```sh
 scripts/scale.sh one-machine DIRECTORY main small-reads,shared-directory,appends,streams --seconds 10
 ```
 
-| Through 8 mounts, per second | 7726553 | e2bebea | Ratio of the medians |
-| --- | --- | --- | --- |
-| Main job, saturated, files | 3,229; 2,592; 2,744 | 1,245; 1,178; 1,026 | 0.43 |
-| Its CPU time per file, ms | 4.6; 4.2; 4.8 | 15.5; 16.3; 18.0 | 3.6 |
-| Its p99, ms | 195; 225; 190 | 41; 56; 53 | |
-| Creates in private directories | 15,663; 15,374; 14,593 | 8,596; 7,947; 7,007 | 0.52 |
-| Small reads | 52,060; 50,571; 49,105 | 32,169; 31,464; 29,289 | 0.62 |
-| Creates in a shared directory | 3,115; 2,504; 2,701 | 2,747; 2,701; 2,719 | 1.01 |
-| Appends | 2,488; 2,632; 2,178 | 2,556; 2,574; 2,403 | 1.03 |
-| Stream writes, MiB | 598; 370; 546 | 362; 358; 336 | 0.66 |
-| Stream reads, MiB | 3,235; 3,382; 3,328 | 3,066; 2,749; 3,478 | 0.92 |
+| Through 8 mounts, per second | 7726553 | df265b9 | Ratio of the medians | That ratio at e2bebea |
+| --- | --- | --- | --- | --- |
+| Main job, saturated, files | 4,758; 4,076; 4,482 | 1,247; 1,122; 1,274 | 0.28 | 0.43 |
+| Its CPU time per file, ms | 3.9; 4.4; 4.1 | 15.5; 16.5; 15.4 | 3.8 | 3.6 |
+| Its p99, ms | 54; 64; 60 | 51; 60; 50 | | |
+| Creates in private directories | 16,785; 17,518; 17,993 | 7,726; 6,618; 8,037 | 0.44 | 0.52 |
+| Small reads | 51,032; 50,451; 54,415 | 32,226; 28,424; 32,110 | 0.63 | 0.62 |
+| Creates in a shared directory | 2,950; 3,126; 2,993 | 1,671; 1,449; 1,672 | 0.56 | 1.01 |
+| Appends | 2,714; 2,129; 2,687 | 1,549; 1,579; 1,612 | 0.59 | 1.03 |
+| Stream writes, MiB | 485; 457; 568 | 465; 587; 446 | 0.96 | 0.66 |
+| Stream reads, MiB | 3,191; 3,128; 2,880 | 3,204; 3,049; 3,275 | 1.02 | 0.92 |
+
+The last column is from the same method on another machine, where the main job's medians were 2,744 at 7726553 and 1,178 at e2bebea.
 
 The main job ran without an error, at about twice the 556 files/s that the lab needs on average.
 
 The fixes were not timed alone. The largest part is probably that the kernel gets no entry or attribute timeouts, which
 quadrupled its requests in [an earlier measurement](directory-cache.md). Each frame is also [signed](signed-frames.md).
+Appends and the shared directory probably lost their speed to the second sync of each commit, which followed e2bebea.
 The cost at the design size is unknown; exact directory times send more requests to the shards there.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -143,6 +144,25 @@ def test_all_members_move_with_their_data(cluster: Cluster) -> None:
     change_ports(cluster, *cluster.list_node_names("etcd"))
     result = cluster.run("cluster", "up", cluster.directory, "--timeout", 25, check=False)
     assert result.returncode == 0
+
+
+@pytest.mark.xfail(reason="each peer URL is a configured one", raises=TimeoutError, strict=False)
+def test_members_exchange_their_addresses(cluster: Cluster) -> None:
+    def has_new_peer_url() -> bool:
+        url = f"https://{cluster.get_node('etcd-2').address}/v3/cluster/member/list"
+        response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
+        urls = {member["name"]: member["peerURLs"] for member in json.loads(response)["members"]}
+        return f"https://{second['peer_address']}" in urls[first["name"]]
+
+    cluster.stop_all()
+    text = cluster.config_path.read_text()
+    first, second = tomllib.loads(text)["node"][:2]
+    for key in ("address", "peer_address"):
+        parts = text.split(first[key])
+        text = second[key].join(part.replace(second[key], first[key]) for part in parts)
+    cluster.config_path.write_text(text)
+    cluster.start_all()
+    wait_until(has_new_peer_url, "etcd has the new peer URL", timeout_s=15)
 
 
 def test_dead_member_is_replaced_under_another_name(cluster: Cluster) -> None:

@@ -1,11 +1,26 @@
 """Recovery after all members of a replica group are declared lost."""
 
 import re
+import subprocess
+import sys
+
+import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
+from harness.program import REPOSITORY_DIRECTORY
 from test_operations import wait_for_problem
 from test_replica_placement import list_up_nodes, write_records
+
+WRITER_PROGRAM = """
+import epochfs, os, sys
+file = epochfs.Client(sys.argv[1]).open_raw("/log", os.O_RDWR | os.O_CREAT)
+file.write(b"lost")
+print(flush=True)
+input()
+file.write(b"kept")
+os._exit(0)
+"""
 
 
 def test_status_names_the_commands_that_recover_lost_groups(unstarted_cluster: Cluster) -> None:
@@ -38,3 +53,32 @@ def test_status_names_the_commands_that_recover_lost_groups(unstarted_cluster: C
             assert file.read() == b"content"
     result = cluster.run("fsck", check=False)
     assert result.returncode == 1 and "has only 0 of 1000000 bytes" in result.stdout
+
+
+@pytest.mark.xfail(reason="a stream's recovery stops at its first lost write", strict=False)
+def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Cluster) -> None:
+    def accept_loss() -> bool:
+        return cluster.run("node", "accept-loss", names[0], check=False).returncode == 0
+
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3)
+    names = cluster.list_node_names("storage")
+    with subprocess.Popen(
+        [sys.executable, "-c", WRITER_PROGRAM, cluster.config_path],
+        cwd=REPOSITORY_DIRECTORY / "python",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    ) as writer:
+        try:
+            assert writer.stdout and writer.stdout.readline()
+            cluster.kill_nodes(*names)
+            cluster.erase_nodes(*names)
+            cluster.start_nodes(*names)
+            wait_until(accept_loss, "the loss is accepted")
+            writer.communicate(b"\n", timeout=60)
+        finally:
+            writer.kill()
+    assert writer.returncode == 0
+    with Client(cluster.config_path) as client, client.open("/log", "rb") as file:
+        file.seek(len(b"lost"))
+        assert file.read() == b"kept"
