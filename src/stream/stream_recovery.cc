@@ -221,7 +221,7 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
   while (true) {
     if (std::vector<StoredPart> parts = assembler.TakeNextWrite(); !parts.empty()) {
       parts_by_write.push_back(std::move(parts));
-    } else if (request.should_skip_lost_writes &&
+    } else if (request.should_skip_lost_writes && assembler.acknowledged_sequence() < UINT64_MAX &&
                assembler.next_sequence() <= assembler.acknowledged_sequence()) {
       assembler.SkipLostWrites();
     } else {

@@ -4,8 +4,6 @@ import re
 import subprocess
 import sys
 
-import pytest
-
 from epochfs import Client
 from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY
@@ -55,7 +53,6 @@ def test_status_names_the_commands_that_recover_lost_groups(unstarted_cluster: C
     assert result.returncode == 1 and "has only 0 of 1000000 bytes" in result.stdout
 
 
-@pytest.mark.xfail(reason="a stream's recovery stops at its first lost write", strict=False)
 def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Cluster) -> None:
     def accept_loss() -> bool:
         return cluster.run("node", "accept-loss", names[0], check=False).returncode == 0

@@ -50,6 +50,7 @@ Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoc
                           .committed_sequence = stream.committed_sequence(),
                           .blocklist_epoch = blocklist_epoch,
                           .is_writer_trusted = false};
+  request.should_skip_lost_writes = StreamTable::MayHaveLostWrites(stream, shard_.map());
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
                       co_await RecoverStream(shard_.storage, std::move(request), &allocator));
   ExtentMap extents;

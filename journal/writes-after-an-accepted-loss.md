@@ -1,0 +1,9 @@
+# Writes after `accept-loss` were lost with their writer
+
+Found by an independent test of the operator's tools, by a model. A file stayed open through the loss of its group. Its writer continued,
+and died before its next commit. None of the later writes was readable.
+
+A stream's recovery stops at the first missing write. Only a journal's recovery skipped the writes whose loss was accepted. A file's now
+does so too, if one of its segments is in such a group. `fsck` lists the file as before.
+
+Test: `test_write_after_an_accepted_loss_outlives_its_writer`. Cost: none.
