@@ -7,7 +7,7 @@
 **Cause.** Three nodes have one data group, and rebalancing moves whole groups. Wherever that group is, it fills
 three nodes, and the other two cannot form a group.
 
-**No fix was attempted**, for lack of time. It needs several groups per member set, which `PoolPlanner` retires as
+**No fix was attempted.** It needs several groups per member set, which `PoolPlanner` retires as
 duplicates, and a way to split an existing group.
 
 **Test.** `test_two_added_nodes_give_space_to_three_full_ones` is an expected failure.

@@ -30,3 +30,7 @@ Test: `test_unreachable_servers.py`. Cost: a quarter more small requests for the
 The same test read that such a server counted as healthy, since any reply passed the leader's probe. So
 `status --wait` let an operator stop the only map server that could lead. A candidate now reports when it has
 not read etcd for 15 s, and `status` shows `map_server_down`.
+
+`test_files_survive_the_replacement_of_storage_nodes` once showed a fault of this fix. If a check followed a crash before the next
+heartbeat was late, `status` said that the node sends heartbeats, and advised checking the firewall. That message now needs a heartbeat
+after the failed check (`PlacementTest.StatusNeverSaysThatACrashedNodeSendsHeartbeats`).

@@ -45,6 +45,7 @@ void FailureDetector::RecordHeartbeat(InstanceId instance_id, Duration disk_stal
     server.stable_time = observed_time_ + kStabilityDelay;
   }
   server.heartbeat_time = observed_time_;
+  server.was_address_silent_at_heartbeat = server.is_address_silent;
   server.is_silence_confirmed = false;
   server.disk_stall_duration = disk_stall_duration;
   server.failure_time = observed_time_ + server.timing.timeout;
@@ -112,6 +113,12 @@ bool FailureDetector::IsUnreachable(InstanceId instance_id) const {
   return entry != servers_.end() && entry->second.is_address_silent &&
          !HasTimedOut(entry->second) && last_answer_time_ &&
          observed_time_ - *last_answer_time_ <= kAnswerLifetime;
+}
+
+bool FailureDetector::MayHaveExited(InstanceId instance_id) const {
+  const auto entry = servers_.find(instance_id);
+  return entry != servers_.end() && entry->second.has_ever_answered &&
+         entry->second.is_address_silent && !entry->second.was_address_silent_at_heartbeat;
 }
 
 bool FailureDetector::IsAddressUnverified(InstanceId instance_id) const {

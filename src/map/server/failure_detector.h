@@ -57,6 +57,8 @@ class FailureDetector {
   bool IsDiskHung(InstanceId instance_id) const;
   // True if the instance sends heartbeats, but its address does not answer while others do.
   bool IsUnreachable(InstanceId instance_id) const;
+  // True if its address has stopped answering and no heartbeat has followed, as after a crash.
+  bool MayHaveExited(InstanceId instance_id) const;
   // True from the start of the first check of the instance's address until an answer.
   bool IsAddressUnverified(InstanceId instance_id) const;
   // True if the instance's address is verified, and it has been sending heartbeats for long enough
@@ -84,6 +86,7 @@ class FailureDetector {
     Duration next_address_check_time{};  // Duration::max() during a check.
     bool has_ever_answered = false;
     bool is_address_silent = false;
+    bool was_address_silent_at_heartbeat = false;  // At the last one.
     absl::btree_map<std::string, PeerReports> reports_by_domain;
   };
 

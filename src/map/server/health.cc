@@ -71,6 +71,7 @@ bool CheckAddress(const ServerInfo& server, std::string_view role,
                   pb::HealthProblem::Code down_code, const FailureDetector& detector,
                   ProblemList& problems) {
   const InstanceId instance_id{server.instance_id()};
+  if (detector.MayHaveExited(instance_id)) return false;
   const bool is_unreachable = detector.IsUnreachable(instance_id);
   if (!is_unreachable && !(server.is_up() && detector.IsAddressUnverified(instance_id)))
     return false;

@@ -157,6 +157,20 @@ TEST_F(PlacementTest, RetryOfARemovalSucceeds) {
   EXPECT_ERROR(Call(kChangeNode, request), ErrorCode::kNotFound);
 }
 
+TEST_F(PlacementTest, StatusNeverSaysThatACrashedNodeSendsHeartbeats) {
+  for (Duration delay = 0s; delay < 4s; delay += 100ms) {  // Covers each phase of the checks.
+    simulator.RunFor(delay);
+    GetProcess("s2").Crash();
+    ASSERT_TRUE(WaitForMap([&] { return !GetNode("s2").is_up(); }, 1min));
+    ASSERT_OK_AND_ASSIGN(const auto status, Call(kGetClusterStatus));
+    ASSERT_GT(status.problems_size(), 0);
+    for (const pb::HealthProblem& problem : status.problems())
+      EXPECT_FALSE(problem.resolution().contains("firewall"));
+    GetProcess("s2").Restart();
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+}
+
 TEST_F(PlacementTest, ReportedRefusalMarksANodeDownAndLostRepairsItAtOnce) {
   service.client().ReportFailure("s2:7000", ErrorCode::kConnectionRefused);
   GetProcess("s1").Crash();
