@@ -3,6 +3,9 @@
 import re
 import subprocess
 import sys
+from contextlib import suppress
+
+import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
@@ -53,11 +56,10 @@ def test_status_names_the_commands_that_recover_lost_groups(unstarted_cluster: C
     assert result.returncode == 1 and "has only 0 of 1000000 bytes" in result.stdout
 
 
-def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Cluster) -> None:
+def write_around_an_accepted_loss(cluster: Cluster) -> None:
     def accept_loss() -> bool:
         return cluster.run("node", "accept-loss", names[0], check=False).returncode == 0
 
-    cluster = unstarted_cluster
     cluster.start_all("--storage-nodes", 3)
     names = cluster.list_node_names("storage")
     with subprocess.Popen(
@@ -76,6 +78,18 @@ def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Clu
         finally:
             writer.kill()
     assert writer.returncode == 0
-    with Client(cluster.config_path) as client, client.open("/log", "rb") as file:
+
+
+@pytest.mark.xfail(reason="the offsets of lost writes are unknown", strict=False)
+def test_accepted_loss_of_a_write_gives_no_zeros(unstarted_cluster: Cluster) -> None:
+    write_around_an_accepted_loss(unstarted_cluster)
+    with Client(unstarted_cluster.config_path) as client, client.open("/log", "rb") as file:
+        with suppress(OSError):
+            assert 0 not in file.read()
+
+
+def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Cluster) -> None:
+    write_around_an_accepted_loss(unstarted_cluster)
+    with Client(unstarted_cluster.config_path) as client, client.open("/log", "rb") as file:
         file.seek(len(b"lost"))
         assert file.read() == b"kept"
