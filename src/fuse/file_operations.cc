@@ -28,10 +28,17 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
 Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags) {
   MountState& mount = request.mount();
   RETURN_IF_ERROR(mount.client.GetInodeId(file));  // An eviction may have followed the open.
-  RETURN_IF_ERROR(mount.file_nodes.RecordOpen(node, file, flags,
-                                              request.thread().IsRestarted(KernelClock::now())));
-  request.thread().has_restarted_since_open = false;
-  request.thread().create_conflict.reset();
+  ThreadRecord& thread = request.thread();
+  // A restart without a lookup, however long it took, has kept a node from before an eviction.
+  const bool keeps_node = thread.has_restarted_since_open && thread.found_file.id != node.id;
+  const bool is_restarted = keeps_node || thread.IsRestarted(KernelClock::now());
+  if (Status status = mount.file_nodes.RecordOpen(node, file, flags, is_restarted); !status) {
+    thread.found_file = 0;
+    if (keeps_node) status.error().code = ErrorCode::kIo;
+    return status;
+  }
+  thread.has_restarted_since_open = false;
+  thread.create_conflict.reset();
   mount.page_cache.RecordOpen(node, file, flags);
   return {};
 }

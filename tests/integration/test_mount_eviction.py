@@ -194,3 +194,17 @@ def test_path_descriptor_reopens_its_file_after_an_eviction(cluster: Cluster) ->
             assert (mount / "file").read_bytes() == b"content"
         wait_until(lambda: get_errno(path.read_bytes) is None, "the mount has received the close")
         assert path.read_bytes() == b"content"
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_refused_reopen_of_an_evicted_descriptor_gives_eio(cluster: Cluster, mode: str) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"content")
+    with open(mount / "file", mode) as old_file:
+        evict_mount(cluster, mount)
+        path = Path(f"/proc/self/fd/{old_file.fileno()}")
+        with ThreadPoolExecutor() as executor:  # This thread's last lookup keeps the old node.
+            new_file = executor.submit(lambda: open(mount / "file", "rb")).result()
+        with new_file:
+            assert [get_errno(path.read_bytes) for _ in range(3)] == [errno.EIO] * 3
+            assert (mount / "file").read_bytes() == b"content"
