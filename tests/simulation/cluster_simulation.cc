@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kClientCount = 3;
 constexpr int kTasksPerClient = 3;
 constexpr int kRoundCount = 4;
+constexpr int kMaxDirectedRoundCount = 100;
 constexpr int kStepsPerTask = 12;
 
 SimulatedClusterOptions MakeClusterOptions(uint64_t seed, const DirectorySplitOptions& split) {
@@ -40,13 +41,37 @@ ClusterSimulation::ClusterSimulation(uint64_t seed, const DirectorySplitOptions&
 }
 
 Simulator::TracePointCounts ClusterSimulation::RunScenario() {
-  for (const auto& workload : workloads_) {
-    EXPECT_OK(simulator_.Run(workload->CreateFiles(fixture_.DrawClient())));
-  }
+  CreateFiles();
   for (int round = 0; round < kRoundCount; ++round) {
     simulator_.Run(RunRound(cluster_.AddClient(client_options_)));
     if (testing::Test::HasFailure()) return {};
   }
+  return VerifyFinalState();
+}
+
+Simulator::TracePointCounts ClusterSimulation::RunDirectedScenario(
+    Task<> (FaultInjector::*inject_fault)(), std::string_view trace_point) {
+  CreateFiles();
+  for (int round = 0;
+       round < kMaxDirectedRoundCount && simulator_.GetTracePointCount(trace_point) == 0; ++round) {
+    simulator_.Run([&]() -> Task<> {
+      TaskScope tasks;
+      SpawnSteps(tasks);
+      co_await (faults_.*inject_fault)();
+      co_await tasks.Join();
+    });
+    if (testing::Test::HasFailure()) return {};
+  }
+  return VerifyFinalState();
+}
+
+void ClusterSimulation::CreateFiles() {
+  for (const auto& workload : workloads_) {
+    EXPECT_OK(simulator_.Run(workload->CreateFiles(fixture_.DrawClient())));
+  }
+}
+
+Simulator::TracePointCounts ClusterSimulation::VerifyFinalState() {
   ExpectLiveness();
   fixture_.ExpectConsistency(feed_.VerifyFeeds());
   ExpectSpaceReclamation();
@@ -67,11 +92,15 @@ void ClusterSimulation::CheckAuditEvent(const SimulatedProcess& process, const A
   }
 }
 
-Task<> ClusterSimulation::RunRound(Client& crashing_client) {
-  TaskScope tasks;
+void ClusterSimulation::SpawnSteps(TaskScope& tasks) {
   for (Client* client : fixture_.clients()) {
     for (int index = 0; index < kTasksPerClient; ++index) tasks.Spawn(RunSteps(*client));
   }
+}
+
+Task<> ClusterSimulation::RunRound(Client& crashing_client) {
+  TaskScope tasks;
+  SpawnSteps(tasks);
   tasks.Spawn(RunStepsUntilCrash(crashing_client));
   if (should_add_shards_) tasks.Spawn(faults_.AddShardsDuringFault());
   if (random_.DrawInteger(4) == 0) tasks.Spawn(faults_.InjectStorageLoss());

@@ -16,17 +16,24 @@ class ClusterSimulation {
 
   // Returns how often each trace point was reached.
   Simulator::TracePointCounts RunScenario();
+  // Like RunScenario, but each round has only the fault `inject_fault`, and rounds are repeated
+  // until `trace_point` is reached.
+  Simulator::TracePointCounts RunDirectedScenario(Task<> (FaultInjector::*inject_fault)(),
+                                                  std::string_view trace_point);
   // Makes each round add shards.
   void EnableShardAdditions() { should_add_shards_ = true; }
 
  private:
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
+  void CreateFiles();
+  void SpawnSteps(TaskScope& tasks);
   Task<> RunRound(Client& crashing_client);
   Task<> RunSteps(Client& client);
 
   Task<> RunStepsUntilCrash(Client& client);
   Task<> CheckOutcome(Client& client, Task<Status> operation);
 
+  Simulator::TracePointCounts VerifyFinalState();
   void ExpectLiveness();
   void ExpectSpaceReclamation();
 

@@ -5,7 +5,22 @@ namespace {
 
 constexpr size_t kDefaultSeedCount = 100;
 
-// Each occurs in at least a tenth of the seeds, so kDefaultSeedCount seeds must reach it.
+struct DirectedScenario {
+  const char* trace_point;
+  Task<> (FaultInjector::*inject_fault)();
+};
+
+// Random faults reach these in so few seeds that any change of timing can make all seeds miss one.
+constexpr auto kDirectedScenarios = std::to_array<DirectedScenario>({
+    {"map.ambiguous_commit_resolved", &FaultInjector::ChangeMapDuringEtcdTimeouts},
+    {"request.duplicate_waiting", &FaultInjector::ResetClientConnectionsDuringCommit},
+    {"shard.damaged_replica_replaced", &FaultInjector::CorruptDatabaseManifest},
+    {"transaction.decision_restored", &FaultInjector::CrashShardsAfterDecision},
+    {"transaction.locks_restored", &FaultInjector::CrashShardsAfterDecision},
+});
+constexpr uint64_t kDirectedSeed = 2;  // Selects three shards.
+
+// Each has a directed scenario or occurs in at least a tenth of the seeds.
 constexpr std::array kExpectedTracePoints = {
     "audit.replica_listed",
     "capability.shared_write_granted",
@@ -51,6 +66,13 @@ TEST(ClusterSimulationTest, InvariantsHoldUnderRandomFaults) {
   }
   for (const auto& [name, count] : totals) fmt::print("trace_point {} {}\n", name, count);
   if (seeds.size() < kDefaultSeedCount) return;
+  for (const auto& [name, inject_fault] : kDirectedScenarios) {
+    SCOPED_TRACE(fmt::format("directed scenario of trace_point={}", name));
+    const uint64_t count =
+        ClusterSimulation(kDirectedSeed).RunDirectedScenario(inject_fault, name)[name];
+    EXPECT_GT(count, 0);
+    totals[name] += count;
+  }
   for (const char* name : kExpectedTracePoints)
     EXPECT_GT(totals[name], 0) << "trace_point=" << name;
 }

@@ -139,6 +139,43 @@ Task<> FaultInjector::AddShardsDuringFault() {
   co_await faults.Join();
 }
 
+Task<> FaultInjector::ResetClientConnectionsDuringCommit() {
+  for (SimulatedProcess* node : nodes_) node->disk().SetHung(true);
+  co_await simulator_.driver().Sleep(100ms);
+  for (const Client* client : clients_) {
+    network_.ResetConnections(cluster_.GetClientProcess(*client));
+  }
+  co_await simulator_.driver().Sleep(1s);
+  for (SimulatedProcess* node : nodes_) node->disk().SetHung(false);
+}
+
+Task<> FaultInjector::CrashShardsAfterDecision() {
+  TaskScope crashes;
+  for (SimulatedProcess* server : cluster_.metadata_servers()) {
+    crashes.Spawn(StopServerOnTrigger({.trace_point = "transaction.decided",
+                                       .action = &SimulatedProcess::Crash,
+                                       .target = server}));
+  }
+  co_await crashes.Join();
+}
+
+Task<> FaultInjector::CorruptDatabaseManifest() {
+  SimulatedProcess& server = cluster_.GetActiveServer(ShardId{0});
+  server.Crash();
+  server.disk().FindFile("/data/shard-0/database/MANIFEST")->CorruptByte(0);
+  server.Restart();
+  return SleepRandomDuration();
+}
+
+Task<> FaultInjector::ChangeMapDuringEtcdTimeouts() {
+  TaskScope faults;
+  faults.Spawn(LoseEtcdReplies());
+  for (const uint64_t quota_bytes : {1024 * kGiB, 0 * kGiB}) {
+    co_await SetPoolQuota(PoolId::kData, quota_bytes);
+  }
+  co_await faults.Join();
+}
+
 Task<> FaultInjector::InjectRandomFault(std::span<const Fault> faults) {
   const Fault& fault = faults[random_.DrawInteger(faults.size())];
   simulator_.driver().ReachTracePoint(fault.trace_point);
@@ -156,6 +193,10 @@ Task<> FaultInjector::StopServerAtTracePoint(std::span<const char* const> trace_
   Trigger trigger{.trace_point = trace_points[random_.DrawInteger(trace_points.size())],
                   .action = kActions[random_.DrawInteger(kActions.size())]};
   if (random_.DrawInteger(3) == 0) trigger.target = &DrawElement(servers_);
+  co_await StopServerOnTrigger(trigger);
+}
+
+Task<> FaultInjector::StopServerOnTrigger(Trigger trigger) {
   {
     triggers_.push_back(&trigger);
     const absl::Cleanup remove_trigger = [&] { std::erase(triggers_, &trigger); };

@@ -25,6 +25,16 @@ class FaultInjector {
   // Adds one or two shards while a pool is full, or stops a server at one step of the addition.
   Task<> AddShardsDuringFault();
 
+  // Directed faults. Each causes a race that random faults rarely cause.
+  // Makes the clients resend mutations that still wait for the journal.
+  Task<> ResetClientConnectionsDuringCommit();
+  // Crashes every metadata server between a transaction's decision and its delivery.
+  Task<> CrashShardsAfterDecision();
+  // Restarts the server of shard 0 with a database that cannot be opened.
+  Task<> CorruptDatabaseManifest();
+  // Commits map epochs while etcd loses replies.
+  Task<> ChangeMapDuringEtcdTimeouts();
+
   // True once a pool or a disk has been full.
   bool has_limited_space() const { return has_limited_space_; }
 
@@ -46,6 +56,7 @@ class FaultInjector {
 
   Task<> CrashServer();
   Task<> StopServerAtTracePoint(std::span<const char* const> trace_points);
+  Task<> StopServerOnTrigger(Trigger trigger);
   Task<> RestartServerDuringPause();
   Task<> CutServerPower();
   Task<> CutClusterPower();
