@@ -8,7 +8,6 @@
 
 #include <array>
 
-#include "base/file_descriptor.h"
 #include "fuse/caller.h"
 #include "fuse/internal_file.h"
 #include "fuse/process_mappings.h"
@@ -107,6 +106,10 @@ std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, Ino
 Task<> AttributeRefresher::Stop() {
   is_stopped_ = true;
   co_await jobs_.Join();
+}
+
+FileDescriptor AttributeRefresher::OpenNode(KernelNode node) const {
+  return OpenByNodeId(mount_point_, device_, node);
 }
 
 void AttributeRefresher::RunJob(Job& job, const Target& target) const {

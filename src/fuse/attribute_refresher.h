@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "client/client_types.h"
 #include "fuse/kernel_session.h"
 #include "runtime/system/worker_pool.h"
@@ -35,6 +36,8 @@ class AttributeRefresher {
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.
   std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;
+  // Returns an O_PATH descriptor, or none without CAP_DAC_READ_SEARCH. Call on a worker.
+  FileDescriptor OpenNode(KernelNode node) const;
 
   // Call before the session is destroyed, while it still serves requests.
   Task<> Stop();
