@@ -5,19 +5,7 @@ that audit or by an independent test of storage, by a model.
 
 ## A large write on a mount applies in part
 
-The kernel sends a call as requests of about 1 MiB, each after the previous reply. A request has no field for the
-call's length, so the first request of a 64 MiB call equals that of a call that ends there. Once one request has
-succeeded, the call returns the count so far, whatever a later reply says. So the mount must decide at the first request,
-and no rule can be right for both calls:
-
-| Option | Why it fails |
-| --- | --- |
-| Undo the earlier requests | The call still returns their count, so confirmed bytes would be lost |
-| Answer at once, and store after the last request | The same, and the last request cannot be recognized |
-| Reserve the largest possible call at each request | A call can have 2 GiB, so small writes would fail with that much free |
-| Read the call's length and buffer through `/proc` | Needs ptrace access, does not cover `io_uring`, and applies bytes that the kernel never sends after a signal or a fault |
-
-The count is exact, as POSIX allows. The libraries write any size atomically.
+See [split-writes.md](split-writes.md).
 
 ## Recovery of a dead writer needs space
 

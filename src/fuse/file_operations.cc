@@ -22,6 +22,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.kernel_sizes.RecordClose(node, file, flags);
   mount.file_nodes.RecordClose(node, file);
   mount.io_uring_tracker.RecordClose(file);
+  mount.split_writes.RecordClose(file);
   mount.page_cache.RecordClose(file, flags);
 }
 

@@ -19,6 +19,7 @@
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
+#include "fuse/split_writes.h"
 #include "fuse/thread_record.h"
 #include "runtime/busy_poll_policy.h"
 
@@ -51,6 +52,7 @@ struct MountState {
                                [this](InodeId inode) { return directory_gate.IsContended(inode); }};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
   WorkerPool path_readers{runtime, /*max_thread_count=*/2};
+  WorkerPool buffer_readers{runtime, /*max_thread_count=*/16};
   // A thread may wait for a request to this mount until then.
   WorkerPool path_walkers{runtime, /*max_thread_count=*/16};
   KernelSession session{dispatcher, *this};
@@ -63,6 +65,7 @@ struct MountState {
   FileNodes file_nodes;
   EntryInvalidator entry_invalidator{runtime, session};
   ThreadTable threads;
+  SplitWrites split_writes{buffer_readers};
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
   PageDropper page_dropper{runtime, session, mount_point};

@@ -32,32 +32,47 @@ Task<size_t> TakeAppliedCopy(Request& request, InodeId inode, FileHandle file, u
   co_return size;
 }
 
+Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file, int flags,
+                             uint64_t offset, Bytes data) {
+  MountState& mount = request.mount();
+  CO_ASSIGN_OR_RETURN(
+      const SplitWrites::WriteData write,
+      co_await mount.split_writes.PrepareWrite(request, node.inode(), file, offset, data));
+  if (write.data.empty()) {
+    ReplyWithWrittenSize(request, node, offset, data.size());
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
+                                                   {file, flags, /*is_write=*/true, offset}));
+  CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
+                      co_await mount.page_cache.BeginChange(file, offset, write.data.size()));
+  const size_t applied_size =
+      request.thread().applied_copy
+          ? co_await TakeAppliedCopy(request, node.inode(), file, offset, data)
+          : 0;
+  if (applied_size == 0) {
+    CO_RETURN_IF_ERROR(
+        co_await WriteOrAppend(request, file, node, offset, write.data, (flags & O_APPEND) != 0));
+  }
+  if (!mount.page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
+  ReplyWithWrittenSize(request, node, offset, applied_size == 0 ? data.size() : applied_size);
+  co_return {};
+}
+
 Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
                        uint64_t offset, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   Bytes data = request.mount().dispatcher.ShareRequestData({buffer, size});
-  PageCache& page_cache = request.mount().page_cache;
-  if (file_info->writepage != 0) {
-    const PageCache::Guard writeback = page_cache.BeginWriteback(file, offset, size);
-    CO_RETURN_IF_ERROR(co_await page_cache.WriteBack(file, offset, std::move(data)));
-    request.Reply(fuse_reply_write, size);
-  } else {
-    const int flags = file_info->flags;
-    CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
-                                                     {file, flags, /*is_write=*/true, offset}));
-    CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
-                        co_await page_cache.BeginChange(file, offset, size));
-    const size_t applied_size =
-        request.thread().applied_copy
-            ? co_await TakeAppliedCopy(request, node.inode(), file, offset, data)
-            : 0;
-    if (applied_size == 0) {
-      CO_RETURN_IF_ERROR(co_await WriteOrAppend(request, file, node, offset, std::move(data),
-                                                (flags & O_APPEND) != 0));
-    }
-    if (!page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
-    ReplyWithWrittenSize(request, node, offset, applied_size == 0 ? size : applied_size);
+  if (file_info->writepage == 0) {
+    const Status status =
+        co_await WriteFromCaller(request, node, file, file_info->flags, offset, std::move(data));
+    if (!status) request.mount().split_writes.RecordFailure(file, request.thread_id());
+    co_return status;
   }
+  PageCache& page_cache = request.mount().page_cache;
+  const PageCache::Guard writeback = page_cache.BeginWriteback(file, offset, size);
+  CO_RETURN_IF_ERROR(co_await page_cache.WriteBack(file, offset, std::move(data)));
+  request.Reply(fuse_reply_write, size);
   co_return {};
 }
 

@@ -8,6 +8,7 @@ import pytest
 
 import epochfs
 from harness import Cluster, wait_until
+from harness.system_calls import write_with_aio
 from test_recovery_on_full_nodes import check_files_of_dead_writer
 from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
 
@@ -17,13 +18,13 @@ from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
     raises=AssertionError,
     strict=True,
 )
-def test_large_write_on_a_mount_applies_completely_or_not_at_all(
+def test_large_aio_write_on_a_mount_applies_completely_or_not_at_all(
     unstarted_cluster: Cluster,
 ) -> None:
     unstarted_cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
     path = unstarted_cluster.mount() / "file"
     with path.open("wb", buffering=0) as file, suppress(OSError):
-        file.write(bytes(64 * MIB))
+        write_with_aio(file.fileno(), bytes(64 * MIB), 0, 0)
     assert path.stat().st_size in (0, 64 * MIB)
 
 

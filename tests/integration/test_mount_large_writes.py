@@ -1,0 +1,115 @@
+"""A write that the kernel splits into several requests is atomic."""
+
+import ctypes
+import errno
+import mmap
+import os
+import random
+import subprocess
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+
+MIB = 1 << 20
+Directories = tuple[Path, Path]
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the mount needs ptrace access")
+
+
+def split_buffer(data: bytes, buffer_count: int) -> list[bytes]:
+    size = -(-len(data) // buffer_count)
+    return [data[offset:][:size] for offset in range(0, len(data), size)]
+
+
+def test_write_to_a_full_pool_has_no_effect(unstarted_cluster: Cluster) -> None:
+    unstarted_cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
+    path = unstarted_cluster.mount() / "file"
+    with path.open("wb", buffering=0) as file, pytest.raises(OSError) as failure:
+        file.write(bytes(64 * MIB))
+    assert (failure.value.errno, path.stat().st_size) == (errno.ENOSPC, 0)
+
+
+def test_write_beyond_a_quota_has_no_effect(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    first, second = mounted_directories
+    shared_cluster.run("quota", "set", first.name, "--bytes", 8 * MIB)
+    data = random.Random(0).randbytes(12 * MIB)
+    with open(first / "file", "wb", buffering=0) as file:
+        for _ in range(2):
+            with pytest.raises(OSError) as failure:
+                file.write(data)
+            assert (failure.value.errno, (second / "file").stat().st_size) == (errno.EDQUOT, 0)
+        assert file.write(data[: 3 * MIB]) == 3 * MIB
+    assert (second / "file").read_bytes() == data[: 3 * MIB]
+
+
+@pytest.mark.parametrize(("record_size", "buffer_count"), [(3 * MIB + 1, 1), (10_000, 1000)])
+def test_concurrent_appends_are_not_interleaved(
+    mounted_directories: Directories, record_size: int, buffer_count: int
+) -> None:
+    records = [random.Random(index).randbytes(record_size) for index in range(12)]
+
+    def append_records(directory: Path, own_records: list[bytes]) -> None:
+        with open(directory / "file", "ab", buffering=0) as file:
+            for record in own_records:
+                assert os.writev(file.fileno(), split_buffer(record, buffer_count)) == record_size
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(append_records, mounted_directories, [records[::2], records[1::2]]))
+    content = (mounted_directories[0] / "file").read_bytes()
+    assert sorted(map(hash, split_buffer(content, len(records)))) == sorted(map(hash, records))
+
+
+WRITE_CALLS: dict[str, Callable[[int, bytearray], int]] = {
+    "write": os.write,
+    "writev": lambda descriptor, data: os.writev(descriptor, [b"", data[:5], data[5:]]),
+    "pwrite": lambda descriptor, data: os.pwrite(descriptor, data, os.fstat(descriptor).st_size),
+    "append": lambda descriptor, data: os.pwritev(descriptor, [data], 0, os.RWF_APPEND),
+}
+
+
+@pytest.mark.parametrize("call_name", WRITE_CALLS)
+@pytest.mark.parametrize("size", [MIB - 4096, MIB, 2 * MIB, 5 * MIB + 7])
+def test_repeated_calls_from_one_buffer_each_apply_once(
+    mounted_directories: Directories, call_name: str, size: int
+) -> None:
+    first, second = mounted_directories
+    contents = [bytes(size), bytes(size), random.Random(size).randbytes(size), b"x" * size]
+    buffer = bytearray(size)
+    with open(first / "file", "wb", buffering=0) as file:
+        for content in contents:
+            buffer[:] = content
+            assert WRITE_CALLS[call_name](file.fileno(), buffer) == size
+    assert hash((second / "file").read_bytes()) == hash(b"".join(contents))
+
+
+def test_write_from_a_mapping_of_the_same_file(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    data = random.Random(0).randbytes(3 * MIB)
+    (second / "file").write_bytes(data)
+    with open(first / "file", "a+b", buffering=0) as file:
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
+            assert file.write(mapping) == len(data)
+    assert hash((second / "file").read_bytes()) == hash(2 * data)
+
+
+def test_count_is_exact_at_the_file_size_limit(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    limit = 2 * MIB + 5
+    script = f"print(open({str(first / 'file')!r}, 'wb', 0).write(bytes({4 * MIB})))"
+    output = subprocess.check_output(["prlimit", f"--fsize={limit}", sys.executable, "-c", script])
+    assert int(output) == (second / "file").stat().st_size == limit
+
+
+def test_count_is_exact_before_an_unreadable_page(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with mmap.mmap(-1, 4 * MIB) as buffer, open(first / "file", "wb", buffering=0) as file:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer)) + 3 * MIB
+        assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(address), mmap.PAGESIZE, 0) == 0
+        assert [file.write(buffer), file.write(buffer)] == [3 * MIB, 3 * MIB]
+    assert (second / "file").stat().st_size == 6 * MIB
