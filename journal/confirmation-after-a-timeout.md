@@ -49,7 +49,6 @@ makes the kernel zero the last page later, by when it has newer bytes. So the si
 
 - A mount without `CAP_DAC_READ_SEARCH` still answers after 1 s if its root is locked and no opening thread has a descriptor left.
   The lock's holder can wait for the changing client. Test: `test_truncation_reaches_an_unprivileged_locked_root`, an expected failure.
-- The shard stops waiting for a live mount after 20 s.
 - If two mounts both truncate, append and read pages through `O_RDWR`, calls still take up to 3 s. The holder of the inode lock
   waits for a held page read, and each release of pages waits 0.5 s for that lock.
 

@@ -1,5 +1,7 @@
 #include "metadata/files/mount_refresh_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "metadata/sessions/session_table.h"
 #include "protocol/metadata_methods.h"
 
@@ -7,9 +9,7 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kGrantPollInterval = 100ms;
-// A dead mount loses its grants sooner. This is for one that can send but not receive, whose lease
-// has ended by then.
-constexpr Duration kAnswerTimeout = 2 * kSessionLease;
+constexpr Duration kRetryInterval = kSessionLease;
 
 }  // namespace
 
@@ -35,32 +35,37 @@ Task<Result<pb::EmptyResponse>> MountRefreshService::RefreshMounts(
   CO_ASSIGN_OR_RETURN(
       pb::EmptyResponse response,
       co_await executor_.ExecuteQuery<pb::EmptyResponse>(call, request.header(), body));
-  bool is_answered = true;
   TaskScope checks;
   for (const InstanceId mount_id : capabilities_.ListOtherMounts(call.instance_id, inode_id))
-    checks.Spawn(RefreshMount(mount_id, check, is_answered));
-  co_await checks.Join();
-  if (is_answered) co_return response;
-  // A deposed server gets no answers either. It fails this transaction, so the client retries.
-  co_return co_await executor_.ExecuteQuery<pb::EmptyResponse>(
-      call, request.header(),
-      [](Transaction&, RequestContext&, pb::EmptyResponse&) { return Status(); });
+    checks.Spawn(RefreshMount(executor_.session_table().FindSession(mount_id), check));
+  while (!co_await RunUntil(checks.Join(), runtime_.Sleep(kRetryInterval))) {
+    // A deposed server gets no answers. It fails this transaction, so the client retries.
+    CO_ASSIGN_OR_RETURN(
+        response, co_await executor_.ExecuteQuery<pb::EmptyResponse>(
+                      call, request.header(),
+                      [](Transaction&, RequestContext&, pb::EmptyResponse&) { return Status(); }));
+  }
+  co_return response;
 }
 
-Task<> MountRefreshService::RefreshMount(InstanceId mount_id, pb::Revocation check,
-                                         bool& is_answered) {
+Task<> MountRefreshService::RefreshMount(SessionPointer session, pb::Revocation check) {
   const GrantKey key{pb::CAPABILITY_OPEN, InodeId{check.inode()}};
-  const auto wait_for_close = [&]() -> Task<> {
-    while (capabilities_.FindGrant(mount_id, key) != nullptr)
-      co_await runtime_.Sleep(kGrantPollInterval);
-  };
-  const HeldGrant* const grant = capabilities_.FindGrant(mount_id, key);
-  if (grant == nullptr) co_return;
-  const std::optional<bool> has_answer =
-      co_await RunUntil(capabilities_.holder_checks().QueryHolder(
-                            *grant->holder, std::move(check), runtime_.GetDeadline(kAnswerTimeout)),
-                        wait_for_close());
-  is_answered &= has_answer.value_or(false);
+  const auto age = session->kernel_check_ages.emplace(session->kernel_check_ages.end());
+  const absl::Cleanup remove_age = [&] { session->kernel_check_ages.erase(age); };
+  Event answered;
+  TaskScope queries;
+  TimePoint next_query_time = runtime_.GetTime();
+  while (!answered.is_set() && capabilities_.FindGrant(session->instance_id(), key) != nullptr) {
+    if (runtime_.GetTime() >= next_query_time) {  // A reconnection loses the queued checks.
+      next_query_time = runtime_.GetDeadline(kRetryInterval);
+      queries.Spawn([&]() -> Task<> {
+        if (co_await capabilities_.holder_checks().QueryHolder(session->grants, check,
+                                                               TimePoint::max()))
+          answered.Set();
+      });
+    }
+    co_await RunUntil(answered.Wait(), runtime_.Sleep(kGrantPollInterval));
+  }
 }
 
 }  // namespace epochfs

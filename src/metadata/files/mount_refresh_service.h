@@ -18,9 +18,9 @@ class MountRefreshService {
  private:
   Task<Result<pb::EmptyResponse>> RefreshMounts(CallContext& call,
                                                 const pb::RefreshMountsRequest& request);
-  // Ends when the mount has answered `check`, or no longer has the file open. Without an
-  // answer, it clears `is_answered`.
-  Task<> RefreshMount(InstanceId mount_id, pb::Revocation check, bool& is_answered);
+  // Ends when the mount has answered `check`, or no longer has the file open. SessionMonitor evicts
+  // one that does neither.
+  Task<> RefreshMount(SessionPointer session, pb::Revocation check);
 
   Runtime& runtime_;
   InodeTable& inodes_;

@@ -33,6 +33,8 @@ class RequestExecutor {
   RequestExecutor(const ShardContext& shard, SessionTable& sessions, CapabilityTable& capabilities)
       : shard_(shard), sessions_(sessions), capabilities_(capabilities) {}
 
+  const SessionTable& session_table() const { return sessions_; }
+
   template <typename Response, typename Body>
   Task<Result<Response>> ExecuteQuery(const CallContext& call, const pb::RequestHeader& header,
                                       Body body) {

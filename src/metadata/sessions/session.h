@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <list>
 #include <memory>
 
 #include "metadata/capabilities/grant_holder.h"
@@ -35,6 +36,8 @@ struct Session {
   Duration idle_duration{};
   // The same time since the session was restored or expired, which such a request does not reset.
   Duration disconnected_duration{};
+  // For each unanswered KERNEL_CACHE check, how long the mount has been responsible for that.
+  std::list<Duration> kernel_check_ages;
   // False until the first request under the session. A late duplicate may have opened it.
   bool is_established = false;
   // The journal has acknowledged is_established, so the shard's next server knows it too.

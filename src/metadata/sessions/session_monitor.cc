@@ -9,7 +9,7 @@ constexpr Duration kTickInterval = 500ms;
 constexpr Duration kLeaseMargin = 2s;
 constexpr Duration kEvictionTimeout = kSessionLease + kLeaseMargin;
 // For a client that sends requests but gets no responses, and for a writer whose last writes do
-// not finish: it asks for segments, or reports a storage delay.
+// not finish: it asks for segments, or reports a storage delay. Also for a mount's kernel update.
 constexpr Duration kActiveClientTimeout = 60s;
 constexpr Duration kOverdueRevocationAge = 3s;
 
@@ -41,7 +41,9 @@ Task<> SessionMonitor::Run() {
       capabilities_.RecallGrants(session->grants);
       const bool has_missed_lease = AdvanceLeaseTimer(*session);
       const bool is_unreachable = AdvanceDeliveryTimers(*session);
-      if (AdvanceRevocationTimers(*session, outage) || has_missed_lease || is_unreachable) {
+      const bool has_outdated_kernel = AdvanceKernelCheckTimers(*session, outage);
+      if (AdvanceRevocationTimers(*session, outage) || has_missed_lease || is_unreachable ||
+          has_outdated_kernel) {
         overdue_ids.push_back(instance_id);
       }
     }
@@ -148,6 +150,18 @@ bool SessionMonitor::AdvanceRevocationTimers(Session& session, StorageOutage out
     is_overdue |= grant.revocation_age > timeout;
   }
   return is_overdue;
+}
+
+bool SessionMonitor::AdvanceKernelCheckTimers(Session& session, StorageOutage outage) {
+  // A drop of pages waits for their reads and writebacks.
+  const bool is_delayed_by_servers =
+      outage.blocks_reads || outage.blocks_writes || session.was_server_overloaded ||
+      session.storage_delay == pb::PollSessionRequest::OVERLOADED_NODES;
+  if (session.kernel_check_ages.empty() || is_delayed_by_servers) return false;
+  if (session.kernel_check_ages.front() == kActiveClientTimeout)
+    LOG(kWarning, "instance_id={} does not update its kernel's cache", session.instance_id());
+  for (Duration& age : session.kernel_check_ages) age += kTickInterval;
+  return session.kernel_check_ages.front() > kActiveClientTimeout;
 }
 
 Task<> SessionMonitor::BlocklistInstances(std::vector<InstanceId> instance_ids) {

@@ -4,7 +4,8 @@
 
 namespace epochfs {
 
-// Blocklists the clients that miss their lease or ignore a revocation, and recalls excess grants.
+// Blocklists the clients that miss their lease, ignore a revocation or do not update their kernel,
+// and recalls excess grants.
 //
 // It measures time in ticks of nominal length, each of which requires a working journal. A paused
 // or overloaded server and a storage outage therefore stop its clock, and evict nobody. The timer
@@ -32,6 +33,7 @@ class SessionMonitor {
   bool AdvanceLeaseTimer(Session& session);
   bool AdvanceDeliveryTimers(Session& session);
   static bool AdvanceRevocationTimers(Session& session, StorageOutage outage);
+  static bool AdvanceKernelCheckTimers(Session& session, StorageOutage outage);
   void SuspendSession(Session& session);
   Task<> BlocklistInstances(std::vector<InstanceId> instance_ids);
 
