@@ -24,7 +24,7 @@ the call of a runnable thread, so the scan waits until such a thread blocks or h
 - Keeping all pages of each process that has an AIO context or an io_uring, or that the mount cannot inspect. Nothing shows the buffers of
   those reads, so a correct program that writes a large mapping would exhaust the mount's memory or get `SIGBUS`.
 
-**What remains.** The old limits still apply to io_uring, to AIO from a local disk, to threads that the mount cannot inspect, and when a scan takes more than 4 s.
+**What remains.** The old limits still apply to io_uring, to AIO from a local disk, and to threads that the mount cannot inspect. For a slow scan, see `slow-scan-for-reads.md`.
 `test_known_issues_mappings.py` shows the case without ptrace access. AIO from a FUSE mount is covered, because it runs inside `io_submit`.
 
 ## No descriptor for the file

@@ -20,8 +20,7 @@ namespace {
 // A direct read blocks long before its thread has used this much CPU time.
 constexpr Duration kMaxReadCpuTime = 10ms;
 constexpr Duration kThreadPollInterval = 1ms;
-constexpr int kMaxPollCount = 10'000;
-constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
+constexpr int kMaxPollCount = 30'000;  // Outlasts the caller's timeout.
 
 Duration ReadCpuTime(pid_t thread_id) {
   const auto text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
@@ -66,16 +65,13 @@ bool MayPinBuffer(pid_t thread_id, int descriptor, std::optional<dev_t> ignored_
 // A read from a FUSE mount runs inside io_submit.
 std::vector<iovec> ReadAioBuffers(pid_t thread_id, const SystemCall& call) {
   std::vector<iovec> buffers;
-  for (const uint64_t address : ReadProcessArray<uint64_t>(
-           thread_id, call.arguments[2], std::min(call.arguments[1], kMaxAioRequestCount))) {
-    for (const iocb& request : ReadProcessArray<iocb>(thread_id, address, /*element_count=*/1)) {
-      if (request.aio_lio_opcode != IOCB_CMD_PREAD && request.aio_lio_opcode != IOCB_CMD_PREADV)
-        continue;
-      const SystemCall read_call{
-          .number = request.aio_lio_opcode == IOCB_CMD_PREAD ? uint64_t{SYS_read} : SYS_readv,
-          .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes}};
-      std::ranges::copy(ReadBufferList(thread_id, read_call), std::back_inserter(buffers));
-    }
+  for (const iocb& request : ReadAioRequests(thread_id, call)) {
+    if (request.aio_lio_opcode != IOCB_CMD_PREAD && request.aio_lio_opcode != IOCB_CMD_PREADV)
+      continue;
+    const SystemCall read_call{
+        .number = request.aio_lio_opcode == IOCB_CMD_PREAD ? uint64_t{SYS_read} : SYS_readv,
+        .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes}};
+    std::ranges::copy(ReadBufferList(thread_id, read_call), std::back_inserter(buffers));
   }
   return buffers;
 }
@@ -104,10 +100,12 @@ void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByIn
 // A process can use pages that another has loaded, without any request, so this reads all of them.
 PagesByInode FindActiveReadBuffers(dev_t device,
                                    const absl::flat_hash_set<pid_t>& known_processes) {
-  const auto mappings_by_process = FindWritableMappings(device);
   absl::flat_hash_map<pid_t, pid_t> process_by_thread;
   std::vector<pid_t> thread_ids;
-  for (const auto& [process_id, mappings] : mappings_by_process) {
+  for (const pid_t process_id : ListProcessIds()) {
+    // A known process can lock its mappings during a writeback that waits for this scan.
+    if (!known_processes.contains(process_id) && ReadWritableMappings(process_id, device).empty())
+      continue;
     for (const pid_t thread_id : ListThreadIds(process_id)) {
       process_by_thread[thread_id] = process_id;
       thread_ids.push_back(thread_id);
@@ -118,9 +116,10 @@ PagesByInode FindActiveReadBuffers(dev_t device,
     const pid_t process_id = process_by_thread.at(thread_id);
     std::optional<dev_t> ignored_device;
     if (known_processes.contains(process_id)) ignored_device = device;
-    for (const iovec& buffer : ReadPinnedBuffers(thread_id, call, ignored_device)) {
-      for (const SharedMapping& mapping : mappings_by_process.at(process_id))
-        AddBufferPages(buffer, mapping, pages);
+    const std::vector<iovec> buffers = ReadPinnedBuffers(thread_id, call, ignored_device);
+    if (buffers.empty()) continue;
+    for (const SharedMapping& mapping : ReadWritableMappings(thread_id, device)) {
+      for (const iovec& buffer : buffers) AddBufferPages(buffer, mapping, pages);
     }
   }
   return pages;

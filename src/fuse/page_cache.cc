@@ -209,7 +209,7 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
         const FilePointer file = FindFile(inode);
         return file && file->watched_file.MayBeCached(range);
       }) {
-  watch_.RecordScan(/*last_record_number=*/0, /*buffers=*/{});
+  watch_.RecordScan(/*last_record_number=*/0, PagesByInode());
   client_.SetPageReleaseHandler([this](InodeId inode) { return StartRelease(inode); });
 }
 
@@ -461,7 +461,6 @@ Task<> PageCache::TrimWatch() {
   });
 }
 
-// After a timeout, the previous result stays in use, because the watch must not grow without bound.
 Task<> PageCache::ScanForActiveReads() {
   is_scanning_ = true;
   const uint64_t last_record_number = watch_.last_record_number();

@@ -18,6 +18,8 @@ constexpr Duration kReferenceTimeout = 2s;
 constexpr Duration kMappingReadTimeout = 5s;
 // Writebacks can wait for a scan, and a revocation for those.
 constexpr Duration kScanTimeout = 4s;
+// Afterwards, the watch must keep every page, which can end in SIGBUS.
+constexpr Duration kActiveReadScanTimeout = 30s;
 
 bool IsWaitingForPage(pid_t thread_id) {
   const std::string function =
@@ -70,14 +72,16 @@ Task<std::optional<PagesByInode>> PageDropper::ScanForActiveReads(
   scan_ended_ = StartCall(workers_, [device = device_, known_processes, buffers] {
     *buffers = FindActiveReadBuffers(device, known_processes);
   });
-  if (!co_await RunUntil(scan_ended_->Wait(), runtime_.Sleep(kScanTimeout))) co_return std::nullopt;
+  if (!co_await RunUntil(scan_ended_->Wait(), runtime_.Sleep(kActiveReadScanTimeout)))
+    co_return std::nullopt;
   co_return std::move(*buffers);
 }
 
 Task<std::vector<pid_t>> PageDropper::FindMappingProcesses(InodeId inode) {
   const auto process_ids = std::make_shared<std::vector<pid_t>>();
   const auto find_processes = [device = device_, inode, process_ids] {
-    for (const auto& [process_id, mappings] : FindWritableMappings(device)) {
+    for (const pid_t process_id : ListProcessIds()) {
+      const std::vector<SharedMapping> mappings = ReadWritableMappings(process_id, device);
       if (std::ranges::count(mappings, ToInteger(inode), &SharedMapping::inode_number) != 0)
         process_ids->push_back(process_id);
     }

@@ -158,7 +158,7 @@ void PageWatch::IgnoreLateStores(uint64_t old_version, absl::FunctionRef<void()>
 
 void PageWatch::RecordScan(uint64_t last_record_number, std::optional<PagesByInode> buffers) {
   scanned_record_number_ = last_record_number;
-  if (buffers) read_buffers_ = *std::move(buffers);
+  read_buffers_ = std::move(buffers);
   needs_scan_ = false;
   for (auto next = pinned_queue_.records.begin(); next != pinned_queue_.records.end();) {
     const auto record = next++;
@@ -175,8 +175,9 @@ std::optional<std::pair<InodeId, PageRange>> PageWatch::RemoveExcessPinnedPages(
 }
 
 bool PageWatch::IsInReadBuffer(InodeId inode, PageRange range) const {
-  const auto entry = read_buffers_.find(inode);
-  return entry != read_buffers_.end() && intersects(entry->second, range);
+  if (!read_buffers_) return true;
+  const auto entry = read_buffers_->find(inode);
+  return entry != read_buffers_->end() && intersects(entry->second, range);
 }
 
 std::optional<std::pair<InodeId, PageRange>> PageWatch::RemoveExcessPages() {

@@ -94,8 +94,8 @@ class PageWatch {
 
   // Increases with each record. Read it before a scan for active reads.
   uint64_t last_record_number() const { return record_count_; }
-  // Reports the `buffers` that a scan has found, or nullopt to keep the previous ones. Before the
-  // first call, no page needs a scan.
+  // Reports the `buffers` that a scan has found, or nullopt if it is late, so that any page may be
+  // in one. Before the first call, no page needs a scan.
   void RecordScan(uint64_t last_record_number, std::optional<PagesByInode> buffers);
   // Returns whether a page beyond the limits is newer than the last scan.
   bool NeedsScan() const { return needs_scan_; }
@@ -164,7 +164,7 @@ class PageWatch {
   Queue unfilled_queue_{.max_size = limits_.max_unfilled_size};  // Each has an unfilled page.
   Queue pinned_queue_;  // Beyond the limits, but in read_buffers_.
   uint64_t scanned_record_number_ = UINT64_MAX;
-  PagesByInode read_buffers_;
+  std::optional<PagesByInode> read_buffers_ = PagesByInode();
   bool needs_scan_ = false;
   absl::btree_map<RecordKey, RecordIterator> index_;
   // A direct-mapped table. A collision only puts a record in the wrong queue.

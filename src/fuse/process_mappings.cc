@@ -50,18 +50,15 @@ Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
   return mappings;
 }
 
-absl::flat_hash_map<pid_t, std::vector<SharedMapping>> FindWritableMappings(dev_t device) {
-  absl::flat_hash_map<pid_t, std::vector<SharedMapping>> mappings_by_process;
-  for (const pid_t process_id : ListIds("/proc")) {
-    const auto mappings = ReadSharedMappings(process_id);
-    if (!mappings) continue;
-    for (const SharedMapping& mapping : *mappings) {
-      if (mapping.is_writable && mapping.device == device)
-        mappings_by_process[process_id].push_back(mapping);
-    }
-  }
-  return mappings_by_process;
+std::vector<SharedMapping> ReadWritableMappings(pid_t thread_id, dev_t device) {
+  auto mappings = ReadSharedMappings(thread_id).value_or(std::vector<SharedMapping>());
+  std::erase_if(mappings, [device](const SharedMapping& mapping) {
+    return !mapping.is_writable || mapping.device != device;
+  });
+  return mappings;
 }
+
+std::vector<pid_t> ListProcessIds() { return ListIds("/proc"); }
 
 std::vector<pid_t> ListThreadIds(pid_t process_id) {
   return ListIds(fmt::format("/proc/{}/task", process_id));

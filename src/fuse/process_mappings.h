@@ -1,7 +1,6 @@
 // The shared mappings and the open files of other processes, read from /proc. Thread-safe.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 #include <sys/uio.h>
 
@@ -29,8 +28,9 @@ struct SharedMapping {
 // cannot inspect.
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id);
 
-// Returns the writable ones on `device`, for each process that has any and can be inspected.
-absl::flat_hash_map<pid_t, std::vector<SharedMapping>> FindWritableMappings(dev_t device);
+// The same for the writable ones on `device`, but returns none instead of failing.
+std::vector<SharedMapping> ReadWritableMappings(pid_t thread_id, dev_t device);
+std::vector<pid_t> ListProcessIds();
 std::vector<pid_t> ListThreadIds(pid_t process_id);
 
 // Returns no element if the memory is unreadable. Can block on a page.

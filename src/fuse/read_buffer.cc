@@ -88,6 +88,17 @@ std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
                                  std::min<uint64_t>(call.arguments[2], IOV_MAX));
 }
 
+std::vector<iocb> ReadAioRequests(pid_t thread_id, const SystemCall& call) {
+  constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
+  std::vector<iocb> requests;
+  for (const uint64_t address : ReadProcessArray<uint64_t>(
+           thread_id, call.arguments[2], std::min(call.arguments[1], kMaxAioRequestCount))) {
+    std::ranges::copy(ReadProcessArray<iocb>(thread_id, address, /*element_count=*/1),
+                      std::back_inserter(requests));
+  }
+  return requests;
+}
+
 Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
                             absl::FunctionRef<void()> reply) {
   PageCache& page_cache = request.mount().page_cache;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <linux/aio_abi.h>
 #include <sys/uio.h>
 
 #include <vector>
@@ -13,6 +14,8 @@ namespace epochfs::fuse {
 bool IsReadCall(const SystemCall& call);
 // Returns none for any other call, or without ptrace access. Can block on a page. Thread-safe.
 std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call);
+// The same for the requests of a `call` of type kAio.
+std::vector<iocb> ReadAioRequests(pid_t thread_id, const SystemCall& call);
 
 // Answers a read call by calling `reply`, which must send the `data` at `offset` of `inode` at
 // once.

@@ -157,5 +157,17 @@ TEST_F(PageWatchTest, KeepsExcessPagesUntilALaterScanFindsNoReadOfThem) {
   EXPECT_FALSE(watch_.HasPinnedPages());
 }
 
+TEST_F(PageWatchTest, KeepsAllExcessPagesAfterAScanTimeout) {
+  const auto page = WriteBackPage(0, 'a');
+  for (uint64_t page_index = 1; page_index < 4; ++page_index) WriteBackPage(page_index, 'a');
+  watch_.RecordScan(watch_.last_record_number(), std::nullopt);
+  EXPECT_FALSE(watch_.RemoveExcessPages());
+  page->front() = 'b';
+  EXPECT_EQ(MergeInto("a"), "b");
+
+  watch_.RecordScan(watch_.last_record_number(), PagesByInode());
+  EXPECT_FALSE(watch_.HasPinnedPages());
+}
+
 }  // namespace
 }  // namespace epochfs::fuse
