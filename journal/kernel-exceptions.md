@@ -9,7 +9,7 @@ These were found by models' audits, and remain open. `test_known_issues_kernel_c
   no request, and the mount can neither take the lock nor refuse it.
 - **`RWF_NOAPPEND` at a former end appends,** on an `O_APPEND` descriptor whose caller cannot be inspected. The request equals that of
   an append that took its offset just before another client's. Refusing both would fail ordinary concurrent appends with `EINTR`, which
-  C stdio does not repeat. Reading the `iocb` would fix AIO only; it was not built.
+  C stdio does not repeat. See `noappend-of-asynchronous-writes.md`.
 - **An io_uring read with `O_NONBLOCK` does not advance the position,** on Linux 7.3 without ptrace access. A complete read sends
   the same single request as `read`. Refusing it would refuse every program that opens files with `O_NONBLOCK`.
 - **`getcwd` after another client's move** sends no request.

@@ -2,14 +2,51 @@
 
 #include <sys/uio.h>
 
+#include "fuse/io_uring_submissions.h"
 #include "fuse/operations.h"
+#include "fuse/read_buffer.h"
 #include "fuse/system_call.h"
+#include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {
 namespace {
 
 // RWF_NOAPPEND of Linux 6.9.
 constexpr int kNoAppendWriteFlag = 0x20;
+// Reading a caller's memory can block on a page fault that waits for its write.
+constexpr Duration kMemoryReadTimeout = 5s;
+
+bool MayHaveNoAppendFlag(pid_t thread_id, const SystemCall& call, InodeId inode, uint64_t offset) {
+  std::vector<WriteSubmission> writes;
+  if (call.type == SystemCall::Type::kAio) {
+    for (const iocb& write : ReadAioRequests(thread_id, call)) {
+      if (write.aio_lio_opcode == IOCB_CMD_PWRITE || write.aio_lio_opcode == IOCB_CMD_PWRITEV) {
+        writes.push_back({.offset = static_cast<uint64_t>(write.aio_offset),
+                          .flags = static_cast<uint32_t>(write.aio_rw_flags)});
+      }
+    }
+  } else {
+    writes = ReadWriteSubmissions(thread_id, inode);
+  }
+  if (writes.empty()) return call.type != SystemCall::Type::kUnknown;
+  return std::ranges::any_of(writes, [offset](const WriteSubmission& write) {
+    return (write.flags & kNoAppendWriteFlag) != 0 &&
+           (write.offset == offset || write.offset == kFilePositionOffset);
+  });
+}
+
+// For a write through a descriptor with O_APPEND, whose `call` is not synchronous. A caller that
+// cannot be inspected counts as appending: C stdio does not repeat a refused append.
+Task<bool> IsAppend(Request& request, SystemCall call, InodeId inode, uint64_t offset) {
+  if (call.type == SystemCall::Type::kUnknown && call.number == SystemCall().number) co_return true;
+  const auto inspect_caller = [=, thread_id = request.thread_id()] {
+    return !MayHaveNoAppendFlag(thread_id, call, inode, offset);
+  };
+  SystemRuntime& runtime = request.mount().runtime;
+  const std::optional<bool> is_append = co_await RunUntil(ComputeOnWorker(runtime, inspect_caller),
+                                                          runtime.Sleep(kMemoryReadTimeout));
+  co_return is_append.value_or(false);
+}
 
 Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
                                                    uint64_t offset) {
@@ -56,9 +93,12 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
                              (has_append_flag && (call.write_flags & kNoAppendWriteFlag) == 0));
   }
   if (has_append_flag) {
-    if (may_be_cached_size) co_return co_await write(/*is_append=*/true);
-    co_return MakeError(ErrorCode::kUnsupported, "cannot confirm RWF_NOAPPEND at offset={}",
-                        offset);
+    if (!may_be_cached_size) {
+      co_return MakeError(ErrorCode::kUnsupported, "cannot confirm RWF_NOAPPEND at offset={}",
+                          offset);
+    }
+    if (co_await IsAppend(request, call, node.inode(), offset))
+      co_return co_await write(/*is_append=*/true);
   }
   if (!may_be_cached_size) co_return co_await write(/*is_append=*/false);
   result = co_await write(/*is_append=*/false, WriteCondition::kAtEnd);

@@ -1,5 +1,6 @@
 #include "fuse/io_uring_submissions.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <liburing.h>
@@ -56,25 +57,55 @@ bool MayBeFilePosition(pid_t thread_id, InodeId inode, uint64_t offset) {
   return !has_descriptor;
 }
 
-}  // namespace
+struct QueueContent {
+  bool has_queue = false;
+  std::vector<io_uring_sqe> submissions;
+};
 
-std::optional<SubmissionInfo> InspectSubmissions(pid_t thread_id, InodeId inode,
-                                                 const Transfer& transfer) {
+// Returns the reads or the writes that may be of `inode` at `offset`, or nullopt without ptrace
+// access.
+std::optional<QueueContent> ReadQueues(pid_t thread_id, InodeId inode, bool is_write,
+                                       std::optional<uint64_t> offset) {
   const Result<std::string> mappings = ReadTextFile(fmt::format("/proc/{}/maps", thread_id));
   const FileDescriptor memory(
       open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   if (!mappings || !memory.is_valid()) return std::nullopt;
-  std::vector<io_uring_sqe> candidates = ReadSubmissions(memory, *mappings);
-  SubmissionInfo info{.has_queue = mappings->contains(" anon_inode:[io_uring]\n")};
+  QueueContent content{.has_queue = mappings->contains(" anon_inode:[io_uring]\n"),
+                       .submissions = ReadSubmissions(memory, *mappings)};
+  absl::flat_hash_map<int, bool> is_inode_by_descriptor;
+  std::erase_if(content.submissions, [&](const io_uring_sqe& submission) {
+    if (std::ranges::count(is_write ? kWriteOpcodes : kReadOpcodes, submission.opcode) == 0 ||
+        (offset && submission.off != *offset && submission.off != kFilePositionOffset)) {
+      return true;
+    }
+    if ((submission.flags & IOSQE_FIXED_FILE) != 0) return false;
+    const auto [entry, is_new] = is_inode_by_descriptor.try_emplace(submission.fd);
+    if (is_new) entry->second = ReadFilePosition(thread_id, submission.fd, inode).has_value();
+    return !entry->second;
+  });
+  return content;
+}
+
+}  // namespace
+
+std::vector<WriteSubmission> ReadWriteSubmissions(pid_t thread_id, InodeId inode) {
+  std::vector<WriteSubmission> writes;
+  if (const auto content = ReadQueues(thread_id, inode, /*is_write=*/true, std::nullopt)) {
+    for (const io_uring_sqe& submission : content->submissions)
+      writes.push_back(
+          {.offset = submission.off, .flags = static_cast<uint32_t>(submission.rw_flags)});
+  }
+  return writes;
+}
+
+std::optional<SubmissionInfo> InspectSubmissions(pid_t thread_id, InodeId inode,
+                                                 const Transfer& transfer) {
+  const auto content = ReadQueues(thread_id, inode, transfer.is_write, transfer.offset);
+  if (!content) return std::nullopt;
+  const std::vector<io_uring_sqe>& candidates = content->submissions;
+  SubmissionInfo info{.has_queue = content->has_queue};
   info.is_worker =
       ReadTextFile(fmt::format("/proc/{}/comm", thread_id)).value_or("").starts_with("iou-wrk-");
-  std::erase_if(candidates, [&](const io_uring_sqe& submission) {
-    const auto& opcodes = transfer.is_write ? kWriteOpcodes : kReadOpcodes;
-    return std::ranges::count(opcodes, submission.opcode) == 0 ||
-           (submission.off != transfer.offset && submission.off != kFilePositionOffset) ||
-           ((submission.flags & IOSQE_FIXED_FILE) == 0 &&
-            !ReadFilePosition(thread_id, submission.fd, inode));
-  });
   const bool has_only_explicit_offsets =
       !candidates.empty() && std::ranges::none_of(candidates, [](const io_uring_sqe& submission) {
         return submission.off == kFilePositionOffset;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "fuse/io_uring_tracker.h"
 
@@ -17,5 +18,13 @@ struct SubmissionInfo {
 // process, so it must not run on the event loop.
 std::optional<SubmissionInfo> InspectSubmissions(pid_t thread_id, InodeId inode,
                                                  const Transfer& transfer);
+
+struct WriteSubmission {
+  uint64_t offset = 0;
+  uint32_t flags = 0;  // The RWF_ flags.
+};
+
+// Returns the writes in the queues of `thread_id` that may be to `inode`. Can also block.
+std::vector<WriteSubmission> ReadWriteSubmissions(pid_t thread_id, InodeId inode);
 
 }  // namespace epochfs::fuse

@@ -36,6 +36,7 @@ from checker.time_checks import check_directory_times, check_times
 EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 REVOCATION_ERRORS = {"EIO", "EACCES"}
 REFUSAL_ERRORS = {"EINTR", "ESTALE"}
+SIZE_CHANGE_KINDS = {"append", "overwrite", "truncate"}
 CROSS_DIRECTORY_KINDS = {"rename", "rename_exclusive", "link", "hard_link", "replace", "move"}
 
 
@@ -65,11 +66,33 @@ def check_completion(
             yield f"unfinished call or unexpected error: {operation}"
 
 
+def is_allowed_refusal(write: Operation, history: Sequence[Operation]) -> bool:
+    """A mount may refuse an AIO write at a former end of the file; see docs/posix.md."""
+    if write.variant != "aio" or write.error not in REFUSAL_ERRORS:
+        return False
+    calls = [call for call in history if call.start_ns < (write.end_ns or math.inf)]
+    own_calls = [call for call in calls if call.client == write.client]
+    changes = [call for call in calls if call.kind in SIZE_CHANGE_KINDS and call is not write]
+    remote_changes = [change for change in changes if change.client != write.client]
+    own_errors = {change.error for change in changes if change.client == write.client}
+    if not remote_changes and not own_errors & EVICTION_ERRORS:
+        return False
+    if write.error == "ESTALE":  # An earlier refusal has raised the cached size beyond the end.
+        return write.kind == "append" and "EINTR" in own_errors
+    # An append takes the cached size, which is exact while the calls succeed one at a time.
+    return (
+        write.kind == "overwrite"
+        or bool(own_errors - {None})
+        or any(change.error in EVICTION_ERRORS for change in remote_changes)
+        or any(are_concurrent(change, call) for change in remote_changes for call in own_calls)
+    )
+
+
 def drop_refused_writes(operations: Iterable[Operation]) -> list[Operation]:
-    """A mount may refuse a write whose flags it cannot read. That write must have no effect."""
-    return [
-        call for call in operations if call.variant != "aio" or call.error not in REFUSAL_ERRORS
-    ]
+    """Omit the allowed refusals, which must have no effect."""
+    calls = list(operations)
+    histories = group_by_key(calls)
+    return [call for call in calls if not is_allowed_refusal(call, histories[call.key])]
 
 
 def is_refused_by_quota_count(operation: Operation, interval_ns: tuple[int, int] | None) -> bool:
@@ -93,7 +116,7 @@ def are_concurrent(first: Operation, second: Operation) -> bool:
 def relax_size(query: Operation, history: Sequence[Operation]) -> Operation:
     """Allow the kernel's exception to the size that `query` returns; see docs/posix.md."""
     is_exempt = any(
-        change.kind in ("append", "overwrite", "truncate")
+        change.kind in SIZE_CHANGE_KINDS
         and change.client != query.client
         and (are_concurrent(change, truncation) or are_concurrent(change, query))
         for truncation in history

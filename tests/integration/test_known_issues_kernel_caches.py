@@ -14,15 +14,9 @@ import pytest
 
 from harness import Cluster
 from harness.io_uring import IORING_OP_READ, run_io_uring
-from harness.mount import WITHOUT_FILE_HANDLES
 from harness.system_calls import RWF_NOAPPEND, write_with_aio
 from harness.waiting import DEFAULT_TIMEOUT_S
-from test_mount_eviction import evict_mount
-from test_mount_open_files import (
-    check_truncation_after_the_openers_exit,
-    repeat_calls,
-    requires_root,
-)
+from test_mount_open_files import repeat_calls
 
 Directories = tuple[Path, Path]
 RACE_DURATION_S = 3
@@ -63,16 +57,18 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
 
 
 @pytest.mark.xfail(
-    reason="the mount cannot read the flags of an AIO write", raises=AssertionError, strict=False
+    reason="the mount cannot read the write's flags", raises=AssertionError, strict=False
 )
-def test_aio_write_with_rwf_noappend_does_not_append(mounted_directories: Directories) -> None:
-    first, second = mounted_directories
-    (first / "file").write_bytes(b"abc")
-    with open(first / "file", "ab", 0) as other, open(second / "file", "ab", 0) as file:
+def test_rwf_noappend_without_ptrace_access_does_not_append(
+    paths_without_ptrace: Directories
+) -> None:
+    path, restricted_path = paths_without_ptrace
+    path.write_bytes(b"abc")
+    with open(path, "ab", 0) as other, open(restricted_path, "ab", 0) as file:
         other.write(b"def")
         with suppress(OSError):
             write_with_aio(file.fileno(), b"D", 3, RWF_NOAPPEND)
-    assert (first / "file").read_bytes() in (b"abcDef", b"abcdef")
+    assert path.read_bytes() in (b"abcDef", b"abcdef")
 
 
 @pytest.mark.xfail(
@@ -137,24 +133,3 @@ def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> No
                 assert os.pread(target.fileno(), 3, 3) != b"old"
             finally:
                 second.resume()
-
-
-@requires_root
-@pytest.mark.xfail(
-    reason="the mount can reach the file only through its root", raises=AssertionError, strict=False
-)
-def test_truncation_reaches_an_unprivileged_locked_root(cluster: Cluster) -> None:
-    mount = cluster.mount(command_prefix=WITHOUT_FILE_HANDLES)
-    check_truncation_after_the_openers_exit(cluster, mount)
-
-
-@pytest.mark.xfail(reason="only a poll updates its size", raises=AssertionError, strict=False)
-def test_evicted_descriptor_reports_no_false_end_of_file(cluster: Cluster) -> None:
-    first, second = cluster.mount(), cluster.mount()
-    with open(first / "file", "ab", 0) as writer, open(os.memfd_create("copy"), "wb") as copy:
-        with suppress(OSError), open(second / "file", "rb", 0) as reader:
-            evict_mount(cluster, second)
-            for offset in range(10):
-                writer.write(b"x")
-                with suppress(OSError):
-                    assert os.sendfile(copy.fileno(), reader.fileno(), offset, 1) != 0

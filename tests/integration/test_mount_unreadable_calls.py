@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.io_uring import IORING_OP_WRITE, IOSQE_ASYNC, run_io_uring
 from harness.system_calls import (
     IOCB_CMD_PWRITE,
     RWF_NOAPPEND,
@@ -129,6 +130,28 @@ def test_descriptor_with_o_append_never_overwrites(mounted_directories: Director
             with pytest.raises(OSError) as error:
                 write_with_aio(file, b"Y", 0, RWF_NOAPPEND)
             assert error.value.errno == errno.EOPNOTSUPP
+    assert (first / "file").read_bytes() == b"abcdefX"
+
+
+@pytest.mark.parametrize("interface", ["aio", "io_uring", "io_uring_worker"])
+def test_rwf_noappend_at_a_former_end_does_not_append(
+    mounted_directories: Directories, interface: str
+) -> None:
+    def write_byte(offset: int, write_flags: int) -> int:
+        if interface == "aio":
+            return write_with_aio(file, b"X", offset, write_flags)
+        flags = IOSQE_ASYNC if interface == "io_uring_worker" else 0
+        return run_io_uring(IORING_OP_WRITE, flags, file, bytearray(b"X"), offset, write_flags)
+
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"abc")
+    with open(first / "file", "ab", 0) as other:
+        with open_descriptor(second / "file", os.O_APPEND) as file:
+            other.write(b"def")
+            with pytest.raises(OSError) as error:
+                write_byte(3, RWF_NOAPPEND)
+            assert error.value.errno in (errno.EINTR, errno.EOPNOTSUPP)
+            assert write_byte(3, 0) == 1
     assert (first / "file").read_bytes() == b"abcdefX"
 
 

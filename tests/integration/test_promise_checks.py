@@ -22,6 +22,8 @@ APPEND = Operation("b", 0, "test-key", "append", 10, 20)
 UNLINK = Operation("c", 0, "test-key", "unlink", 10, 20)
 RENAME = Operation("d", 0, "test-key", "rename", 10, 20, name_index=1, source_index=0)
 REFUSED_APPEND = replace(APPEND, variant="aio", error="EINTR")
+REFUSED_OVERWRITE = replace(REFUSED_APPEND, kind="overwrite")
+REMOTE_TRUNCATION = Operation("t", 1, "test-key", "truncate", 5, 15, block_index=1)
 TRUNCATING_OPEN = replace(APPEND, kind="truncate", variant="open")
 SEEK = Operation("s", 0, "test-key", "stat", 30, 31, variant="seek", size=BLOCK_SIZE)
 
@@ -40,8 +42,8 @@ VALID_HISTORIES = {
     "sparse_write": [replace(APPEND, kind="overwrite", block_index=2), make_read(30, "a0b")],
     "hole": [replace(APPEND, kind="punch"), make_read(30, "0")],
     "atomic_rename": [RENAME, make_read(11, "a"), make_read(15, "a", name_index=1)],
-    "refused_append": [REFUSED_APPEND, make_read(30, "a")],
-    "refused_overwrite": [replace(REFUSED_APPEND, kind="overwrite"), make_read(30, "a")],
+    "refused_append": [REMOTE_TRUNCATION, REFUSED_APPEND, make_read(30, "a")],
+    "refused_overwrite": [REMOTE_TRUNCATION, REFUSED_OVERWRITE, make_read(30, "a")],
     "truncating_open": [TRUNCATING_OPEN, make_read(30, "")],
     "seek_to_end": [APPEND, replace(SEEK, size=2 * BLOCK_SIZE)],
 }
@@ -58,8 +60,8 @@ INVALID_HISTORIES = {
     "unlink_without_space": [replace(UNLINK, error="ENOSPC")],
     "lost_file": [replace(APPEND, error="ENOENT")],
     "read_after_unlink": [UNLINK, make_read(30, "a")],
-    "append_after_eintr": [REFUSED_APPEND, make_read(30, "ab")],
-    "overwrite_after_eintr": [replace(REFUSED_APPEND, kind="overwrite"), make_read(30, "b")],
+    "append_after_eintr": [REMOTE_TRUNCATION, REFUSED_APPEND, make_read(30, "ab")],
+    "overwrite_after_eintr": [REMOTE_TRUNCATION, REFUSED_OVERWRITE, make_read(30, "b")],
     "append_that_overwrites": [replace(APPEND, variant="aio"), make_read(30, "b")],
     "lost_truncating_open": [TRUNCATING_OPEN, make_read(30, "a")],
     "stale_seek_to_end": [APPEND, SEEK],
@@ -107,9 +109,26 @@ def test_seek_is_exact_beside_another_call_after_a_remote_truncation(block_count
     assert (not list(judge.check_linearizability(history))) == (block_count == 2)
 
 
-def test_only_an_aio_write_may_be_refused() -> None:
-    assert not list(judge.check_completion([REFUSED_APPEND], set()))
-    assert list(judge.check_completion([replace(APPEND, error="EINTR")], set()))
+@pytest.mark.parametrize(
+    "history, is_valid",
+    [
+        ([REMOTE_TRUNCATION, REFUSED_APPEND], True),
+        ([REMOTE_TRUNCATION, replace(APPEND, error="EINTR")], False),
+        ([REFUSED_APPEND], False),
+        ([replace(REMOTE_TRUNCATION, client=0), REFUSED_APPEND], False),
+        ([replace(REMOTE_TRUNCATION, key="other"), REFUSED_APPEND], False),
+        ([replace(REMOTE_TRUNCATION, end_ns=6), REFUSED_APPEND], False),
+        ([replace(REMOTE_TRUNCATION, end_ns=6), REFUSED_OVERWRITE], True),
+        ([replace(REMOTE_TRUNCATION, start_ns=30, end_ns=31), REFUSED_OVERWRITE], False),
+        ([REMOTE_TRUNCATION, replace(REFUSED_APPEND, error="ESTALE")], False),
+        ([REMOTE_TRUNCATION, REFUSED_OVERWRITE, replace(REFUSED_APPEND, error="ESTALE")], True),
+        ([REMOTE_TRUNCATION, REFUSED_APPEND, replace(REFUSED_OVERWRITE, error="ESTALE")], False),
+    ],
+)
+def test_only_an_aio_write_at_a_former_end_may_be_refused(
+    history: list[Operation], is_valid: bool
+) -> None:
+    assert (not list(judge.check_completion(history, set()))) == is_valid
 
 
 def test_partial_blocks_are_rejected() -> None:

@@ -15,8 +15,8 @@ IOSQE_ASYNC = 0x10
 PARAMETERS_SIZE = 120
 # Of io_uring_params: sq_off.tail, sq_off.array and cq_off.cqes.
 RING_OFFSETS_STRUCT = struct.Struct("<44xI16xI32xI")
-# Of io_uring_sqe: opcode, flags, fd, off, addr, len and user_data.
-SUBMISSION_STRUCT = struct.Struct("<BB2xiqQI4xQ24x")
+# Of io_uring_sqe: opcode, flags, fd, off, addr, len, rw_flags and user_data.
+SUBMISSION_STRUCT = struct.Struct("<BB2xiqQIIQ24x")
 COMPLETION_STRUCT = struct.Struct("<Qi4x")  # Of io_uring_cqe: user_data and res.
 
 
@@ -31,6 +31,7 @@ class Submission(NamedTuple):
     descriptor: int
     data: bytearray
     offset: int  # -1 is the file position.
+    write_flags: int = 0
 
 
 def run_io_uring_batch(submissions: list[Submission]) -> list[int]:
@@ -44,9 +45,9 @@ def run_io_uring_batch(submissions: list[Submission]) -> list[int]:
         mmap.mmap(ring, mmap.PAGESIZE) as queues,
         mmap.mmap(ring, mmap.PAGESIZE, offset=IORING_OFF_SQES) as entries,
     ):
-        for index, (opcode, flags, descriptor, data, offset) in enumerate(submissions):
-            fields = opcode, flags, descriptor, offset, get_address(data), len(data), index
-            entries.write(SUBMISSION_STRUCT.pack(*fields))
+        for index, (opcode, flags, descriptor, data, offset, write_flags) in enumerate(submissions):
+            fields = opcode, flags, descriptor, offset, get_address(data), len(data), write_flags
+            entries.write(SUBMISSION_STRUCT.pack(*fields, index))
         struct.pack_into(f"<{count}I", queues, array_offset, *range(count))
         queues[tail_offset] = count
         call_kernel(SYS_IO_URING_ENTER, ring, count, count, IORING_ENTER_GETEVENTS, None, None)
@@ -54,6 +55,8 @@ def run_io_uring_batch(submissions: list[Submission]) -> list[int]:
         return [result for _, result in sorted(COMPLETION_STRUCT.iter_unpack(completions))]
 
 
-def run_io_uring(opcode: int, flags: int, descriptor: int, data: bytearray, offset: int) -> int:
-    [result] = run_io_uring_batch([Submission(opcode, flags, descriptor, data, offset)])
-    return check_aio_result(result)
+def run_io_uring(
+    opcode: int, flags: int, descriptor: int, data: bytearray, offset: int, write_flags: int = 0
+) -> int:
+    submission = Submission(opcode, flags, descriptor, data, offset, write_flags)
+    return check_aio_result(run_io_uring_batch([submission])[0])
