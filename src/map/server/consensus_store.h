@@ -11,14 +11,16 @@
 namespace epochfs {
 
 // A linearizable key-value store with revisions: etcd, or its simulation.
-// Each call is one attempt with a timeout. After an error a transaction may have committed, or may
-// still commit later.
+// A call asks each member at most once, with a timeout. After an error a transaction may have
+// committed, or may still commit later.
 class ConsensusStore {
  public:
   struct Entry {
     std::string key;
     std::string value;
     int64_t revision = 0;  // Of the transaction that last wrote the key.
+
+    bool operator==(const Entry&) const = default;
   };
   struct KeyRange {
     std::string begin;

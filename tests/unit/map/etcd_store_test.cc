@@ -7,8 +7,8 @@ namespace epochfs {
 namespace {
 
 // Answers each connection with `response`, one byte at a time.
-Task<> ServeResponse(Runtime& runtime, std::string response) {
-  CO_ASSERT_OK_AND_ASSIGN(const auto listener, runtime.network().Listen("etcd:2379"));
+Task<> ServeResponse(Runtime& runtime, Address address, std::string response) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto listener, runtime.network().Listen(address));
   while (true) {
     CO_ASSERT_OK_AND_ASSIGN(const auto connection, co_await listener->Accept());
     co_await connection->WaitUntilReadable();
@@ -20,16 +20,27 @@ Task<> ServeResponse(Runtime& runtime, std::string response) {
   }
 }
 
-// Reads twice from a cluster of two members, one of which is down.
-Result<std::vector<ConsensusStore::Entry>> ReadWithResponse(const std::string& response) {
+// Reads twice from a cluster with one member for each response. One without a response is down.
+Result<std::vector<ConsensusStore::Entry>> ReadWithResponses(
+    const std::vector<std::optional<std::string>>& responses) {
   Simulator simulator;
-  simulator.AddProcess("down");
-  simulator.AddProcess("etcd").Start(
-      [&](Runtime& runtime) { return ServeResponse(runtime, response); });
-  const auto store =
-      CreateEtcdStore(simulator.driver(), simulator.driver().network(), {"down:2379", "etcd:2379"});
+  std::vector<Address> addresses;
+  for (const std::optional<std::string>& response : responses) {
+    const std::string name = fmt::format("etcd{}", addresses.size());
+    const Address address = addresses.emplace_back(name + ":2379");
+    auto& process = simulator.AddProcess(name);
+    if (!response) continue;
+    process.Start([address, text = *response](Runtime& runtime) {
+      return ServeResponse(runtime, address, text);
+    });
+  }
+  const auto store = CreateEtcdStore(simulator.driver(), simulator.driver().network(), addresses);
   auto entries = simulator.Run(store->ReadRange({}, 1s));
   return entries ? entries : simulator.Run(store->ReadRange({}, 1s));
+}
+
+Result<std::vector<ConsensusStore::Entry>> ReadWithResponse(const std::string& response) {
+  return ReadWithResponses({std::nullopt, response, response});
 }
 
 std::string MakeChunkedResponse(int status_code, std::string_view body) {
@@ -46,6 +57,24 @@ TEST(EtcdStoreTest, DecodesAChunkedResponseFromTheMemberThatIsUp) {
   EXPECT_EQ(entries[0].key, "a");
   EXPECT_EQ(entries[0].value, "b");
   EXPECT_EQ(entries[0].revision, 7);
+}
+
+std::string MakeValueResponse(std::string_view encoded_value) {
+  return MakeChunkedResponse(
+      200, fmt::format(R"({{"header":{{"revision":"9"}},)"
+                       R"("kvs":[{{"key":"YQ==","value":"{}","mod_revision":"7"}}]}})",
+                       encoded_value));
+}
+
+TEST(EtcdStoreTest, NeverReturnsTheValueOfOneDamagedMember) {
+  for (size_t damaged_index = 0; damaged_index < 3; ++damaged_index) {
+    std::vector<std::optional<std::string>> responses(3, MakeValueResponse("Yg=="));
+    responses[damaged_index] = MakeValueResponse("Yw==");
+    ASSERT_OK_AND_ASSIGN(const auto entries, ReadWithResponses(responses));
+    EXPECT_EQ(entries.at(0).value, "b");
+    responses[(damaged_index + 1) % 3].reset();
+    EXPECT_ERROR(ReadWithResponses(responses), ErrorCode::kUnavailable);
+  }
 }
 
 TEST(EtcdStoreTest, BadResponseIsAnErrorAndNotAnEmptyRange) {
