@@ -47,8 +47,7 @@ makes the kernel zero the last page later, by when it has newer bytes. So the si
 
 ## What remains
 
-- A mount without `CAP_DAC_READ_SEARCH` still answers after 1 s if its root is locked and no opening thread has a descriptor left.
-  The lock's holder can wait for the changing client. Test: `test_truncation_reaches_an_unprivileged_locked_root`, an expected failure.
+- `unanswered-kernel-updates.md` removed the timeouts for a locked root and at the shard.
 - If two mounts both truncate, append and read pages through `O_RDWR`, calls still take up to 3 s. The holder of the inode lock
   waits for a held page read, and each release of pages waits 0.5 s for that lock.
 

@@ -14,3 +14,14 @@ Failing the change with `EIO` was rejected: it has taken effect, so a program th
 **Tests.** `KernelCacheTest`; both cases failed before.
 
 **Cost.** A mount that sends requests but receives nothing blocks the writers of its open files for up to 60 s instead of 20 s.
+
+## The mount's own timeouts
+
+A mount without `CAP_DAC_READ_SEARCH` answered after 1 s if its root was locked and no opening thread had a descriptor left. It also answered after a failed
+`statx` or after 30 s, and each time recorded the owner as confirmed. It now searches the descriptors of all processes, and repeats the refresh until
+the kernel has the attributes or the file is closed. It gives up only if neither a descriptor nor the mount point leads to the file.
+
+The drops before a raise used the runtime's 8 workers, which one blocked page read could occupy. They now have their own pool, and take one worker for each file.
+
+Tests that failed before: `test_truncation_reaches_a_locked_root_after_the_openers_exit[descriptor]` and
+`test_truncation_waits_for_a_locked_root_if_no_process_has_a_descriptor`.

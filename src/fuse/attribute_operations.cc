@@ -84,8 +84,23 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
   }
 }
 
+// The kernel ignores every other reply for an evicted node; see KernelSizes::kEvictedSize.
+Task<bool> TryReplyToEvictedPermissionCheck(Request& request, KernelNode node,
+                                            const pb::Attributes& attributes) {
+  const FileNodes& file_nodes = request.mount().file_nodes;
+  if (file_nodes.CheckNotEvicted(node)) co_return false;
+  const Result<SystemCall> call = co_await ReadSystemCall(request, node.inode());
+  if (!call || !IsPermissionCheck(*call) || file_nodes.CheckNotEvicted(node)) co_return false;
+  struct stat values = ToStat(attributes);
+  values.st_size = KernelSizes::kEvictedSize;
+  request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
+  co_return true;
+}
+
 Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {
   const auto attributes = co_await ReadAttributes(request, node);
+  if (attributes && co_await TryReplyToEvictedPermissionCheck(request, node, *attributes))
+    co_return {};
   if (attributes) {
     co_await (is_seek ? PrepareSeekReply(request, node, attributes->size())
                       : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));

@@ -39,37 +39,36 @@ FileDescriptor OpenByNodeId(const std::string& mount_point, dev_t device, Kernel
       static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
 }
 
-// After an eviction, the thread's descriptors can refer to several nodes of the file. Returns false
-// if it has none.
-bool VisitFilesOfThread(pid_t thread_id, dev_t device, InodeId inode,
+// After an eviction, the thread's descriptors can refer to several nodes of the file.
+void VisitFilesOfThread(pid_t thread_id, dev_t device, InodeId inode,
                         const std::function<void(const FileDescriptor&)>& visit_file) {
   const auto is_file = [&](const std::string& path) {
     const Result<FileIdentity> file = ReadFileIdentity(path);
     return file && file->device == device && file->inode_number == ToInteger(inode);
   };
-  bool has_descriptor = false;
   for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
     if (!is_file(link)) continue;
     // The thread can replace its descriptor, but not this one.
     const FileDescriptor file(open(link.c_str(), O_PATH | O_CLOEXEC));
     if (!is_file(GetDescriptorPath(file))) continue;
     visit_file(file);
-    has_descriptor = true;
   }
-  return has_descriptor;
 }
 
-// A failure leaves the cached size to the reply that follows.
-void FetchUntilCached(const FileDescriptor& file) {
-  const auto get_size_and_owner = [&](int flags) {
-    struct statx attributes{};
-    statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes);
+// Returns false after an error, or if the kernel ignores each reply, as for an evicted node.
+bool FetchUntilCached(const FileDescriptor& file) {
+  struct statx attributes{};
+  const auto read_attributes = [&](int flags) {
+    return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) == 0;
+  };
+  const auto get_size_and_owner = [&] {
     return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
   };
-  for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
-    const auto size_and_owner = get_size_and_owner(AT_STATX_FORCE_SYNC);
-    if (get_size_and_owner(AT_STATX_DONT_SYNC) == size_and_owner) return;
+  for (int count = 0; count < kMaxFetchCount && read_attributes(AT_STATX_FORCE_SYNC); ++count) {
+    const auto size_and_owner = get_size_and_owner();
+    if (read_attributes(AT_STATX_DONT_SYNC) && get_size_and_owner() == size_and_owner) return true;
   }
+  return false;
 }
 
 }  // namespace
@@ -79,8 +78,9 @@ void AttributeRefresher::SetMount(std::string mount_point, dev_t device) {
   device_ = device;
 }
 
-Task<> AttributeRefresher::RefreshAttributes(Target target, KnownAttributesGetter get_attributes) {
-  if (is_stopped_) co_return;
+Task<bool> AttributeRefresher::RefreshAttributes(Target target,
+                                                 KnownAttributesGetter get_attributes) {
+  if (is_stopped_) co_return true;
   const auto job = std::make_shared<Job>();
   const auto refresh =
       refreshes_.insert(refreshes_.end(), {target.node.inode(), job, std::move(get_attributes)});
@@ -89,7 +89,9 @@ Task<> AttributeRefresher::RefreshAttributes(Target target, KnownAttributesGette
     co_await workers_.RunOnWorker([this, job, target] { RunJob(*job, target); });
     job->ended.Set();
   });
-  co_await RunUntil(job->ended.Wait(), WaitUntilBlocked(*job));
+  const std::optional<bool> is_stored =
+      co_await RunUntil(WaitUntilBlocked(*job), job->ended.Wait());
+  co_return is_stored.value_or(!job->has_failed);
 }
 
 std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, InodeId inode) const {
@@ -115,36 +117,48 @@ FileDescriptor AttributeRefresher::OpenNode(KernelNode node) const {
 void AttributeRefresher::RunJob(Job& job, const Target& target) const {
   job.thread_id = gettid();
   const absl::Cleanup clear_thread_id = [&] { job.thread_id = 0; };
+  bool is_cached = false;
   const auto fetch_attributes = [&](const FileDescriptor& file) {
     job.is_fetching = true;
-    FetchUntilCached(file);
+    is_cached |= FetchUntilCached(file);
+    job.has_failed = !is_cached;
     job.is_fetching = false;
   };
   FileDescriptor file = OpenByNodeId(mount_point_, device_, target.node);
   if (!file.is_valid()) {
-    for (const pid_t thread_id : target.thread_ids) {
-      if (VisitFilesOfThread(thread_id, device_, target.node.inode(), fetch_attributes)) return;
+    std::vector<pid_t> thread_ids = target.thread_ids;
+    if (target.should_search_all_processes)
+      std::ranges::copy(ListProcessIds(), std::back_inserter(thread_ids));
+    for (const pid_t thread_id : thread_ids) {
+      VisitFilesOfThread(thread_id, device_, target.node.inode(), fetch_attributes);
+      if (is_cached) return;
     }
     job.is_fetching = true;  // The lookup stores the attributes too.
     job.is_resolving_path = true;
     file = FileDescriptor(open(target.path.c_str(), O_PATH | O_CLOEXEC));
+    const bool is_unreachable = errno == ENOENT || errno == EACCES;
     job.is_resolving_path = false;
+    if (!file.is_valid()) {
+      job.has_failed = !is_unreachable || !target.should_search_all_processes;
+      return;
+    }
   }
   fetch_attributes(file);
 }
 
 // The kernel stores the attributes before it locks any page in order to drop it. The sum of the
 // intervals omits a pause of this process.
-Task<> AttributeRefresher::WaitUntilBlocked(const Job& job) {
+Task<bool> AttributeRefresher::WaitUntilBlocked(const Job& job) {
   Duration lock_wait_duration{};
   for (Duration interval = kMinPollInterval; lock_wait_duration < kRootLockTimeout;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await runtime_.Sleep(interval);
     const pid_t thread_id = job.thread_id;
-    if (job.is_fetching && IsBlockedOnPage(thread_id)) co_return;
+    if (job.is_fetching && IsBlockedOnPage(thread_id)) co_return true;
     if (job.is_resolving_path && IsInUninterruptibleSleepOrExited(thread_id))
       lock_wait_duration += interval;
   }
+  co_return false;
 }
 
 }  // namespace epochfs::fuse

@@ -49,9 +49,14 @@ void FileNodes::RecordClose(KernelNode node, FileHandle handle) {
   }
 }
 
-void FileNodes::RecordEviction() {
-  for (auto& [inode, state] : open_nodes_) evicted_nodes_[state.node.id].merge(state.handles);
+std::vector<KernelNode> FileNodes::RecordEviction() {
+  std::vector<KernelNode> nodes;
+  for (auto& [inode, state] : open_nodes_) {
+    evicted_nodes_[state.node.id].merge(state.handles);
+    nodes.push_back(state.node);
+  }
   open_nodes_.clear();
+  return nodes;
 }
 
 std::optional<FileHandle> FileNodes::FindWritableHandle(InodeId inode) const {

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <vector>
+
 #include "base/result.h"
 #include "client/client_types.h"
 #include "fuse/kernel_node.h"
@@ -28,7 +30,8 @@ class FileNodes {
   Status RecordOpen(KernelNode node, FileHandle handle, int open_flags, bool is_restarted);
   bool IsOpen(InodeId inode) const { return open_nodes_.contains(inode); }
   void RecordClose(KernelNode node, FileHandle handle);
-  void RecordEviction();
+  // Returns the nodes that were open.
+  std::vector<KernelNode> RecordEviction();
   std::optional<FileHandle> FindWritableHandle(InodeId inode) const;
 
  private:

@@ -21,6 +21,7 @@ constexpr int kMaxShortPageReadCount = 64;
 void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags) {
   mount.kernel_sizes.RecordClose(node, file, flags);
   mount.file_nodes.RecordClose(node, file);
+  mount.kernel_sizes.SetEvicted(node, !mount.file_nodes.CheckNotEvicted(node));
   mount.io_uring_tracker.RecordClose(file);
   mount.split_writes.RecordClose(file);
   mount.page_cache.RecordClose(file, flags);
@@ -58,6 +59,12 @@ Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& 
     mount.kernel_sizes.RecordClose(node, file.handle, flags);
     std::ignore = mount.client.Close(file.handle);
     co_return status;
+  }
+  mount.kernel_sizes.SetEvicted(node, false);
+  if (co_await mount.kernel_sizes.MayHaveEvictedSize(node)) {
+    // The reply to a create sets the size.
+    if (entry == nullptr) co_await mount.kernel_cache_updater.RefreshOpenFile(node);
+    mount.kernel_sizes.RecordRestoredSize(node);
   }
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);

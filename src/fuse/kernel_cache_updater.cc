@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMinDropRetryInterval = 5ms;
 constexpr Duration kMaxDropRetryInterval = 1s;
+constexpr Duration kRefreshRetryInterval = 500ms;
 // Continuous changes would otherwise starve a slow read.
 constexpr int kMaxReadRepetitionCount = 3;
 
@@ -69,10 +70,25 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   mount_.session.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
   co_await kernel_sizes.EnsureSize(node, attributes.size());
   // No notification lowers the size or sets the owner.
-  if (has_new_owner || kernel_sizes.MayExceedSize(node, attributes.size()))
-    co_await kernel_sizes.RefreshSize(node, GetInodePath(mount_.mount_point, node),
-                                      kWorkerDeadlockTimeout, std::move(get_attributes));
-  if (has_new_owner) mount_.reported_attributes.ConfirmOwner(attributes);
+  if (!has_new_owner && !kernel_sizes.MayExceedSize(node, attributes.size())) co_return;
+  if (co_await RefreshOpenFile(node, std::move(get_attributes)) && has_new_owner)
+    mount_.reported_attributes.ConfirmOwner(attributes);
+}
+
+// In a deadlock, the shard evicts this mount.
+Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
+                                               KnownAttributesGetter get_attributes) {
+  KernelSizes& kernel_sizes = mount_.kernel_sizes;
+  AttributeRefresher::Target target{.node = node,
+                                    .thread_ids = kernel_sizes.ListOpeningThreads(node),
+                                    .path = GetInodePath(mount_.mount_point, node)};
+  while (!co_await kernel_sizes.refresher().RefreshAttributes(target, get_attributes)) {
+    if (!mount_.file_nodes.IsOpen(node.inode()) || !mount_.file_nodes.CheckNotEvicted(node))
+      co_return false;
+    if (std::exchange(target.should_search_all_processes, true))
+      co_await mount_.runtime.Sleep(kRefreshRetryInterval);
+  }
+  co_return true;
 }
 
 }  // namespace epochfs::fuse

@@ -49,6 +49,25 @@ void KernelSizes::RecordClose(KernelNode node, FileHandle file, int open_flags) 
   ReleaseNode(node);
 }
 
+void KernelSizes::SetEvicted(KernelNode node, bool is_evicted) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr || std::exchange(state->is_evicted, is_evicted) || !is_evicted) return;
+  state->sizes.may_have_evicted_size = true;
+  if (!is_stopped_) notifications_.Spawn(RaiseToEvictedSize(node));
+}
+
+Task<bool> KernelSizes::MayHaveEvictedSize(KernelNode node) {
+  OpenNode& state = open_nodes_.at(node.id);
+  if (!state.sizes.may_have_evicted_size) co_return false;
+  co_await state.running_raises.WaitForEnd(0, state.operation_count);
+  co_return true;
+}
+
+void KernelSizes::RecordRestoredSize(KernelNode node) {
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.may_have_evicted_size = state.is_evicted;
+}
+
 void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id) {
   OpenNode& state = AcquireNode(node);
   state.sizes.changing_thread = thread_id;
@@ -71,7 +90,7 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
 
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
-  if (HasPaddingBelow(node, size)) session_.InvalidateAttributes(node);
+  if (HasPaddingBelow(node, size) || state.is_evicted) session_.InvalidateAttributes(node);
   if (size < state.raised_size) ++state.decrease_count;
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);
@@ -185,15 +204,19 @@ bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
   return state != nullptr && state->sizes.possible.HasValueAbove(size);
 }
 
-Task<> KernelSizes::RefreshSize(KernelNode node, std::string path, Duration timeout,
-                                KnownAttributesGetter get_attributes) {
-  AttributeRefresher::Target target{.node = node, .path = std::move(path)};
-  if (const OpenNode* state = FindNode(node)) {
-    for (const auto& [file, thread_id] : state->opening_threads)
-      target.thread_ids.push_back(thread_id);
-  }
-  co_await RunUntil(refresher_.RefreshAttributes(std::move(target), std::move(get_attributes)),
+Task<> KernelSizes::RefreshSize(KernelNode node, std::string path, Duration timeout) {
+  AttributeRefresher::Target target{
+      .node = node, .thread_ids = ListOpeningThreads(node), .path = std::move(path)};
+  co_await RunUntil(refresher_.RefreshAttributes(std::move(target), nullptr),
                     runtime_.Sleep(timeout));
+}
+
+std::vector<pid_t> KernelSizes::ListOpeningThreads(KernelNode node) {
+  std::vector<pid_t> thread_ids;
+  if (const OpenNode* state = FindNode(node)) {
+    for (const auto& [file, thread_id] : state->opening_threads) thread_ids.push_back(thread_id);
+  }
+  return thread_ids;
 }
 
 // The cached last page has zeros after the old size.
@@ -239,7 +262,9 @@ Task<> KernelSizes::EnsureSize(KernelNode node, uint64_t size) {
   LimitDelayedRaises(*state, size);
   if (state->sizes.possible.HasValueBelow(size))
     StartRaise(node, size, /*should_drop_pages=*/false);
-  co_await WaitForRunningRaises(node, kWorkerDeadlockTimeout);
+  AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await state->running_raises.WaitForEnd(0, state->operation_count);
 }
 
 Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages) {
@@ -310,7 +335,7 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
   const uint64_t decrease_count = state.decrease_count;
   if (should_drop_pages) {
     const auto delayed_size = state.delayed_raises.insert(state.delayed_raises.end(), size);
-    co_await runtime_.RunOnWorker([this, node] { session_.InvalidatePages(node); });
+    co_await DropAllPages(node);
     size = *delayed_size;
     state.delayed_raises.erase(delayed_size);
   }
@@ -319,6 +344,21 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
   ReleaseNode(node);
   if (earlier_sent) co_await earlier_sent->Wait();
   sent->Set();
+}
+
+// The drop waits for the page reads in progress, and no later one succeeds.
+Task<> KernelSizes::RaiseToEvictedSize(KernelNode node) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await DropAllPages(node);
+  if (!state.is_evicted) co_return;
+  state.padding_offsets.clear();
+  co_await RaiseSize(node, kEvictedSize);
+}
+
+Task<> KernelSizes::DropAllPages(KernelNode node) {
+  const Semaphore::Permit permit = co_await open_nodes_.at(node.id).drop_mutex.Acquire();
+  co_await drop_workers_.RunOnWorker([this, node] { session_.InvalidatePages(node); });
 }
 
 // The notification changes the size before it locks a page.

@@ -12,6 +12,7 @@
 #include "fuse/attribute_refresher.h"
 #include "fuse/kernel_session.h"
 #include "fuse/size_set.h"
+#include "protocol/limits.h"
 #include "runtime/pending_operations.h"
 #include "runtime/system/worker_pool.h"
 
@@ -27,6 +28,10 @@ namespace epochfs::fuse {
 // caller that excludes appends, usually through the kernel's inode lock, may remove any.
 class KernelSizes {
  public:
+  // The cached size of an evicted node, which no other client's change updates. It makes the kernel
+  // send each read, which then fails. See journal/evicted-descriptor-end-of-file.md.
+  static constexpr uint64_t kEvictedSize = kMaxFileSize;
+
   KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
       : runtime_(runtime), client_(client), session_(session) {}
 
@@ -36,6 +41,11 @@ class KernelSizes {
   Task<> PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size, int open_flags,
                           pid_t thread_id);
   void RecordClose(KernelNode node, FileHandle file, int open_flags);
+  // Call whenever the result of FileNodes::CheckNotEvicted may have changed.
+  void SetEvicted(KernelNode node, bool is_evicted);
+  // If the first returns true for a reopened node, refresh its size and then call the second.
+  Task<bool> MayHaveEvictedSize(KernelNode node);
+  void RecordRestoredSize(KernelNode node);
   // Call for a setattr, a link or a create, whose reply the kernel never ignores.
   void RecordChangingThread(KernelNode node, pid_t thread_id);
   // Enclose the change of a setattr request that sets the size. The node need not be open.
@@ -78,8 +88,8 @@ class KernelSizes {
   bool MayExceedSize(KernelNode node, uint64_t size);
   // Makes the kernel cache the current size and owner, even if the size is lower. See
   // AttributeRefresher.
-  Task<> RefreshSize(KernelNode node, std::string path, Duration timeout,
-                     KnownAttributesGetter get_attributes = nullptr);
+  Task<> RefreshSize(KernelNode node, std::string path, Duration timeout);
+  std::vector<pid_t> ListOpeningThreads(KernelNode node);
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
@@ -102,6 +112,7 @@ class KernelSizes {
     uint64_t last = 0;
     SizeSet possible;
     std::optional<pid_t> changing_thread;  // It may not have applied its reply yet.
+    bool may_have_evicted_size = false;    // `possible` omits kEvictedSize.
   };
   struct OpenNode {
     // A pending notification can restore its size at any later time, so none may be removed.
@@ -126,6 +137,8 @@ class KernelSizes {
     PendingOperations running_raises;    // The others.
     PendingOperations delayed_replies;   // Those in PrepareChangeReply.
     uint64_t operation_count = 0;        // The last key of those two.
+    Semaphore drop_mutex{1};             // A locked page then blocks only one worker.
+    bool is_evicted = false;
     bool has_read_pages = false;
     absl::btree_set<uint64_t> padding_offsets;
   };
@@ -139,6 +152,8 @@ class KernelSizes {
   void StartRaise(KernelNode node, uint64_t size, bool should_drop_pages);
   Task<> SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
                    std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent);
+  Task<> RaiseToEvictedSize(KernelNode node);
+  Task<> DropAllPages(KernelNode node);
   Task<> RaiseSize(KernelNode node, uint64_t size);
   Task<> DropPaddedPagesAndRaise(KernelNode node, uint64_t size);
   bool HasPaddingBelow(KernelNode node, uint64_t size);
@@ -156,6 +171,7 @@ class KernelSizes {
   AttributeRefresher refresher_{runtime_};
   // A notification must not queue behind workers whose pages stay locked until it is sent.
   WorkerPool raise_workers_{runtime_, /*max_thread_count=*/1024};
+  WorkerPool drop_workers_{runtime_, /*max_thread_count=*/1024};
   absl::node_hash_map<uint64_t, OpenNode> open_nodes_;
   GenerationalMap<uint64_t, ReportedSizes, 14'000> closed_nodes_;
   TaskScope notifications_;

@@ -32,7 +32,7 @@ struct MountState {
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
     client.SetDirectoryObserver(&kernel_acls);
     client.SetEvictionHandler([this] {
-      file_nodes.RecordEviction();
+      for (const KernelNode node : file_nodes.RecordEviction()) kernel_sizes.SetEvicted(node, true);
       page_cache.RecordEviction();
     });
   }

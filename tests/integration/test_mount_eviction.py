@@ -208,3 +208,27 @@ def test_refused_reopen_of_an_evicted_descriptor_gives_eio(cluster: Cluster, mod
         with new_file:
             assert [get_errno(path.read_bytes) for _ in range(3)] == [errno.EIO] * 3
             assert (mount / "file").read_bytes() == b"content"
+
+
+def test_evicted_descriptor_reports_no_false_end_of_file(cluster: Cluster) -> None:
+    def copy_byte(offset: int) -> int | None:
+        return get_errno(lambda: os.sendfile(copy.fileno(), reader.fileno(), offset, 1))
+
+    first, second = cluster.mount(), cluster.mount()
+    with open(first / "file", "ab", 0) as writer, open(os.memfd_create("copy"), "wb") as copy:
+        writer.write(b"x")
+        with open(second / "file", "rb", 0) as reader:
+            path = f"/proc/self/fd/{reader.fileno()}"
+            assert copy_byte(0) is None
+            evict_mount(cluster, second)
+            for mode in (0o755, 0o644):
+                wait_until(lambda: copy_byte(1000), "the mount has updated its kernel")
+                os.fchmod(writer.fileno(), mode)
+                for _ in range(5):
+                    writer.write(b"x")
+                    assert copy_byte(writer.tell() - 1) == errno.EIO
+                    assert os.fstat(reader.fileno()).st_size == writer.tell()
+                    assert os.access(path, os.X_OK) == (mode == 0o755) or os.geteuid() != 0
+                with open(os.open(path, os.O_WRONLY | os.O_APPEND), "wb", 0) as reopened:
+                    reopened.write(b"y")
+                    assert reopened.tell() == writer.tell() + 1

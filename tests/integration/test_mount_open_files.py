@@ -5,6 +5,7 @@ import os
 import random
 import resource
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -222,8 +223,12 @@ def test_truncation_reaches_a_locked_root_after_another_opener(
             assert get_cached_size(file.fileno()) == 2
 
 
-def check_truncation_after_the_openers_exit(cluster: Cluster, mount: Mount) -> None:
-    path = cluster.mount() / "file"
+@requires_root
+@each_refresh_method
+def test_truncation_reaches_a_locked_root_after_the_openers_exit(
+    cluster: Cluster, command_prefix: tuple[str, ...]
+) -> None:
+    path, mount = cluster.mount() / "file", cluster.mount(command_prefix=command_prefix)
     path.write_bytes(b"abcdef")
     with ThreadPoolExecutor(1) as executor:
         descriptor = executor.submit(os.open, mount / "file", os.O_RDONLY).result()
@@ -233,8 +238,21 @@ def check_truncation_after_the_openers_exit(cluster: Cluster, mount: Mount) -> N
 
 
 @requires_root
-def test_truncation_reaches_a_locked_root_after_the_openers_exit(cluster: Cluster) -> None:
-    check_truncation_after_the_openers_exit(cluster, cluster.mount())
+def test_truncation_waits_for_a_locked_root_if_no_process_has_a_descriptor(
+    cluster: Cluster
+) -> None:
+    path, mount = cluster.mount() / "file", cluster.mount(command_prefix=WITHOUT_FILE_HANDLES)
+    path.write_bytes(b"abcdef")
+    sender, receiver = socket.socketpair()
+    with sender, receiver, open(path, "ab", 0) as other, ThreadPoolExecutor(1) as executor:
+        with open(mount / "file", "rb") as file:
+            socket.send_fds(sender, [b"x"], [file.fileno()])
+        with lock_root(mount, cluster.mount()):
+            truncation = executor.submit(other.truncate, 2)
+            assert not wait([truncation], timeout=2).done
+        truncation.result()
+        with open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", 0) as received:
+            assert get_cached_size(received.fileno()) == 2
 
 
 @requires_root
