@@ -27,16 +27,19 @@ bool WriteAndSync(const FileDescriptor& file, std::string_view content) {
   return fsync(file.get()) == 0;
 }
 
-// Gives `file` the owner of the file at `path`, if the caller may. That user must own the directory
-// too, so that nobody obtains a key by creating its path in a shared directory.
-void CopyOwner(const std::string& path, const FileDescriptor& file) {
+// Gives `file` the owner and group of the file at `path`, if the caller may, and returns the
+// permission that only this group had to read it. A third user's file in a shared directory is
+// ignored, so that nobody obtains a key by creating its path.
+mode_t CopyOwner(const std::string& path, const FileDescriptor& file) {
   const std::string parent_path = std::filesystem::path(path).replace_filename(".");
   struct stat previous{};
   struct stat parent{};
-  if (lstat(path.c_str(), &previous) == 0 && previous.st_uid != geteuid() &&
-      stat(parent_path.c_str(), &parent) == 0 && parent.st_uid == previous.st_uid) {
-    std::ignore = fchown(file.get(), previous.st_uid, previous.st_gid);
-  }
+  if (lstat(path.c_str(), &previous) != 0 || stat(parent_path.c_str(), &parent) != 0) return 0;
+  const bool is_shared_directory = (parent.st_mode & (S_IWGRP | S_IWOTH)) != 0;
+  if (is_shared_directory && previous.st_uid != geteuid() && previous.st_uid != parent.st_uid)
+    return 0;
+  if (fchown(file.get(), previous.st_uid, previous.st_gid) != 0) return 0;
+  return (previous.st_mode & S_IROTH) == 0 ? previous.st_mode & S_IRGRP : 0;
 }
 
 }  // namespace
@@ -66,7 +69,7 @@ Status ReplaceTextFile(const std::string& path, std::string_view content, mode_t
   std::string temporary_path = path + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_valid()) return MakeSystemError(errno, path);
-  CopyOwner(path, file);
+  mode |= CopyOwner(path, file);
   if (fchmod(file.get(), mode) != 0 || !WriteAndSync(file, content) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const int error_number = errno;

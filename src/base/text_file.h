@@ -13,7 +13,8 @@ namespace epochfs {
 // Refuses a file above 16 MiB.
 Result<std::string> ReadTextFile(const std::string& path);
 
-// Creates or replaces `path` atomically and durably. The content is never accessible beyond `mode`.
+// Creates or replaces `path` atomically and durably. The content is never accessible beyond `mode`,
+// except that a replaced file keeps its owner, its group, and read access for only that group.
 Status ReplaceTextFile(const std::string& path, std::string_view content, mode_t mode);
 
 // Creates `path` and its missing ancestors, durably.

@@ -154,32 +154,35 @@ Status RunDown(const ClusterArguments& arguments) {
   return StopNodeProcesses(config, config.nodes);
 }
 
-Task<Status> RunAddStorage(SystemRuntime& runtime, const ClusterArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(
-      const ClusterConfig config,
-      AddLocalNode(arguments.directory, NodeRole::kStorage, arguments.size.storage_quota_bytes));
-  CO_RETURN_IF_ERROR(co_await StartNodes(runtime, config, {&config.nodes.back(), 1}));
-  fmt::print("{}\n", config.nodes.back().name);
-  co_return {};
-}
-
-Task<Status> RunAddMetadata(SystemRuntime& runtime, const ClusterArguments& arguments) {
+Task<Status> AddNode(Runtime& runtime, const ClusterArguments& arguments, NodeRole role) {
   CO_ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterDirectory(arguments.directory));
   CO_ASSIGN_OR_RETURN(const ClusterAccess access, LoadClusterAccess(config.path, Role::kAdmin));
   AdminConnection connection(runtime, access);
   CO_RETURN_IF_ERROR(co_await connection.FetchMap());  // A stopped cluster stays unchanged.
-  CO_ASSIGN_OR_RETURN(config, AddLocalNode(arguments.directory, NodeRole::kMetadata));
+  CO_ASSIGN_OR_RETURN(config,
+                      AddLocalNode(arguments.directory, role, arguments.size.storage_quota_bytes));
   const NodeConfig node = config.nodes.back();
   CO_RETURN_IF_ERROR(co_await StartNodes(runtime, config, {&node, 1}));
-  // The server must join first, so that it gets the shard. Other servers may be stopped.
+  // Other servers may be stopped.
   std::erase_if(config.nodes, [&](const NodeConfig& other) {
     return other.role != NodeRole::kMap && other.name != node.name;
   });
-  CO_RETURN_IF_ERROR(co_await WaitUntilClusterIsReady(runtime, config, {&node, 1},
-                                                      arguments.timeout_seconds * 1s));
-  CO_RETURN_IF_ERROR(co_await AddShards(connection, 1));
+  // A metadata server must join first, so that it gets the shard.
+  const bool should_add_shard = role == NodeRole::kMetadata;
+  CO_RETURN_IF_ERROR(co_await WaitUntilClusterIsReady(
+      runtime, config, {&node, 1}, arguments.timeout_seconds * 1s,
+      should_add_shard ? ReadinessLevel::kServing : ReadinessLevel::kJoined));
+  if (should_add_shard) CO_RETURN_IF_ERROR(co_await AddShards(connection, 1));
   fmt::print("{}\n", node.name);
   co_return {};
+}
+
+Task<Status> RunAddStorage(SystemRuntime& runtime, const ClusterArguments& arguments) {
+  return AddNode(runtime, arguments, NodeRole::kStorage);
+}
+
+Task<Status> RunAddMetadata(SystemRuntime& runtime, const ClusterArguments& arguments) {
+  return AddNode(runtime, arguments, NodeRole::kMetadata);
 }
 
 // Sets the handler of `command` and adds the DIR argument that every subcommand takes.

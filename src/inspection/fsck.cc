@@ -63,7 +63,8 @@ void InodeSummary::CompareWith(const pb::InodeDump& dump) {
   }
   if (dump.may_have_lost_writes()) {
     problems.emplace_back(
-        "its last writes may be lost, because it was open in a group with an accepted loss");
+        "any recent write may be lost and read as zeros or older bytes, because it was open in a "
+        "group with an accepted loss");
   }
   if (end_offset > attributes.size()) {
     problems.push_back(

@@ -177,6 +177,8 @@ Task<> MapFollower::RunLongPoll() {
       backoff.Reset();
       continue;
     }
+    // A server that is cut off from the map service learns of revoked keys from a relay.
+    if (!uses_relays && epoch() != Epoch{} && !IsSourceResponsive()) Refresh();
     // A relay that this map shows as down may be the only one that is up by now.
     const std::vector<Address> sources = uses_relays ? ListAllSources() : options_.source_addresses;
     const size_t failed_index = std::ranges::find(sources, poll_source_) - sources.begin();

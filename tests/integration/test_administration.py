@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster, wait_until
+from harness.disk_faults import DiskFault, DiskFaultInjector
 
 MIB = 1024 * 1024
 
@@ -153,3 +154,12 @@ def test_old_backup_restores_everything_after_etcd_is_erased(cluster: Cluster) -
     restored_records = cluster.read_feed("indexer")
     assert len(records) >= 2 * len(contents)
     assert all(record in restored_records for record in records)
+
+
+def test_add_storage_waits_until_a_slow_node_has_joined(
+    cluster: Cluster, disk_faults: DiskFaultInjector
+) -> None:
+    name = f"storage-{len(cluster.list_nodes('storage'))}"
+    disk_faults.set_fault(name, DiskFault(write_delay_ms=500))
+    cluster.run("cluster", "add-storage", cluster.directory, environment=disk_faults.environment)
+    cluster.run("node", "add", name)

@@ -121,20 +121,32 @@ def test_members_move_to_other_addresses(cluster: Cluster) -> None:
     assert_two_members_can_fail(cluster, "etcd-0", "etcd-1")
 
 
-def test_members_move_with_their_data(cluster: Cluster) -> None:
-    def has_configured_peer_urls() -> bool:
-        url = f"https://{cluster.get_node('etcd-2').address}/v3/cluster/member/list"
-        response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
-        return all(
-            member["peerURLs"][0].removeprefix("https://") in cluster.config_path.read_text()
-            for member in json.loads(response)["members"]
-        )
+def wait_for_configured_peer_urls(cluster: Cluster) -> None:
+    nodes = tomllib.loads(cluster.config_path.read_text())["node"]
+    expected_urls = {
+        node["name"]: [f"https://{node['peer_address']}"]
+        for node in nodes
+        if node["role"] == "etcd"
+    }
 
+    def get_peer_urls() -> dict[str, list[str]]:
+        url = f"https://{cluster.get_node('etcd-2').address}/v3/cluster/member/list"
+        try:
+            response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
+        except OSError:  # etcd-2 may still be joining.
+            return {}
+        return {row.get("name"): row["peerURLs"] for row in json.loads(response)["members"]}
+
+    wait_until(lambda: get_peer_urls() == expected_urls, "etcd has the new peer URLs")
+
+
+@pytest.mark.parametrize("second_name", ["etcd-1", "etcd-4"])
+def test_members_move_with_their_data(cluster: Cluster, second_name: str) -> None:
     store_quota_and_file(cluster)
     cluster.stop_all()
-    change_ports(cluster, "etcd-0", "etcd-1")
+    change_ports(cluster, "etcd-0", second_name)
     cluster.start_all()
-    wait_until(has_configured_peer_urls, "etcd has the new peer URLs")
+    wait_for_configured_peer_urls(cluster)
     assert_two_members_can_fail(cluster, "etcd-3", "etcd-4")
 
 
@@ -146,23 +158,20 @@ def test_all_members_move_with_their_data(cluster: Cluster) -> None:
     assert result.returncode == 0
 
 
-@pytest.mark.xfail(reason="each peer URL is a configured one", raises=TimeoutError, strict=False)
-def test_members_exchange_their_addresses(cluster: Cluster) -> None:
-    def has_new_peer_url() -> bool:
-        url = f"https://{cluster.get_node('etcd-2').address}/v3/cluster/member/list"
-        response = fetch_url(url, b"{}", create_etcd_tls_context(cluster.key_directory))
-        urls = {member["name"]: member["peerURLs"] for member in json.loads(response)["members"]}
-        return f"https://{second['peer_address']}" in urls[first["name"]]
-
+@pytest.mark.parametrize("first_index", [0, 2])
+def test_members_exchange_their_addresses(cluster: Cluster, first_index: int) -> None:
+    """Only three members start with their data, so one of the two may rejoin under a new id."""
+    store_quota_and_file(cluster)
     cluster.stop_all()
     text = cluster.config_path.read_text()
-    first, second = tomllib.loads(text)["node"][:2]
+    first, second = tomllib.loads(text)["node"][first_index:][:2]
     for key in ("address", "peer_address"):
         parts = text.split(first[key])
         text = second[key].join(part.replace(second[key], first[key]) for part in parts)
     cluster.config_path.write_text(text)
     cluster.start_all()
-    wait_until(has_new_peer_url, "etcd has the new peer URL", timeout_s=15)
+    wait_for_configured_peer_urls(cluster)
+    assert_two_members_can_fail(cluster, "etcd-3", "etcd-4")
 
 
 def test_dead_member_is_replaced_under_another_name(cluster: Cluster) -> None:

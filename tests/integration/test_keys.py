@@ -253,3 +253,24 @@ def test_revoking_an_admin_key_revokes_the_keys_that_it_created(
     cluster.run("key", "revoke", "successor", "--keep-created-keys")
     revoked_names = {name for name, state in get_key_states(cluster).items() if state == "revoked"}
     assert revoked_names == {"leaked", "deputy", "intruder", "successor"}
+
+
+def test_revocation_waits_for_servers_that_are_down_but_running(cluster: Cluster) -> None:
+    cluster.create_key("host")
+    cluster.kill_nodes("storage-2")  # It needs a map to accept a named key.
+    cluster.pause_nodes("metadata-1", "storage-1")
+
+    def count_down_servers() -> int:
+        codes = [problem["code"] for problem in cluster.get_status()["problems"]]
+        return codes.count("node_down") + codes.count("metadata_server_down")
+
+    wait_until(lambda: count_down_servers() >= 3, "the servers are down")
+    command = cluster.spawn("key", "revoke", "host")
+    (log_path,) = cluster.log_directory.glob("key-*.log")
+    wait_until(
+        lambda: command.poll() is not None or ": metadata-1, storage-1 may" in log_path.read_text(),
+        "the command names the paused servers",
+    )
+    assert command.poll() is None
+    cluster.resume_nodes("metadata-1", "storage-1")
+    assert command.wait() == 0

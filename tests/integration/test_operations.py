@@ -119,7 +119,11 @@ def test_rolling_restart_of_every_node_fails_no_call(cluster: Cluster) -> None:
         cluster.spawn("bench", "--mounts", mount_points, *options),
         cluster.spawn("bench", "--clients", 4, *options),
     ]
-    wait_until(lambda: get_used_bytes(cluster, "data") > 0, "the load has started")
+    for path in cluster.log_directory.glob("bench-*.log"):
+        wait_until(
+            lambda: re.search("verified files: [1-9]", path.read_text()),
+            f"the load of {path.name} has started",
+        )
     for name in cluster.list_node_names():
         cluster.run("cluster", "stop", cluster.directory, name)
         cluster.start_nodes(name)

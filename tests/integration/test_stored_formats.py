@@ -174,3 +174,26 @@ def test_stored_cluster_starts_after_its_lost_server_key_is_replaced(
     cluster.run("cluster", "replace-keys", cluster.directory)
     cluster.start_all()
     check_content(cluster, content_directory)
+
+
+def test_node_adopts_its_previous_disk_only_on_request(
+    cluster: Cluster, content_directory: Path
+) -> None:
+    """The disk has no cluster id, and the map lists the empty disk that replaced it."""
+    directory = cluster.get_node("storage-0").data_directory
+    previous_directory = directory.rename(cluster.directory / "previous-disk")
+    cluster.start_all()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("storage-0")
+    cluster.erase_nodes("storage-0")
+    previous_directory.rename(directory)
+    cluster.run("cluster", "start", cluster.directory, "storage-0", check=False)
+    wait_until(lambda: cluster.get_node("storage-0").pid is None, "storage-0 has exited")
+    assert "adopt-disk" in (cluster.log_directory / "storage-0.log").read_text()
+
+    (directory / "adopt-disk").touch()
+    cluster.start_nodes("storage-0")
+    wait_until(lambda: not (directory / "adopt-disk").exists(), "the disk is adopted")
+    cluster.run("status", "--wait")
+    assert list(directory.glob("map-backup.*/0"))  # Its copy of the map is not used.
+    check_content(cluster, content_directory)

@@ -22,6 +22,7 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kRevocationAttemptTimeout = 8s;
 constexpr Duration kPropagationTimeout = 60s;
 constexpr Duration kPropagationPollDuration = 1s;
+constexpr Duration kProgressInterval = 5s;
 
 struct KeyArguments {
   std::string config_path;
@@ -78,43 +79,68 @@ Task<Status> RunCreate(AdminConnection& connection, const KeyArguments& argument
   co_return {};
 }
 
-// Returns the addresses of the storage nodes and metadata servers that are up, by name.
-absl::btree_map<std::string, Address> ListRunningServers(const ClusterMap& map) {
-  absl::btree_map<std::string, Address> servers;
+// A server that may accept a revoked key until it has the map of the revocation.
+struct EnforcingServer {
+  std::string name;
+  Address address;
+  bool accepts_key_without_map = false;
+};
+
+// Includes the servers that are down, which may only be cut off from the map service.
+std::vector<EnforcingServer> ListEnforcingServers(const ClusterMap& map, bool is_shared_key) {
+  std::vector<EnforcingServer> servers;
   for (const auto& [node_id, node] : map.nodes()) {
-    if (node.is_up()) servers[node.name()] = node.address();
+    // A storage node that has never seen a map with a key lacks KeyEnforcer's marker file.
+    if (!node.is_lost()) servers.push_back({node.name(), node.address(), is_shared_key});
   }
   for (const auto& [name, server] : map.metadata_servers()) {
-    if (server.is_up()) servers[name] = server.address();
+    servers.push_back({name, server.address()});
   }
   return servers;
 }
 
-// Waits until every server has applied `epoch` or is marked down.
-Task<Status> WaitUntilServersHaveEpoch(AdminConnection& connection, uint64_t epoch) {
-  const RpcClient rpc = connection.rpc();
-  const TimePoint deadline = rpc.runtime().GetDeadline(kPropagationTimeout);
+// Returns whether `server` has applied `epoch`, or is stopped and needs a map to accept the key.
+Task<bool> ConfirmRevocation(RpcClient rpc, const EnforcingServer& server, uint64_t epoch) {
   pb::WatchMapRequest request;
   request.set_known_epoch(epoch - 1);
   request.set_max_wait_ms(kPropagationPollDuration / 1ms);
+  const auto update = co_await rpc.Call(kWatchMap, server.address, request,
+                                        {.timeout = 2 * kPropagationPollDuration});
+  if (update) co_return update->ByteSizeLong() > 0;
+  co_return update.error().code == ErrorCode::kConnectionRefused && !server.accepts_key_without_map;
+}
+
+// Waits until no server accepts the key `key_name`, which is revoked at `epoch`.
+Task<Status> WaitUntilServersRefuseKey(AdminConnection& connection, const std::string& key_name,
+                                       uint64_t epoch) {
+  Runtime& runtime = connection.rpc().runtime();
+  const TimePoint deadline = runtime.GetDeadline(kPropagationTimeout);
+  TimePoint next_progress_time = runtime.GetDeadline(kProgressInterval);
+  const bool is_shared_key = std::ranges::any_of(
+      kAllRoles, [&](Role role) { return KeyLabel{.role = role}.GetDisplayName() == key_name; });
   absl::btree_set<std::string> confirmed_names;
-  for (Backoff backoff(rpc.runtime(), 20ms, 500ms);; co_await backoff.Wait()) {
+  for (Backoff backoff(runtime, 20ms, 500ms);; co_await backoff.Wait()) {
     CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
     absl::btree_set<std::string> pending_names;
-    const auto poll_server = [&](std::string name, Address address) -> Task<> {
-      const auto update =
-          co_await rpc.Call(kWatchMap, address, request, {.timeout = 2 * kPropagationPollDuration});
-      (update && update->ByteSizeLong() > 0 ? confirmed_names : pending_names).insert(name);
+    const auto poll_server = [&](EnforcingServer server) -> Task<> {
+      const bool is_confirmed = co_await ConfirmRevocation(connection.rpc(), server, epoch);
+      (is_confirmed ? confirmed_names : pending_names).insert(server.name);
     };
     TaskScope polls;
-    for (const auto& [name, address] : ListRunningServers(map)) {
-      if (!confirmed_names.contains(name)) polls.Spawn(poll_server(name, address));
+    for (const EnforcingServer& server : ListEnforcingServers(map, is_shared_key)) {
+      if (!confirmed_names.contains(server.name)) polls.Spawn(poll_server(server));
     }
     co_await polls.Join();
     if (pending_names.empty()) co_return {};
-    if (rpc.runtime().GetTime() >= deadline) {
-      co_return MakeError(ErrorCode::kTimeout, "no confirmation from {} within {} s",
+    if (runtime.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout,
+                          "no confirmation from {} within {} s (for a server that will not return, "
+                          "run `epochfs node lost` or `epochfs node remove`)",
                           fmt::join(pending_names, ", "), ToSeconds(kPropagationTimeout));
+    }
+    if (runtime.GetTime() >= next_progress_time) {
+      fmt::print(stderr, "Waiting: {} may still accept the key\n", fmt::join(pending_names, ", "));
+      next_progress_time = runtime.GetDeadline(kProgressInterval);
     }
   }
 }
@@ -124,7 +150,8 @@ Task<Status> RunRevoke(AdminConnection& connection, const KeyArguments& argument
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await RevokeKey(connection, arguments.name, map.epoch(),
                                          arguments.should_keep_created_keys));
-  if (const Status status = co_await WaitUntilServersHaveEpoch(connection, response.epoch());
+  if (const Status status =
+          co_await WaitUntilServersRefuseKey(connection, arguments.name, response.epoch());
       !status) {
     co_return MakeError(status.error().code,
                         "key={} is revoked at epoch={}, but some servers may still accept it: {}; "

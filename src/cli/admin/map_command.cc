@@ -32,6 +32,7 @@ Task<Status> RunRestore(SystemRuntime& runtime, const MapArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const ClusterAccess access, LoadRestoreAccess(arguments.config_path));
   AdminConnection connection(runtime, access);
   pb::RestoreRequest request;
+  request.set_request_id(runtime.GetRandom(UINT64_MAX));
   request.set_should_force(arguments.should_force);
   if (!arguments.backup_path.empty()) {
     CO_ASSIGN_OR_RETURN(const std::string content, ReadTextFile(arguments.backup_path));

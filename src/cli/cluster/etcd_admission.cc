@@ -127,46 +127,83 @@ class MembershipClient {
     return node == etcd_nodes_.end() ? nullptr : &*node;
   }
 
-  // An unconfigured URL that answers is not stale: this host's configuration may be outdated.
+  // Whether `member` is known not to run at its peer URL, which is not the configured one. One that
+  // answers there is not stale: this host's configuration may be outdated.
   Task<bool> HasStalePeerUrl(const Member& member) {
-    if (std::ranges::count(ListPeerUrls(etcd_nodes_), member.peer_url) > 0) co_return false;
     const Address address(absl::StripPrefix(member.peer_url, FormatEtcdUrl("")));
-    co_return !co_await SendRequest(address, "/members");
+    const auto url_owner = std::ranges::find(etcd_nodes_, address, &NodeConfig::peer_address);
+    const bool is_configured = url_owner != etcd_nodes_.end();
+    if (is_configured && (FindNode(member) == nullptr || url_owner->name == member.name))
+      co_return false;
+    if (!co_await SendRequest(address, "/members")) co_return true;
+    co_return is_configured &&
+        (co_await FetchMemberId(*url_owner)).value_or(member.id) != member.id;
   }
 
-  Task<Result<std::vector<std::string>>> ReconcileMembers() {
-    const NodeConfig& node = etcd_nodes_[runtime_.GetRandom(etcd_nodes_.size())];
+  // Whether `member` runs at the address configured for its name, which etcd does not know yet.
+  Task<bool> HasMoved(const Member& member) {
+    const NodeConfig* const node = FindNode(member);
+    if (node == nullptr || member.peer_url == FormatEtcdUrl(node->peer_address)) co_return false;
+    if (!co_await SendRequest(node->peer_address, "/members")) co_return false;
+    if (const auto member_id = co_await FetchMemberId(*node)) co_return *member_id == member.id;
+    // A member serves no client before it has reached the leader, which may have moved too.
+    co_return co_await HasStalePeerUrl(member);
+  }
+
+  // See ReconcileEtcdMembers. Sends the updates to `node`.
+  Task<Result<std::vector<std::string>>> ReconcileMembers(const NodeConfig& node) {
     // After a linearizable read, the member's list is current.
     CO_RETURN_IF_ERROR(co_await SendRequest(node.address, "/v3/kv/range", kReadRequest));
     CO_ASSIGN_OR_RETURN(const std::string list,
                         co_await SendRequest(node.peer_address, "/members"));
+    std::vector<Member> members = ParseMembers(ParseJson(list));
+    std::vector<Member*> moved_members;
     std::vector<std::string> stale_urls;
-    for (const Member& member : ParseMembers(ParseJson(list))) {
-      if (!co_await HasStalePeerUrl(member)) continue;
-      if (!co_await UpdatePeerUrl(member)) stale_urls.push_back(member.peer_url);
+    for (Member& member : members) {
+      if (co_await HasMoved(member)) {
+        moved_members.push_back(&member);
+        CO_RETURN_IF_ERROR(co_await UpdatePeerUrl(node, members, member));
+      } else if (co_await HasStalePeerUrl(member)) {
+        stale_urls.push_back(member.peer_url);
+      }
+    }
+    // The first pass has released the URLs of members that exchanged their addresses.
+    for (Member* member : moved_members) {
+      CO_RETURN_IF_ERROR(co_await UpdatePeerUrl(node, members, *member));
     }
     co_return stale_urls;
   }
 
  private:
-  // Fails unless `member` runs with its id at the address that is configured for its name.
-  Task<Status> UpdatePeerUrl(const Member& member) {
-    const NodeConfig* const node = FindNode(member);
-    if (node == nullptr)
-      co_return MakeError(ErrorCode::kNotFound, "no node has name={}", member.name);
-    const std::string member_id = std::to_string(member.id);
-    CO_ASSIGN_OR_RETURN(const std::string body,
-                        co_await SendRequest(node->address, "/v3/kv/range", kReadRequest));
-    const Json response = ParseJson(body);
+  // Returns the id of the member that serves clients at the address of `node`. Needs no quorum.
+  Task<std::optional<uint64_t>> FetchMemberId(const NodeConfig& node) {
+    const auto body = co_await runtime_.RunWithTimeout(
+        SendRequest(node.address, "/v3/cluster/member/list", "{}"), kQueryTimeout);
+    if (!body || !*body) co_return std::nullopt;
+    const Json response = ParseJson(**body);
     const auto pointer = "/header/member_id"_json_pointer;
-    if (!response.contains(pointer) || response.at(pointer) != Json(member_id)) {
-      co_return MakeError(ErrorCode::kNotFound, "{} lacks member_id={:x}", node->name, member.id);
+    uint64_t member_id = 0;
+    if (!response.contains(pointer) || !response.at(pointer).is_string() ||
+        !absl::SimpleAtoi(response.at(pointer).get<std::string>(), &member_id)) {
+      co_return std::nullopt;
     }
-    const std::string peer_url = FormatEtcdUrl(node->peer_address);
-    const Json update = {{"ID", member_id}, {"peerURLs", Json::array({peer_url})}};
+    co_return member_id;
+  }
+
+  // Gives `member`, one of `members`, its configured peer URL. etcd refuses a URL that another
+  // member still has, so the port then gets a leading zero, which names the same address.
+  Task<Status> UpdatePeerUrl(const NodeConfig& node, const std::vector<Member>& members,
+                             Member& member) {
+    std::string peer_url = FormatEtcdUrl(FindNode(member)->peer_address);
+    if (peer_url == member.peer_url) co_return {};
+    if (std::ranges::count(members, peer_url, &Member::peer_url) > 0)
+      peer_url.insert(peer_url.rfind(':') + 1, "0");
+    if (peer_url == member.peer_url) co_return {};
+    const Json update = {{"ID", std::to_string(member.id)}, {"peerURLs", Json::array({peer_url})}};
     CO_RETURN_IF_ERROR(
-        co_await SendRequest(node->address, "/v3/cluster/member/update", update.dump()));
-    LOG(kInfo, "etcd member {} has moved to peer_url={}", node->name, peer_url);
+        co_await SendRequest(node.address, "/v3/cluster/member/update", update.dump()));
+    LOG(kInfo, "etcd member {} has moved to peer_url={}", member.name, peer_url);
+    member.peer_url = peer_url;
     co_return {};
   }
 
@@ -406,6 +443,8 @@ class MemberAdmission {
     for (const Member& member : peer.members) {
       // A member that has moved to another address keeps its name.
       const bool is_own = member.peer_url == peer_url_ || member.name == node_.name;
+      // Another member may have moved away from this address.
+      if (is_own && co_await client_.HasMoved(member)) continue;
       if (!is_own) {
         if (client_.FindNode(member) != nullptr) continue;
         if (!co_await client_.HasStalePeerUrl(member)) continue;
@@ -415,6 +454,8 @@ class MemberAdmission {
                                                       "/v3/cluster/member/remove", removal.dump()));
       LOG(kInfo, "removed the previous etcd member_id={:x} of {}", member.id, member.name);
     }
+    // A later update could fall between this member's addition and its start.
+    CO_RETURN_IF_ERROR(co_await client_.ReconcileMembers(*peer.node));
     const Json addition = {{"peerURLs", Json::array({peer_url_})}};
     CO_ASSIGN_OR_RETURN(const std::string body,
                         co_await client_.SendRequest(peer.node->address, "/v3/cluster/member/add",
@@ -480,7 +521,8 @@ Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& con
 Task<Result<std::vector<std::string>>> ReconcileEtcdMembers(Runtime& runtime, Network& network,
                                                             const ClusterConfig& config) {
   const std::vector<NodeConfig> etcd_nodes = ListEtcdNodes(config);
-  co_return co_await MembershipClient(runtime, network, etcd_nodes).ReconcileMembers();
+  co_return co_await MembershipClient(runtime, network, etcd_nodes)
+      .ReconcileMembers(etcd_nodes[runtime.GetRandom(etcd_nodes.size())]);
 }
 
 }  // namespace epochfs

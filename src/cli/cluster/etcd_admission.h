@@ -55,7 +55,7 @@ Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLog
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);
 
 // Tells etcd the new peer URL of each member that has moved with its data. Returns the peer URLs of
-// the remaining members that `config` lacks and that do not answer. Needs a quorum.
+// the remaining members that neither run there nor have them in `config`. Needs a quorum.
 Task<Result<std::vector<std::string>>> ReconcileEtcdMembers(Runtime& runtime, Network& network,
                                                             const ClusterConfig& config);
 

@@ -33,7 +33,8 @@ bool IsDegradedReplicaProblem(const pb::HealthProblem& problem) {
 }
 
 // Fails with kUnavailable while the cluster is starting.
-Status CheckReadiness(const ClusterConfig& config, const Result<pb::ClusterStatus>& status) {
+Status CheckReadiness(const ClusterConfig& config, const Result<pb::ClusterStatus>& status,
+                      ReadinessLevel level) {
   if (!status) return std::unexpected(status.error());
   for (const pb::HealthProblem& problem : status->problems()) {
     if (problem.code() != pb::HealthProblem::ETCD_STATE_LOST) continue;
@@ -46,6 +47,7 @@ Status CheckReadiness(const ClusterConfig& config, const Result<pb::ClusterStatu
     if (is_in_map && !up_names.contains(node.name))
       return MakeError(ErrorCode::kUnavailable, "{} has not joined", node.name);
   }
+  if (level == ReadinessLevel::kJoined) return {};
   const auto problem = std::ranges::find_if(status->problems(), IsStartupProblem);
   if (problem == status->problems().end()) return {};
   return MakeError(ErrorCode::kUnavailable, "{}", problem->message());
@@ -70,7 +72,8 @@ Task<Status> WaitForNodeStartup(Runtime& runtime, const ClusterConfig& config,
 }
 
 Task<Status> WaitUntilClusterIsReady(Runtime& runtime, const ClusterConfig& config,
-                                     std::span<const NodeConfig> nodes, Duration timeout) {
+                                     std::span<const NodeConfig> nodes, Duration timeout,
+                                     ReadinessLevel level) {
   CO_ASSIGN_OR_RETURN(const Keyring keyring,
                       LoadKeyring(config.ResolvePath(config.key_directory), Role::kAdmin));
   ConnectionPool pool(runtime, keyring);
@@ -84,9 +87,10 @@ Task<Status> WaitUntilClusterIsReady(Runtime& runtime, const ClusterConfig& conf
     const Result<pb::ClusterStatus> status =
         co_await map_service.Call(kGetClusterStatus, request, kStatusTimeout, kStatusTimeout);
     CO_RETURN_IF_ERROR(CheckNodesAreRunning(config, nodes));
-    const Status readiness = CheckReadiness(config, status);
+    const Status readiness = CheckReadiness(config, status, level);
     const TimePoint now = runtime.GetTime();
     if (readiness) {
+      if (level == ReadinessLevel::kJoined) co_return {};
       const bool is_degraded = std::ranges::any_of(status->problems(), IsDegradedReplicaProblem);
       if (!is_degraded || now > last_unready_time + kMaxWaitForReplicas) co_return {};
       continue;

@@ -13,9 +13,13 @@ namespace epochfs {
 Task<Status> WaitForNodeStartup(Runtime& runtime, const ClusterConfig& config,
                                 std::span<const NodeConfig> nodes);
 
-// Waits until every storage node and metadata server in `config` has joined, every shard is active,
-// and every pool is either writable or full.
+enum class ReadinessLevel : uint8_t {
+  kJoined,   // Every storage node and metadata server in the configuration has joined.
+  kServing,  // Also, every shard is active, and every pool is either writable or full.
+};
+
 Task<Status> WaitUntilClusterIsReady(Runtime& runtime, const ClusterConfig& config,
-                                     std::span<const NodeConfig> nodes, Duration timeout);
+                                     std::span<const NodeConfig> nodes, Duration timeout,
+                                     ReadinessLevel level = ReadinessLevel::kServing);
 
 }  // namespace epochfs

@@ -153,6 +153,8 @@ Task<Result<pb::BackupRecords>> AdminService::GetBackup(
 
 Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*context*/,
                                                            const pb::RestoreRequest& request) {
+  if (committer_.HasAppliedRequest(request.request_id()))
+    co_return co_await committer_.CommitAndGetEpoch();
   CO_ASSIGN_OR_RETURN(MapServiceState state,
                       co_await RebuildState(rpc_, request, committer_.state().lineage));
   const ClusterMap& map = committer_.state().map;
@@ -168,6 +170,7 @@ Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*
   }
   pb::EpochResponse response;
   response.set_epoch(ToInteger(state.map.epoch()));
+  if (request.request_id() != 0) state.applied_request_ids = {request.request_id()};
   committer_.ReplaceState(std::move(state));
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   co_return response;

@@ -62,11 +62,12 @@ Status CheckEnoughAnswers(const ClusterMap& map, std::span<const pb::BackupRecor
     if (!node.is_lost() && !has_answered) silent_names.emplace_back(node.name());
   }
   if (silent_names.size() < kReplicaCount) return {};
-  return MakeError(ErrorCode::kBusy,
-                   "the storage nodes {} do not answer from their latest disks, which may hold the "
-                   "newest state; start them with those, "
-                   "or pass --force to accept the loss of data",
-                   fmt::join(silent_names, ", "));
+  return MakeError(
+      ErrorCode::kBusy,
+      "the storage nodes {} supplied no current copy of the map, so the newest state may "
+      "be missing; start those that are stopped, with their latest disks. If their "
+      "disks were full, damaged or lost, pass --force to accept the loss of data",
+      fmt::join(silent_names, ", "));
 }
 
 // A revocation is permanent, also if it is on a branch of the history that the restore discards.

@@ -7,6 +7,9 @@
 namespace epochfs {
 namespace {
 
+// Each write to etcd repeats these ids.
+constexpr size_t kMaxAppliedRequestCount = 128;
+
 const Counter kEpochCount("epochfs_map_epochs_committed_total",
                           "Epochs that this leader committed.");
 const LatencyHistogram kCommitLatency("epochfs_map_commit_seconds",
@@ -18,6 +21,7 @@ StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet
   *batch.head.mutable_counters() = state.counters;
   *batch.head.mutable_lineage() = state.lineage;
   batch.head.set_halt_reason(state.halt_reason);
+  for (const uint64_t id : state.applied_request_ids) batch.head.add_applied_request_ids(id);
   for (const auto& [key, record] : changed_records.records()) {
     if (key != kMapServiceAuthority) batch.manifests.emplace_back(key, record.value());
   }
@@ -91,6 +95,16 @@ InstanceId Committer::AllocateInstanceId() {
   // An id needs no epoch, but the mirrors detect its loss only if a record's version advances.
   AdvanceManifestVersion(ShardId{0});
   return editor_.AllocateInstanceId();
+}
+
+bool Committer::HasAppliedRequest(uint64_t request_id) const {
+  return std::ranges::count(state_.applied_request_ids, request_id) > 0;
+}
+
+void Committer::RecordAppliedRequest(uint64_t request_id) {
+  std::vector<uint64_t>& ids = state_.applied_request_ids;
+  if (request_id != 0) ids.push_back(request_id);
+  if (ids.size() > kMaxAppliedRequestCount) ids.erase(ids.begin());
 }
 
 Status Committer::CheckNotHalted() const {

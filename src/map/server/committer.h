@@ -35,6 +35,10 @@ class Committer {
   pb::ShardManifest& EditManifest(ShardId shard_id);
   uint64_t AllocateSegmentCounter();
   InstanceId AllocateInstanceId();
+  // For a command that fails if it is applied twice. Its id is committed with its edits, so a later
+  // leader also recognizes a retry. The id 0 is never recorded.
+  bool HasAppliedRequest(uint64_t request_id) const;
+  void RecordAppliedRequest(uint64_t request_id);
 
   // Fails once etcd is known to have lost state, until a restore.
   Status CheckNotHalted() const;

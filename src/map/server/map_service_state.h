@@ -15,7 +15,8 @@ struct MapServiceState {
   pb::IdCounters counters;
   absl::btree_map<ShardId, pb::ShardManifest> manifests;
   pb::Lineage lineage;
-  std::string halt_reason;  // See pb::MapHeadRecord.
+  std::string halt_reason;                    // See pb::MapHeadRecord.
+  std::vector<uint64_t> applied_request_ids;  // The same.
 };
 
 }  // namespace epochfs

@@ -174,7 +174,7 @@ Task<Result<pb::EpochResponse>> ServerMonitor::HandleFailureReport(
 
 Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*context*/,
                                                           const pb::ChangeNodeRequest& request) {
-  if (request.has_request_id() && applied_changes_.Find(request.request_id()).has_value())
+  if (committer_.HasAppliedRequest(request.request_id()))
     co_return co_await committer_.CommitAndGetEpoch();
   const bool is_removal = request.action() == pb::ChangeNodeRequest::REMOVE;
   InstanceId instance_id = GetMetadataInstanceId(editor_.map(), request.name());
@@ -197,7 +197,7 @@ Task<Result<pb::EpochResponse>> ServerMonitor::ChangeNode(const CallContext& /*c
         request.name());
   }
   if (is_removal) RemoveServer(instance_id);
-  if (request.has_request_id()) applied_changes_.Store(request.request_id(), true);
+  committer_.RecordAppliedRequest(request.request_id());
   co_return co_await committer_.CommitAndGetEpoch();
 }
 

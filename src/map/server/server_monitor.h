@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/generational_map.h"
 #include "map/server/committer.h"
 #include "map/server/failure_detector.h"
 #include "map/server/shard_assigner.h"
@@ -75,7 +74,6 @@ class ServerMonitor {
   StorageController storage_controller_;
   ShardAssigner shard_assigner_;
   absl::btree_map<InstanceId, Server> servers_;
-  GenerationalMap<uint64_t, bool, 3'500> applied_changes_;  // By request id.
   TaskScope probes_;
 };
 

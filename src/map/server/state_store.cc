@@ -93,6 +93,8 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
   state.counters = head.counters();
   state.lineage = head.lineage();
   state.halt_reason = head.halt_reason();
+  state.applied_request_ids.assign(head.applied_request_ids().begin(),
+                                   head.applied_request_ids().end());
   RaiseSegmentCounter(state);
 
   // Deletes the chunks of a batch that the previous leader did not complete, and compacts.

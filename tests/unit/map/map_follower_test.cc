@@ -59,6 +59,18 @@ TEST_F(MapFollowerTest, ClientFindsANewRelayAfterAllKnownOnesHaveFailed) {
   EXPECT_THAT(follower.poll_source(), testing::StartsWith("m3"));
 }
 
+TEST_F(MapFollowerTest, ServerThatIsCutOffFromTheMapServiceGetsTheMapFromARelay) {
+  for (const SimulatedProcess* process : service.processes())
+    simulator.network().Partition(GetProcess("s1"), *process);
+  pb::WatchMapRequest request;
+  request.set_known_epoch(ToInteger(SetDataQuota(kGiB)) - 1);
+  simulator.RunFor(40s);
+  ASSERT_OK_AND_ASSIGN(
+      const pb::MapUpdate update,
+      simulator.Run(RpcClient(service.pool()).Call(kWatchMap, "s1:7000", request)));
+  EXPECT_GT(update.ByteSizeLong(), 0);
+}
+
 TEST_F(MapFollowerTest, RefreshMovesClientsOffAPausedRelay) {
   std::vector<std::unique_ptr<FakeClient>> clients(8);
   for (auto& client : clients) client = StartClient();

@@ -153,6 +153,8 @@ TEST_F(PlacementTest, RetryOfARemovalSucceeds) {
   request.set_request_id(1);
   ASSERT_OK(Call(kChangeNode, request));
   EXPECT_OK(Call(kChangeNode, request));
+  service.leader()->Crash();
+  EXPECT_OK(Call(kChangeNode, request));
   request.set_request_id(2);
   EXPECT_ERROR(Call(kChangeNode, request), ErrorCode::kNotFound);
 }

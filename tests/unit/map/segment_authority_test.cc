@@ -274,6 +274,17 @@ TEST_F(RestoreTest, MirrorThatMissedAForcedRestoreDoesNotHaltTheService) {
   EXPECT_EQ(map().rollback_count(), 1);
 }
 
+TEST_F(RestoreTest, RetryOfARestoreSucceeds) {
+  pb::RestoreRequest request;
+  request.set_request_id(1);
+  ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
+  ReplaceEtcdContents({});
+  RestoreAndRestart(request);
+  EXPECT_OK(Call(kRestoreState, request));
+  request.set_request_id(2);
+  EXPECT_ERROR(Call(kRestoreState, request), ErrorCode::kBusy);
+}
+
 TEST_F(RestoreTest, DamagedBackupIsRefused) {
   pb::RestoreRequest request;
   ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
