@@ -92,8 +92,11 @@ Status FrameDecoder::Decode(std::string_view data, std::vector<Frame>& frames) {
       received_header_size_ += size;
       if (received_header_size_ < sizeof(header_)) break;
       RETURN_IF_ERROR(CheckHeader());
-      body_ = MutableBytes(header_.message_size + header_.payload_size +
-                           (signer_ ? kSignatureSize : 0));
+      if (header_.payload_size > max_immediate_payload_size_) {
+        deferred_data_.emplace(data);
+        break;
+      }
+      AllocateBody();
     }
     const std::span<char> missing_body = GetMissingBody();
     const size_t size = data.copy(missing_body.data(), missing_body.size());
@@ -101,6 +104,16 @@ Status FrameDecoder::Decode(std::string_view data, std::vector<Frame>& frames) {
     RETURN_IF_ERROR(CommitBody(size, frames));
   }
   return {};
+}
+
+Status FrameDecoder::ResumeDecoding(std::vector<Frame>& frames) {
+  AllocateBody();
+  return Decode(std::exchange(deferred_data_, std::nullopt).value_or(""), frames);
+}
+
+void FrameDecoder::AllocateBody() {
+  body_ =
+      MutableBytes(header_.message_size + header_.payload_size + (signer_ ? kSignatureSize : 0));
 }
 
 Status FrameDecoder::CheckHeader() const {
@@ -153,9 +166,20 @@ Status FrameDecoder::CommitBody(size_t size, std::vector<Frame>& frames) {
   return {};
 }
 
+void FrameReader::RequireReservations(size_t max_unreserved_size,
+                                      std::function<Task<Status>(size_t)> reserve_memory) {
+  decoder_.DeferPayloadsAbove(max_unreserved_size);
+  reserve_memory_ = std::move(reserve_memory);
+}
+
 Task<Result<Frame>> FrameReader::ReadFrame() {
   while (frames_.empty()) {
     CO_RETURN_IF_ERROR(stream_status_);
+    if (const size_t payload_size = decoder_.GetDeferredPayloadSize(); payload_size > 0) {
+      stream_status_ = co_await reserve_memory_(payload_size);
+      if (stream_status_) stream_status_ = decoder_.ResumeDecoding(frames_);
+      continue;
+    }
     co_await connection_.WaitUntilReadable();
     stream_status_ = ReadAvailableBytes();
   }
@@ -177,7 +201,7 @@ Task<Result<Frame>> FrameReader::ReadFrame() {
     kReceivedBytes.Increment(size);
     RETURN_IF_ERROR(is_direct ? decoder_.CommitBody(size, frames_)
                               : decoder_.Decode({buffer.data(), size}, frames_));
-    if (size < buffer.size()) break;
+    if (size < buffer.size() || decoder_.GetDeferredPayloadSize() > 0) break;
     total_size += size;
   }
   return {};

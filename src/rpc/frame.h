@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -104,8 +105,16 @@ class FrameDecoder {
   std::span<char> GetMissingBody() const;
   Status CommitBody(size_t size, std::vector<Frame>& frames);
 
+  // Makes Decode stop before it allocates a body whose payload exceeds `payload_size`. The caller
+  // must then call ResumeDecoding before it passes more data.
+  void DeferPayloadsAbove(size_t payload_size) { max_immediate_payload_size_ = payload_size; }
+  // Returns 0 unless decoding has stopped.
+  size_t GetDeferredPayloadSize() const { return deferred_data_ ? header_.payload_size : 0; }
+  Status ResumeDecoding(std::vector<Frame>& frames);
+
  private:
   Status CheckHeader() const;
+  void AllocateBody();
 
   size_t max_body_size_;
   std::optional<FrameSigner> signer_;
@@ -113,6 +122,8 @@ class FrameDecoder {
   size_t received_header_size_ = 0;
   MutableBytes body_;  // Includes the signature.
   size_t received_body_size_ = 0;
+  size_t max_immediate_payload_size_ = kMaxFrameSize;
+  std::optional<std::string> deferred_data_;  // The bytes that followed header_.
 };
 
 // Reads frames from a connection.
@@ -121,6 +132,10 @@ class FrameReader {
   FrameReader(Connection& connection, FrameSigner signer)
       : connection_(connection), decoder_(kMaxFrameSize, std::move(signer)) {}
 
+  // ReadFrame awaits `reserve_memory(payload_size)` before it allocates a payload above
+  // `max_unreserved_size`. The next frame that it returns has that payload.
+  void RequireReservations(size_t max_unreserved_size,
+                           std::function<Task<Status>(size_t)> reserve_memory);
   // Returns every frame that precedes an error before it returns that error.
   Task<Result<Frame>> ReadFrame();
 
@@ -129,6 +144,7 @@ class FrameReader {
 
   Connection& connection_;
   FrameDecoder decoder_;
+  std::function<Task<Status>(size_t)> reserve_memory_;
   std::vector<Frame> frames_;
   size_t next_frame_index_ = 0;
   Status stream_status_;

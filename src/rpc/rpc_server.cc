@@ -22,6 +22,10 @@ constexpr Duration kHandshakeTimeout = 30s;
 constexpr size_t kMaxPendingRequestBytes = 256 * kMiB;
 constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
 constexpr Duration kResponsePermitTimeout = 1s;
+// A caller that stops within a payload blocks the others for at most this long.
+constexpr Duration kPayloadPermitTimeout = 1s;
+// Shorter than a caller's timeout for a ping.
+constexpr Duration kKeepaliveInterval = 1s;
 // The approximate memory of one running handler, charged on top of the request's size.
 constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
 // After starting queued requests for this long, the server polls for input and runs its timers.
@@ -37,6 +41,10 @@ const Counter kRejectedConnectionCount(
 size_t GetChargedSize(const Frame& request) {
   return request.message.size() + request.payload.size() + kHandlerOverheadBytes;
 }
+
+struct PendingRequest : Frame {
+  Semaphore::Permit payload_permit;
+};
 
 // The server's end of one connection. Its handlers share it, because they outlive the connection.
 struct Peer {
@@ -66,7 +74,8 @@ struct Peer {
 
   KeyIdentity key;
   Event key_refused;
-  absl::btree_map<uint64_t, Frame> queued_requests;  // By call id, which is the arrival order.
+  // By call id, which is the arrival order.
+  absl::btree_map<uint64_t, PendingRequest> queued_requests;
   absl::flat_hash_map<uint64_t, CallContext*> running_calls;
   bool is_scheduled = false;  // It is in the server's scheduled_peers_.
   absl::flat_hash_map<InstanceId, bool> has_valid_ticket;
@@ -95,6 +104,11 @@ class RpcServer::Impl {
   Result<Address> Listen(const Address& address) {
     return StartAcceptLoop(runtime_, runtime_.network(), tasks_, address,
                            std::bind_front(&Impl::ServeConnection, this));
+  }
+
+  void LimitPayloadMemory(uint64_t capacity_bytes, size_t max_exempt_size) {
+    payload_memory_ = std::make_unique<Semaphore>(capacity_bytes);
+    max_exempt_payload_size_ = max_exempt_size;
   }
 
   void SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> policy) {
@@ -159,16 +173,44 @@ class RpcServer::Impl {
                                const std::shared_ptr<Peer>& peer) {
     TaskScope scope;
     scope.Spawn(SendResponses(connection, *peer));
+    const size_t max_exempt_size =
+        peer->key.label.role == Role::kServer ? kMaxFrameSize : max_exempt_payload_size_;
+    Semaphore::Permit permit;  // For the payload that is being received.
+    Timer permit_timer;
+    reader.RequireReservations(max_exempt_size, [&](size_t payload_size) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(permit, co_await ReservePayloadMemory(*peer, payload_size));
+      runtime_.StartTimer(permit_timer, runtime_.GetDeadline(kPayloadPermitTimeout),
+                          [&permit] { permit.reset(); });
+      co_return {};
+    });
     while (!peer->is_closed) {
       if (peer->IsOverloaded()) {
         co_await peer->load_decreased.Wait();
         continue;
       }
       CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
+      permit_timer.Cancel();
+      if (!permit && frame.payload.size() > max_exempt_size) {
+        CO_ASSIGN_OR_RETURN(permit, co_await ReservePayloadMemory(*peer, frame.payload.size()));
+      }
       if (peer->key_refused.is_set()) break;
-      CO_RETURN_IF_ERROR(HandleFrame(peer, std::move(frame)));
+      CO_RETURN_IF_ERROR(HandleFrame(peer, {std::move(frame), std::exchange(permit, {})}));
     }
     co_return {};
+  }
+
+  Task<Result<Semaphore::Permit>> ReservePayloadMemory(Peer& peer, size_t payload_size) {
+    auto permit = co_await RunUntil(payload_memory_->Acquire(payload_size), SendKeepalives(peer));
+    if (!permit) co_return MakeError(ErrorCode::kUnavailable, "the connection is closed");
+    co_return *std::move(permit);
+  }
+
+  // Replaces the answers to the pings on a connection that is not read, until it closes.
+  Task<> SendKeepalives(Peer& peer) {
+    while (!peer.is_closed) {
+      co_await runtime_.Sleep(kKeepaliveInterval);
+      if (peer.writer.size() == 0) peer.SendFrame({.type = FrameType::kPing});
+    }
   }
 
   Task<> SendResponses(Connection& connection, Peer& peer) {
@@ -182,7 +224,7 @@ class RpcServer::Impl {
     }
   }
 
-  Status HandleFrame(const std::shared_ptr<Peer>& peer, Frame frame) {
+  Status HandleFrame(const std::shared_ptr<Peer>& peer, PendingRequest frame) {
     switch (frame.header.type) {
       case FrameType::kRequest:
         AcceptRequest(peer, std::move(frame));
@@ -200,7 +242,7 @@ class RpcServer::Impl {
     }
   }
 
-  void AcceptRequest(const std::shared_ptr<Peer>& peer, Frame request) {
+  void AcceptRequest(const std::shared_ptr<Peer>& peer, PendingRequest request) {
     peer->pending_request_bytes += GetChargedSize(request);
     const auto method = methods_.find(request.header.method_id);
     if (method != methods_.end()) method->second.request_count.Increment();
@@ -279,7 +321,7 @@ class RpcServer::Impl {
     co_return response;
   }
 
-  Task<> HandleRequest(std::shared_ptr<Peer> peer, Frame request) {
+  Task<> HandleRequest(std::shared_ptr<Peer> peer, PendingRequest request) {
     const size_t size = GetChargedSize(request);
     FrameHeader header{.type = FrameType::kResponse, .call_id = request.header.call_id};
     CallContext context{.role = peer->key.label.role,
@@ -314,6 +356,8 @@ class RpcServer::Impl {
   Runtime& runtime_;
   Keyring keyring_;
   std::function<KeyState(const KeyIdentity&)> key_policy_;
+  std::unique_ptr<Semaphore> payload_memory_;
+  size_t max_exempt_payload_size_ = kMaxFrameSize;
   absl::btree_map<uint64_t, Peer*> authenticated_peers_;
   uint64_t last_peer_number_ = 0;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods_;
@@ -345,6 +389,10 @@ void RpcServer::SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key
 }
 
 void RpcServer::CloseRefusedConnections() { impl_->CloseRefusedConnections(); }
+
+void RpcServer::LimitPayloadMemory(uint64_t capacity_bytes, size_t max_exempt_size) {
+  impl_->LimitPayloadMemory(capacity_bytes, max_exempt_size);
+}
 
 Result<Address> RpcServer::Listen(const Address& address) { return impl_->Listen(address); }
 

@@ -74,6 +74,11 @@ class RpcServer {
   // after this call.
   void CloseRefusedConnections();
 
+  // Bounds the total size of the pending requests' payloads above `max_exempt_size`, except those
+  // from Role::kServer. A connection is not read while its next payload does not fit. Call it
+  // once, before the first connection.
+  void LimitPayloadMemory(uint64_t capacity_bytes, size_t max_exempt_size);
+
   // Starts accepting connections and returns the bound address.
   Result<Address> Listen(const Address& address);
 

@@ -44,6 +44,7 @@ class NodeInstance {
     relay_.RegisterMethods(server_);
     backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);
+    server_.LimitPayloadMemory(buffer_bytes_, kMaxSmallTransferSize);
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
     CO_RETURN_IF_ERROR(co_await JoinCluster(is_index_rebuild));
     group_tracker_.Start();

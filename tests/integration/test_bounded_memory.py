@@ -21,17 +21,21 @@ MEMORY_BUDGET_MIB = 128
 MAX_RESIDENT_MIB = 2 * MEMORY_BUDGET_MIB
 
 
-@pytest.fixture
-def cluster(cluster: Cluster) -> Cluster:
-    """A cluster whose servers have MEMORY_BUDGET_MIB each."""
+def set_memory_budget(cluster: Cluster, budget_mib: int) -> None:
     cluster.stop_all()
     config = re.sub(
         r'role = "(metadata|storage)"\n',
-        rf'\g<0>memory_budget = "{MEMORY_BUDGET_MIB}MiB"\n',
+        rf'\g<0>memory_budget = "{budget_mib}MiB"\n',
         cluster.config_path.read_text(),
     )
     cluster.config_path.write_text(config)
     cluster.start_all()
+
+
+@pytest.fixture
+def cluster(cluster: Cluster) -> Cluster:
+    """A cluster whose servers have MEMORY_BUDGET_MIB each."""
+    set_memory_budget(cluster, MEMORY_BUDGET_MIB)
     return cluster
 
 

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
 
+#include <deque>
+
+#include "base/checksum.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
 #include "rpc/rpc_client.h"
@@ -358,6 +361,64 @@ TEST_F(RpcTest, ServerBoundsThePendingRequestsOfAConnection) {
   simulator_.RunFor(1s);
   EXPECT_EQ(received_values_.size(), 16);
   simulator_.Run(scope.Join());
+}
+
+class PayloadMemoryTest : public RpcTest {
+ protected:
+  PayloadMemoryTest() {
+    simulator_.RunFor(1ms);
+    rpc_server_->LimitPayloadMemory(2 * kMiB, /*max_exempt_size=*/kKiB);
+  }
+
+  RpcClient AddClient(Role role = Role::kClient) {
+    return RpcClient(pools_.emplace_back(driver_, keyring_.DeriveKeyring(role)));
+  }
+  Task<> ExpectSleepSucceeds(RpcClient client, size_t payload_size, int64_t duration_s) {
+    CallOptions options{.should_wait_while_responsive = true};
+    options.payload.push_back(Bytes::FromString(std::string(payload_size, 'x')));
+    EXPECT_OK(co_await Call(std::move(client), kSleep, duration_s, std::move(options)));
+  }
+
+  std::deque<ConnectionPool> pools_;
+  TaskScope calls_;
+};
+
+TEST_F(PayloadMemoryTest, BoundsAllConnectionsWithoutFailingTheirCalls) {
+  for (int index = 0; index < 8; ++index) calls_.Spawn(ExpectSleepSucceeds(AddClient(), kMiB, 30));
+  simulator_.RunFor(20s);
+  EXPECT_EQ(received_values_.size(), 2);
+  calls_.Spawn(ExpectSleepSucceeds(AddClient(), kKiB, 0));
+  calls_.Spawn(ExpectSleepSucceeds(AddClient(Role::kServer), kMiB, 0));
+  simulator_.RunFor(1s);
+  EXPECT_THAT(received_values_, testing::ElementsAre(30, 30, 0, 0));
+  simulator_.Run(calls_.Join());
+}
+
+TEST_F(PayloadMemoryTest, KeepsTheOrderOfAConnection) {
+  int64_t index = 0;
+  for (const size_t size : {kMiB, 2 * kKiB, 2 * kKiB, kKiB, 3 * kMiB, size_t{0}}) {
+    calls_.Spawn(ExpectSleepSucceeds(client_, size, ++index));
+  }
+  simulator_.Run(calls_.Join());
+  EXPECT_THAT(received_values_, testing::ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
+TEST_F(PayloadMemoryTest, CallerThatStopsWithinAPayloadDoesNotBlockOthers) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const auto connection, co_await driver_.network().Connect(address_));
+    CO_ASSERT_OK(co_await AuthenticateToServer(driver_, pool_.keyring(), *connection));
+    FrameHeader header{.type = FrameType::kRequest, .payload_size = 2 * kMiB};
+    const std::string_view bytes(reinterpret_cast<const char*>(&header), sizeof(header));
+    header.header_crc = ComputeCrc32c(bytes.substr(0, offsetof(FrameHeader, header_crc)));
+    const std::array buffers = {Bytes::Copy(bytes)};
+    CO_ASSERT_OK(co_await connection->Write(buffers));
+    co_await driver_.Sleep(100ms);
+    calls_.Spawn(ExpectSleepSucceeds(client_, kMiB, 0));
+    co_await driver_.Sleep(500ms);
+    EXPECT_EQ(received_values_.size(), 0);
+    co_await driver_.Sleep(1s);
+    EXPECT_EQ(received_values_.size(), 1);
+  });
 }
 
 TEST_F(RpcTest, ClosesIdleConnections) {
