@@ -25,6 +25,10 @@ class ActiveShard : public ShardServices {
   static void RegisterMethods(const ShardRoutes<ActiveShard>& routes);
   Task<Status> Start() override;
   void ReportProblems(pb::ShardReport& report) override;
+  void SetMemoryBudget(uint64_t grant_bytes, uint64_t listing_bytes) override {
+    capabilities_.SetBudget(grant_bytes);
+    namespace_service_.SetListingBudget(listing_bytes);
+  }
 
  private:
   const ShardContext& shard_;

@@ -48,6 +48,8 @@ class KeyValueStore {
   virtual Task<Status> Write(std::vector<KeyUpdate> batch) = 0;
   // Makes completed writes durable.
   virtual Task<Status> Flush() = 0;
+  // Changes KeyValueStoreOptions::memory_budget_bytes. Must not overlap CreateCheckpoint.
+  virtual Task<Status> SetMemoryBudget(uint64_t budget_bytes) = 0;
   // Creates `directory` with a copy of the store that includes every completed write.
   virtual Task<Result<std::vector<CheckpointFile>>> CreateCheckpoint(std::string directory) = 0;
   // Fails unless the checkpoint in `directory` can be opened and its immutable files `file_names`

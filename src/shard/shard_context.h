@@ -45,6 +45,8 @@ class ShardServices {
   virtual Task<Status> Start() = 0;
   // Adds problems for `epochfs status`. Called for each heartbeat after Start.
   virtual void ReportProblems(pb::ShardReport& /*report*/) {}
+  // Replaces the budgets of ShardContext, when the server gains or loses a shard.
+  virtual void SetMemoryBudget(uint64_t /*grant_bytes*/, uint64_t /*listing_bytes*/) {}
 };
 
 }  // namespace epochfs

@@ -23,12 +23,8 @@ const Gauge kHeldCount("epochfs_metadata_grants", "Grants that clients hold.");
 
 CapabilityTable::CapabilityTable(Runtime& runtime, const ClusterMap& map, Epoch takeover_epoch,
                                  uint64_t budget_bytes)
-    : runtime_(runtime),
-      map_(map),
-      takeover_epoch_(takeover_epoch),
-      contention_(runtime),
-      shard_grant_limit_(std::min(budget_bytes / kBytesPerGrant, kMaxShardGrantLimit)) {
-  SetHolderCount(0);
+    : runtime_(runtime), map_(map), takeover_epoch_(takeover_epoch), contention_(runtime) {
+  SetBudget(budget_bytes);
 }
 
 CapabilityTable::~CapabilityTable() {
@@ -245,7 +241,13 @@ void CapabilityTable::ResetHolder(GrantHolder& holder) {
   }
 }
 
+void CapabilityTable::SetBudget(uint64_t budget_bytes) {
+  shard_grant_limit_ = std::min(budget_bytes / kBytesPerGrant, kMaxShardGrantLimit);
+  SetHolderCount(holder_count_);
+}
+
 void CapabilityTable::SetHolderCount(size_t holder_count) {
+  holder_count_ = holder_count;
   holder_grant_limit_ = std::clamp(shard_grant_limit_ / (holder_count + 1), kMinHolderGrantLimit,
                                    kMaxHolderGrantLimit);
 }

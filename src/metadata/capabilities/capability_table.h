@@ -65,6 +65,7 @@ class CapabilityTable {
   // Removes all but the write grants, and restarts the holder's sequences and revocation queue.
   void ResetHolder(GrantHolder& holder);
   // The sessions share the grants that fit budget_bytes.
+  void SetBudget(uint64_t budget_bytes);
   void SetHolderCount(size_t holder_count);
   size_t holder_grant_limit() const { return holder_grant_limit_; }
 
@@ -131,7 +132,8 @@ class CapabilityTable {
   SplitHashMap<GrantKey, Resource> resources_;
   ContentionTracker contention_;
   HolderChecks holder_checks_{runtime_};
-  size_t shard_grant_limit_;
+  size_t shard_grant_limit_ = 0;
+  size_t holder_count_ = 0;
   size_t holder_grant_limit_ = 0;
   size_t unknown_holder_count_ = 0;
   Condition reconnect_window_closed_;

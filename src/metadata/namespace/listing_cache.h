@@ -28,6 +28,7 @@ class ListingCache {
   void RecordChange(Transaction& transaction, InodeId directory, const std::string& name,
                     const pb::EntryTarget& previous, const pb::EntryTarget& target);
 
+  void set_budget_bytes(uint64_t budget_bytes) { budget_bytes_ = budget_bytes; }
   uint64_t size_bytes() const { return recency_list_.total_weight(); }
 
  private:
@@ -50,7 +51,7 @@ class ListingCache {
   void EraseBlock(Block& block);
   void EvictLeastRecentlyUsed();
 
-  const uint64_t budget_bytes_;
+  uint64_t budget_bytes_;
   std::map<BlockKey, Block> blocks_;
   RecencyList<Block> recency_list_;
 };

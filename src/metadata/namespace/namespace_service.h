@@ -24,6 +24,7 @@ class NamespaceService {
   static void RegisterMethods(const ShardRoutes<NamespaceService>& routes);
   // Creates the root directory if necessary, and resumes the cross-shard transactions and splits.
   Task<Status> Start();
+  void SetListingBudget(uint64_t budget_bytes) { listings_.set_budget_bytes(budget_bytes); }
 
  private:
   Task<Result<pb::EntryResponse>> Lookup(CallContext& call, pb::LookupRequest& request);

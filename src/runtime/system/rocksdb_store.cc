@@ -139,13 +139,28 @@ Status WriteUpdates(rocksdb::DB& database, const std::vector<KeyUpdate>& updates
   return ConvertStatus(database.Write(options, &batch));
 }
 
+rocksdb::Cache* GetBlockCache(const rocksdb::Options& options) {
+  return options.table_factory->GetOptions<rocksdb::Cache>(
+      rocksdb::TableFactory::kBlockCacheOpts());
+}
+
+Status ApplyMemoryBudget(rocksdb::DB& database, uint64_t budget_bytes) {
+  const rocksdb::Options options = MakeOptions(budget_bytes);
+  if (options.write_buffer_size == database.GetOptions().write_buffer_size) return {};
+  GetBlockCache(database.GetOptions())->SetCapacity(GetBlockCache(options)->GetCapacity());
+  return ConvertStatus(database.SetOptions(
+      {{"write_buffer_size", std::to_string(options.write_buffer_size)},
+       {"arena_block_size", std::to_string(std::min<size_t>(options.write_buffer_size / 8, kMiB))},
+       {"max_bytes_for_level_base", std::to_string(options.max_bytes_for_level_base)},
+       {"target_file_size_base", std::to_string(options.target_file_size_base)}}));
+}
+
 // The blocks of compacted tables stay cached until the cache is full, so the memory of a small
 // database would grow for hours.
 void EvictObsoleteBlocks(rocksdb::DB& database) {
   uint64_t table_bytes = 0;
   database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
-  auto* cache = database.GetOptions().table_factory->GetOptions<rocksdb::Cache>(
-      rocksdb::TableFactory::kBlockCacheOpts());
+  rocksdb::Cache* cache = GetBlockCache(database.GetOptions());
   if (cache->GetUsage() > kMaxCacheToTableRatio * table_bytes) cache->EraseUnRefEntries();
 }
 
@@ -246,6 +261,9 @@ class RocksDbStore final : public KeyValueStore {
     return RunOnWorker(WriteUpdates, std::move(batch));
   }
   Task<Status> Flush() override { return RunOnWorker(FlushMemtables); }
+  Task<Status> SetMemoryBudget(uint64_t budget_bytes) override {
+    return RunOnWorker(ApplyMemoryBudget, budget_bytes);
+  }
   Task<Result<std::vector<CheckpointFile>>> CreateCheckpoint(std::string directory) override {
     return RunOnWorker(WriteCheckpoint, std::move(directory));
   }

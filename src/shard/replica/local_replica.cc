@@ -62,6 +62,18 @@ Task<Status> LocalReplica::Open(ReplicaMemoryBudget budget) {
   return RunExclusively(OpenOrReplaceDatabase());
 }
 
+void LocalReplica::SetMemoryBudget(ReplicaMemoryBudget budget) {
+  budget_ = budget;
+  if (CountFullBuffers() > 0) buffer_filled_.NotifyAll();
+  // RunExclusively reports a failure.
+  tasks_.Spawn([this]() -> Task<> { std::ignore = co_await RunExclusively(ResizeDatabase()); });
+}
+
+Task<Status> LocalReplica::ResizeDatabase() {
+  if (!database_) co_return {};
+  co_return co_await database_->SetMemoryBudget(budget_.database_bytes);
+}
+
 Task<Status> LocalReplica::Discard() {
   return RunExclusively(RemoveFiles(), /*should_clear_failure=*/true);
 }

@@ -7,6 +7,8 @@ namespace epochfs {
 struct ReplicaMemoryBudget {
   uint64_t database_bytes = 0;
   uint64_t write_buffer_bytes = kMiB;
+
+  bool operator==(const ReplicaMemoryBudget&) const = default;
 };
 
 // A server's copy of one shard: a key-value store, and a write buffer of later journal batches.
@@ -21,6 +23,8 @@ class LocalReplica {
 
   // Opens the key-value store unless it is open. One that is damaged is replaced by an empty one.
   Task<Status> Open(ReplicaMemoryBudget budget);
+  // An open key-value store is resized in the background.
+  void SetMemoryBudget(ReplicaMemoryBudget budget);
   // Closes the replica, deletes its files and clears its failure.
   Task<Status> Discard();
 
@@ -68,6 +72,7 @@ class LocalReplica {
   // With `should_keep_files`, they stay in the directory "rolled-back".
   Task<Status> RemoveDatabase(bool should_keep_files = false);
   Task<Status> OpenOrReplaceDatabase();
+  Task<Status> ResizeDatabase();
   Task<Status> RemoveFiles();
   Task<Status> ApplyImage(pb::ShardImage image);
   Task<Status> ReplayJournal(const pb::ShardImage& image);

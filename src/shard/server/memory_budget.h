@@ -7,21 +7,31 @@ namespace epochfs {
 
 struct ShardMemoryBudget {
   ReplicaMemoryBudget replica;
-  // Used only while the shard is active, so they may include a standby's share.
+  // Used only while the shard is active.
   uint64_t cache_bytes = 0;
   uint64_t grant_bytes = 0;
   uint64_t listing_bytes = 0;
+
+  bool operator==(const ShardMemoryBudget&) const = default;
 };
 
-// Returns one shard's share of a server's memory. A server normally holds two shards, one active
-// and one standby, and more if the cluster has fewer servers than shards.
-inline ShardMemoryBudget DivideMemoryBudget(uint64_t server_budget_bytes, const ClusterMap& map) {
+// Returns one shard's share of the memory of the server `server_name`, for its roles in `map`.
+inline ShardMemoryBudget DivideMemoryBudget(uint64_t server_budget_bytes, const ClusterMap& map,
+                                            const std::string& server_name) {
   constexpr uint64_t kMaxWriteBufferBytes = 32 * kMiB;  // A takeover must flush it.
-  // Bounds the error while a new cluster's servers are still joining.
-  constexpr uint64_t kMaxShareCount = 4;
-  const uint64_t server_count = std::max<size_t>(map.metadata_servers().size(), 2);
-  const uint64_t share_count = (2 * map.shard_count() + server_count - 1) / server_count;
-  const uint64_t share = server_budget_bytes / std::min(share_count, kMaxShareCount);
+  // The sums of the parts below, in thirds of a share.
+  constexpr uint64_t kActiveWeight = 4;
+  constexpr uint64_t kStandbyWeight = 2;
+  uint64_t weight = 0;
+  if (const auto server = map.metadata_servers().find(server_name);
+      server != map.metadata_servers().end()) {
+    for (uint32_t index = 0; index < map.shard_count(); ++index) {
+      const pb::ShardAssignment& shard = *map.FindShard(ShardId{index});
+      if (shard.active().instance_id() == server->second.instance_id()) weight += kActiveWeight;
+      if (shard.standby().instance_id() == server->second.instance_id()) weight += kStandbyWeight;
+    }
+  }
+  const uint64_t share = 3 * server_budget_bytes / std::max(weight, kActiveWeight);
   return {.replica = {.database_bytes = share / 2,
                       .write_buffer_bytes = std::min(share / 32, kMaxWriteBufferBytes)},
           .cache_bytes = share / 4,

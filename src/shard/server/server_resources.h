@@ -26,7 +26,7 @@ struct ShardApplication {
 // What the shards of one server process share. The clients are anonymous.
 struct ServerResources {
   ShardMemoryBudget GetShardMemoryBudget() const {
-    return DivideMemoryBudget(options.memory_budget_bytes, map_follower.map());
+    return DivideMemoryBudget(options.memory_budget_bytes, map_follower.map(), server_options.name);
   }
 
   Runtime& runtime;

@@ -129,6 +129,8 @@ Task<Status> ShardActivation::Serve() {
                        .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes,
                        .split_options = server_.options.split};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
+  services_ = services.get();
+  const absl::Cleanup clear_services = [this] { services_ = nullptr; };
   CO_RETURN_IF_ERROR(co_await services->Start());
 
   ShardRouter::Target target(server_.router, writer_.shard_id, *services, journal);
@@ -141,6 +143,11 @@ Task<Status> ShardActivation::Serve() {
   server_.readiness_changed.NotifyAll();
   runtime.ReachTracePoint("shard.serving");
   co_return co_await replica_.WaitForFailure();
+}
+
+void ShardActivation::SetMemoryBudget(const ShardMemoryBudget& budget) {
+  if (state_) state_->store.SetCacheBudget(budget.cache_bytes);
+  if (services_ != nullptr) services_->SetMemoryBudget(budget.grant_bytes, budget.listing_bytes);
 }
 
 void ShardActivation::FillReport(pb::ShardReport& report) const {

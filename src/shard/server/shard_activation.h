@@ -16,6 +16,7 @@ class ShardActivation {
   Task<Status> Run();
 
   void FillReport(pb::ShardReport& report) const;
+  void SetMemoryBudget(const ShardMemoryBudget& budget);
   // Serves kFollowJournal. Requires is_serving(). The task may outlive this object.
   Task<Result<pb::ShardImage>> FollowJournal(const pb::JournalPosition& position);
 
@@ -50,6 +51,7 @@ class ShardActivation {
   StandbyTracker standby_{server_.runtime, manifest_};
   bool are_earlier_leases_over_ = false;
   std::unique_ptr<RecoveredState> state_;
+  ShardServices* services_ = nullptr;      // In the frame of Serve.
   ShardRouter::Target* target_ = nullptr;  // In the frame of Serve.
 };
 

@@ -137,6 +137,11 @@ void ShardHost::SetStandbyReady(bool is_ready) {
   if (std::exchange(is_standby_ready_, is_ready) != is_ready) server_.readiness_changed.NotifyAll();
 }
 
+void ShardHost::SetMemoryBudget(const ShardMemoryBudget& budget) {
+  replica_.SetMemoryBudget(budget.replica);
+  if (activation_ != nullptr) activation_->SetMemoryBudget(budget);
+}
+
 void ShardHost::AddReport(pb::HeartbeatRequest& heartbeat) const {
   if (takeover_requester_id_ != InstanceId{} &&
       takeover_requester_id_ == InstanceId{GetAssignment().writer_instance_id()}) {

@@ -14,6 +14,7 @@ class ShardHost {
   Task<Status> Run(InstanceId instance_id);
 
   void AddReport(pb::HeartbeatRequest& heartbeat) const;
+  void SetMemoryBudget(const ShardMemoryBudget& budget);
 
   // See shard/server/shard_methods.h.
   Task<Result<pb::ShardImage>> FollowJournal(const pb::FollowJournalRequest& request);

@@ -62,6 +62,7 @@ class ShardServer {
     std::vector<Task<Status>> tasks;
     tasks.push_back(SendHeartbeats(map_service));
     tasks.push_back(PersistEpochs());
+    tasks.push_back(UpdateMemoryBudgets());
     tasks.push_back(RunHosts(instance_id));
     co_return co_await WaitForFirst(std::move(tasks));
   }
@@ -87,6 +88,15 @@ class ShardServer {
     };
     co_await RunUntil(start_hosts(), ended.Wait());
     co_return first_status.value_or(Status{});
+  }
+
+  Task<Status> UpdateMemoryBudgets() {
+    ShardMemoryBudget applied_budget;
+    for (;; co_await server_.map_follower.history().epoch_advanced().Wait()) {
+      const ShardMemoryBudget budget = server_.GetShardMemoryBudget();
+      if (std::exchange(applied_budget, budget) == budget) continue;
+      for (ShardHost& host : hosts_) host.SetMemoryBudget(budget);
+    }
   }
 
   Task<Result<InstanceId>> JoinCluster(MapServiceClient& map_service) {

@@ -22,6 +22,7 @@ class JournaledStore final : public ShardStore, public JournalWriter::Listener {
                                                  size_t max_count) override;
   Duration GetCommitLatency() const override { return commit_latency_; }
 
+  void SetCacheBudget(uint64_t budget_bytes) { state_.cache.SetBudget(budget_bytes); }
   HybridClock& clock() { return clock_; }
   FeedBuffer& feed_buffer() { return state_.feed.buffer(); }
 

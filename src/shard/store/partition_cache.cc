@@ -19,10 +19,11 @@ PartitionCache::Pin::Pin(PartitionCache& cache, uint64_t flushed_offset)
   cache.pins_.push_back(*this);
 }
 
-PartitionCache::PartitionCache(uint64_t budget_bytes)
-    : present_{.budget_bytes = budget_bytes},
-      absent_{.budget_bytes = std::min(budget_bytes / kAbsentBudgetDivisor, kMaxAbsentBudget)} {
-  present_.budget_bytes -= absent_.budget_bytes;
+PartitionCache::PartitionCache(uint64_t budget_bytes) { SetBudget(budget_bytes); }
+
+void PartitionCache::SetBudget(uint64_t budget_bytes) {
+  absent_.budget_bytes = std::min(budget_bytes / kAbsentBudgetDivisor, kMaxAbsentBudget);
+  present_.budget_bytes = budget_bytes - absent_.budget_bytes;
 }
 
 PartitionCache::~PartitionCache() {

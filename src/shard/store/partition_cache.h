@@ -69,6 +69,9 @@ class PartitionCache {
   explicit PartitionCache(uint64_t budget_bytes);
   ~PartitionCache();
 
+  // Later transactions evict any excess.
+  void SetBudget(uint64_t budget_bytes);
+
   // Returns nullopt on a miss.
   std::optional<Lookup> Find(Partition partition, std::string_view key);
   // Visits keys like Transaction::Scan, and raises `write_offset` to that of what it saw. On a miss
@@ -133,7 +136,7 @@ class PartitionCache {
   };
   // Replaced by the CLOCK algorithm.
   struct EvictionQueue {
-    uint64_t budget_bytes;
+    uint64_t budget_bytes = 0;
     uint64_t size_bytes = 0;
     List<Entry> entries;
   };

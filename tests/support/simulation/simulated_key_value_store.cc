@@ -91,6 +91,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
     co_return {};
   }
 
+  Task<Status> SetMemoryBudget(uint64_t /*budget_bytes*/) override { co_return {}; }
+
   Task<Status> Flush() override {
     const Semaphore::Permit permit = co_await file_mutex_.Acquire();
     co_return co_await WriteTable();

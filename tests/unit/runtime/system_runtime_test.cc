@@ -102,6 +102,25 @@ TEST_F(SystemRuntimeTest, ResolvesHostNamesAndRejectsMalformedAddresses) {
   EXPECT_OK(runtime_->Run(network.Connect("localhost" + address.substr(address.find(':')))));
 }
 
+TEST_F(SystemRuntimeTest, KeyValueStoreEvictsBlocksWhenItsBudgetShrinks) {
+  constexpr int kKeyCount = 4000;
+  ASSERT_OK_AND_ASSIGN(const auto store,
+                       runtime_->Run(runtime_->disk().OpenKeyValueStore(directory_.path(), {})));
+  std::vector<KeyUpdate> batch(kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index) {
+    batch[index] = {std::to_string(index), runtime_->GetSecureRandomBytes(kKiB)};
+  }
+  ASSERT_OK(runtime_->Run(store->Write(batch)));
+  ASSERT_OK(runtime_->Run(store->Flush()));
+  for (const KeyUpdate& update : batch) ASSERT_OK(runtime_->Run(store->Get(update.key)));
+  const auto is_cached = [&](const KeyUpdate& update) {
+    return store->GetIfCached(update.key).has_value();
+  };
+  EXPECT_EQ(std::ranges::count_if(batch, is_cached), kKeyCount);
+  ASSERT_OK(runtime_->Run(store->SetMemoryBudget(kMiB)));
+  EXPECT_LE(std::ranges::count_if(batch, is_cached), 512);
+}
+
 TEST_F(SystemRuntimeTest, GetIfCachedNeverReturnsAWrongValueWithASmallCache) {
   constexpr int kKeyCount = 50'000;
   const auto get_value = [](int index, int version) {

@@ -18,6 +18,9 @@ class SlowServices final : public ShardServices {
     routes.Add(kGetTakeoverEpoch, &SlowServices::GetTakeoverEpoch);
   }
   Task<Status> Start() override { co_return {}; }
+  void SetMemoryBudget(uint64_t grant_bytes, uint64_t /*listing_bytes*/) override {
+    context_.grant_budget_bytes = grant_bytes;
+  }
 
  private:
   Task<Result<pb::EpochResponse>> GetTakeoverEpoch(CallContext&, pb::ReadManifestRequest&) {
@@ -36,6 +39,7 @@ class ShardServerTest : public testing::Test {
     ShardApplication application = ShardApplication::Create<SlowServices>();
     application.create_services = [this](ShardContext& context) {
       if (context.shard_id == kShard) store = &context.store;
+      contexts[context.shard_id] = &context;
       return std::make_unique<SlowServices>(context);
     };
     return application;
@@ -47,7 +51,8 @@ class ShardServerTest : public testing::Test {
     co_return co_await CallShard(rpc, cluster.follower(), shard_id, kGetTakeoverEpoch, request);
   }
 
-  ShardStore* store = nullptr;  // Of the latest activation of kShard.
+  ShardStore* store = nullptr;                      // Of the latest activation of kShard.
+  std::map<ShardId, const ShardContext*> contexts;  // Of the latest activations.
   Simulator simulator;
   ShardClusterFixture cluster{
       simulator,
@@ -87,6 +92,21 @@ TEST_F(ShardServerTest, HandsAShardBackWithoutALeaseWaitOrAFailedCall) {
     }
   }
   EXPECT_NE(&cluster.GetActiveServer(ShardId{0}), &cluster.GetActiveServer(ShardId{1}));
+}
+
+TEST_F(ShardServerTest, DividesItsMemoryAgainWhenItGainsOrLosesAShard) {
+  simulator.RunFor(10s);
+  EXPECT_EQ(contexts[kShard]->grant_budget_bytes, kMiB);
+  SimulatedProcess& other_server = cluster.GetActiveServer(ShardId{1});
+  other_server.Crash();
+  ASSERT_TRUE(simulator.Run(cluster.WaitUntilShardsServe()));
+  simulator.RunFor(10s);
+  for (const auto& [shard_id, context] : contexts) {
+    EXPECT_EQ(context->grant_budget_bytes, 768 * kKiB);
+  }
+  other_server.Restart();
+  simulator.RunFor(2min);
+  for (const auto& [shard_id, context] : contexts) EXPECT_EQ(context->grant_budget_bytes, kMiB);
 }
 
 TEST_F(ShardServerTest, PredecessorAnswersNoReadOnceItsSuccessorServes) {
