@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/text_file.h"
+#include "fuse/caller.h"
 #include "fuse/process_mappings.h"
 #include "fuse/read_buffer.h"
 #include "fuse/system_call.h"
@@ -21,11 +22,6 @@ namespace {
 constexpr Duration kMaxReadCpuTime = 10ms;
 constexpr Duration kThreadPollInterval = 1ms;
 constexpr int kMaxPollCount = 30'000;  // Outlasts the caller's timeout.
-
-Duration ReadCpuTime(pid_t thread_id) {
-  const auto text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
-  return text ? Duration(std::strtoll(text->c_str(), nullptr, 10)) : Duration::max();
-}
 
 // Returns the calls of those threads that block. /proc does not show that of a runnable thread.
 std::vector<std::pair<pid_t, SystemCall>> ReadBlockedCalls(const std::vector<pid_t>& thread_ids) {

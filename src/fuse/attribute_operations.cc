@@ -165,14 +165,25 @@ Task<Result<pb::Attributes>> TruncateByPath(Request& request, InodeId inode,
 Task<Status> TruncateFile(Request& request, KernelNode node, const pb::AttributeChanges& changes,
                           std::optional<FileHandle> file) {
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  // Only a successful reply makes the kernel discard the truncated pages with their stores.
+  PendingOperations::Guard abandonment;
+  request.SetAbandonmentHandler([&] {
+    if (request.mount().page_cache.MayHavePages(node.inode())) return false;
+    abandonment = request.mount().abandoned_truncations.Begin(node.id);
+    return true;
+  });
   kernel_sizes.BeginTruncation(node);
   const auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
                                          : TruncateByPath(request, node.inode(), changes));
+  abandonment.reset();
+  request.SetAbandonmentHandler([] { return false; });  // The rest waits for no server.
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
   request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());
   if (co_await ReplyWithAttributes(request, node, *attributes)) {
     kernel_sizes.RecordTruncation(node, attributes->size());
+  } else if (request.mount().file_nodes.IsOpen(node.inode())) {
+    co_await request.mount().kernel_cache_updater.RefreshOpenFile(node);
   }
   co_return {};
 }

@@ -138,6 +138,11 @@ bool IsBlockedOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "SZ
 
 bool IsInUninterruptibleSleepOrExited(pid_t thread_id) { return HasStateOrExited(thread_id, "DZ"); }
 
+Duration ReadCpuTime(pid_t thread_id) {
+  const auto text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
+  return text ? Duration(std::strtoll(text->c_str(), nullptr, 10)) : Duration::max();
+}
+
 bool IsBlockedOnPage(pid_t thread_id) {
   return ReadTextFile(fmt::format("/proc/self/task/{}/wchan", thread_id))
       .value_or("")

@@ -49,6 +49,8 @@ bool IsBlockedOrExited(pid_t thread_id);
 bool IsInUninterruptibleSleepOrExited(pid_t thread_id);
 // Returns whether a thread of this process waits for the lock or the writeback of a page.
 bool IsBlockedOnPage(pid_t thread_id);
+// Returns Duration::max() if it is unknown, as after the thread's exit.
+Duration ReadCpuTime(pid_t thread_id);
 
 // Returns 0 for a thread that this process cannot see.
 pid_t ReadProcessId(pid_t thread_id);

@@ -173,6 +173,7 @@ void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply)
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
+  co_await mount.abandoned_truncations.WaitForEnd(node.id, node.id);
   const auto page_read =
       mount.kernel_cache_updater.BeginPageRead(node.inode(), GetPageRange(offset, size));
   CO_ASSIGN_OR_RETURN(BytesList data,
@@ -202,8 +203,11 @@ Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, 
   if (page_cache.has_watched_pages())
     CO_RETURN_IF_ERROR(co_await page_cache.MergeLateStores(node.inode(), offset, size));
   CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
-  if (GetTotalSize(data) == size)
-    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, offset + size));
+  if (const size_t read_size = GetTotalSize(data); read_size > 0) {
+    const uint64_t last_offset = offset + (read_size == size ? size : read_size - 1);
+    CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, last_offset));
+  }
+  CO_RETURN_IF_ERROR(co_await page_cache.PrepareReadReply(node.inode()));
   if (!page_cache.MayHaveAnyWritableMapping()) {
     ReplyWithData(request, std::move(data), /*allows_threaded_reply=*/true);
     co_return {};

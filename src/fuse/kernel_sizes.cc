@@ -19,10 +19,17 @@ constexpr Duration kMaxThreadPollInterval = 50ms;
 constexpr Duration kMinPageReadLockDuration = 50ms;
 // For a refresh whose getattr may wait for the page of the calling read.
 constexpr Duration kPageReadRefreshTimeout = 1s;
+// A thread applies its reply long before it has used this much CPU time.
+constexpr Duration kMaxReplyCpuTime = 10ms;
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 }  // namespace
+
+bool KernelSizes::OpenNode::MayHavePendingChangeReply() const {
+  const pid_t thread_id = sizes.changing_thread.value_or(0);
+  return thread_id != 0 && !is_changing_thread_busy && !IsBlockedOrExited(thread_id);
+}
 
 // Removes the sizes from before another client's writes. Without a writer, no append has taken one.
 Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size,
@@ -30,6 +37,9 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
   OpenNode& state = AcquireNode(node);
   state.opening_threads[file] = thread_id;
   if (!IsWritable(open_flags)) co_return;
+  // The reply to a copy discards the target's pages with their stores.
+  if ((open_flags & O_ACCMODE) == O_RDWR && state.sizes.changing_thread != thread_id)
+    co_await WaitForChangingThread(node);
   const std::optional<pid_t> changing_thread = state.sizes.changing_thread;
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
       (!changing_thread || (changing_thread == thread_id && thread_id != 0) ||
@@ -90,7 +100,12 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
 
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
-  if (HasPaddingBelow(node, size) || state.is_evicted) session_.InvalidateAttributes(node);
+  // The pending reply would lower the size again, which discards the stores beyond it.
+  const bool overtakes_change = state.writer_count > 0 &&
+                                state.sizes.possible.HasValueBelow(size) &&
+                                state.MayHavePendingChangeReply();
+  if (HasPaddingBelow(node, size) || state.is_evicted || overtakes_change)
+    session_.InvalidateAttributes(node);
   if (size < state.raised_size) ++state.decrease_count;
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);
@@ -186,6 +201,10 @@ Task<> KernelSizes::PrepareStatReply(KernelNode node, uint64_t size) {
   const OpenNode* state = FindNode(node);
   if (state == nullptr || !state->sizes.possible.HasValueBelow(size)) co_return;
   if (size > state->ensured_size) StartRaise(node, size, /*should_drop_pages=*/true);
+  if (!state->HasPendingNotification()) co_return;
+  AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await WaitForChangingThread(node);
   // A notification can block on the page of a read that waits for this reply.
   if (state->held_read_count == 0) co_await WaitForNotifications(node, kNotificationTimeout);
 }
@@ -237,9 +256,9 @@ Task<Status> KernelSizes::PreparePageRead(KernelNode node, uint64_t offset, uint
   co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/false);
 }
 
-Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t end_offset) {
+Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t last_offset) {
   const OpenNode* state = FindNode(node);
-  if (state == nullptr || end_offset < state->sizes.last) co_return {};
+  if (state == nullptr || last_offset < state->sizes.last) co_return {};
   co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/true);
 }
 
@@ -247,11 +266,17 @@ Task<> KernelSizes::WaitForChangingThread(KernelNode node) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
   co_await state.delayed_replies.WaitForEnd(0, state.operation_count);
+  if (!state.MayHavePendingChangeReply()) co_return;
   const pid_t thread_id = state.sizes.changing_thread.value_or(0);
-  if (thread_id == 0 || state.is_changing_thread_busy) co_return;
-  for (Duration delay = kMinThreadPollInterval; delay < kNotificationTimeout; delay *= 2) {
-    if (IsBlockedOrExited(thread_id)) co_return;
+  const Duration start_cpu_time = ReadCpuTime(thread_id);
+  for (Duration delay = kMinThreadPollInterval;
+       start_cpu_time != Duration::max() &&
+       ReadCpuTime(thread_id) - start_cpu_time < kMaxReplyCpuTime;
+       delay = std::min(2 * delay, kMaxThreadPollInterval)) {
     co_await runtime_.Sleep(delay);
+    if (is_stopped_ || state.sizes.changing_thread != thread_id ||
+        !state.MayHavePendingChangeReply())
+      co_return;
   }
   state.is_changing_thread_busy = true;
 }

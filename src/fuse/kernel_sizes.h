@@ -46,7 +46,7 @@ class KernelSizes {
   // If the first returns true for a reopened node, refresh its size and then call the second.
   Task<bool> MayHaveEvictedSize(KernelNode node);
   void RecordRestoredSize(KernelNode node);
-  // Call for a setattr, a link or a create, whose reply the kernel never ignores.
+  // Call for a setattr, a link, a create or a copy, whose reply the kernel never ignores.
   void RecordChangingThread(KernelNode node, pid_t thread_id);
   // Enclose the change of a setattr request that sets the size. The node need not be open.
   void BeginTruncation(KernelNode node);
@@ -94,9 +94,10 @@ class KernelSizes {
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
   Task<Status> PreparePageRead(KernelNode node, uint64_t offset, uint64_t length);
-  // The same before the reply to a direct read that was not short.
-  Task<Status> PrepareReadReply(KernelNode node, uint64_t end_offset);
-  // Waits briefly until the kernel has applied the last reply to a setattr or a create.
+  // The same before the reply to a direct read which shows that a byte may be at `last_offset`.
+  Task<Status> PrepareReadReply(KernelNode node, uint64_t last_offset);
+  // Waits until the thread of RecordChangingThread has applied its reply. It needs only CPU time
+  // for that.
   Task<> WaitForChangingThread(KernelNode node);
   // Raises the cached size of an open node if it may be below the file's current `size`, and
   // keeps earlier notifications from raising it further afterwards. Waits for no page.
@@ -119,6 +120,7 @@ class KernelSizes {
     bool HasPendingNotification() const {
       return notifications_sent && !notifications_sent->is_set();
     }
+    bool MayHavePendingChangeReply() const;
 
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
@@ -130,7 +132,7 @@ class KernelSizes {
     uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.
     uint64_t decrease_count = 0;  // Of the replies with a size below raised_size.
     std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
-    bool is_changing_thread_busy = false;   // It did not sleep during WaitForChangingThread.
+    bool is_changing_thread_busy = false;   // It has run long enough to apply its reply.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
     std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
     std::list<uint64_t> delayed_raises;  // The sizes of the notifications that wait for a drop.

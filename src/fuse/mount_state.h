@@ -78,7 +78,8 @@ struct MountState {
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   uint64_t last_directory_handle = 0;
 
-  PendingOperations abandoned_requests;  // Answered for a killed caller. The keys are handles.
+  PendingOperations abandoned_requests;     // Answered for a killed caller. The keys are handles.
+  PendingOperations abandoned_truncations;  // The keys are node ids.
   TaskScope delayed_closes;
   TaskScope requests;
 };

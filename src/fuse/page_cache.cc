@@ -168,10 +168,13 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     if (!attributes) co_return;  // The error concerns no caller.
     co_await cache.kernel_sizes_.FollowGrowth(node, attributes->size(),
                                               /*should_drop_pages=*/true);
-    if (!NeedsGrant() && page_version && *page_version != GetContentVersion(*attributes)) {
-      page_version = GetContentVersion(*attributes);
-      co_await EvictFrom(0);
-    }
+    co_await EvictOtherVersions(GetContentVersion(*attributes));
+  }
+
+  Task<> EvictOtherVersions(ContentVersion version) {
+    if (NeedsGrant() || !page_version || *page_version == version) co_return;
+    co_await EvictFrom(0);
+    page_version = version;
   }
 
   PageCache& cache;
@@ -279,6 +282,11 @@ void PageCache::RecordEviction() {
 bool PageCache::MayHavePages(InodeId inode) const {
   const FilePointer file = FindFile(inode);
   return file && file->has_read_pages;
+}
+
+bool PageCache::MayGetStores(InodeId inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->NeedsGrant();
 }
 
 Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t length) {
@@ -417,6 +425,14 @@ Task<> PageCache::DropOutdatedPages(InodeId inode) {
   const FilePointer file = FindFile(inode);
   if (!file || !file->has_read_pages || client_.HasPageGrant(inode)) co_return;
   if (file->gate.has_pages() || !file->NeedsGrant()) co_await StartRelease(inode);
+}
+
+Task<Status> PageCache::PrepareReadReply(InodeId inode) {
+  const FilePointer file = FindFile(inode);
+  if (!file || !file->has_read_pages || file->NeedsGrant()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(inode));
+  co_await file->EvictOtherVersions(GetContentVersion(attributes));
+  co_return {};
 }
 
 Task<> PageCache::Stop() {

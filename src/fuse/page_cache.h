@@ -45,6 +45,8 @@ class PageCache {
   void RecordEviction();
   // Returns whether a page was read since the file was last closed by all.
   bool MayHavePages(InodeId inode) const;
+  // Returns whether the file is open with O_RDWR.
+  bool MayGetStores(InodeId inode) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
   bool MayHaveWritableMapping(pid_t thread_id) const { return processes_.HasThread(thread_id); }
   bool MayHaveAnyWritableMapping() const { return !processes_.empty(); }
@@ -72,6 +74,8 @@ class PageCache {
 
   // Drops the pages that another client has outdated. Continues if it is cancelled.
   Task<> DropOutdatedPages(InodeId inode);
+  // Call before the reply to a direct read, so that no page is older than its data.
+  Task<Status> PrepareReadReply(InodeId inode);
 
   // Writes back and drops all writable pages, and fails later reads of them. Call before
   // unmounting.

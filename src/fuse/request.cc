@@ -61,7 +61,8 @@ void Request::ScheduleFatalSignalCheck() {
   Runtime& runtime = mount_.runtime;
   runtime.StartTimer(signal_check_timer_, runtime.GetDeadline(kSignalCheckInterval), [this] {
     if (handle_ == nullptr) return;
-    if (HasFatalSignalPending(fuse_req_ctx(handle_)->pid)) {
+    if (HasFatalSignalPending(fuse_req_ctx(handle_)->pid) &&
+        (!abandonment_handler_ || abandonment_handler_())) {
       Abandon();
     } else {
       ScheduleFatalSignalCheck();

@@ -37,6 +37,10 @@ class Request {
       if (argument != nullptr) file_handles_.push_back(argument->fh);
     }
   }
+  // `handler` runs before a fatal signal ends the call, and prevents that by returning false.
+  void SetAbandonmentHandler(std::function<bool()> handler) {
+    abandonment_handler_ = std::move(handler);
+  }
 
   // Calls one of libfuse's fuse_reply_ functions. Returns false if the kernel no longer waits.
   template <typename Function, typename... Arguments>
@@ -82,6 +86,7 @@ class Request {
   bool is_mutation_ = false;
   absl::InlinedVector<uint64_t, 2> file_handles_;
   std::vector<PendingOperations::Guard> abandonment_guards_;
+  std::function<bool()> abandonment_handler_;
   Event interrupted_;
   Timer signal_check_timer_;
 };

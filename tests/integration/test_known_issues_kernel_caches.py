@@ -16,7 +16,7 @@ from harness import Cluster
 from harness.io_uring import IORING_OP_READ, run_io_uring
 from harness.system_calls import RWF_NOAPPEND, write_with_aio
 from harness.waiting import DEFAULT_TIMEOUT_S
-from test_mount_open_files import repeat_calls
+from test_mount_open_files import read_with_sendfile, repeat_calls
 
 Directories = tuple[Path, Path]
 RACE_DURATION_S = 3
@@ -133,3 +133,14 @@ def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> No
                 assert os.pread(target.fileno(), 3, 3) != b"old"
             finally:
                 second.resume()
+
+
+@pytest.mark.xfail(reason="a commit precedes the kernels' update", strict=False)
+def test_copy_is_not_older_than_another_clients_read(cluster: Cluster) -> None:
+    def check_copy() -> None:
+        size = third.stat().st_size
+        assert size == 0 or read_with_sendfile(reader.fileno(), 1, size - 1)
+
+    first, second, third = (cluster.mount() / "file" for _ in range(3))
+    with open(first, "ab", 0) as writer, open(second, "rb", 0) as reader:
+        run_race(check_copy, lambda: writer.write(b"x"))

@@ -2,11 +2,12 @@
 
 import os
 import signal
+import statistics
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from threading import Event, get_native_id
@@ -14,6 +15,8 @@ from threading import Event, get_native_id
 import pytest
 
 from harness import Cluster, Mount, wait_until
+from harness.kernel import requires_shared_mappings
+from test_mount_eviction import start_mapper
 
 pytestmark = pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < 2
@@ -25,6 +28,7 @@ LEASE_DURATION_S = 0.3
 REQUEST_DURATION_S = 0.05  # A slower request makes a test weaker, but does not fail it.
 # The alarm ends the loop if the test is killed.
 BUSY_LOOP = "import signal\nsignal.alarm(5)\nprint(flush=True)\nwhile True: pass"
+DELAYED_BUSY_LOOP = f"import sys\nsys.stdin.read()\n{BUSY_LOOP}"
 
 
 @contextmanager
@@ -232,3 +236,55 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
     run_with_delayed_lookup_reply(
         shared_cluster, remote_path, lambda: path.chmod(0o510), check_mode
     )
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("call", ["fchown"])
+def test_delayed_reply_discards_no_store(cluster: Cluster, call: str) -> None:
+    def run_call() -> None:
+        os.sched_setaffinity(0, {core})
+        if call == "fchown":
+            os.fchown(file.fileno(), -1, os.getegid())
+        else:
+            os.copy_file_range(source.fileno(), file.fileno(), 1, 0, 0)
+
+    def store_byte() -> None:
+        time.sleep(REQUEST_DURATION_S)
+        if call == "fchown":
+            os.truncate(path, offset + 1)
+        assert run_statement(f"mapping[{offset}] = 1")
+
+    first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
+    core = statistics.median_low(os.sched_getaffinity(0))  # The last one can be the disk's.
+    offset = 100_000 if call == "fchown" else 5
+    (first / "source").write_bytes(b"c")
+    path.write_bytes(bytes(offset + 1))
+    with (
+        # A later child's close of `file` would wait for the call.
+        subprocess.Popen([sys.executable, "-c", DELAYED_BUSY_LOOP], stdin=subprocess.PIPE) as loop,
+        start_mapper(first / "file", 0) as run_statement,
+        open(first / "source", "rb") as source,
+        open(os.open(first / "file", os.O_WRONLY), "wb") as file,
+        open(paused / "file", "rb"),
+        ThreadPoolExecutor(1) as caller,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        assert loop.stdin is not None and run_statement("mapping = mmap.mmap(descriptor, 0)")
+        file.truncate(10)
+        old_ctime_ns = path.stat().st_ctime_ns
+        paused.pause()  # The reply waits for the update of its kernel.
+        try:
+            result = caller.submit(run_call)
+            wait_until(lambda: path.stat().st_ctime_ns != old_ctime_ns, "the call is visible")
+            os.sched_setaffinity(loop.pid, {core})
+            os.sched_setscheduler(loop.pid, os.SCHED_FIFO, os.sched_param(1))
+            loop.stdin.close()
+            time.sleep(REQUEST_DURATION_S)
+        finally:
+            paused.resume()
+        store = executor.submit(store_byte)
+        wait([store], timeout=1)
+        loop.kill()
+        assert (result.exception(), store.exception()) == (None, None)
+        assert run_statement("mapping.flush()")
+    assert path.read_bytes()[offset] == 1

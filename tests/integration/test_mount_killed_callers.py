@@ -11,8 +11,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from subprocess import PIPE
 
-from harness import Cluster
+import pytest
+
+from harness import Cluster, wait_until
+from harness.system_calls import get_cached_size
 from test_mount_locks import FLOCK_STRUCT, LockFunction, each_lock_function, open_lock_file
+from test_mount_open_files import read_with_sendfile
 
 
 @contextmanager
@@ -130,3 +134,30 @@ def test_mount_survives_the_release_of_a_killed_writers_file(cluster: Cluster) -
     for _ in range(10):
         assert (first / "data").read_bytes()[1:] == bytes(8191)
         time.sleep(0.1)
+
+
+@pytest.mark.parametrize("has_pages", [False, True])
+def test_truncation_of_a_killed_caller_reaches_its_kernel(
+    cluster: Cluster, has_pages: bool
+) -> None:
+    first, paused = cluster.mount(), cluster.mount()
+    (first / "data").write_bytes(b"old")
+    with (
+        open(first / "data", "r+b", buffering=0) as file,
+        open(paused / "data", "rb"),
+        start_caller(first.path, "", "os.ftruncate(descriptor, 1)") as kill_during_call,
+    ):
+        if has_pages:
+            assert read_with_sendfile(file.fileno(), 3, 0) == b"old"
+        paused.pause()  # The truncation waits for the update of its kernel.
+        try:
+            caller = kill_during_call()
+        finally:
+            paused.resume()
+        caller.wait()
+        wait_until(
+            lambda: get_cached_size(file.fileno()) == len(os.pread(file.fileno(), 3, 0)),
+            "the kernel has the file's size",
+        )
+        file.truncate(3)
+        assert read_with_sendfile(file.fileno(), 3, 0) == os.pread(file.fileno(), 3, 0)

@@ -129,6 +129,25 @@ for index in range({ROUND_COUNT}):
     subprocess.run([sys.executable, "-c", script, *paths], check=True, timeout=DEFAULT_TIMEOUT_S)
 
 
+@pytest.mark.parametrize("stride", [0, 8], ids=["overwrite", "append"])
+def test_copy_is_not_older_than_a_previous_read(
+    mounted_directories: Directories, stride: int
+) -> None:
+    def write_values() -> None:
+        for value in range(10 * ROUND_COUNT):
+            os.pwrite(writer.fileno(), value.to_bytes(8, "big"), value * stride)
+
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as writer, open(second / "file", "rb", 0) as reader:
+        with ThreadPoolExecutor(1) as executor:
+            writes = executor.submit(write_values)
+            while not writes.done():
+                content = os.pread(reader.fileno(), PAGE_SIZE, 0)
+                offset = max(len(content) - 8, 0)
+                assert read_with_sendfile(reader.fileno(), 8, offset) >= content[offset:]
+            writes.result()
+
+
 def test_position_follows_the_appends_and_truncations_of_another_client(
     mounted_directories: Directories
 ) -> None:

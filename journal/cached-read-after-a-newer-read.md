@@ -1,0 +1,14 @@
+# `sendfile` and mappings were older than a previous `pread`
+
+**Found by** an independent test of the core, by a model: 17 to 31% of another client's writes, while they were in progress.
+
+**Cause.** A write is visible at its commit, but updates the kernels only afterwards.
+
+**Fix.** Before it answers a direct read, a mount drops the pages of an older content version, and raises the cached size, also after a short read.
+
+**Test.** `test_copy_is_not_older_than_a_previous_read`; both cases failed before.
+
+**Cost.** A direct read of a contended file whose pages were read takes one more query.
+
+**What remains.** Until the change returns, a mount's cache can be older than what another client has seen (`test_copy_is_not_older_than_another_clients_read`).
+The kernel answers at the end of a file without a request, so no protocol can hold those reads during a commit.

@@ -1,0 +1,21 @@
+# A delayed or missing reply lost stores, or restored truncated data
+
+**Found by** an independent test of the clients, by a model. In each case `msync` succeeded.
+
+The kernel applies a reply only when the calling thread runs, and only if it reports success.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A store beside a `copy_file_range` was lost, in 2 to 4% of the rounds | The caller discards the target's pages, including one that was loaded after the reply | A copy to a file that is open with `O_RDWR` uses the kernel's fallback. Such an open waits for the thread of an earlier copy |
+| A store to an appended page was lost beside the `fchmod` of a starved thread | The mount waited 200 ms for that thread and then raised the size, which the reply lowered again | It waits until the thread blocks or has used 10 ms of CPU time. Meanwhile the kernel ignores other replies with a larger size |
+| After a killed `ftruncate` took effect, a writeback restored the old content | The caller got `EINTR`, so the kernel kept its pages and size | A signal does not end the truncation of a file with loaded pages. Otherwise page reads wait for it, and the mount then refreshes the size |
+
+Holding the page reads after a copy was rejected: the discard waits for the held page, and then races with the store. So was dropping the pages after
+a killed truncation: their writebacks would wait for the next truncation, which must wait for them.
+
+**Tests.** `test_delayed_reply_discards_no_store` and `test_truncation_of_a_killed_caller_reaches_its_kernel`; each case failed before.
+
+**Cost.** That fallback makes one durable write per 64 KiB. A starved thread delays other clients' appends to its file. In an outage, the truncation of
+a mapped file cannot be killed.
+
+**What remains.** The mount cannot wait for a thread outside its PID namespace.
