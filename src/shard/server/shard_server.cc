@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/checksum.h"
 #include "map/cluster_id_file.h"
 #include "map/heartbeat_sender.h"
 #include "runtime/wait_for_first.h"
@@ -14,6 +15,18 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kEpochPersistInterval = 30s;
+
+std::string FormatEpochFile(uint64_t epoch) {
+  return fmt::format("{} {:08x}\n", epoch, ComputeCrc32c(std::to_string(epoch)));
+}
+
+// Releases before 0.2.0 wrote no checksum.
+std::optional<uint64_t> ParseEpochFile(const std::string& content) {
+  uint64_t epoch = 0;
+  if (!absl::SimpleAtoi(content.substr(0, content.find(' ')), &epoch)) return std::nullopt;
+  if (content.contains(' ') && content != FormatEpochFile(epoch)) return std::nullopt;
+  return epoch;
+}
 
 class ShardServer {
  public:
@@ -158,8 +171,8 @@ class ShardServer {
     const Result<std::string> content = co_await disk.ReadFile(GetEpochPath());
     if (HasErrorCode(content, ErrorCode::kNotFound)) co_return {};
     CO_RETURN_IF_ERROR(content);
-    if (uint64_t epoch = 0; absl::SimpleAtoi(*content, &epoch)) {
-      persisted_epoch_ = epoch;
+    if (const std::optional<uint64_t> epoch = ParseEpochFile(*content)) {
+      persisted_epoch_ = *epoch;
     } else {
       LOG(kWarning, "ignoring the damaged file {}", GetEpochPath());
     }
@@ -171,7 +184,7 @@ class ShardServer {
       if (persisted_epoch_ >= ToInteger(map_.epoch())) continue;
       persisted_epoch_ = ToInteger(map_.epoch());
       CO_RETURN_IF_ERROR(co_await server_.runtime.disk().ReplaceFile(
-          GetEpochPath(), fmt::format("{}\n", persisted_epoch_)));
+          GetEpochPath(), FormatEpochFile(persisted_epoch_)));
       CO_RETURN_IF_ERROR(co_await cluster_id_file_.Write(map_.history_id()));
     }
   }
