@@ -51,8 +51,13 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
           ? co_await TakeAppliedCopy(request, node.inode(), file, offset, data)
           : 0;
   if (applied_size == 0) {
-    CO_RETURN_IF_ERROR(
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t actual_offset,
         co_await WriteOrAppend(request, file, node, offset, write.data, (flags & O_APPEND) != 0));
+    if (actual_offset > offset) {  // The reply raises the cached size only to the requested end.
+      if (const auto attributes = co_await mount.client.GetAttributes(node.inode()))
+        co_await mount.kernel_sizes.EnsureSize(node, attributes->size());
+    }
   }
   if (!mount.page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
   ReplyWithWrittenSize(request, node, offset, applied_size == 0 ? data.size() : applied_size);

@@ -89,6 +89,16 @@ def test_copy_at_the_end_follows_appends(mounted_directories: Directories, copy:
     assert (first / "target").read_bytes() == b"first second"
 
 
+def test_copy_includes_both_of_two_overlapping_appends(mounted_directories: Directories) -> None:
+    with ExitStack() as stack, ThreadPoolExecutor() as executor:
+        files = [stack.enter_context(open(path / "log", "a+b", 0)) for path in mounted_directories]
+        target = stack.enter_context(open(os.devnull, "wb"))
+        for index in range(30):
+            list(executor.map(lambda file: os.write(file.fileno(), b"x"), files))
+            for file in files:
+                assert os.sendfile(target.fileno(), file.fileno(), 2 * index + 1, 1) == 1
+
+
 def test_seek_to_the_end_is_exact_after_a_copy(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     with open(first / "source", "wb", 0) as writer, open(second / "target", "wb", 0) as target:
