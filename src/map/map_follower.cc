@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "map/leader_redirect.h"
 #include "map/map_methods.h"
 #include "runtime/backoff.h"
 
@@ -129,6 +130,9 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
   if (update) {
     map_service_fetch_time_.reset();
   } else {
+    AddLeaderAddress(update.error(), options_.source == MapSource::kRelays
+                                         ? options_.map_service_addresses
+                                         : options_.source_addresses);
     HandleRelayFailure();
   }
   co_return update;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "map/leader_redirect.h"
 #include "runtime/backoff.h"
 
 namespace epochfs {
@@ -87,10 +88,12 @@ Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
   std::string failure;
   for (size_t attempt_count = 1;; ++attempt_count) {
     const size_t index = leader_index_;
+    const Address address = map_addresses_[index];  // Another call may extend the list.
     const Status status =
-        co_await pool_.Call(identity, method, map_addresses_[index], request, response,
+        co_await pool_.Call(identity, method, address, request, response,
                             {.timeout = std::min(attempt_timeout, deadline - runtime().GetTime())});
     if (status || !IsTransientError(status.error().code)) co_return status;
+    AddLeaderAddress(status.error(), map_addresses_);
     // The leader's own error says more than the others' refusals.
     if (failure.empty() || status.error().code == ErrorCode::kUnavailable)
       failure = status.error().message;

@@ -91,16 +91,22 @@ def test_revocation_ends_consumers_and_administrators(shared_cluster: Cluster) -
     assert top.returncode == 3
 
 
-@pytest.mark.parametrize("role", ["metadata", "storage"])
-def test_server_refuses_a_revoked_key_by_itself(shared_cluster: Cluster, role: str) -> None:
-    """`client list` needs only the map, which these servers also supply."""
-    config_path = shared_cluster.create_key(role, "admin")
+def create_admin_key_for_server(cluster: Cluster, key_name: str, server_name: str) -> Path:
+    """Return the path of a configuration whose only map server is the node `server_name`."""
+    config_path = cluster.create_key(key_name, "admin")
     config = config_path.read_text()
-    address = shared_cluster.get_node(f"{role}-0").address
+    address = cluster.get_node(server_name).address
     config_path.write_text(
         f'{config[:config.index("[[node]]")]}[[node]]\n'
         f'name = "map-0"\nrole = "map"\naddress = "{address}"\ndata_directory = "unused"\n'
     )
+    return config_path
+
+
+@pytest.mark.parametrize("role", ["metadata", "storage"])
+def test_server_refuses_a_revoked_key_by_itself(shared_cluster: Cluster, role: str) -> None:
+    """`client list` needs only the map, which these servers also supply."""
+    config_path = create_admin_key_for_server(shared_cluster, role, f"{role}-0")
     command = ("client", "list", "--config", config_path)
     shared_cluster.run(*command)
     shared_cluster.run("key", "revoke", role)

@@ -1,16 +1,15 @@
 """Open issues of the map service."""
 
-import shutil
 from contextlib import suppress
 
 import pytest
 
 from checker.faults import has_problem
-from epochfs import Client
 from harness import Cluster, wait_until
 from stored_cluster import CLUSTER_OPTIONS, ETCD_KEY_RANGE, call_etcd
 from test_cluster_identity import erase_etcd, start_until_halted
-from test_keys import get_key_states
+from test_etcd_replacement import change_ports
+from test_keys import create_admin_key_for_server, get_key_states
 
 
 @pytest.mark.xfail(reason="it needs `map restore`", raises=AssertionError, strict=True)
@@ -45,32 +44,26 @@ def test_forced_restore_without_mirrors_keeps_a_revocation(unstarted_cluster: Cl
     assert get_key_states(cluster)["host"] == "revoked"
 
 
-@pytest.mark.xfail(
-    reason="no surviving state records the first restore", raises=AssertionError, strict=False
-)
-def test_two_forced_restores_from_one_backup_issue_different_ids(
-    unstarted_cluster: Cluster,
-) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all("--metadata-servers", 1, "--storage-nodes", 3)
-    backup_path = cluster.directory / "map.backup"
-    cluster.run("map", "backup", backup_path)
-    erase_etcd(cluster)
-    cluster.stop_all()
-    node_directory = cluster.directory / "nodes"
-    snapshot_directory = node_directory.rename(cluster.directory / "snapshot")
+@pytest.mark.xfail(reason="no server can tell it", raises=AssertionError, strict=False)
+def test_isolated_server_refuses_a_revoked_key(cluster: Cluster) -> None:
+    config_path = create_admin_key_for_server(cluster, "host", "storage-1")
+    command = ("client", "list", "--config", config_path)
+    cluster.run(*command)
+    cluster.pause_nodes("storage-1")
+    wait_until(lambda: has_problem(cluster, "node_down"), "storage-1 is down")
+    cluster.spawn("key", "revoke", "host")
+    wait_until(lambda: get_key_states(cluster)["host"] == "revoked", "the key is revoked")
+    cluster.kill_nodes(*cluster.list_node_names("map"), *cluster.list_node_names("metadata"))
+    cluster.resume_nodes("storage-1")
+    assert cluster.run(*command, check=False).returncode != 0
 
-    def restore_and_create_inode() -> int:
-        ignore = shutil.ignore_patterns("map-backup")
-        shutil.copytree(snapshot_directory, node_directory, ignore=ignore)
-        cluster.start_nodes(*cluster.list_node_names("etcd"), *cluster.list_node_names("map"))
-        cluster.run("map", "restore", backup_path, "--force")
-        cluster.start_all()
-        with Client(cluster.config_path) as client:
-            client.mkdir("/directory")
-            inode = client.scandir("/")["directory"].inode
-        cluster.stop_all()
-        shutil.rmtree(node_directory)
-        return inode
 
-    assert restore_and_create_inode() != restore_and_create_inode()
+@pytest.mark.xfail(reason="nodes know only the old addresses", raises=AssertionError, strict=False)
+def test_nodes_find_map_servers_that_have_all_moved(cluster: Cluster) -> None:
+    names = cluster.list_node_names("map")
+    cluster.kill_nodes(*names)
+    change_ports(cluster, *names)
+    cluster.start_nodes(*names)
+    with suppress(TimeoutError):
+        wait_until(lambda: has_problem(cluster, "node_down"), "a node is down", timeout_s=120)
+    assert not has_problem(cluster, "node_down")

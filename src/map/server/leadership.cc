@@ -48,7 +48,7 @@ Leadership::Leadership(Runtime& runtime, ConsensusStore& store, const Address& a
 }
 
 Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Address address,
-                                     TimePoint& last_read_time) {
+                                     TimePoint& last_read_time, Address& leader_address) {
   Runtime& runtime = rpc.runtime();
   Backoff backoff(runtime, 10ms, kCandidatePollInterval);
   ConsensusStore::Entry observed_entry{.revision = -1};
@@ -59,6 +59,8 @@ Task<Leadership> Leadership::Acquire(RpcClient rpc, ConsensusStore& store, Addre
     was_reachable = entry.has_value();
     if (!entry) continue;
     last_read_time = runtime.GetTime();
+    if (pb::MapLeaderRecord record; record.ParseFromString(entry->value))
+      leader_address = record.address();
     const bool has_changed = observed_entry.revision != entry->revision;
     if (has_changed && !IsRepeatedAcquisition(observed_entry, *entry)) {
       expiry_time = runtime.GetTime() + kLeaderTimeout;

@@ -16,10 +16,10 @@ inline constexpr Duration kLeaderTimeout = 4s;
 // One term of leadership.
 class Leadership {
  public:
-  // Waits until the server at `address` has become the leader. Sets `last_read_time` whenever it
-  // has read etcd.
+  // Waits until the server at `address` has become the leader. Sets `last_read_time` and
+  // `leader_address` whenever it has read etcd.
   static Task<Leadership> Acquire(RpcClient rpc, ConsensusStore& store, Address address,
-                                  TimePoint& last_read_time);
+                                  TimePoint& last_read_time, Address& leader_address);
 
   ConsensusStore& store() const { return store_; }
   int64_t revision() const { return revision_; }

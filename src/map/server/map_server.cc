@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "map/key_policy.h"
+#include "map/leader_redirect.h"
 #include "map/server/admin_service.h"
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
@@ -103,7 +104,7 @@ class MapServer::Impl {
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
     while (true) {
       Error error = co_await RunTerm(co_await Leadership::Acquire(
-          rpc_, *store_, server_options_.address, last_etcd_read_time_));
+          rpc_, *store_, server_options_.address, last_etcd_read_time_, leader_address_));
       last_etcd_read_time_ = std::max(rpc_.runtime().GetTime(), candidacy_time_);
       if (error.code == ErrorCode::kCorrupt) co_return std::unexpected(std::move(error));
       LOG(kWarning, "{} is no longer the map leader: {}", server_options_.name, error.message);
@@ -124,9 +125,7 @@ class MapServer::Impl {
         method, [=, this](CallContext& context, Request& request) -> Task<Result<Response>> {
           const std::shared_ptr<Term> term = term_;
           if (term == nullptr) {
-            co_return MakeError(ErrorCode::kWrongServer,
-                                "{} is not the map leader (a leader needs a majority of etcd)",
-                                server_options_.name);
+            co_return MakeNotLeaderError(server_options_.name, leader_address_);
           }
           Committer& committer = term->committer;
           if (!options.is_served_when_halted) CO_RETURN_IF_ERROR(committer.CheckNotHalted());
@@ -221,6 +220,7 @@ class MapServer::Impl {
   RpcClient rpc_{pool_};
   std::shared_ptr<Term> term_;  // Null unless this server is the leader.
   TimePoint last_etcd_read_time_ = rpc_.runtime().GetTime();  // As a candidate.
+  Address leader_address_;                                    // As of that time.
   TimePoint candidacy_time_;
   TimePoint next_resignation_time_;
   RpcServer server_;

@@ -1,6 +1,7 @@
 #include "shard/store/journaled_store.h"
 
 #include "base/metrics.h"
+#include "base/rollback_id_offset.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"
 
@@ -44,15 +45,20 @@ Task<Status> JournaledStore::Load(uint64_t rollback_count, uint64_t initial_roll
   pb::ShardCounters& counters = state_.counters;
   clock_.ObserveTimestamp(counters.clock_ns());
   CO_RETURN_IF_ERROR(co_await state_.feed.Load(database, counters));
+  uint64_t id_offset = 0;
   // Other processes may still know the ids and record numbers that the lost batches issued.
   if (counters.rollback_count() < rollback_count) {
-    const uint64_t skipped_count = (rollback_count - counters.rollback_count()) * kRollbackIdMargin;
+    if (rollback_count > initial_rollback_count)
+      id_offset = ComputeRollbackIdOffset(runtime_.GetWallTimeNs() - counters.clock_ns());
+    const uint64_t skipped_count =
+        ((rollback_count - counters.rollback_count()) * kRollbackIdMargin) + id_offset;
     counters.set_allocated_id_count(counters.allocated_id_count() + skipped_count);
     counters.set_rollback_count(rollback_count);
     if (rollback_count > initial_rollback_count)
       state_.feed.AddRollbackRecord(skipped_count, clock_.GenerateTimestamp(), counters);
   }
-  state_.committed_id_count = counters.allocated_id_count();
+  // Until the first commit, a successor may compute a smaller offset.
+  state_.committed_id_count = counters.allocated_id_count() - id_offset;
   co_return {};
 }
 

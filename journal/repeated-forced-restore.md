@@ -1,0 +1,15 @@
+# Two forced restores from one backup issued the same ids
+
+**Found by** a review of the restore, by a model. **Symptom:** two different files got one inode number.
+
+**Cause.** Each restore skipped a fixed count of ids from the same state. Without copies of the map, nothing records the first restore.
+
+**Fix.** Only the clock differs, so a rollback also skips 3,815 ids for each second since the shard's last surviving change.
+The count wraps at 2^38, so that a wrong clock takes at most 3% of a shard's ids.
+
+**Limit.** Ids can still repeat if a shard issues more than that on average between the two restores, or if the clock is set back.
+No exact fix exists without surviving state. A rate that covers a saturated shard, 61,000 a second, would use up the 43 bits in four
+years; a random multiple of 2^32 would take feed record numbers backward half of the time. Epochs, node ids and group ids still repeat:
+a higher epoch would hide a disk that returns from the first restore.
+
+**Test.** `test_repeated_restore.py` fails without the fix. **Cost:** 1.4% of a shard's ids for each year that it is rolled back or idle.
