@@ -1,7 +1,7 @@
 # Wrong answers that the kernel gives without the mount
 
 These were found by models' audits, and remain open. `test_known_issues_kernel_caches.py` has a test for each.
-`kernel-file-cache.md` covers the position after overlapping appends, the owner of a directory and a stopped mount.
+`kernel-file-cache.md` covers the position after overlapping appends and a stopped mount.
 
 ## No fix in the mount
 

@@ -77,7 +77,6 @@ These were rejected by reasoning, not built.
 - While a change is in progress, one mount can see it before another mount's cached pages do.
 - The position after an append is the cached size plus the count. The reply has no offset, and no request sets the position,
   so it is wrong if another client's append falls between the start of the call and its commit.
-- `fchmod` of a directory still checks the cached owner. A shard does not know which directories are open.
 
 ## Tests
 

@@ -114,6 +114,8 @@ void ClientInstance::HandleCheck(const pb::Revocation& check) {
 
 Task<> ClientInstance::UpdateKernelCache(const pb::Revocation& check) {
   KernelCacheObserver* const observer = options_.kernel_cache_observer;
+  if (observer != nullptr && check.has_attributes() && !S_ISREG(check.attributes().mode()))
+    co_return co_await observer->UpdateOwner(check.attributes());
   const InodeReference inode = cache_.GetInode(InodeId{check.inode()});
   if (observer == nullptr || inode->open_count == 0) co_return;
   if (check.has_attributes()) inode->UpdateAttributes(check.attributes());

@@ -55,7 +55,8 @@ class ClientInstance final : private SessionObserver {
     return cache_.ListOpenInodes(shard_id);
   }
   bool IsSessionNeeded(ShardId shard_id) const override {
-    return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty();
+    const KernelCacheObserver* const observer = options_.kernel_cache_observer;
+    return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty() || (observer != nullptr && observer->MayHaveOpenDirectoryOrFifo(shard_id));
   }
 
   const ClientOptions& options_;

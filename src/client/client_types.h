@@ -48,6 +48,9 @@ class KernelCacheObserver {
   virtual Task<> WaitForPageReads(InodeId inode) = 0;
   virtual Task<> DropPages(InodeId inode) = 0;
   virtual Task<> UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) = 0;
+  // For a directory or a FIFO. Its shard reports a new owner only while the client has a session.
+  virtual Task<> UpdateOwner(pb::Attributes attributes) = 0;
+  virtual bool MayHaveOpenDirectoryOrFifo(ShardId shard_id) const = 0;
 };
 
 struct ClientOptions {

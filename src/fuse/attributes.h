@@ -25,6 +25,7 @@ class ReportedAttributes {
   // Finds only recently recorded inodes.
   std::optional<pb::Attributes> Find(InodeId inode) const { return attributes_.Find(inode); }
   bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
+  bool HasFifo(ShardId shard_id) const { return fifo_shards_.contains(shard_id); }
   // Increases with each Record.
   uint64_t sequence() const { return sequence_; }
   // Returns whether the inode's names were recorded by `sequence`, and are still the same in
@@ -63,6 +64,7 @@ class ReportedAttributes {
   GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;
   GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;
   absl::flat_hash_set<InodeId> set_id_inodes_;
+  absl::flat_hash_set<ShardId> fifo_shards_;
 };
 
 }  // namespace epochfs::fuse

@@ -34,14 +34,15 @@ constexpr uint64_t kDotDotCookie = 2;
 // Both kinds of handle are keys of MountState::abandoned_requests.
 constexpr uint64_t kDirectoryHandleBit = uint64_t{1} << 63;
 
-Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* /*file_info*/) {
+Task<Status> OpenDirectory(Request& request, KernelNode node, fuse_file_info* /*file_info*/) {
   MountState& mount = request.mount();
   fuse_file_info file_info{};
   file_info.fh = kDirectoryHandleBit | ++mount.last_directory_handle;
   if (request.Reply(fuse_reply_open, &file_info)) {
     const auto stream =
-        std::make_shared<DirectoryStream>(DirectoryStream{.directory = InodeId{inode}});
+        std::make_shared<DirectoryStream>(DirectoryStream{.directory = node.inode()});
     mount.directory_streams.emplace(file_info.fh, stream);
+    mount.open_directories.emplace(file_info.fh, node);
     request.thread().directory_stream = stream;
   }
   co_return {};
@@ -49,6 +50,7 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t inode, fuse_file_info* /
 
 Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
   request.mount().directory_streams.erase(file_info->fh);
+  request.mount().open_directories.erase(file_info->fh);
   co_return {};
 }
 

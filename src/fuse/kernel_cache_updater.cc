@@ -75,6 +75,34 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
     mount_.reported_attributes.ConfirmOwner(attributes);
 }
 
+Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {
+  const InodeId inode{attributes.inode()};
+  std::map<uint64_t, bool> may_be_open_by_node_id;
+  if (S_ISFIFO(attributes.mode())) may_be_open_by_node_id[ToInteger(inode)] = true;
+  if (inode == mount_.session.root().inode()) may_be_open_by_node_id[mount_.session.root().id] = false;
+  for (const auto& location : mount_.directory_nodes.ListLocations(inode)) {  // An open may follow.
+    if (const auto node = mount_.directory_nodes.FindNode(location)) may_be_open_by_node_id[node->id] = false;
+  }
+  for (const auto& [handle, node] : mount_.open_directories) {
+    if (node.inode() == inode) may_be_open_by_node_id[node.id] = true;
+  }
+  for (const auto& [node_id, may_be_open] : may_be_open_by_node_id) {
+    co_await mount_.kernel_sizes.WaitForChangingThread(node_id);
+    if (!mount_.session.InvalidateAttributes(node_id)) continue;
+    AttributeRefresher::Target target{.node = node_id, .should_search_all_processes = may_be_open};
+    if (node_id == mount_.session.root().id) target.path = mount_.mount_point;
+    co_await mount_.kernel_sizes.refresher().RefreshAttributes(std::move(target), nullptr);
+  }
+}
+
+// The kernel reports no open of a FIFO.
+bool KernelCacheUpdater::MayHaveOpenDirectoryOrFifo(ShardId shard_id) const {
+  return mount_.reported_attributes.HasFifo(shard_id) ||
+         std::ranges::any_of(mount_.open_directories, [shard_id](const auto& entry) {
+           return GetShard(entry.second.inode()) == shard_id;
+         });
+}
+
 // In a deadlock, the shard evicts this mount.
 Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
                                                KnownAttributesGetter get_attributes) {

@@ -44,6 +44,8 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   Task<> WaitForPageReads(InodeId inode) override;
   Task<> DropPages(InodeId inode) override;
   Task<> UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) override;
+  Task<> UpdateOwner(pb::Attributes attributes) override;
+  bool MayHaveOpenDirectoryOrFifo(ShardId shard_id) const override;
   Task<> DropPagesAroundReads(InodeId inode);
 
   MountState& mount_;

@@ -76,6 +76,7 @@ struct MountState {
   TimePoint next_refusal_warning_time;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
+  absl::flat_hash_map<uint64_t, KernelNode> open_directories;  // Both have handles as keys.
   uint64_t last_directory_handle = 0;
 
   PendingOperations abandoned_requests;     // Answered for a killed caller. The keys are handles.

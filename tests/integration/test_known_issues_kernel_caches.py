@@ -2,8 +2,6 @@
 
 import fcntl
 import os
-import subprocess
-import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -15,12 +13,10 @@ import pytest
 from harness import Cluster
 from harness.io_uring import IORING_OP_READ, run_io_uring
 from harness.system_calls import RWF_NOAPPEND, write_with_aio
-from harness.waiting import DEFAULT_TIMEOUT_S
 from test_mount_open_files import read_with_sendfile, repeat_calls
 
 Directories = tuple[Path, Path]
 RACE_DURATION_S = 3
-USER_ID = 61001
 
 
 def run_race(check: Callable[[], None], *background_calls: Callable[[], object]) -> None:
@@ -95,26 +91,6 @@ def test_lock_on_a_directory_excludes_another_client(mounted_directories: Direct
             descriptor = os.open(directory, os.O_RDONLY)
             stack.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
-@pytest.mark.xfail(
-    reason="fchmod checks the kernel's cached owner",
-    raises=subprocess.CalledProcessError,
-    strict=True,
-)
-def test_new_owner_can_change_the_mode_of_an_open_directory(
-    mounted_directories: Directories
-) -> None:
-    script = f"""
-import os, sys
-descriptor = os.open(sys.argv[2], os.O_RDONLY)
-os.chown(sys.argv[1], {USER_ID}, -1)
-os.seteuid({USER_ID})
-os.fchmod(descriptor, 0o750)
-"""
-    command = [sys.executable, "-c", script, *map(str, mounted_directories)]
-    subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT_S)
 
 
 @pytest.mark.xfail(reason="the kernel's pages have no timeout", strict=False)

@@ -186,6 +186,28 @@ for user_id in range({USER_ID}, {USER_ID} + 200):
         subprocess.run([sys.executable, "-c", script, *paths], check=True, timeout=300)
 
 
+@requires_root
+@each_refresh_method
+def test_new_owner_can_change_the_mode_of_an_open_directory_or_fifo(
+    cluster: Cluster, command_prefix: tuple[str, ...]
+) -> None:
+    script = f"""
+import os, sys
+descriptor = os.open(sys.argv[2], os.O_RDONLY | os.O_NONBLOCK)
+for user_id in range({USER_ID}, {USER_ID} + 2):
+    os.chown(sys.argv[1], user_id, -1)
+    os.seteuid(user_id)
+    os.fchmod(descriptor, 0o755)
+    os.seteuid(0)
+"""
+    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    os.mkdir(first / "directory")
+    os.mkfifo(first / "fifo")
+    for name in "directory", "fifo", ".":
+        command = [sys.executable, "-c", script, str(first / name), str(second / name)]
+        subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT_S)
+
+
 def test_write_of_a_library_client_waits_for_a_paused_reader(cluster: Cluster) -> None:
     mount = cluster.mount()
     with epochfs.Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:

@@ -1,6 +1,7 @@
 #include "metadata/files/mount_refresh_service.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
 
 #include "metadata/sessions/session_table.h"
 #include "protocol/metadata_methods.h"
@@ -10,6 +11,11 @@ namespace {
 
 constexpr Duration kGrantPollInterval = 100ms;
 constexpr Duration kRetryInterval = kSessionLease;
+
+// A shard does not know which mounts have a directory or a FIFO open.
+bool IsForAllMounts(const pb::Revocation& check) {
+  return check.has_attributes() && !S_ISREG(check.attributes().mode());
+}
 
 }  // namespace
 
@@ -36,8 +42,14 @@ Task<Result<pb::EmptyResponse>> MountRefreshService::RefreshMounts(
       pb::EmptyResponse response,
       co_await executor_.ExecuteQuery<pb::EmptyResponse>(call, request.header(), body));
   TaskScope checks;
+  if (IsForAllMounts(check)) {
+    for (const auto& [instance_id, session] : executor_.session_table().sessions()) {
+      if (session->grants.is_mount && instance_id != call.instance_id) checks.Spawn(RefreshMount(session, check));
+    }
+  } else {
   for (const InstanceId mount_id : capabilities_.ListOtherMounts(call.instance_id, inode_id))
     checks.Spawn(RefreshMount(executor_.session_table().FindSession(mount_id), check));
+  }
   while (!co_await RunUntil(checks.Join(), runtime_.Sleep(kRetryInterval))) {
     // A deposed server gets no answers. It fails this transaction, so the client retries.
     CO_ASSIGN_OR_RETURN(
@@ -52,10 +64,13 @@ Task<> MountRefreshService::RefreshMount(SessionPointer session, pb::Revocation 
   const GrantKey key{pb::CAPABILITY_OPEN, InodeId{check.inode()}};
   const auto age = session->kernel_check_ages.emplace(session->kernel_check_ages.end());
   const absl::Cleanup remove_age = [&] { session->kernel_check_ages.erase(age); };
+  const auto may_be_open = [&] {
+    return IsForAllMounts(check) ? session->state == SessionState::kConnected : capabilities_.FindGrant(session->instance_id(), key) != nullptr;
+  };
   Event answered;
   TaskScope queries;
   TimePoint next_query_time = runtime_.GetTime();
-  while (!answered.is_set() && capabilities_.FindGrant(session->instance_id(), key) != nullptr) {
+  while (!answered.is_set() && may_be_open()) {
     if (runtime_.GetTime() >= next_query_time) {  // A reconnection loses the queued checks.
       next_query_time = runtime_.GetDeadline(kRetryInterval);
       queries.Spawn([&]() -> Task<> {

@@ -17,6 +17,8 @@ class KernelCacheTest : public ClientTest, public KernelCacheObserver {
 
   Task<> WaitForPageReads(InodeId /*inode*/) override { co_return; }
   Task<> DropPages(InodeId /*inode*/) override { co_return; }
+  Task<> UpdateOwner(pb::Attributes /*attributes*/) override { co_return; }
+  bool MayHaveOpenDirectoryOrFifo(ShardId /*shard_id*/) const override { return false; }
   Task<> UpdateAttributes(InodeId /*inode*/, KnownAttributesGetter /*get_attributes*/) override {
     co_await Sleep(update_duration_);
     is_updated_ = true;
