@@ -15,7 +15,8 @@ a killed truncation: their writebacks would wait for the next truncation, which 
 
 **Tests.** `test_delayed_reply_discards_no_store` and `test_truncation_of_a_killed_caller_reaches_its_kernel`; each case failed before.
 
-**Cost.** That fallback makes one durable write per 64 KiB. A starved thread delays other clients' appends to its file. In an outage, the truncation of
+**Cost.** That fallback makes one durable write per 64 KiB: on a loaded machine, 16 MiB took 1.39, 1.50 and 2.45 s, against 0.18, 0.20 and 0.12 s
+with `O_WRONLY`. A starved thread delays other clients' appends to its file. In an outage, the truncation of
 a mapped file cannot be killed.
 
 **What remains.** The mount cannot wait for a thread outside its PID namespace.

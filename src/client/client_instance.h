@@ -56,7 +56,8 @@ class ClientInstance final : private SessionObserver {
   }
   bool IsSessionNeeded(ShardId shard_id) const override {
     const KernelCacheObserver* const observer = options_.kernel_cache_observer;
-    return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty() || (observer != nullptr && observer->MayHaveOpenDirectoryOrFifo(shard_id));
+    return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty() ||
+           (observer != nullptr && observer->MayHaveOpenDirectoryOrFifo(shard_id));
   }
 
   const ClientOptions& options_;

@@ -79,9 +79,11 @@ Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {
   const InodeId inode{attributes.inode()};
   std::map<uint64_t, bool> may_be_open_by_node_id;
   if (S_ISFIFO(attributes.mode())) may_be_open_by_node_id[ToInteger(inode)] = true;
-  if (inode == mount_.session.root().inode()) may_be_open_by_node_id[mount_.session.root().id] = false;
+  if (inode == mount_.session.root().inode())
+    may_be_open_by_node_id[mount_.session.root().id] = false;
   for (const auto& location : mount_.directory_nodes.ListLocations(inode)) {  // An open may follow.
-    if (const auto node = mount_.directory_nodes.FindNode(location)) may_be_open_by_node_id[node->id] = false;
+    if (const auto node = mount_.directory_nodes.FindNode(location))
+      may_be_open_by_node_id[node->id] = false;
   }
   for (const auto& [handle, node] : mount_.open_directories) {
     if (node.inode() == inode) may_be_open_by_node_id[node.id] = true;

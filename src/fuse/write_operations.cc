@@ -81,9 +81,10 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
   co_return {};
 }
 
-// After a copy, the kernel discards the target's pages with their stores. Its fallback keeps them.
+// When the caller of a copy next runs, the kernel discards the target's pages with their stores,
+// including those that were loaded after the reply. Its fallback keeps them.
 Status CheckCopyTarget(const MountState& mount, InodeId inode) {
-  if (!mount.page_cache.MayHavePages(inode)) return {};
+  if (!mount.page_cache.MayHavePages(inode) && !mount.page_cache.MayGetStores(inode)) return {};
   return MakeError(ErrorCode::kUnsupported, "the copy's target inode={} may be mapped", inode);
 }
 
@@ -119,6 +120,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
     co_return status;
   }
   ReplyWithWrittenSize(request, target_node, target_offset, data.size());
+  request.mount().kernel_sizes.RecordChangingThread(target_node, request.thread_id());
   co_return {};
 }
 

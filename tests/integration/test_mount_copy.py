@@ -8,12 +8,15 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import Cluster, fetch_url
 
 COPY_SIZE = 300 * 1024
 LOAD_SCRIPT = """
-import mmap
-with open("target", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+import mmap, sys
+file = open("target", sys.argv[1])
+with mmap.mmap(file.fileno(), 0, access=0 if file.writable() else mmap.ACCESS_READ) as mapping:
     print(flush=True)
     input()
     mapping[0]
@@ -22,7 +25,10 @@ with open("target", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
 """
 
 
-def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(cluster: Cluster) -> None:
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(
+    cluster: Cluster, mode: str
+) -> None:
     address = cluster.get_node("map-0").address.partition(":")[0] + ":19999"
     mount = cluster.mount("--metrics-address", address)
     content = b"\x01" + os.urandom(COPY_SIZE - 1)
@@ -32,7 +38,7 @@ def test_copy_is_written_once_if_its_target_is_mapped_meanwhile(cluster: Cluster
         target.truncate(mmap.PAGESIZE)
         with (
             subprocess.Popen(
-                [sys.executable, "-c", LOAD_SCRIPT],
+                [sys.executable, "-c", LOAD_SCRIPT, mode],
                 cwd=mount.path,
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,

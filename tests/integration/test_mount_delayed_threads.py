@@ -239,7 +239,7 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize("call", ["fchown"])
+@pytest.mark.parametrize("call", ["fchown", "copy_file_range"])
 def test_delayed_reply_discards_no_store(cluster: Cluster, call: str) -> None:
     def run_call() -> None:
         os.sched_setaffinity(0, {core})

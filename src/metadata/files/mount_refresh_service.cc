@@ -44,11 +44,12 @@ Task<Result<pb::EmptyResponse>> MountRefreshService::RefreshMounts(
   TaskScope checks;
   if (IsForAllMounts(check)) {
     for (const auto& [instance_id, session] : executor_.session_table().sessions()) {
-      if (session->grants.is_mount && instance_id != call.instance_id) checks.Spawn(RefreshMount(session, check));
+      if (session->grants.is_mount && instance_id != call.instance_id)
+        checks.Spawn(RefreshMount(session, check));
     }
   } else {
-  for (const InstanceId mount_id : capabilities_.ListOtherMounts(call.instance_id, inode_id))
-    checks.Spawn(RefreshMount(executor_.session_table().FindSession(mount_id), check));
+    for (const InstanceId mount_id : capabilities_.ListOtherMounts(call.instance_id, inode_id))
+      checks.Spawn(RefreshMount(executor_.session_table().FindSession(mount_id), check));
   }
   while (!co_await RunUntil(checks.Join(), runtime_.Sleep(kRetryInterval))) {
     // A deposed server gets no answers. It fails this transaction, so the client retries.
@@ -65,7 +66,8 @@ Task<> MountRefreshService::RefreshMount(SessionPointer session, pb::Revocation 
   const auto age = session->kernel_check_ages.emplace(session->kernel_check_ages.end());
   const absl::Cleanup remove_age = [&] { session->kernel_check_ages.erase(age); };
   const auto may_be_open = [&] {
-    return IsForAllMounts(check) ? session->state == SessionState::kConnected : capabilities_.FindGrant(session->instance_id(), key) != nullptr;
+    return IsForAllMounts(check) ? session->state == SessionState::kConnected
+                                 : capabilities_.FindGrant(session->instance_id(), key) != nullptr;
   };
   Event answered;
   TaskScope queries;

@@ -129,9 +129,10 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
     RETURN_IF_ERROR(AddInodeRecord(transaction, std::move(record)));
     if (has_removed_capabilities) RETURN_IF_ERROR(AddCapabilityRemovalRecord(transaction, inode));
     response.mutable_header()->set_has_other_mounts(
-        S_ISREG(attributes.mode()) ?
-        capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id) :
-        (S_ISDIR(attributes.mode()) || S_ISFIFO(attributes.mode())) && old_owner != std::pair(attributes.uid(), attributes.gid()));
+        S_ISREG(attributes.mode())
+            ? capabilities_.MayHaveOtherMounts(context.instance_id(), inode_id)
+            : (S_ISDIR(attributes.mode()) || S_ISFIFO(attributes.mode())) &&
+                  old_owner != std::pair(attributes.uid(), attributes.gid()));
     return DescribeInode(transaction, capabilities_, context, inode, *response.mutable_state());
   };
   return executor_.ExecuteMutation<pb::InodeResponse>(call, request.header(), body);
