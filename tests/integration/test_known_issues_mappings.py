@@ -108,7 +108,7 @@ def test_load_from_a_writable_mapping_succeeds_on_a_full_pool(unstarted_cluster:
     (mount / "file").write_bytes(b"a")
     cluster.run("pool", "set-quota", "data", "8MiB")
     with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
-        (mount / "filler").write_bytes(bytes(128 << 20))
+        mount.write_filler(128 << 20)
     wait_until(lambda: os.statvfs(mount.path).f_bavail == 0, "the shard reports no free space")
     with start_mapper(mount / "file", expected_exit_code=0) as run_statement:
         run_statement("assert mmap.mmap(descriptor, 0)[:] == b'a'")

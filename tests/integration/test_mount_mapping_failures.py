@@ -69,7 +69,7 @@ def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
     first, second = cluster.mount(), cluster.mount()
     with run_mapper(first / "earlier", expected_exit_code=0):
         with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
-            (second / "filler").write_bytes(bytes(128 << 20))
+            second.write_filler(128 << 20)
         wait_until(cluster.is_data_pool_full, "the data pool is full")
     wait_until(lambda: os.statvfs(first.path).f_bavail == 0, "the shard reports no free space")
     with run_mapper(first / "later", expected_exit_code=-signal.SIGBUS):

@@ -92,7 +92,7 @@ def test_page_reads_of_a_writable_file_succeed_on_a_full_pool(unstarted_cluster:
     (mount / "file").write_bytes(content)
     cluster.run("pool", "set-quota", "data", "8MiB")
     with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
-        (mount / "filler").write_bytes(bytes(128 * MIB))
+        mount.write_filler(128 * MIB)
     wait_until(lambda: os.statvfs(mount.path).f_bavail == 0, "the shard reports no free space")
     with open(mount / "file", "r+b") as writable_file:
         for mode in "rb", "r+b":

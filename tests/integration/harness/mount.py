@@ -35,6 +35,12 @@ class Mount:
         )
         assert self.process.poll() is None, f"epochfs mount exited with {self.process.returncode}"
 
+    def write_filler(self, size: int) -> None:
+        """Use calls of 1 MiB, because a single call that does not fit takes no space."""
+        with open(self / "filler", "wb", buffering=0) as file:
+            while file.tell() < size:
+                file.write(bytes(1 << 20))
+
     def pause(self) -> None:
         self.process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
