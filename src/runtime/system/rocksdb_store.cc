@@ -19,6 +19,7 @@
 
 #include "base/log.h"
 #include "runtime/compute_on_worker.h"
+#include "runtime/system/rocksdb_read_guard.h"
 
 namespace epochfs {
 namespace {
@@ -78,6 +79,7 @@ rocksdb::Options MakeOptions(uint64_t memory_budget_bytes) {
   table.partition_filters = true;
 
   rocksdb::Options options;
+  options.env = RocksDbReadGuard::GetEnvironment();
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.table_properties_collector_factories.push_back(
@@ -248,7 +250,10 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Result<std::optional<std::string>> GetIfCached(std::string_view key) override {
-    return GetValue(*state_->database, key, rocksdb::kBlockCacheTier);
+    const RocksDbReadGuard guard;
+    auto value = GetValue(*state_->database, key, rocksdb::kBlockCacheTier);
+    if (guard.has_refused_read()) return MakeError(ErrorCode::kWouldBlock, "not cached");
+    return value;
   }
   Task<Result<std::optional<std::string>>> Get(std::string key) override {
     return RunOnWorker(GetValue, std::move(key), rocksdb::kReadAllTier);

@@ -150,6 +150,32 @@ TEST_F(SystemRuntimeTest, GetIfCachedNeverReturnsAWrongValueWithASmallCache) {
   }
 }
 
+TEST_F(SystemRuntimeTest, GetIfCachedNeverReadsAFile) {
+  constexpr int kKeyCount = 50'000;
+  const auto get_read_count = [] {
+    const std::string text = ReadTextFile("/proc/thread-self/io").value_or("syscr: 0");
+    return std::stoull(text.substr(text.find(' ', text.find("syscr:"))));
+  };
+  ASSERT_OK_AND_ASSIGN(const auto store, runtime_->Run(runtime_->disk().OpenKeyValueStore(
+                                             directory_.path(), {.memory_budget_bytes = kMiB})));
+  // Enough tables for a compaction, because the indexes of level 0 are pinned.
+  for (int version = 0; version < 8; ++version) {
+    std::vector<KeyUpdate> batch(kKeyCount);
+    for (int index = 0; index < kKeyCount; ++index) {
+      batch[index] = {fmt::format("{:100}", index), std::string(100, 'x')};
+    }
+    ASSERT_OK(runtime_->Run(store->Write(std::move(batch))));
+    ASSERT_OK(runtime_->Run(store->Flush()));
+  }
+  const uint64_t initial_read_count = get_read_count();
+  for (int step = 0; step < 5000; ++step) {
+    const std::string key = fmt::format("{:100}", runtime_->GetRandom(kKeyCount));
+    if (store->GetIfCached(key)) continue;
+    ASSERT_OK(runtime_->Run(store->Get(key + "absent")));  // Caches only a partition of the filter.
+  }
+  EXPECT_LT(get_read_count() - initial_read_count, 5);  // Includes its own reads.
+}
+
 TEST(CrashPointDeathTest, KillsAtTheOccurrenceAndKeepsTheAuditTrace) {
   const TemporaryDirectory directory;
   const auto run_until_crash = [&] {
