@@ -147,7 +147,8 @@ class Client {
   // For a mutation that continues after the end of its caller. Later unlocks wait for the guard.
   PendingOperations::Guard RecordAbandonedMutation();
   // Waits until `lock` has no conflict. Changes nothing, so an interrupt may cancel it.
-  Task<Status> WaitForLock(FileHandle file, const pb::FileLock& lock);
+  // With a random `wait_id`, it fails with kDeadlock in a cycle of such waits on one shard.
+  Task<Status> WaitForLock(FileHandle file, const pb::FileLock& lock, uint64_t wait_id = 0);
   // Returns a lock that conflicts with `lock`, if any, and whose file was not closed before this
   // call. Waits until the holder has confirmed that or is evicted.
   Task<Result<std::optional<pb::FileLock>>> TestLock(FileHandle file, const pb::FileLock& lock);

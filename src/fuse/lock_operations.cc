@@ -1,8 +1,10 @@
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include <limits>
 
 #include "fuse/operations.h"
+#include "fuse/system_call.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -23,9 +25,20 @@ Task<> RemoveLocks(Client& client, FileHandle file, uint64_t owner, bool is_floc
       co_await client.SetLock(file, MakeWholeFileLock(pb::FileLock::UNLOCK, owner, is_flock));
 }
 
+// Linux detects deadlocks only among the locks of processes. A FUSE request does not distinguish
+// those from the locks of open file descriptions.
+Task<bool> IsProcessLockWait(Request& request) {
+  const SystemCall call = (co_await ReadSystemCall(request, InodeId{})).value_or(SystemCall());
+  co_return call.number == SYS_fcntl&& static_cast<int>(call.arguments[1]) == F_SETLKW;
+}
+
 Task<Status> WaitForLockOrInterrupt(Request& request, FileHandle file, const pb::FileLock& lock) {
-  const std::optional<Status> status =
-      co_await RunUntil(request.client().WaitForLock(file, lock), request.WaitForInterrupt());
+  uint64_t wait_id = 0;
+  if (!lock.is_flock() && co_await IsProcessLockWait(request)) {
+    wait_id = 1 + request.mount().runtime.GetRandom(UINT64_MAX);
+  }
+  const std::optional<Status> status = co_await RunUntil(
+      request.client().WaitForLock(file, lock, wait_id), request.WaitForInterrupt());
   co_return status.value_or(MakeError(ErrorCode::kInterrupted, "the lock wait was interrupted"));
 }
 

@@ -1,12 +1,15 @@
 """Open limits of locks and split directories. See journal/open-limits-of-shared-state.md."""
 
 import fcntl
-from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+import tempfile
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
 from harness import Cluster
-from test_mount_locks import Directories, open_lock_file
+from test_mount_lock_deadlocks import run_lock_cycle
+from test_mount_locks import open_lock_file
 
 
 # Not strict: a stalled test process may look only after the eviction.
@@ -23,19 +26,12 @@ def test_nonblocking_lock_does_not_wait_for_a_paused_holder(cluster: Cluster) ->
     assert finished
 
 
-@pytest.mark.xfail(
-    reason="no shard knows which owner waits for which", raises=AssertionError, strict=True
-)
-def test_lock_deadlock_is_detected(mounted_directories: Directories) -> None:
-    first, second = map(open_lock_file, mounted_directories)
-    with first, second, ThreadPoolExecutor() as executor:
-        for offset, file in enumerate((first, second)):
-            fcntl.lockf(file, fcntl.LOCK_EX, 1, offset)
-        attempts = [
-            executor.submit(fcntl.lockf, file, fcntl.LOCK_EX, 1, offset)
-            for offset, file in enumerate((second, first))
-        ]
-        finished, _ = wait(attempts, timeout=3, return_when=FIRST_COMPLETED)
-        for offset, file in enumerate((first, second)):
-            fcntl.lockf(file, fcntl.LOCK_UN, 1, offset)
-    assert finished
+@pytest.mark.xfail(reason="a shard knows only its own waits", raises=AssertionError, strict=True)
+def test_lock_deadlock_across_shards_is_detected(cluster: Cluster) -> None:
+    roots = [cluster.mount().path, cluster.mount().path]
+    names_by_shard: dict[int, str] = {}
+    while len(names_by_shard) < 2:
+        name = f"{Path(tempfile.mkdtemp(dir=roots[0])).name}/lock"
+        (roots[0] / name).touch()
+        names_by_shard[cluster.run_json("info", name)["shard"]] = name
+    assert run_lock_cycle(roots, list(names_by_shard.values()), fcntl.F_SETLKW, timeout_s=3)

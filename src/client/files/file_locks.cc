@@ -52,13 +52,15 @@ void StartLockRemoval(ShardSessions& sessions, AbandonedMutations& abandoned_mut
 
 Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessions,
                                                            std::shared_ptr<OpenFile> file,
-                                                           pb::FileLock lock, bool should_wait) {
+                                                           pb::FileLock lock, bool should_wait,
+                                                           uint64_t wait_id) {
   const InodeId inode_id = file->inode().id;
   auto request = MakeInodeRequest<pb::LockRequest>(file->opener(), inode_id);
   *request.mutable_lock() = std::move(lock);
   request.set_should_wait(should_wait);
   request.set_should_ask_holder(!should_wait);
-  while (true) {
+  request.set_wait_id(wait_id);
+  for (;; request.set_poll_index(request.poll_index() + 1)) {
     CO_ASSIGN_OR_RETURN(const auto reply, co_await sessions.GetSession(inode_id).Query(
                                               metadata_methods::kTestLock, request));
     if (!reply.message.has_conflict()) co_return std::nullopt;

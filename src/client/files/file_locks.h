@@ -22,9 +22,11 @@ void StartLockRemoval(ShardSessions& sessions, AbandonedMutations& abandoned_mut
                       const std::shared_ptr<OpenFile>& file, TaskScope& scope);
 
 // Returns a conflict that its holder has confirmed or, with `should_wait`, waits for its end.
+// pb::LockRequest describes `wait_id`.
 Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessions,
                                                            std::shared_ptr<OpenFile> file,
-                                                           pb::FileLock lock, bool should_wait);
+                                                           pb::FileLock lock, bool should_wait,
+                                                           uint64_t wait_id = 0);
 
 // Waits until the shard has applied the unlocks of all earlier closes.
 Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, InodeReference inode);

@@ -36,7 +36,11 @@ Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
 
 Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
                                                          const pb::LockRequest& request) {
-  const TimePoint deadline = runtime_.GetDeadline(kLockWaitTimeout);
+  TimePoint deadline = runtime_.GetDeadline(kLockWaitTimeout);
+  std::optional<LockWaits::Poll> poll;
+  if (request.should_wait() && request.wait_id() != 0)
+    poll.emplace(waits_, call, request, deadline);
+  std::vector<LockWaits::Edge> cycle;
   absl::btree_set<InstanceId> confirmed_ids;
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::TestLockResponse& response) -> Status {
@@ -47,7 +51,13 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
     if (!conflict) return {};
     const InstanceId holder_id{conflict->instance_id()};
     response.set_is_confirmed(confirmed_ids.contains(holder_id));
-    if (runtime_.GetTime() < deadline) {
+    if (poll && !call.is_cancelled) {
+      ASSIGN_OR_RETURN(cycle,
+                       waits_.FindCycle(transaction, {call.instance_id, request.lock().owner()},
+                                        {holder_id, conflict->lock().owner()}));
+      if (!cycle.empty()) poll.reset();  // So that no other wait of the cycle fails too.
+    }
+    if (cycle.empty() && runtime_.GetTime() < deadline) {
       if (request.should_wait()) {
         return transaction.RetryAfter(
             WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id), deadline));
@@ -59,7 +69,12 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
     if (holder_id != context.instance_id()) response.mutable_conflict()->clear_pid();
     return {};
   };
-  co_return co_await executor_.ExecuteQuery<pb::TestLockResponse>(call, request.header(), body);
+  auto response =
+      co_await executor_.ExecuteQuery<pb::TestLockResponse>(call, request.header(), body);
+  if (!response || cycle.empty()) co_return response;
+  if (!co_await waits_.ConfirmCycle(std::move(cycle))) co_return response;
+  co_return MakeError(ErrorCode::kDeadlock, "the wait for a lock on inode={} would deadlock",
+                      request.inode());
 }
 
 Task<> LockService::QueryHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,

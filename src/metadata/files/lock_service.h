@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "metadata/files/lock_table.h"
+#include "metadata/files/lock_waits.h"
 #include "metadata/inode_table.h"
 #include "metadata/sessions/request_executor.h"
 #include "shard/shard_router.h"
@@ -36,6 +37,7 @@ class LockService {
   RequestExecutor& executor_;
   LockTable& locks_;
   HolderChecks& checks_;
+  LockWaits waits_{runtime_, locks_};
 };
 
 }  // namespace epochfs
