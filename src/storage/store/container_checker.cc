@@ -2,10 +2,13 @@
 
 namespace epochfs {
 
-Task<Status> ContainerChecker::RunOnce() {
+Task<Status> ContainerChecker::RunOnce(DiskFile& probe_file) {
   co_await runtime_.Sleep(kInterval);
   const auto& containers = containers_.containers();
-  if (containers.empty()) co_return {};
+  if (containers.empty()) {
+    std::ignore = co_await probe_file.Sync();  // Only its duration matters.
+    co_return {};
+  }
   const auto next = containers.upper_bound(last_id_);
   const Container container = (next == containers.end() ? containers.begin() : next)->second;
   last_id_ = container.header.id;

@@ -18,8 +18,9 @@ class ContainerChecker {
       : runtime_(runtime), containers_(containers), damage_(damage) {}
 
   // Waits for kInterval and checks the next container. If it is cataloged and damaged, requests a
-  // scrub and restores its header. Fails only if that write fails.
-  Task<Status> RunOnce();
+  // scrub and restores its header. Fails only if that write fails. Without a container, it syncs
+  // `probe_file` instead.
+  Task<Status> RunOnce(DiskFile& probe_file);
 
  private:
   void ReportDamage(ContainerId id, std::string_view finding);

@@ -64,7 +64,7 @@ Task<Status> LocalStore::Open() {
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunReleaseOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return reclaimer_.RunCompactionOnce(); }));
   tasks_.Spawn(RunBackgroundLoop([this] { return defragmenter_.RunOnce(); }));
-  tasks_.Spawn(RunBackgroundLoop([this] { return checker_.RunOnce(); }));
+  tasks_.Spawn(RunBackgroundLoop([this] { return checker_.RunOnce(*space_probe_); }));
   tasks_.Spawn(ReportSegmentsOfMissingContainers());
   co_return {};
 }
