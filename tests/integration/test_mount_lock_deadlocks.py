@@ -52,7 +52,7 @@ def run_lock_cycle(
         wait(attempts, timeout_s, FIRST_COMPLETED)
         for offset, file in enumerate(held_files):
             set_byte_lock(file, command, fcntl.F_UNLCK, offset)
-        return [error_number for attempt in attempts if (error_number := attempt.result())]
+    return [error_number for attempt in attempts if (error_number := attempt.result())]
 
 
 @pytest.mark.parametrize("names", ["aa", "ab", "abc"])
