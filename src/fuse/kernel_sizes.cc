@@ -98,6 +98,11 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
   ReleaseNode(node);
 }
 
+bool KernelSizes::IsTruncating(KernelNode node) {
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && state->is_size_frozen;
+}
+
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
   // The pending reply would lower the size again, which discards the stores beyond it.

@@ -378,6 +378,14 @@ def repeat_calls(*calls: Callable[[], object]) -> Iterator[None]:
         yield
 
 
+def test_two_mounts_truncate_one_open_file_concurrently(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    with open(first / "file", "wb", 0) as other, open(second / "file", "wb", 0) as file:
+        with repeat_calls(lambda: other.truncate(random.randrange(1000))):
+            for _ in range(5 * ROUND_COUNT):
+                file.truncate(random.randrange(1000))
+
+
 def test_changes_beside_page_reads_are_visible(mounted_directories: Directories) -> None:
     def read_pages() -> None:
         read_with_sendfile(reader.fileno(), 20_000, random.randrange(30_000))
