@@ -53,7 +53,7 @@ Task<> InstanceRegistry::Run() {
 Task<Result<pb::RegisterInstanceResponse>> InstanceRegistry::RegisterInstance(
     const CallContext& context, const pb::RegisterInstanceRequest& /*request*/) {
   const std::vector<Address> relays = committer_.committed_map().ListRelayAddresses();
-  if (relays.empty() && (context.role == Role::kClient || context.role == Role::kConsumer)) {
+  if (relays.empty() && context.role != Role::kServer) {
     co_return MakeError(ErrorCode::kUnavailable, "no metadata server is up");
   }
   const InstanceId instance_id = committer_.AllocateInstanceId();

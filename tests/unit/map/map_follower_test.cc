@@ -71,6 +71,16 @@ TEST_F(MapFollowerTest, ServerThatIsCutOffFromTheMapServiceGetsTheMapFromARelay)
   EXPECT_GT(update.ByteSizeLong(), 0);
 }
 
+TEST_F(MapFollowerTest, NoRoleThatNeedsARelayRegistersWithoutOne) {
+  for (const char* name : {"m1", "m2"}) GetProcess(name).Crash();
+  ASSERT_TRUE(WaitForMap([&] { return map().ListRelayAddresses().empty(); }, 1min));
+  for (const Role role : {Role::kClient, Role::kConsumer, Role::kAdmin}) {
+    ConnectionPool pool(simulator.driver(), MapServiceFixture::GetKeyring(role));
+    MapServiceClient client(pool, service.addresses());
+    EXPECT_ERROR(simulator.Run(client.RegisterInstance(1s)), ErrorCode::kUnavailable);
+  }
+}
+
 TEST_F(MapFollowerTest, RefreshMovesClientsOffAPausedRelay) {
   std::vector<std::unique_ptr<FakeClient>> clients(8);
   for (auto& client : clients) client = StartClient();
