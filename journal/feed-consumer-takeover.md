@@ -45,3 +45,10 @@ Changing a consumer's key needs `feed register NAME --key KEY`.
 An independent test of this fix, by a model, found that workers with a key per host could no longer share a consumer. `--key` now
 takes a list (`test_workers_with_different_keys_share_a_consumer`). It also found that a connected process does not hold a shard on
 which it has not yet acknowledged, such as a new one. That was [fixed later](feed-reader-leases.md).
+
+## A false takeover after a rollback
+
+An independent test of the feed, by a model, found that the only consumer process got `EBUSY` after `node accept-loss`. The rollback had
+restored its predecessor as the holder. Each change of the holder now gets a lease id, which no rollback reuses, and a request carries the
+sender's last one. Only a higher id is a takeover. Clearing the holder at a rollback would have forgotten real takeovers too.
+The test is `test_rollback_to_an_earlier_lease_holder_is_no_takeover`. A cursor is 8 bytes larger.

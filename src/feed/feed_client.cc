@@ -90,12 +90,17 @@ Task<Status> FeedClient::DeregisterConsumer(std::string name) {
   co_return Status{};
 }
 
+uint64_t FeedClient::GetLeaseId(const std::string& name, ShardId shard_id) const {
+  const auto entry = lease_ids_.find({name, shard_id});
+  return entry == lease_ids_.end() ? 0 : entry->second;
+}
+
 pb::AcknowledgeFeedRequest FeedClient::MakeAcknowledgeRequest(const std::string& name,
                                                               ShardId shard_id) const {
   pb::AcknowledgeFeedRequest request;
   request.set_shard_id(ToInteger(shard_id));
   request.set_consumer_name(name);
-  request.set_has_held_lease(acquired_leases_.contains({name, shard_id}));
+  request.set_lease_id(GetLeaseId(name, shard_id));
   return request;
 }
 
@@ -105,9 +110,9 @@ Task<Status> FeedClient::Acknowledge(std::string name, ShardId shard_id, uint64_
   request.set_through_record(through_record);
   request.set_is_transient(options.is_transient);
   request.set_index_id(options.index_id);
-  CO_RETURN_IF_ERROR(co_await Call(kAcknowledgeFeed, std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await Call(kAcknowledgeFeed, std::move(request)));
   if (!options.is_transient && options.index_id == 0 &&
-      acquired_leases_.emplace(name, shard_id).second) {
+      lease_ids_.insert_or_assign({name, shard_id}, response.lease_id()).second) {
     lease_renewals_.Spawn(RunLeaseRenewal(std::move(name), shard_id));
   }
   co_return Status{};
@@ -152,8 +157,7 @@ Task<Result<pb::GetDirectoryLinksResponse>> FeedClient::GetDirectoryLinks(
 
 Task<Result<pb::ReadFeedResponse>> FeedClient::ReadFeed(pb::ReadFeedRequest request,
                                                         Bytes* payload) {
-  request.set_has_held_lease(
-      acquired_leases_.contains({request.consumer_name(), ShardId{request.shard_id()}}));
+  request.set_lease_id(GetLeaseId(request.consumer_name(), ShardId{request.shard_id()}));
   const Duration max_wait = request.max_wait_ms() * 1ms;
   return Call(kReadFeed, std::move(request),
               {.hold_duration = max_wait, .response_payload = payload});

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -71,6 +71,8 @@ class FeedClient {
 
   pb::AcknowledgeFeedRequest MakeAcknowledgeRequest(const std::string& name,
                                                     ShardId shard_id) const;
+  // Returns 0 if this instance has never acknowledged for the cursor.
+  uint64_t GetLeaseId(const std::string& name, ShardId shard_id) const;
   Task<> RunLeaseRenewal(std::string name, ShardId shard_id);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(pb::ReadFeedRequest request, Bytes* payload);
   template <typename Request, typename Response>
@@ -85,7 +87,7 @@ class FeedClient {
   RpcClient rpc_;
   MapFollower map_follower_;
   StorageClient storage_;
-  std::set<std::pair<std::string, ShardId>> acquired_leases_;  // Including those that were lost.
+  std::map<std::pair<std::string, ShardId>, uint64_t> lease_ids_;  // Including lost leases.
   TaskScope lease_renewals_;
 };
 

@@ -1,6 +1,7 @@
 """The feed after `node accept-loss` has discarded records that consumers had read."""
 
 import os
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -102,3 +103,19 @@ def test_shard_that_is_added_after_a_loss_starts_at_record_1(cluster: Cluster) -
     cluster.run("shard", "add", "--count", 1)
     with Feed(cluster.config_path) as feed:
         assert feed.get_last_records()[1] == 0
+
+
+def test_rollback_to_an_earlier_lease_holder_is_no_takeover(cluster: Cluster) -> None:
+    create_symlinks(cluster, "/kept")
+    with Feed(cluster.config_path) as feed, feed.open_reader("reader") as reader:
+        reader.acknowledge_batch(next(iter(reader)))
+    with ExitStack() as stack:
+        with roll_back_storage(cluster):
+            create_symlinks(cluster, "/lost")
+            feed = stack.enter_context(Feed(cluster.config_path))
+            reader = stack.enter_context(feed.open_reader("reader"))
+            reader.acknowledge_batch(next(iter(reader)))
+        batch = next(iter(reader))
+        assert [record["type"] for record in batch] == ["rollback"]
+        reader.acknowledge_batch(batch)
+    assert get_lag(cluster, "reader") == 0

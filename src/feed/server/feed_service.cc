@@ -50,10 +50,12 @@ Status CheckAssignedKey(const CallContext& context, const std::string& key_name)
   return MakeError(ErrorCode::kNotPermitted, "assigning a consumer to a key needs an admin key");
 }
 
-// Requires that `instance_id` has held the consumer's lease.
-Status CheckLeaseIsNotLost(const pb::FeedCursor& cursor, InstanceId instance_id) {
+// `lease_id` is the last that `instance_id` has held, or 0. After a rollback, the cursor can have
+// an earlier lease, whose holder has taken nothing over.
+Status CheckLeaseIsNotLost(const pb::FeedCursor& cursor, InstanceId instance_id,
+                           uint64_t lease_id) {
   const InstanceId holder_id{cursor.holder_instance_id()};
-  if (holder_id == InstanceId{} || holder_id == instance_id) return {};
+  if (lease_id == 0 || cursor.lease_id() <= lease_id || holder_id == instance_id) return {};
   return MakeError(ErrorCode::kBusy,
                    "another process (instance_id={}) has taken over consumer {:?} and may have "
                    "acknowledged records that this process has not read",
@@ -148,6 +150,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
     CallContext& context, pb::AcknowledgeFeedRequest& request) {
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   const TimePoint deadline = shard_.runtime.GetDeadline(kMaxConsumerLeaseWait);
+  uint64_t lease_id = 0;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     FeedCursorTable table(transaction);
     ASSIGN_OR_RETURN(pb::FeedCursor cursor, table.GetCursor(request.consumer_name()));
@@ -160,6 +163,7 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
     if (context.is_cancelled) return MakeError(ErrorCode::kUnavailable, "the call was cancelled");
     const std::string previous_value = cursor.SerializeAsString();
     RETURN_IF_ERROR(ClaimCursor(transaction, cursor, request, context.instance_id, deadline));
+    lease_id = cursor.lease_id();
     cursor.set_acknowledged_record(
         std::max(cursor.acknowledged_record(), request.through_record()));
     cursor.set_index_id(request.index_id());
@@ -171,7 +175,9 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::AcknowledgeFeed(
     return {};
   }));
   archiver_.NotifyCursorChange();
-  co_return MakeConsumerResponse(shard_.map());
+  pb::FeedConsumerResponse response = MakeConsumerResponse(shard_.map());
+  response.set_lease_id(lease_id);
+  co_return response;
 }
 
 Task<Result<pb::FeedConsumerResponse>> FeedService::RenewConsumerLease(
@@ -193,15 +199,18 @@ Status FeedService::ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor
         "name or, if that database is obsolete, run `epochfs feed deregister {}`",
         name, cursor.index_id(), name);
   }
-  if (request.has_held_lease()) RETURN_IF_ERROR(CheckLeaseIsNotLost(cursor, instance_id));
+  RETURN_IF_ERROR(CheckLeaseIsNotLost(cursor, instance_id, request.lease_id()));
   ASSIGN_OR_RETURN(const TimePoint available_time,
                    leases_.GetAvailableTime(name, instance_id, deadline));
   const TimePoint now = shard_.runtime.GetTime();
   if (now < available_time)
     return transaction.RetryAfter(shard_.runtime.Sleep(available_time - now));
   // A transient caller is stored only to fence the previous holder.
-  if (!request.is_transient() || cursor.holder_instance_id() != 0)
+  if (InstanceId{cursor.holder_instance_id()} != instance_id &&
+      (!request.is_transient() || cursor.holder_instance_id() != 0)) {
     cursor.set_holder_instance_id(ToInteger(instance_id));
+    cursor.set_lease_id(transaction.AllocateId());
+  }
   if (!request.is_transient()) {
     transaction.OnCommit(
         [this, &name, instance_id, now] { leases_.AcquireLease(name, instance_id, now); });
@@ -245,10 +254,10 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
   pb::ReadFeedResponse response;
   response.set_arrival_time_ns(shard_.clock.GenerateTimestamp());
   const auto select_records = [&](Transaction& transaction) -> Status {
-    if (request.start_record() == 0 && request.has_held_lease()) {
+    if (request.start_record() == 0 && request.lease_id() != 0) {
       ASSIGN_OR_RETURN(const pb::FeedCursor cursor,
                        FeedCursorTable(transaction).GetCursor(request.consumer_name()));
-      RETURN_IF_ERROR(CheckLeaseIsNotLost(cursor, context.instance_id));
+      RETURN_IF_ERROR(CheckLeaseIsNotLost(cursor, context.instance_id, request.lease_id()));
     }
     return SelectRecords(transaction, request, response, context.response_payload);
   };

@@ -28,7 +28,8 @@ pb::FeedCursor DecodeCursor(std::string_view key, std::string_view value) {
   cursor.set_index_id(DecodeKey(value, 2));
   if (value.size() > 3 * kKeyFieldSize) {  // A cursor of 0.1.0 ends here.
     cursor.set_holder_instance_id(DecodeKey(value, 3));
-    cursor.set_key_name(std::string(value.substr(4 * kKeyFieldSize)));
+    cursor.set_lease_id(DecodeKey(value, 4));
+    cursor.set_key_name(std::string(value.substr(5 * kKeyFieldSize)));
   }
   return cursor;
 }
@@ -95,10 +96,11 @@ Result<pb::FeedCursor> FeedCursorTable::FindLowest(uint64_t last_record) {
 }
 
 void FeedCursorTable::PutCursor(const pb::FeedCursor& cursor) {
-  transaction_.Put(kCursors, cursor.consumer_name(),
-                   EncodeKey(cursor.acknowledged_record()) + EncodeKey(cursor.owner_instance_id()) +
-                       EncodeKey(cursor.index_id(), cursor.holder_instance_id()) +
-                       cursor.key_name());
+  transaction_.Put(
+      kCursors, cursor.consumer_name(),
+      EncodeKey(cursor.acknowledged_record()) + EncodeKey(cursor.owner_instance_id()) +
+          EncodeKey(cursor.index_id(), cursor.holder_instance_id(), cursor.lease_id()) +
+          cursor.key_name());
 }
 
 void FeedCursorTable::DeleteCursor(std::string_view consumer_name) {
@@ -120,6 +122,7 @@ void FeedCursorTable::InheritCursors(const pb::FeedStatus& source) {
   for (pb::FeedCursor cursor : source.cursors()) {
     cursor.set_acknowledged_record(0);
     cursor.clear_holder_instance_id();  // Another worker may read this shard.
+    cursor.clear_lease_id();
     PutCursor(cursor);
   }
   transaction_.Put(kFlags, kInheritedKey, "");
