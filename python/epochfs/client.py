@@ -7,7 +7,7 @@ import io
 import os
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import IO, Any
 
 from ._file_wrappers import list_file_wrappers
@@ -39,6 +39,27 @@ def _add_path_to_error(path: PathArgument) -> Iterator[None]:
     except OSError as error:
         error.filename = os.fspath(path)
         raise
+
+
+def _run_interruptibly(function: Callable[[], None]) -> None:
+    """Run `function` on a daemon thread, which a signal handler's exception abandons."""
+    errors: list[BaseException] = []
+
+    def run_function() -> None:
+        try:
+            function()
+        except BaseException as error:
+            errors.append(error)
+
+    thread = threading.Thread(target=run_function, daemon=True)
+    try:
+        thread.start()
+    except RuntimeError:  # Python 3.12 starts no thread in an exit handler.
+        run_function()
+    else:
+        thread.join()
+    if errors:
+        raise errors[0]
 
 
 class Client(HandleOwner):
@@ -181,9 +202,14 @@ class Client(HandleOwner):
         return {os.fsdecode(entry.name): entry.attributes for entry in entries}
 
     def _close_at_exit(self) -> None:
-        if not self._handle.is_inherited():
-            # A disconnect would wait for a daemon thread's call, which may never return.
-            self._close_files(should_disconnect=self._handle.is_idle())
+        if self._handle.is_inherited():
+            return
+        if self._handle.is_idle():
+            self._close_files(should_disconnect=True)
+        else:
+            # A disconnect would wait for a daemon thread's call, which may never return. That
+            # thread may also hold the lock of a buffered file, and a wait for it ignores signals.
+            _run_interruptibly(lambda: self._close_files(should_disconnect=False))
 
     def _call_with_path(self, name: str, path: PathArgument, *arguments: object) -> int:
         with _add_path_to_error(path):

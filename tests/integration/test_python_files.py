@@ -169,3 +169,34 @@ def test_new_file_system_object_uses_the_current_configuration(
         monkeypatch.setenv("EPOCHFS_CONFIG", str(tmp_path / "missing.toml"))
         with pytest.raises(FileNotFoundError, match="missing.toml"):
             EpochFileSystem()
+
+
+BLOCKED_WRITER_PROGRAM = """
+import epochfs, atexit, signal, sys, threading, time
+client = epochfs.Client(sys.argv[1])
+file = client.open("/file", "wb")
+print(flush=True)
+input()
+threading.Thread(target=file.truncate, args=(1,), daemon=True).start()
+while client._handle.is_idle():
+    time.sleep(0.01)
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+atexit.register(signal.setitimer, signal.ITIMER_REAL, 0.5, 0.5)
+"""
+
+
+def test_interrupt_ends_an_exit_that_waits_for_a_daemon_thread(cluster: Cluster) -> None:
+    with subprocess.Popen(
+        [sys.executable, "-c", BLOCKED_WRITER_PROGRAM, cluster.config_path],
+        cwd=REPOSITORY_DIRECTORY / "python",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    ) as process:
+        try:
+            assert process.stdout and process.stdout.readline()
+            cluster.pause_nodes(*cluster.list_node_names("metadata"))
+            assert b"KeyboardInterrupt" in process.communicate(b"\n", timeout=30)[1]
+        finally:
+            process.kill()
+            cluster.resume_nodes(*cluster.list_node_names("metadata"))
