@@ -40,7 +40,6 @@ Status DirectoryReader::Lookup(Transaction& transaction, RequestContext& context
       !BelongsToSplitDirectory(searchable->attributes()) &&
       !capabilities_.contention().IsContended(parent))
     response.set_listable_entry_count(searchable->entry_count());
-  response.set_directory_version(searchable->attributes().version());
   pb::DirectoryEntry& entry = *response.mutable_entry();
   entry.set_inode(target.inode());
   entry.set_file_type(target.file_type());
