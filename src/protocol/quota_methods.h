@@ -25,5 +25,7 @@ inline constexpr Method<pb::SetAllowancesRequest, pb::EmptyQuotaResponse> kSetAl
     {434, "SetAllowances", Role::kServer}};
 inline constexpr Method<pb::AssignQuotaRequest, pb::AssignQuotaResponse> kAssignQuota{
     {435, "AssignQuota", Role::kServer}};
+inline constexpr Method<pb::ListOrphansRequest, pb::ListOrphansResponse> kListOrphans{
+    {436, "ListOrphans", Role::kServer}};
 
 }  // namespace epochfs

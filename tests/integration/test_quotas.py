@@ -12,7 +12,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import pytest
@@ -310,3 +310,70 @@ def test_promises_hold_under_a_quota_and_a_default_acl(
     with check_promises(cluster):
         cluster.restart_nodes(cluster.get_status()["shards"][0]["server"])
         cluster.run("quota", "set", "/", "--bytes", "3GiB")
+
+
+@pytest.mark.parametrize("has_outer_quota", [False, True])
+def test_quota_is_refused_for_a_tree_with_a_hard_link_outside(
+    shared_cluster: Cluster, mounted_directories: Directories, has_outer_quota: bool
+) -> None:
+    outer = mounted_directories[0]
+    for name in ("first", "second"):
+        (outer / name).mkdir()
+    (outer / "first/file").write_text("data")
+    for name in ("first/link", "second/link"):
+        os.link(outer / "first/file", outer / name)
+    if has_outer_quota:
+        shared_cluster.run("quota", "set", outer.name, "--bytes", "8MiB")
+    arguments = "quota", "set", f"{outer.name}/first", "--bytes", "1MiB"
+    result = shared_cluster.run(*arguments, check=False)
+    assert result.returncode != 0
+    assert f'"/{outer.name}/second/link"' in result.stderr
+    os.link(outer / "second/link", outer / "first/later")  # No quota separates them.
+    if has_outer_quota:
+        assert_usage_matches_walk(shared_cluster, outer)
+
+    (outer / "second/link").unlink()
+    shared_cluster.run(*arguments)
+    assert_usage_matches_walk(shared_cluster, outer / "first")
+
+
+@pytest.mark.parametrize("change", ["rmdir", "remove_quota", "set_quota"])
+def test_unlinked_file_stays_under_the_enclosing_quota(
+    shared_cluster: Cluster, mounted_directories: Directories, change: str
+) -> None:
+    def set_quota(path: str, byte_limit: str) -> None:
+        shared_cluster.run("quota", "set", f"{outer.name}/{path}", "--bytes", byte_limit)
+
+    outer = mounted_directories[0]
+    (outer / "inner").mkdir()
+    if change != "set_quota":
+        set_quota("", "8MiB")
+        set_quota("inner", "4MiB")
+    with open(outer / "inner/file", "wb", buffering=0) as file:
+        (outer / "inner/file").unlink()
+        if change == "rmdir":
+            (outer / "inner").rmdir()
+        elif change == "remove_quota":
+            set_quota("inner", "none")
+        else:
+            set_quota("", "8MiB")
+        inode_count = len(os.listdir(outer)) + 1
+        wait_until(
+            lambda: int(get_quota(shared_cluster, outer)["used_files"]) == inode_count,
+            "the file counts",
+        )
+        assert 8 < repeat_until_quota(lambda _: file.write(bytes(MIB // 2))) <= 16
+    assert_usage_matches_walk(shared_cluster, outer)
+
+
+def test_completed_overwrites_of_open_files_cause_no_refusal(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    directory, data = mounted_directories[0], bytes(MIB // 2)
+    shared_cluster.run("quota", "set", directory.name, "--bytes", "8MiB")
+    paths = [directory / str(index) for index in range(10)]
+    for path in paths:
+        path.write_bytes(data)
+    with ExitStack() as stack:
+        for path in paths:
+            assert stack.enter_context(open(path, "r+b", buffering=0)).write(data) == len(data)

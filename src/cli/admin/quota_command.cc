@@ -121,6 +121,18 @@ Result<pb::SetQuotaRequest> ParseLimits(const SetArguments& arguments) {
   return request;
 }
 
+Status CheckRemovalWasRequested(const pb::SetQuotaRequest& request,
+                                const pb::ListQuotasResponse& response, const std::string& path) {
+  if ((!request.has_byte_limit() || request.byte_limit() == kNoQuotaLimit) &&
+      (!request.has_file_limit() || request.file_limit() == kNoQuotaLimit))
+    return {};
+  const auto reason = response.refusal_reasons().find(request.quota_id());
+  return MakeError(ErrorCode::kCrossDevice, "{:?} has no quota: {}", path,
+                   reason != response.refusal_reasons().end()
+                       ? reason->second
+                       : "it was refused or removed meanwhile; repeat the command");
+}
+
 Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArguments& arguments) {
   CO_ASSIGN_OR_RETURN(pb::SetQuotaRequest request, ParseLimits(arguments));
   const Credentials root;
@@ -146,6 +158,7 @@ Task<Status> RunSet(AdminConnection& connection, Client& client, const SetArgume
         std::ranges::find(response.entries(), request.quota_id(),
                           [](const QuotaEntry& candidate) { return candidate.quota().id(); });
     if (entry == response.entries().end()) {
+      CO_RETURN_IF_ERROR(CheckRemovalWasRequested(request, response, arguments.path));
       fmt::print("{:?} has no quota\n", arguments.path);
       co_return {};
     }

@@ -74,7 +74,7 @@ Status CheckQuotaOfRename(OperationPlan& plan, const ResolvedName& source,
                           const ResolvedName& destination, const pb::StoredInode& moved) {
   if (source.parent() != destination.parent())
     RETURN_IF_ERROR(CheckSameQuota(source.directory, destination));
-  if (moved.quota_id() == destination.directory.quota_id()) return {};
+  if (moved.quota_id() == destination.directory.quota_id() || IsQuotaRoot(moved)) return {};
   return CountUnassignedRename(plan.transaction());
 }
 

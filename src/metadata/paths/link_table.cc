@@ -79,6 +79,7 @@ Status ChangeLinks(Transaction& transaction, const pb::InodeStep& step, int64_t 
     transaction.Delete(GetExtraLinkPartition(inode), EncodeLinkKey(step.removed_link()));
   }
   if (step.has_added_link()) AddLink(transaction, step.added_link(), inode);
+  if (inode.attributes().link_count() == 0) inode.set_last_parent(step.removed_link().parent());
   if (inode.has_link() || inode.attributes().link_count() == 0) return {};
   return PromoteExtraLink(transaction, inode);
 }
@@ -99,6 +100,17 @@ void CountDirectoryRenames(const pb::ShardSteps& steps, InodeTable& inodes) {
       std::ranges::count_if(steps.inodes(), [](const pb::InodeStep& step) {
         return step.has_added_link() && S_ISDIR(step.expected_mode());
       });
+}
+
+Result<std::vector<pb::Link>> ListFileLinks(Transaction& transaction, const pb::StoredInode& file) {
+  std::vector<pb::Link> links;
+  if (file.has_link()) links.push_back(file.link());
+  const auto add_link = [&](std::string_view key, std::string_view /*value*/) {
+    links.push_back(DecodeLinkKey(key));
+    return true;
+  };
+  RETURN_IF_ERROR(transaction.Scan(GetExtraLinkPartition(file), "", add_link));
+  return links;
 }
 
 Status AddInodeRecord(Transaction& transaction, pb::FeedRecord record) {

@@ -19,6 +19,9 @@ Status RestoreLinks(Transaction& transaction, InodeTable& inodes, const pb::Shar
 // Call it before `steps` are prepared or decided. It invalidates the names that consumers cache.
 void CountDirectoryRenames(const pb::ShardSteps& steps, InodeTable& inodes);
 
+// Returns every name of a file.
+Result<std::vector<pb::Link>> ListFileLinks(Transaction& transaction, const pb::StoredInode& file);
+
 // Adds `record`, which changes an inode but no name, to the feed with the inode's extra links.
 Status AddInodeRecord(Transaction& transaction, pb::FeedRecord record);
 

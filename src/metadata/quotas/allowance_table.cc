@@ -12,6 +12,9 @@ constexpr int64_t kReservationDivisor = 4;
 // An unlinked file is deleted once the clients that cached it have released it.
 constexpr Duration kOrphanWaitDelay = 50ms;
 constexpr int kMaxOrphanWaitCount = 20;
+// An overwrite keeps its reservation until its client commits it, within 3 s.
+constexpr Duration kCommitWaitDelay = 100ms;
+constexpr int kMaxCommitWaitCount = 50;
 
 const Counter kRefusalCount("epochfs_quota_refusals_total",
                             "Requests that exceeded a directory's quota.");
@@ -88,6 +91,8 @@ Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
     status_ = std::unexpected(response.error());
   } else if (response->has_recent_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
     co_await table_.shard_.runtime.Sleep(kOrphanWaitDelay);
+  } else if (response->may_fit_after_commits() && ++commit_wait_count_ <= kMaxCommitWaitCount) {
+    co_await table_.shard_.runtime.Sleep(kCommitWaitDelay);
   } else if (response->is_exceeded()) {
     kRefusalCount.Increment();
     status_ = MakeError(ErrorCode::kQuotaExceeded,

@@ -55,6 +55,7 @@ class QuotaAdmission {
   const AllowanceTable& table_;
   Status status_;
   int orphan_wait_count_ = 0;
+  int commit_wait_count_ = 0;
 };
 
 }  // namespace epochfs

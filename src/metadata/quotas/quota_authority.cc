@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "metadata/namespace/cross_shard_methods.h"
-#include "metadata/quotas/tree_assigner.h"
 #include "protocol/limits.h"
 #include "protocol/quota_methods.h"
 #include "runtime/for_each.h"
@@ -27,6 +26,13 @@ Status ValidateLimits(const pb::SetQuotaRequest& request) {
                        kNoQuotaLimit);
   }
   return {};
+}
+
+void EraseQuota(QuotaMap& quotas, uint64_t quota_id) {
+  const uint64_t parent_id = quotas.extract(quota_id).mapped().parent_id();
+  for (auto& [nested_id, nested] : quotas) {
+    if (nested.parent_id() == quota_id) nested.set_parent_id(parent_id);
+  }
 }
 
 }  // namespace
@@ -59,6 +65,7 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
   Semaphore::Permit permit = co_await mutex_.Acquire();
   pb::Quota quota = SelectQuotaFamily(quotas_, quota_id).at(quota_id);
   const bool is_new = !quotas_.contains(quota_id);
+  refusal_reasons_.erase(quota_id);
   quota.set_id(quota_id);
   if (is_new) quota.set_parent_id(directory->quota_id());
   if (request.has_byte_limit()) quota.set_byte_limit(request.byte_limit());
@@ -90,14 +97,21 @@ Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
   CO_RETURN_IF_ERROR(co_await DeleteStaleQuotas(quotas_));
   std::ignore = co_await mutex_.Acquire();  // A quota is listed only with its allowances in force.
   CO_ASSIGN_OR_RETURN(const QuotaDistribution distribution, co_await CollectUsage(quotas_));
+  std::map<uint64_t, std::string> paths;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      distribution.quotas(), kFetchConcurrency, [&](const auto& entry) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const auto path, co_await FetchPath(entry.first));
+        if (path) paths[entry.first] = path->empty() ? "/" : *path;
+        co_return {};
+      }));
   pb::ListQuotasResponse response;
-  for (const auto& [quota_id, quota] : distribution.quotas()) {
+  for (const auto& [quota_id, path] : paths) {
     pb::ListQuotasResponse::Entry& entry = *response.add_entries();
-    *entry.mutable_quota() = quota;
+    *entry.mutable_quota() = distribution.quotas().at(quota_id);
+    entry.set_path(path);
     *entry.mutable_usage() = distribution.GetTotalUsage(quota_id);
   }
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(*response.mutable_entries(), kFetchConcurrency,
-                                                  [this](auto& entry) { return FillPath(entry); }));
+  response.mutable_refusal_reasons()->insert(refusal_reasons_.begin(), refusal_reasons_.end());
   co_return response;
 }
 
@@ -128,6 +142,8 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
   const pb::QuotaUsage& usage =
       round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
   response.set_is_exceeded(true);
+  response.set_may_fit_after_commits(
+      round->distribution.CanAdmit(request, /*should_ignore_uncommitted_writes=*/true));
   response.set_has_recent_orphans(shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() <
                                   kMaxRecentOrphanAge.count());
   co_return response;
@@ -220,33 +236,86 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
     rename_count = usage.CountUnassignedRenames();
     CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}, is_partly_assigned));
   }
+  const auto is_in_tree = [&](uint64_t directory_id) -> Task<Result<bool>> {
+    if (is_removal || directory_id == 0) co_return is_removal;
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(directory_id));
+    co_return directory.has_value() && directory->quota_id() == quota.id();
+  };
+  CO_RETURN_IF_ERROR(co_await assigner.AssignOrphans(is_in_tree));
+  Status link_status;
+  if (!is_removal) {
+    link_status = co_await CheckLinksAreInTree(quota.id(), assigner);
+    if (link_status) link_status = co_await assigner.AssignForeignFiles();
+    if (!HasErrorCode(link_status, ErrorCode::kCrossDevice)) CO_RETURN_IF_ERROR(link_status);
+  }
 
   // Until it was assigned, the directory could move, or its parent could get a quota.
-  std::optional<pb::StoredInode> parent;
-  CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(quota.id()));
-  if (directory && InodeId{quota.id()} != kRootInodeId) {
-    CO_ASSIGN_OR_RETURN(parent, co_await FetchDirectory(directory->attributes().parent()));
+  CO_ASSIGN_OR_RETURN(const auto parent_id, co_await FetchParentQuotaId(quota.id()));
+  std::vector<uint64_t> nested_ids;
+  if (!is_removal) {
+    CO_ASSIGN_OR_RETURN(nested_ids, co_await FindNestedQuotas(quota.id()));
   }
 
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   QuotaMap quotas = quotas_;
   const auto current = quotas.find(quota.id());
   if (current == quotas.end() || current->second.state() != quota.state()) co_return {};
-  current->second.set_parent_id(parent ? parent->quota_id() : 0);
+  if (parent_id) current->second.set_parent_id(*parent_id);
   current->second.set_state(pb::Quota::ACTIVE);
-  if (is_removal && current->second.parent_id() != new_quota_id) {
+  if (!link_status) {
+    LOG(kWarning, "removing the quota of inode={}: {}", quota.id(), link_status.error().message);
+    refusal_reasons_[quota.id()] = link_status.error().message;
+    current->second.set_state(pb::Quota::REMOVING);
+    current->second.set_byte_limit(kNoQuotaLimit);
+    current->second.set_file_limit(kNoQuotaLimit);
+  } else if (is_removal && current->second.parent_id() != new_quota_id) {
     current->second.set_state(pb::Quota::REMOVING);
   } else if (is_removal) {
-    quotas.erase(current);
-    for (auto& [nested_id, nested] : quotas) {
-      if (nested.parent_id() == quota.id()) nested.set_parent_id(new_quota_id);
-    }
+    EraseQuota(quotas, quota.id());
   }
-  for (const uint64_t nested_id : assigner.nested_quota_ids()) {
+  for (const uint64_t nested_id : nested_ids) {
     if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(new_quota_id);
   }
   CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
   co_return co_await ResetAllowances(quota.id());
+}
+
+Task<Result<std::optional<uint64_t>>> QuotaAuthority::FetchParentQuotaId(uint64_t directory_id) {
+  if (InodeId{directory_id} == kRootInodeId) co_return 0;
+  // The directory can leave its parent, which can then be removed.
+  for (uint64_t parent_id = 0;;) {
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(directory_id));
+    if (!directory || directory->attributes().parent() == parent_id) co_return std::nullopt;
+    parent_id = directory->attributes().parent();
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await FetchDirectory(parent_id));
+    if (parent) co_return parent->quota_id();
+  }
+}
+
+Task<Result<std::vector<uint64_t>>> QuotaAuthority::FindNestedQuotas(uint64_t quota_id) {
+  const QuotaMap quotas = quotas_;
+  std::vector<uint64_t> nested_ids;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      quotas, kFetchConcurrency, [&](const auto& entry) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const auto parent_id, co_await FetchParentQuotaId(entry.first));
+        if (parent_id == quota_id) nested_ids.push_back(entry.first);
+        co_return {};
+      }));
+  co_return nested_ids;
+}
+
+Task<Status> QuotaAuthority::CheckLinksAreInTree(uint64_t quota_id, const TreeAssigner& assigner) {
+  co_return co_await ForEachConcurrently(
+      assigner.link_names(), kFetchConcurrency, [&](const auto& link) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(link.first));
+        if (!directory || directory->quota_id() == quota_id) co_return {};
+        CO_ASSIGN_OR_RETURN(const auto path, co_await FetchPath(link.first));
+        co_return MakeError(
+            ErrorCode::kCrossDevice,
+            "{:?} would not be under this quota, but another hard link of that file "
+            "would; delete one of them, or replace it with a copy",
+            path.value_or("") + "/" + link.second);
+      });
 }
 
 Task<Result<std::optional<pb::StoredInode>>> QuotaAuthority::FetchDirectory(uint64_t directory) {
@@ -267,26 +336,33 @@ Task<Status> QuotaAuthority::DeleteStaleQuotas(QuotaMap quotas) {
         CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(entry.first));
         if (directory) co_return {};
         const Semaphore::Permit permit = co_await mutex_.Acquire();
+        if (!quotas_.contains(entry.first)) co_return {};
+        CO_ASSIGN_OR_RETURN(const QuotaDistribution usage,
+                            co_await CollectUsage(SelectQuotaFamily(quotas_, entry.first)));
         QuotaMap remaining = quotas_;
-        remaining.erase(entry.first);
+        if (usage.GetTotalUsage(entry.first).orphan_count() > 0) {
+          remaining.at(entry.first).set_state(pb::Quota::REMOVING);
+        } else {
+          EraseQuota(remaining, entry.first);
+        }
         co_return co_await StoreQuotas(std::move(remaining));
       });
 }
 
-Task<Status> QuotaAuthority::FillPath(pb::ListQuotasResponse::Entry& entry) {
-  std::string& path = *entry.mutable_path();
+Task<Result<std::optional<std::string>>> QuotaAuthority::FetchPath(uint64_t directory_id) {
+  std::string path;
   // The length bounds a walk that concurrent renames lead in a circle.
-  for (uint64_t inode = entry.quota().id();
+  for (uint64_t inode = directory_id;
        InodeId{inode} != kRootInodeId && path.size() <= kMaxPathLength;) {
     CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(inode));
+    if (!directory && path.empty()) co_return std::nullopt;
     if (!directory) break;
     // Shortly after an upgrade, an inode may not record its name yet.
     path.insert(0, "/" + (directory->has_link() ? directory->link().name()
                                                 : fmt::format("<inode {}>", inode)));
     inode = directory->attributes().parent();
   }
-  if (path.empty()) path = "/";
-  co_return {};
+  co_return path;
 }
 
 }  // namespace epochfs

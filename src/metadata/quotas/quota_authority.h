@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "metadata/quotas/quota_distribution.h"
+#include "metadata/quotas/tree_assigner.h"
 #include "proto/stored_inode.pb.h"
 #include "shard/shard_context.h"
 #include "shard/shard_router.h"
@@ -43,16 +44,25 @@ class QuotaAuthority {
   Task<> AssignPendingTrees();
   Task<Status> AssignTree(pb::Quota quota);
   // Returns nullopt if the directory is removed.
+  Task<Result<std::optional<uint64_t>>> FetchParentQuotaId(uint64_t directory_id);
+  // Returns the outermost quotas in a counted tree. Unlike a pass, it misses none that is renamed.
+  Task<Result<std::vector<uint64_t>>> FindNestedQuotas(uint64_t quota_id);
+  // Fails with kCrossDevice if a file of the counted tree has a link under another quota or none.
+  Task<Status> CheckLinksAreInTree(uint64_t quota_id, const TreeAssigner& assigner);
+  // Returns nullopt if the directory is removed.
   Task<Result<std::optional<pb::StoredInode>>> FetchDirectory(uint64_t directory);
-  // Deletes those of `quotas` whose directories are removed.
+  // Deletes those of `quotas` whose directories are removed. One that still has unlinked files
+  // becomes REMOVING instead.
   Task<Status> DeleteStaleQuotas(QuotaMap quotas);
-  Task<Status> FillPath(pb::ListQuotasResponse::Entry& entry);
+  // Returns an empty string for the root, and nullopt if the directory is removed.
+  Task<Result<std::optional<std::string>>> FetchPath(uint64_t directory_id);
 
   const ShardContext& shard_;
   QuotaMap quotas_;
   Semaphore mutex_{1};
   uint64_t started_round_count_ = 0;
   std::map<uint64_t, std::shared_ptr<const FinishedRound>> last_rounds_;  // By quota id.
+  std::map<uint64_t, std::string> refusal_reasons_;                       // By quota id.
   Condition quotas_changed_;
   TaskScope assignment_;
 };

@@ -8,6 +8,9 @@
 namespace epochfs {
 namespace {
 
+// Reservations that streams may never use take at most 4% of a limit.
+constexpr int64_t kReservedBytesDivisor = 25;
+
 // Each shard gets all of a deficit, so that none reuses what it frees in a tree above its limit.
 int64_t DivideRemainder(int64_t remainder, int64_t divisor) {
   return std::min(remainder, remainder / divisor);
@@ -65,11 +68,18 @@ uint64_t QuotaDistribution::CountUnassignedRenames() const {
   return count;
 }
 
-bool QuotaDistribution::CanAdmit(const pb::RequestAllowanceRequest& request) const {
+bool QuotaDistribution::CanAdmit(const pb::RequestAllowanceRequest& request,
+                                 bool should_ignore_uncommitted_writes) const {
   return std::ranges::all_of(
       ListEnclosingQuotas(quotas_, request.quota_id()), [&](uint64_t quota_id) {
         const Total& total = totals_.at(quota_id);
-        return request.bytes() <= std::max<int64_t>(total.free_bytes, 0) &&
+        int64_t free_bytes = total.free_bytes;
+        if (should_ignore_uncommitted_writes) {
+          const int64_t max_unused_bytes =
+              quotas_.at(quota_id).byte_limit() / kReservedBytesDivisor;
+          free_bytes += std::max<int64_t>(total.usage.reserved_bytes() - max_unused_bytes, 0);
+        }
+        return request.bytes() <= std::max<int64_t>(free_bytes, 0) &&
                request.file_count() <= std::max<int64_t>(total.free_file_count, 0);
       });
 }
@@ -77,8 +87,6 @@ bool QuotaDistribution::CanAdmit(const pb::RequestAllowanceRequest& request) con
 pb::QuotaAllowance QuotaDistribution::ComputeShare(uint64_t quota_id,
                                                    const pb::RequestAllowanceRequest& request,
                                                    bool is_requester) const {
-  // Reservations that streams may never use take at most 4% of a limit.
-  constexpr int64_t kReservedBytesDivisor = 25;
   const std::vector<uint64_t> requested_ids = ListEnclosingQuotas(quotas_, request.quota_id());
   int64_t bytes = kNoQuotaLimit;
   int64_t file_count = kNoQuotaLimit;

@@ -28,7 +28,8 @@ class QuotaDistribution {
   }
   uint64_t CountUnassignedRenames() const;
   // Returns whether the quota of `request` and all that enclose it have enough left.
-  bool CanAdmit(const pb::RequestAllowanceRequest& request) const;
+  bool CanAdmit(const pb::RequestAllowanceRequest& request,
+                bool should_ignore_uncommitted_writes = false) const;
   // Returns each shard's allowances. The requester gets what it needs, which requires CanAdmit, and
   // half of the rest. The other half is divided evenly.
   std::vector<pb::SetAllowancesRequest> DivideAllowances(

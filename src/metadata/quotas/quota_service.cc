@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "metadata/capabilities/revocation_set.h"
+#include "metadata/paths/link_table.h"
 #include "protocol/quota_methods.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"
@@ -10,12 +11,17 @@
 namespace epochfs {
 namespace {
 
+constexpr size_t kOrphanReadConcurrency = 256;
+
+bool HasSeveralLinks(const pb::StoredInode& inode) {
+  return !S_ISDIR(inode.attributes().mode()) && inode.attributes().link_count() > 1;
+}
+
 bool ShouldAssign(const pb::StoredInode& inode, const pb::AssignQuotaRequest& request) {
   if (inode.quota_id() == request.new_quota_id()) return false;
   if (inode.quota_id() == request.old_quota_id() || inode.quota_id() == 0) return true;
   // A file with a hard link in another quota's tree stays with that quota.
-  return S_ISDIR(inode.attributes().mode()) ? !IsQuotaRoot(inode)
-                                            : inode.attributes().link_count() == 1;
+  return HasSeveralLinks(inode) ? request.should_move_foreign_files() : !IsQuotaRoot(inode);
 }
 
 void MoveCharges(Transaction& transaction, pb::StoredInode& inode, uint64_t quota_id) {
@@ -34,6 +40,7 @@ void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
   routes.Add(kCollectUsage, &QuotaService::CollectUsage);
   routes.Add(kSetAllowances, &QuotaService::SetAllowances);
   routes.Add(kAssignQuota, &QuotaService::AssignQuota);
+  routes.Add(kListOrphans, &QuotaService::ListOrphans);
 }
 
 Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
@@ -85,28 +92,56 @@ Task<Result<pb::AssignQuotaResponse>> QuotaService::AssignQuota(
   co_return response;
 }
 
+Task<Result<pb::ListOrphansResponse>> QuotaService::ListOrphans(
+    CallContext& /*call*/, const pb::ListOrphansRequest& request) {
+  std::vector<InodeId> inode_ids;
+  CO_RETURN_IF_ERROR(co_await ScanPartition(shard_.store, {Table::kOrphan},
+                                            [&](std::string_view key, std::string_view) {
+                                              inode_ids.push_back(InodeId{DecodeKey(key)});
+                                              return Status{};
+                                            }));
+  pb::ListOrphansResponse response;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      inode_ids, kOrphanReadConcurrency, [&](InodeId inode_id) -> Task<Status> {
+        co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+          ASSIGN_OR_RETURN(const auto inode, inodes_.Find(transaction, inode_id));
+          if (inode && inode->quota_id() == request.quota_id())
+            (*response.mutable_last_parents())[ToInteger(inode_id)] = inode->last_parent();
+          return {};
+        });
+      }));
+  co_return response;
+}
+
 Task<Status> QuotaService::AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,
                                        pb::AssignQuotaResponse& response) {
   const Semaphore::Permit permit = co_await assignment_permits_.Acquire();
   RevocationSet revocations(capabilities_);
   std::optional<pb::StoredInode> inode;
+  std::vector<pb::Link> links;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(inode, inodes_.Find(transaction, inode_id));
     if (inode && request.required_quota_id() != 0 &&
         inode->quota_id() != request.required_quota_id())
       inode.reset();
+    if (inode && HasSeveralLinks(*inode)) {
+      ASSIGN_OR_RETURN(links, ListFileLinks(transaction, *inode));
+    }
     if (!inode || !ShouldAssign(*inode, request)) return {};
     revocations.RevokeWriters(inode_id);  // Their streams have no reservation under the new quota.
     RETURN_IF_ERROR(revocations.CheckReleased(transaction));
     MoveCharges(transaction, *inode, request.new_quota_id());
     return transaction.ReserveSpace();
   }));
-  if (!inode || !S_ISDIR(inode->attributes().mode())) co_return {};
-  if (inode->quota_id() == request.new_quota_id()) {
-    response.add_directories(ToInteger(inode_id));
-  } else {
-    response.add_nested_quota_ids(ToInteger(inode_id));
+  if (inode && HasSeveralLinks(*inode)) {
+    response.add_linked_files(ToInteger(inode_id));
+    for (const pb::Link& link : links)
+      (*response.mutable_link_names())[link.parent()] = link.name();
+    if (inode->quota_id() != request.new_quota_id())
+      response.add_foreign_files(ToInteger(inode_id));
   }
+  if (!inode || !S_ISDIR(inode->attributes().mode())) co_return {};
+  if (inode->quota_id() == request.new_quota_id()) response.add_directories(ToInteger(inode_id));
   co_return {};
 }
 

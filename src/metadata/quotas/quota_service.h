@@ -23,6 +23,8 @@ class QuotaService {
                                                      const pb::SetAllowancesRequest& request);
   Task<Result<pb::AssignQuotaResponse>> AssignQuota(CallContext& call,
                                                     const pb::AssignQuotaRequest& request);
+  Task<Result<pb::ListOrphansResponse>> ListOrphans(CallContext& call,
+                                                    const pb::ListOrphansRequest& request);
 
   Task<Status> CloseStreams(const pb::CollectUsageRequest& request);
   Task<Status> AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,

@@ -13,6 +13,7 @@ constexpr size_t kConcurrentDirectoryCount = 32;
 }  // namespace
 
 Task<Status> TreeAssigner::RunPass(InodeId root, bool is_partly_assigned) {
+  linked_files_.clear();
   if (is_partly_assigned) CO_RETURN_IF_ERROR(co_await ScanShards(ToInteger(root)));
   InodeCookies visited_directories;
   const InodeCookies roots = {{ToInteger(root), 0}};
@@ -31,10 +32,39 @@ Task<Status> TreeAssigner::RunPass(InodeId root, bool is_partly_assigned) {
   co_return {};
 }
 
-Task<Status> TreeAssigner::ScanShards(uint64_t quota_id) {
+Task<Status> TreeAssigner::AssignForeignFiles() {
+  should_move_foreign_files_ = true;
+  return AssignInodes(std::exchange(foreign_files_, {}));
+}
+
+Task<Status> TreeAssigner::AssignOrphans(
+    std::function<Task<Result<bool>>(uint64_t directory)> is_in_tree) {
+  pb::ListOrphansRequest request;
+  request.set_quota_id(old_quota_id_);
+  InodeCookies orphans;
+  for (const ShardId shard_id : ListShardIds()) {
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await CallPeerShard(shard_, shard_id, kListOrphans, request));
+    std::map<uint64_t, InodeCookies> orphans_by_directory;
+    for (const auto& [inode, directory] : response.last_parents())
+      orphans_by_directory[directory][inode] = 0;
+    for (auto& [directory, inodes] : orphans_by_directory) {
+      CO_ASSIGN_OR_RETURN(const bool should_assign, co_await is_in_tree(directory));
+      if (should_assign) orphans.merge(inodes);
+    }
+  }
+  co_return co_await AssignInodes(std::move(orphans));
+}
+
+std::vector<ShardId> TreeAssigner::ListShardIds() const {
   std::vector<ShardId> shard_ids(shard_.map().shard_count());
   for (size_t index = 0; index < shard_ids.size(); ++index)
     shard_ids[index] = static_cast<ShardId>(index);
+  return shard_ids;
+}
+
+Task<Status> TreeAssigner::ScanShards(uint64_t quota_id) {
+  const std::vector<ShardId> shard_ids = ListShardIds();
   co_return co_await ForEachConcurrently(
       shard_ids, shard_ids.size(), [&](ShardId shard_id) -> Task<Status> {
         pb::ListInodesRequest request;
@@ -61,12 +91,14 @@ Task<Status> TreeAssigner::AssignInodes(InodeCookies inodes, uint64_t required_q
         request.set_old_quota_id(old_quota_id_);
         request.set_new_quota_id(new_quota_id_);
         request.set_required_quota_id(required_quota_id);
+        request.set_should_move_foreign_files(should_move_foreign_files_);
         CO_ASSIGN_OR_RETURN(const auto response,
                             co_await CallPeerShard(shard_, shard_id, kAssignQuota, request));
         for (const uint64_t directory : response.directories())
           unvisited_directories_[directory] = inodes[directory];
-        nested_quota_ids_.insert(response.nested_quota_ids().begin(),
-                                 response.nested_quota_ids().end());
+        linked_files_.insert(response.linked_files().begin(), response.linked_files().end());
+        link_names_.insert(response.link_names().begin(), response.link_names().end());
+        for (const uint64_t file : response.foreign_files()) foreign_files_[file] = 0;
         co_return {};
       });
 }
@@ -81,7 +113,9 @@ Task<Status> TreeAssigner::VisitDirectory(uint64_t directory, uint64_t min_recei
     if (HasErrorCode(page, ErrorCode::kStale)) co_return {};
     CO_RETURN_IF_ERROR(page);
     InodeCookies inodes;
-    for (const pb::DirectoryEntry& entry : page->entries()) inodes[entry.inode()] = 0;
+    for (const pb::DirectoryEntry& entry : page->entries()) {
+      if (!linked_files_.contains(entry.inode())) inodes[entry.inode()] = 0;
+    }
     if (page->next_cursor() == 0) {
       for (const pb::DirectorySplit& split : page->splits())
         inodes[split.partition()] = split.moved_cookie();

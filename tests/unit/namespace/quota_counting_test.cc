@@ -6,6 +6,36 @@
 namespace epochfs {
 namespace {
 
+// Sets a quota on `directory` while `rename_task` runs, and returns its usage once it is active.
+int64_t CountFiles(NamespaceFixture& fixture, uint64_t directory, Task<> rename_task) {
+  Simulator& simulator = fixture.simulator();
+  ConnectionPool pool(simulator.driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
+  const RpcClient rpc(pool);
+  MapFollower& follower = fixture.cluster().follower();
+  int64_t file_count = 0;
+  simulator.Run([&]() -> Task<> {
+    TaskScope renames;
+    renames.Spawn(std::move(rename_task));
+    pb::SetQuotaRequest request;
+    request.set_quota_id(directory);
+    request.set_file_limit(1000);
+    CO_ASSERT_OK(co_await CallShard(rpc, follower, kQuotaAuthorityShard, kSetQuota, request));
+    for (bool is_active = false; !is_active;) {
+      co_await simulator.driver().Sleep(100ms);
+      CO_ASSERT_OK_AND_ASSIGN(const auto quotas,
+                              co_await CallShard(rpc, follower, kQuotaAuthorityShard, kListQuotas,
+                                                 pb::ListQuotasRequest()));
+      for (const auto& entry : quotas.entries()) {
+        if (entry.quota().id() != directory) continue;
+        is_active = entry.quota().state() == pb::Quota::ACTIVE;
+        file_count = entry.usage().file_count();
+      }
+    }
+    co_await renames.Join();
+  });
+  return file_count;
+}
+
 // The authority crashes after it has assigned /a/x/.../x/moved, but not the file in it. While its
 // successor descends the tree, that directory moves up into /a.
 TEST(QuotaCountingTest, RenamedDirectoryHidesNoFileAfterAFailover) {
@@ -27,28 +57,30 @@ TEST(QuotaCountingTest, RenamedDirectoryHidesNoFileAfterAFailover) {
     CO_ASSERT_OK(co_await ExecuteOperation(fixture.DrawClient(), {}, RenamePath(path, "/a/moved")));
   };
 
-  ConnectionPool pool(simulator.driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
-  const RpcClient rpc(pool);
-  MapFollower& follower = fixture.cluster().follower();
-  int64_t file_count = 0;
-  simulator.Run([&]() -> Task<> {
-    TaskScope renames;
-    renames.Spawn(move_directory());
-    pb::SetQuotaRequest request;
-    request.set_quota_id(directory);
-    request.set_file_limit(1000);
-    CO_ASSERT_OK(co_await CallShard(rpc, follower, kQuotaAuthorityShard, kSetQuota, request));
-    for (bool is_active = false; !is_active;) {
-      co_await simulator.driver().Sleep(100ms);
-      CO_ASSERT_OK_AND_ASSIGN(const auto quotas,
-                              co_await CallShard(rpc, follower, kQuotaAuthorityShard, kListQuotas,
-                                                 pb::ListQuotasRequest()));
-      is_active = quotas.entries(0).quota().state() == pb::Quota::ACTIVE;
-      file_count = quotas.entries(0).usage().file_count();
-    }
-    co_await renames.Join();
+  EXPECT_EQ(CountFiles(fixture, directory, move_directory()), kDepth + 1);
+}
+
+TEST(QuotaCountingTest, RenamesOfANestedQuotaDoNotRepeatTheCount) {
+  constexpr uint64_t kDepth = 100;
+  NamespaceFixture fixture(/*shard_count=*/1);
+  std::string path = "/a";
+  for (uint64_t depth = 1; depth < kDepth; ++depth)
+    fixture.ExpectSuccess({MakeDirectory(path += "/x")});
+  fixture.ExpectSuccess({MakeDirectory("/a/0"), MakeFile("/a/0/file")});
+  const auto do_nothing = []() -> Task<> { co_return; };
+  ASSERT_EQ(CountFiles(fixture, fixture.GetAttributes("/a/0").inode(), do_nothing()), 1);
+  uint64_t page_count = 0;
+  fixture.simulator().AddTracePointObserver([&](SimulatedProcess&, std::string_view name) {
+    if (name == "quota.page_assigned") ++page_count;
   });
-  EXPECT_EQ(file_count, kDepth + 1);
+  const auto rename_directory = [&]() -> Task<> {
+    CO_ASSERT_TRUE(co_await fixture.simulator().WaitUntil([&] { return page_count > 0; }));
+    CO_ASSERT_OK(co_await ExecuteOperation(fixture.DrawClient(), {}, RenamePath("/a/0", "/a/1")));
+    EXPECT_LT(page_count, kDepth);
+  };
+  EXPECT_EQ(CountFiles(fixture, fixture.GetAttributes("/a").inode(), rename_directory()),
+            kDepth + 1);
+  EXPECT_EQ(page_count, kDepth);
 }
 
 }  // namespace
