@@ -14,3 +14,7 @@ once, and the kernel's own answer is right. Otherwise it reads the system call, 
 or an unreadable call. The system call alone was not enough: a mount may have no ptrace access.
 
 **Test.** `test_lookup_of_two_hard_links_detaches_neither`. **Cost.** One more lookup, usually cached, in that case.
+
+Writes change the version too, so it now compares `name_change_count` (`test_rename_between_links_of_a_changing_file_detaches_neither`).
+A change of the file's names between the two lookups of such a rename still detaches the name. Two separate calls no longer
+showed that, even without ptrace access: a getattr for the directory separates their lookups.

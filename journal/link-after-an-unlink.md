@@ -14,7 +14,10 @@ meanwhile. Replies to other threads with a count of 1 wait until the decrement i
 Rejected: restarting the unlink if the shard's count differs. The second attempt must be unconditional, and the mount cannot know
 whether the kernel has ignored a reply.
 
-**What remains.** The worker needs the lock of the mount's root directory. After a removal there, it runs after the reply, and later
+The worker opens the inode with `open_by_handle_at`, which locks no directory (`test_link_beside_an_unlink_needs_no_lookup`).
+That costs about six requests for the removal of a name of a file that has others.
+
+**What remains** on a mount that is not root's, which may not make that call. The worker needs the lock of the mount's root directory. After a removal there, it runs after the reply, and later
 path walks wait for it, so only a `link` that overlaps the removal can fail. The same holds if the worker takes over 1 s.
 
 An independent test of this fix, by a model, showed that a create or rename in the root can wait for the removal while the worker
@@ -23,7 +26,7 @@ on the mount (`test_unlink_of_a_closed_file_does_not_wait_for_the_root`). Such a
 an `O_PATH` descriptor, or one whose lookup overlaps the removal, can still fail.
 
 **Tests.** `test_link_counts.py`; the 5 cases with a remote link failed before. The case with a concurrent `fstat` did not, because
-the next `fstat` corrects the count. `test_link_beside_an_unlink_in_the_root_directory` is the expected failure for what remains.
+the next `fstat` corrects the count. `test_link_beside_an_unlink_in_the_root_without_file_handles` is the expected failure for what remains.
 
 **Cost.** One query after the removal of a file whose inode is on another shard. After the removal of one of two names, another
 thread's `stat` of that file can wait for up to 100 ms if the removing thread stays busy.

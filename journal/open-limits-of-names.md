@@ -2,12 +2,22 @@
 
 `test_known_issues_names.py` shows each. No fix was built for any of them.
 
-**A file with hard links in two trees counts in only one of their quotas,** if the links are older than the quotas. A model's audit
-of the documents listed it. An inode records one quota, and later links between quotas give `EXDEV`. A fix needs a set of quotas in
-each inode, which changes the stored format. Each write would also have to pass two allowances, and two independent quota counts would
-race to add their ids. That was judged likelier to corrupt the usage of ordinary files than this case is to occur.
+**`F_GETLK` gives a process id for an OFD lock.** The kernel looks up the id in a reply, so no reply yields -1.
+
+**Calls that the mount cannot identify.** Without ptrace access, or outside its PID namespace, the mount sees only the requests. Those are
+the same for `chmod` and for `open` followed by `fchmod` [of a FIFO](attributes-of-a-removed-fifo.md), and for a
+[restarted create](create-beside-a-symbolic-link.md) and the next call. The lookups of [`RENAME_NOREPLACE`](noreplace-without-a-source.md)
+cannot be paired if all callers have one id.
+
+**A directory's rename waits for every shard** while a consumer is registered, and the kernel's rename mutex then blocks the mount's
+other renames between directories. [Exact paths](feed-paths-and-clocks.md) need each shard's clock, and the mount cannot release that
+mutex before it replies. `test_known_issues_waits.py` shows it.
 
 **`fchmod` of an open directory gives its new owner `EPERM`** until the next `stat`. `setattr_prepare` checks the cached owner before
 any request, and no notification sets it. The mount cannot take that check over, because ACL support forces `default_permissions`.
 The revocation of its grant precedes the change, so a refresh from there cannot end before the other client's `chown` returns.
 An exact fix must register each open directory at its shard, as for files; a dead mount would then block `chown`.
+
+**In a map outage, a dead client keeps unlinked files in their quota.** An independent test of quotas, by a model, found this cost of
+[keeping open files](open-file-lifetime.md). Exempting the inodes that are newer than the end of its lease was not built: a create of that
+client can still be in progress then, and deleting its file would be worse than `EDQUOT`.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "fuse/mount_state.h"
+#include "runtime/compute_on_worker.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -26,6 +27,22 @@ void LookUpUntilLinkCountIsRaised(const std::string& path) {
   }
 }
 
+// Returns false if this process may not open a file by its node id.
+bool TryFetchUntilLinkCountIsRaised(const AttributeRefresher& refresher, KernelNode node) {
+  const FileDescriptor file = refresher.OpenNode(node);
+  struct statx attributes{};
+  const auto read_link_count = [&](int flags) {
+    return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_NLINK, &attributes) == 0;
+  };
+  for (int count = 0; count < kMaxRefreshLookupCount; ++count) {
+    if (!read_link_count(AT_STATX_FORCE_SYNC) || !read_link_count(AT_STATX_DONT_SYNC) ||
+        attributes.stx_nlink >= kMinLinkCountBeforeRemoval) {
+      break;
+    }
+  }
+  return file.is_valid();
+}
+
 }  // namespace
 
 Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode file,
@@ -35,11 +52,9 @@ Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode fil
   removal->thread = mount_.threads.GetRecord(thread_id);
   last_removals_.Store(file.inode(), removal);
   const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
-  // A `link` by path looks up the file, which refreshes the count.
-  if (min_link_count < kMinLinkCountBeforeRemoval && mount_.file_nodes.IsOpen(file.inode())) {
-    refreshes_.Spawn(RefreshLinkCount(file, removal));
-    if (!locks_root)
-      co_await RunUntil(removal->refreshed.Wait(), mount_.runtime.Sleep(kRootLockTimeout));
+  if (min_link_count < kMinLinkCountBeforeRemoval) {
+    refreshes_.Spawn(RefreshLinkCount(file, removal, locks_root));
+    co_await RunUntil(removal->refreshed.Wait(), mount_.runtime.Sleep(kRootLockTimeout));
   }
   mount_.reported_attributes.SetMinLinkCount(
       file.inode(), std::max(min_link_count, kMinLinkCountBeforeRemoval) - 1);
@@ -78,11 +93,21 @@ bool KernelLinkCounts::IsPending(const Removal& removal) const {
          !IsSleepingOrExited(removal.thread->thread_id());
 }
 
-Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal) {
+Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal,
+                                          bool locks_root) {
   removal->refresh_deadline = mount_.runtime.GetDeadline(kRootLockTimeout);
   const auto entry = refreshing_removals_.insert(refreshing_removals_.end(), removal);
   const auto attributes = co_await mount_.client.GetAttributes(file.inode());
-  if (attributes && attributes->link_count() > 0) {
+  bool is_current = !attributes || attributes->link_count() == 0;
+  if (!is_current) {
+    const auto fetch_link_count = [this, file] {
+      return TryFetchUntilLinkCountIsRaised(mount_.kernel_sizes.refresher(), file);
+    };
+    is_current = co_await ComputeOnWorker(mount_.path_walkers, fetch_link_count);
+  }
+  // A lookup can wait for the root's lock, which would be too slow for every closed file.
+  if (!is_current && mount_.file_nodes.IsOpen(file.inode())) {
+    if (locks_root) removal->refreshed.Set();
     co_await mount_.path_walkers.RunOnWorker(
         std::bind_front(LookUpUntilLinkCountIsRaised, GetInodePath(mount_.mount_point, file)));
   }

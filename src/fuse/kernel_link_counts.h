@@ -19,7 +19,8 @@ class KernelLinkCounts {
   explicit KernelLinkCounts(MountState& mount) : mount_(mount) {}
 
   // Call directly before the reply to a request that has removed a name of `file`. Returns whether
-  // that reply may be threaded. If the call `locks_root`, the count is corrected only afterwards.
+  // that reply may be threaded. If the call `locks_root`, a mount that is not root's corrects the
+  // count only afterwards.
   Task<bool> PrepareRemovalReply(pid_t thread_id, KernelNode file, bool locks_root);
   // Returns false if a reply to `thread_id` must wait, and then read `attributes` again. May raise
   // the link count for the mount's own threads.
@@ -37,7 +38,7 @@ class KernelLinkCounts {
   };
 
   bool IsPending(const Removal& removal) const;
-  Task<> RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal);
+  Task<> RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal, bool locks_root);
 
   MountState& mount_;
   // The kernel's lock on a file serializes its removals.

@@ -27,8 +27,7 @@ class LookupHistory {
     uint64_t parent_node_id = 0;
     std::string name;
     uint64_t node_id = 0;  // 0 if the name is missing or a directory.
-    uint64_t inode_version = 0;
-    InodeId inode{};  // Of any type. 0 if the name is missing.
+    InodeId inode{};       // Of any type. 0 if the name is missing.
     uint64_t name_change_count = 0;
     uint64_t start_sequence = 0;  // Of ReportedAttributes.
   };
@@ -45,10 +44,7 @@ class LookupHistory {
     last_.start_sequence = start_sequence;
   }
 
-  void RecordFile(KernelNode node, uint64_t inode_version) {
-    last_.node_id = node.id;
-    last_.inode_version = inode_version;
-  }
+  void RecordFile(KernelNode node) { last_.node_id = node.id; }
 
   const Lookup& previous() const { return previous_; }
 

@@ -25,12 +25,12 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
 // For a lookup that has found the same file as `previous`. See lookup_history.h.
 Task<bool> NeedsAlias(Request& request, const LookupHistory::Lookup& previous) {
   const InodeId inode = KernelNode(previous.node_id).inode();
-  // A rename changes the inode's version, so both names have then existed at once.
+  // A rename changes that count, so both names have then existed at once.
   const auto attributes = co_await request.client().Lookup(
       request.caller(), KernelNode(previous.parent_node_id).inode(), previous.name,
       Freshness::kDirectoryPermissions);
   if (attributes && InodeId{attributes->inode()} == inode &&
-      attributes->version() == previous.inode_version) {
+      attributes->name_change_count() == previous.name_change_count) {
     co_return false;
   }
   co_return MayBeRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall()));
@@ -108,7 +108,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   if (is_file) {
     if (history.previous().node_id == node.id && co_await NeedsAlias(request, history.previous()))
       node = KernelNode(node.inode(), node.alias_index() + 1);
-    history.RecordFile(node, attributes->version());
+    history.RecordFile(node);
   }
   request.thread().trace.lookup_history = history;
   request.thread().has_looked_up_destination = is_destination;

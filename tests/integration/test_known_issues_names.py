@@ -1,19 +1,27 @@
 """Open bugs of names and hard links. See journal/open-limits-of-names.md."""
 
+import fcntl
 import os
 import time
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from harness import Cluster
-from harness.quota import get_quota
-from test_known_issues_kernel_caches import Directories
+from harness.mount import WITHOUT_FILE_HANDLES
+from test_known_issues_kernel_caches import Directories, run_race
 from test_link_counts import check_link_beside_an_unlink
+from test_mount_locks import FLOCK_STRUCT, open_lock_file
+from test_mount_lookups import check_attribute_changes, check_rename_between_links
+from test_mount_rename_race import check_rename_noreplace_without_a_source
 
 
 @pytest.mark.xfail(reason="correcting the link count needs the root's lock", strict=False)
-def test_link_beside_an_unlink_in_the_root_directory(cluster: Cluster) -> None:
-    check_link_beside_an_unlink(cluster, "file")
+def test_link_beside_an_unlink_in_the_root_without_file_handles(cluster: Cluster) -> None:
+    command_prefix = WITHOUT_FILE_HANDLES if os.geteuid() == 0 else ()
+    check_link_beside_an_unlink(cluster, "file", command_prefix=command_prefix)
 
 
 @pytest.mark.xfail(reason="getcwd sends no request", raises=AssertionError, strict=True)
@@ -26,19 +34,6 @@ def test_getcwd_follows_a_remote_move(
         context.chdir(second / "old")
         (first / "old").rename(first / "new")
         assert os.getcwd() == str(second / "new")
-
-
-@pytest.mark.xfail(reason="an inode has one quota", raises=AssertionError, strict=True)
-def test_older_hard_link_counts_in_both_quotas(cluster: Cluster) -> None:
-    mount = cluster.mount()
-    directories = [mount / "first", mount / "second"]
-    for directory in directories:
-        directory.mkdir()
-    (directories[0] / "file").touch()
-    os.link(directories[0] / "file", directories[1] / "file")
-    for directory in directories:
-        cluster.run("quota", "set", f"/{directory.name}", "--bytes", "1MiB")
-    assert [get_quota(cluster, directory)["used_files"] for directory in directories] == [1, 1]
 
 
 @pytest.mark.xfail(reason="an O_PATH open sends no request", raises=AssertionError, strict=False)
@@ -55,3 +50,84 @@ def test_path_descriptor_has_the_last_size_of_a_removed_file(
         assert os.fstat(descriptor).st_size == 4
     finally:
         os.close(descriptor)
+
+
+@pytest.mark.xfail(reason="the kernel translates the id", raises=AssertionError, strict=True)
+def test_getlk_gives_no_process_id_for_an_ofd_lock(mounted_directories: Directories) -> None:
+    holder, other = map(open_lock_file, mounted_directories)
+    lock = FLOCK_STRUCT.pack(fcntl.F_WRLCK, 0, 0, 0, 0)
+    with holder, other:
+        fcntl.fcntl(holder, fcntl.F_OFD_SETLK, lock)
+        assert FLOCK_STRUCT.unpack(fcntl.fcntl(other, fcntl.F_GETLK, lock))[4] == -1
+
+
+@pytest.mark.xfail(reason="chmod and fchmod send the same requests", raises=OSError, strict=False)
+def test_unlinked_fifo_accepts_fchmod_without_ptrace_access(
+    paths_without_ptrace: Directories,
+) -> None:
+    remote_path, path = paths_without_ptrace
+    os.mkfifo(remote_path)
+    with open(os.open(path, os.O_RDWR), "rb") as fifo:
+        remote_path.unlink()
+        check_attribute_changes(fifo.fileno())
+
+
+@pytest.mark.xfail(reason="the file may have been moved", raises=AssertionError, strict=False)
+def test_rename_between_links_detaches_neither_beside_a_new_link(
+    mounted_directories: Directories,
+) -> None:
+    def link_and_unlink(path: Path) -> None:
+        os.link(path, path.with_name("third"))
+        path.with_name("third").unlink()
+
+    check_rename_between_links(mounted_directories, link_and_unlink)
+
+
+@pytest.mark.xfail(reason="the kernel restarts a call only once", raises=OSError, strict=False)
+def test_create_succeeds_beside_a_changing_link_without_ptrace_access(
+    paths_without_ptrace: Directories,
+) -> None:
+    def replace_name_with_link() -> None:
+        with suppress(FileExistsError):
+            remote_path.symlink_to("target")
+            wait(opens[-1:], timeout=3)  # Outlasts the retries of a restarted create.
+        remote_path.unlink(missing_ok=True)
+
+    def open_name() -> None:
+        opens[:] = [executor.submit(os.open, path, os.O_WRONLY | os.O_CREAT)]
+        os.close(opens[0].result())
+
+    def change_link_twice() -> None:
+        with suppress(FileExistsError):
+            remote_path.symlink_to("target")
+        remote_path.unlink(missing_ok=True)
+        replace_name_with_link()
+
+    remote_path, path = paths_without_ptrace
+    remote_path.with_name("target").touch()
+    opens: list[Future[int]] = []
+    with ThreadPoolExecutor(1) as executor:
+        run_race(open_name, change_link_twice)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating a PID namespace requires root")
+@pytest.mark.xfail(reason="all callers have the thread id 0", raises=AssertionError, strict=False)
+def test_rename_noreplace_without_a_source_outside_the_pid_namespace(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    mount = shared_cluster.mount(command_prefix=("unshare", "--pid", "--kill-child"))
+    directory = mounted_directories[0]
+    (directory / "a").touch()
+    check_rename_noreplace_without_a_source(directory, mount / directory.name)
+
+
+@pytest.mark.xfail(reason="the dead client may have any file open", raises=OSError, strict=False)
+def test_unlink_frees_quota_beside_a_dead_client_in_a_map_outage(cluster: Cluster) -> None:
+    mount, dead_mount = cluster.mount(), cluster.mount()
+    cluster.run("quota", "set", "/", "--bytes", "1MiB")
+    os.stat(dead_mount.path)
+    cluster.kill_nodes(*cluster.list_node_names("map"))
+    dead_mount.kill()
+    for _ in range(2):
+        (mount / "file").write_bytes(bytes(600_000))  # The first create waits for the lease.
+        (mount / "file").unlink()

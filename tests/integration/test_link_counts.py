@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -79,15 +80,21 @@ def test_stat_of_a_split_directory_ends_beside_continuous_removals(cluster: Clus
         run_race(check_link_count, *[create_and_remove] * thread_count)
 
 
-def check_link_beside_an_unlink(cluster: Cluster, old_name: str) -> None:
-    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+def check_link_beside_an_unlink(
+    cluster: Cluster,
+    old_name: str,
+    open_flags: int = os.O_RDONLY,
+    command_prefix: Sequence[str] = (),
+) -> None:
+    first = cluster.mount(command_prefix=command_prefix)
+    second, paused = cluster.mount(), cluster.mount()
     for name in ("old", "new"):
         (first / name).mkdir()
     (first / old_name).touch()
     with ExitStack() as stack:
-        own, other = (
-            stack.enter_context(open(mount / old_name, "rb")) for mount in (first, second)
-        )
+        own_descriptor = os.open(first / old_name, open_flags)
+        stack.callback(os.close, own_descriptor)
+        other = stack.enter_context(open(second / old_name, "rb"))
         root = os.open(first.path, os.O_PATH)
         stack.callback(os.close, root)
         executor = stack.enter_context(ThreadPoolExecutor(2))
@@ -97,7 +104,7 @@ def check_link_beside_an_unlink(cluster: Cluster, old_name: str) -> None:
         try:
             unlink = executor.submit(os.unlink, first / old_name)
             time.sleep(0.3)
-            own_path = f"/proc/self/fd/{own.fileno()}"
+            own_path = f"/proc/self/fd/{own_descriptor}"
             link = executor.submit(os.link, own_path, first / "new/link", src_dir_fd=root)
             time.sleep(0.3)  # It now waits for the kernel's lock on the file.
             os.link(f"/proc/self/fd/{other.fileno()}", second / "new/file", src_dir_fd=root)
@@ -109,6 +116,18 @@ def check_link_beside_an_unlink(cluster: Cluster, old_name: str) -> None:
 
 def test_link_finds_a_file_that_another_client_linked_during_an_unlink(cluster: Cluster) -> None:
     check_link_beside_an_unlink(cluster, "old/file")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can open a file by its handle")
+@pytest.mark.parametrize(
+    ("old_name", "open_flags"),
+    [("file", os.O_RDONLY), ("old/file", os.O_PATH)],
+    ids=["root", "closed"],
+)
+def test_link_beside_an_unlink_needs_no_lookup(
+    cluster: Cluster, old_name: str, open_flags: int
+) -> None:
+    check_link_beside_an_unlink(cluster, old_name, open_flags)
 
 
 @pytest.mark.parametrize("is_rename", [False, True], ids=["unlink", "rename"])

@@ -33,6 +33,24 @@ def test_lookup_of_two_hard_links_detaches_neither(
         assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(second)
 
 
+def check_rename_between_links(directories: Directories, change: Callable[[Path], None]) -> None:
+    def check_rename() -> None:
+        first.rename(second)  # Has no effect.
+        assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(second)
+
+    first, second = directories[0] / "first", directories[0] / "second"
+    first.touch()
+    os.link(first, second)
+    with second.open() as file:
+        run_race(check_rename, lambda: change(directories[1] / "first"))
+
+
+def test_rename_between_links_of_a_changing_file_detaches_neither(
+    mounted_directories: Directories,
+) -> None:
+    check_rename_between_links(mounted_directories, os.utime)
+
+
 def test_paths_resolve_while_symbolic_links_are_removed(mounted_directories: Directories) -> None:
     def use_links(seed: int) -> None:
         generator = random.Random(seed)

@@ -48,11 +48,7 @@ def test_one_of_two_concurrent_renames_succeeds(
     assert set(first_indexes).isdisjoint(second_indexes)
 
 
-@pytest.mark.parametrize("create_entry", [Path.touch, Path.mkdir])
-@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
-def test_rename_noreplace_without_a_source_gives_enoent(
-    paths_without_ptrace: tuple[Path, Path], mount_index: int, create_entry: Callable[[Path], None]
-) -> None:
+def check_rename_noreplace_without_a_source(first: Path, second: Path) -> None:
     """Only one of the names exists at any time, so no moment explains EEXIST."""
 
     def move_back_and_forth() -> None:
@@ -64,11 +60,19 @@ def test_rename_noreplace_without_a_source_gives_enoent(
         error_number = get_errno(lambda: renameat2(second / "a", second / "b", RENAME_NOREPLACE))
         assert error_number in (None, errno.ENOENT)
 
+    for _ in range(5):
+        run_race(check_rename, move_back_and_forth)
+
+
+@pytest.mark.parametrize("create_entry", [Path.touch, Path.mkdir])
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
+def test_rename_noreplace_without_a_source_gives_enoent(
+    paths_without_ptrace: tuple[Path, Path], mount_index: int, create_entry: Callable[[Path], None]
+) -> None:
     first, second = paths_without_ptrace[1 - mount_index], paths_without_ptrace[mount_index]
     first.mkdir()
     create_entry(first / "a")
-    for _ in range(5):
-        run_race(check_rename, move_back_and_forth)
+    check_rename_noreplace_without_a_source(first, second)
 
 
 def test_rename_noreplace_keeps_an_old_destination_attached(
