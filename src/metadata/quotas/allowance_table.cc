@@ -84,6 +84,13 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   return transaction.RetryAfter(RequestAllowance(std::move(request)));
 }
 
+bool QuotaAdmission::ShouldWaitForCommits(uint64_t quota_id, const pb::RequestAllowanceResponse& response) {
+  if (!response.may_fit_after_commits()) return false;
+  int64_t& retained_bytes = table_.retained_bytes_[quota_id];
+  if (++commit_wait_count_ > kMaxCommitWaitCount) retained_bytes = response.reserved_bytes();
+  return retained_bytes != response.reserved_bytes();
+}
+
 Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
   const auto response =
       co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, kRequestAllowance, request);
@@ -91,7 +98,7 @@ Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
     status_ = std::unexpected(response.error());
   } else if (response->has_recent_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
     co_await table_.shard_.runtime.Sleep(kOrphanWaitDelay);
-  } else if (response->may_fit_after_commits() && ++commit_wait_count_ <= kMaxCommitWaitCount) {
+  } else if (ShouldWaitForCommits(request.quota_id(), *response)) {
     co_await table_.shard_.runtime.Sleep(kCommitWaitDelay);
   } else if (response->is_exceeded()) {
     kRefusalCount.Increment();

@@ -36,6 +36,8 @@ class AllowanceTable {
 
   const ShardContext& shard_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
+  // By quota id: reserved_bytes when a wait for commits last timed out. Mappings hold those bytes.
+  mutable absl::flat_hash_map<uint64_t, int64_t> retained_bytes_;
   uint64_t authority_epoch_ = 0;
 };
 
@@ -50,6 +52,7 @@ class QuotaAdmission {
                         int64_t file_count);
 
  private:
+  bool ShouldWaitForCommits(uint64_t quota_id, const pb::RequestAllowanceResponse& response);
   Task<> RequestAllowance(pb::RequestAllowanceRequest request);
 
   const AllowanceTable& table_;

@@ -142,6 +142,7 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
   const pb::QuotaUsage& usage =
       round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
   response.set_is_exceeded(true);
+  response.set_reserved_bytes(usage.reserved_bytes());
   response.set_may_fit_after_commits(
       round->distribution.CanAdmit(request, /*should_ignore_uncommitted_writes=*/true));
   response.set_has_recent_orphans(shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() <
