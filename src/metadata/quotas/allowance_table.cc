@@ -84,7 +84,8 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   return transaction.RetryAfter(RequestAllowance(std::move(request)));
 }
 
-bool QuotaAdmission::ShouldWaitForCommits(uint64_t quota_id, const pb::RequestAllowanceResponse& response) {
+bool QuotaAdmission::ShouldWaitForCommits(uint64_t quota_id,
+                                          const pb::RequestAllowanceResponse& response) {
   if (!response.may_fit_after_commits()) return false;
   int64_t& retained_bytes = table_.retained_bytes_[quota_id];
   if (++commit_wait_count_ > kMaxCommitWaitCount) retained_bytes = response.reserved_bytes();

@@ -9,8 +9,32 @@ namespace {
 
 constexpr Partition kChunkPartition{Table::kFeedChunk};  // Keyed by first and last record.
 constexpr char kRecordTag = 0x0a;                        // Of FeedRecordBatch.records.
+constexpr size_t kChunkSplitSize = 4 * kMiB;
 
 const Counter kRecordCount("epochfs_feed_records_total", "Feed records committed.");
+
+// A batch has no size limit, but a reply and an archive block do, and they consist of whole chunks.
+void AppendInParts(FeedChunk chunk, FeedBuffer& buffer) {
+  while (chunk.batch.size() > kChunkSplitSize) {
+    std::string_view remainder = chunk.batch.view();
+    std::string_view last_record;
+    while (chunk.batch.size() - remainder.size() < kChunkSplitSize) {
+      remainder.remove_prefix(sizeof(kRecordTag));
+      const uint64_t size = ConsumeVarint(remainder).value_or(0);
+      last_record = remainder.substr(0, size);
+      remainder.remove_prefix(last_record.size());
+    }
+    if (remainder.empty()) break;
+    pb::FeedRecord record;
+    CHECK(record.ParseFromArray(last_record.data(), static_cast<int>(last_record.size())),
+          "malformed chunk at first_record={}", chunk.first_record);
+    const size_t part_size = chunk.batch.size() - remainder.size();
+    buffer.Append({chunk.first_record, record.record(), chunk.batch.Slice(0, part_size)});
+    chunk.first_record = record.record() + 1;
+    chunk.batch = chunk.batch.Slice(part_size, remainder.size());
+  }
+  buffer.Append(std::move(chunk));
+}
 
 }  // namespace
 
@@ -24,7 +48,8 @@ Task<Status> FeedJournal::Load(KeyValueStore& database, const pb::ShardCounters&
   for (auto& [stored_key, value] : pairs) {
     const std::string_view key = GetKeyInPartition(stored_key);
     const RecordRange& range = stored_chunks_.emplace_back(DecodeKey(key, 0), DecodeKey(key, 1));
-    buffer_.Append({range.first_record, range.last_record, Bytes::FromString(std::move(value))});
+    AppendInParts({range.first_record, range.last_record, Bytes::FromString(std::move(value))},
+                  buffer_);
   }
   buffer_.Release(released_record_);
   for (const auto& gap : counters.feed_gaps())
@@ -93,7 +118,7 @@ void FeedJournal::HandleAcknowledgement() {
     kRecordCount.Increment(
         static_cast<double>(buffer_.CountRecords(buffer_.last_record(), batch.chunk->last_record)));
     sent_bytes_ -= batch.chunk->batch.size();
-    buffer_.Append(*std::move(batch.chunk));
+    AppendInParts(*std::move(batch.chunk), buffer_);
   }
   if (batch.released_record > buffer_.released_record()) buffer_.Release(batch.released_record);
   sent_batches_.pop_front();
