@@ -5,6 +5,7 @@ import ctypes
 import errno
 import io
 import os
+import threading
 from typing import TYPE_CHECKING
 
 from ._library import Attributes, Handle, PathArgument, check_range, encode_string
@@ -28,6 +29,7 @@ class RawFile(io.RawIOBase):
         self.mode = {os.O_RDONLY: "rb", os.O_WRONLY: "wb"}.get(flags & os.O_ACCMODE, "rb+")
         self._client = client
         self._flags = flags
+        self._position_lock = threading.RLock()  # A signal handler may use the file too.
         try:
             arguments = encode_string(path), flags & ~os.O_APPEND, mode
             client.call_function("open", *arguments, results=self._open_results)
@@ -67,42 +69,47 @@ class RawFile(io.RawIOBase):
         return self._call_function("write", data, len(data), _APPEND_OFFSET)
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
-        byte_count = self._read_into_buffer(buffer, self._position)
-        self._position += byte_count
+        with self._position_lock:
+            byte_count = self._read_into_buffer(buffer, self._position)
+            self._position += byte_count
         return byte_count
 
     def readall(self) -> bytes:
         """Read to the end of the file in one atomic read."""
-        length = max(self.stat().size - self._position, 0) + 1
-        while len(data := self.pread(length, self._position)) == length:  # The file has grown.
-            length = max(self.stat().size - self._position + 1, 2 * length)
-        self._position += len(data)
+        with self._position_lock:
+            length = max(self.stat().size - self._position, 0) + 1
+            while len(data := self.pread(length, self._position)) == length:  # The file has grown.
+                length = max(self.stat().size - self._position + 1, 2 * length)
+            self._position += len(data)
         return data
 
     def write(self, buffer: "ReadableBuffer") -> int:
         data = _convert_to_bytes(buffer)
-        try:
-            if data and self._flags & os.O_APPEND:
-                self._position = self.append(data)
-            else:
-                self.pwrite(data, self._position)
-            self._position += len(data)
-            return len(data)
-        except BaseException as error:
-            # A signal handler's exception leaves the outcome unknown. A buffered file would
-            # repeat the write when it is closed, which waits again and duplicates an append.
-            if not isinstance(error, OSError) or error.errno is None:
-                self.close()
-            raise
+        with self._position_lock:
+            try:
+                if data and self._flags & os.O_APPEND:
+                    self._position = self.append(data)
+                else:
+                    self.pwrite(data, self._position)
+                self._position += len(data)
+                return len(data)
+            except BaseException as error:
+                # A signal handler's exception leaves the outcome unknown. A buffered file would
+                # repeat the write at its close, which waits again and duplicates an append.
+                if not isinstance(error, OSError) or error.errno is None:
+                    self.close()
+                raise
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if whence == os.SEEK_CUR:
-            offset += self._position
-        elif whence == os.SEEK_END:
-            offset += self.stat().size
-        elif whence != os.SEEK_SET:
-            raise OSError(errno.EINVAL, f"whence={whence} is not SEEK_SET, SEEK_CUR or SEEK_END")
-        self._position = check_range("offset", offset)
+        with self._position_lock:
+            if whence == os.SEEK_CUR:
+                offset += self._position
+            elif whence == os.SEEK_END:
+                offset += self.stat().size
+            elif whence != os.SEEK_SET:
+                message = f"whence={whence} is not SEEK_SET, SEEK_CUR or SEEK_END"
+                raise OSError(errno.EINVAL, message)
+            self._position = check_range("offset", offset)
         return offset
 
     def truncate(self, size: int | None = None) -> int:

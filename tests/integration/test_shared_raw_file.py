@@ -1,0 +1,19 @@
+"""Threads that share a RawFile share its position, as with a descriptor."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+from epochfs import Client
+from harness import Cluster
+
+
+def test_threads_write_and_read_each_record_once(shared_cluster: Cluster) -> None:
+    records = [b"%04d" % index for index in range(200)]
+    with (
+        Client(shared_cluster.config_path) as client,
+        client.open_raw("shared-position", os.O_RDWR | os.O_CREAT) as file,
+        ThreadPoolExecutor(4) as executor,
+    ):
+        list(executor.map(file.write, records))
+        file.seek(0)
+        assert sorted(executor.map(lambda _: file.read(4) or b"", records)) == records
