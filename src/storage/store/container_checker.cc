@@ -12,7 +12,12 @@ Task<Status> ContainerChecker::RunOnce(DiskFile& probe_file) {
   const auto next = containers.upper_bound(last_id_);
   const Container container = (next == containers.end() ? containers.begin() : next)->second;
   last_id_ = container.header.id;
+  const bool was_open = containers_.HasOpenFile(container);
   const auto file = co_await containers_.OpenForCheck(container);
+  if (was_open && HasErrorCode(file, ErrorCode::kNotFound) && containers.contains(last_id_)) {
+    co_return MakeError(ErrorCode::kIo, "the file of container_id={} was deleted while in use",
+                        last_id_);
+  }
   if (!file) co_return {};  // A read of its records reports a missing file.
   const Result<Bytes> block = co_await (*file)->Read(0, kDiskBlockSize);
   const Result<uint64_t> size = co_await (*file)->GetSize();

@@ -18,8 +18,8 @@ class ContainerChecker {
       : runtime_(runtime), containers_(containers), damage_(damage) {}
 
   // Waits for kInterval and checks the next container. If it is cataloged and damaged, requests a
-  // scrub and restores its header. Fails only if that write fails. Without a container, it syncs
-  // `probe_file` instead.
+  // scrub and restores its header. Fails if that write fails, or if an open file was deleted.
+  // Without a container, it syncs `probe_file` instead.
   Task<Status> RunOnce(DiskFile& probe_file);
 
  private:
