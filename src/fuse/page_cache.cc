@@ -429,6 +429,10 @@ Task<> PageCache::DropOutdatedPages(InodeId inode) {
 
 Task<Status> PageCache::PrepareReadReply(InodeId inode) {
   const FilePointer file = FindFile(inode);
+  if (file && file->NeedsGrant()) {
+    co_await zeroings_.WaitForEnd(ToInteger(inode), ToInteger(inode));
+    co_await kernel_sizes_.WaitForChangingThread(file->node);
+  }
   if (!file || !file->has_read_pages || file->NeedsGrant()) co_return {};
   CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(inode));
   co_await file->EvictOtherVersions(GetContentVersion(attributes));
@@ -501,7 +505,10 @@ Task<> PageCache::StartRelease(InodeId inode) {
   const auto released = std::make_shared<Event>();
   tasks_.Spawn([file = FindFile(inode), released]() -> Task<> {
     const absl::Cleanup notify_client = [&] { released->Set(); };  // Also at the unmount.
-    if (file) co_await file->gate.ReleasePages();
+    if (!file) co_return;
+    co_await file->gate.ReleasePages();
+    // Otherwise a pending reply could zero another client's write in a reloaded page.
+    co_await file->cache.kernel_sizes_.WaitForChangingThread(file->node);
   });
   return WaitForEvent(released);
 }

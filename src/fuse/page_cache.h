@@ -74,7 +74,11 @@ class PageCache {
 
   // Drops the pages that another client has outdated. Continues if it is cancelled.
   Task<> DropOutdatedPages(InodeId inode);
-  // Call before the reply to a direct read, so that no page is older than its data.
+  // Hold the result until the reply to a truncation or a hole punch. When its thread next runs, the
+  // kernel zeroes the new range in the cached pages.
+  PendingOperations::Guard BeginZeroing(InodeId inode) { return zeroings_.Begin(ToInteger(inode)); }
+  // Call before the reply to a direct read, so that no page is older than its data, and no change
+  // that it shows zeroes a later store.
   Task<Status> PrepareReadReply(InodeId inode);
 
   // Writes back and drops all writable pages, and fails later reads of them. Call before
@@ -110,6 +114,7 @@ class PageCache {
   absl::flat_hash_map<FileHandle, FilePointer> open_files_;
   // The releases in progress of evicted files that were open with O_RDWR.
   absl::flat_hash_map<InodeId, std::shared_ptr<Event>> evicted_releases_;
+  PendingOperations zeroings_;
   TaskScope tasks_;
 };
 

@@ -32,6 +32,11 @@ Task<size_t> TakeAppliedCopy(Request& request, InodeId inode, FileHandle file, u
   co_return size;
 }
 
+Task<> EnsureCurrentSize(MountState& mount, KernelNode node) {
+  if (const auto attributes = co_await mount.client.GetAttributes(node.inode()))
+    co_await mount.kernel_sizes.EnsureSize(node, attributes->size());
+}
+
 Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file, int flags,
                              uint64_t offset, Bytes data) {
   MountState& mount = request.mount();
@@ -54,10 +59,14 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
     CO_ASSIGN_OR_RETURN(
         const uint64_t actual_offset,
         co_await WriteOrAppend(request, file, node, offset, write.data, (flags & O_APPEND) != 0));
-    if (actual_offset > offset) {  // The reply raises the cached size only to the requested end.
-      if (const auto attributes = co_await mount.client.GetAttributes(node.inode()))
-        co_await mount.kernel_sizes.EnsureSize(node, attributes->size());
-    }
+    // Only a successful reply raises the cached size, and only to the requested end. If that leaves
+    // a gap, the kernel zeroes it when the caller next runs, by when it can have newer bytes.
+    const bool may_zero_pages = offset > 0 &&
+                                !mount.kernel_sizes.IsBelowCachedSize(node, offset - 1) &&
+                                (mount.page_cache.MayGetStores(node.inode()) ||
+                                 mount.page_cache.MayHavePages(node.inode()));
+    if (actual_offset > offset || request.is_answered() || may_zero_pages)
+      co_await EnsureCurrentSize(mount, node);
   }
   if (!mount.page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
   ReplyWithWrittenSize(request, node, offset, applied_size == 0 ? data.size() : applied_size);
@@ -115,6 +124,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
   }
   // The copy has taken effect, so only a later call may report an error.
   std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);
+  if (request.is_answered()) co_await EnsureCurrentSize(request.mount(), target_node);
   if (const Status status = CheckCopyTarget(request.mount(), target_node.inode()); !status) {
     if (!data.empty()) request.thread().applied_copy = {target, target_offset, data};
     co_return status;
@@ -125,7 +135,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
 }
 
 // Every write takes new space, so no mode that promises to reserve space is supported.
-Task<Status> PunchHole(Request& request, fuse_ino_t inode, int mode, uint64_t offset,
+Task<Status> PunchHole(Request& request, KernelNode node, int mode, uint64_t offset,
                        uint64_t length, fuse_file_info* file_info) {
   if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
     co_return MakeError(ErrorCode::kUnsupported, "unsupported fallocate mode={:#x}", mode);
@@ -133,11 +143,14 @@ Task<Status> PunchHole(Request& request, fuse_ino_t inode, int mode, uint64_t of
   const FileHandle file{file_info->fh};
   CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
                       co_await request.mount().page_cache.BeginChange(file, offset, length));
+  const auto zeroing = request.mount().page_cache.BeginZeroing(node.inode());
+  request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
   pb::AttributeChanges changes;
   changes.set_hole_offset(offset);
   changes.set_hole_length(length);
   CO_RETURN_IF_ERROR(
-      co_await request.client().SetAttributes(request.caller(), InodeId{inode}, changes, file));
+      co_await request.client().SetAttributes(request.caller(), node.inode(), changes, file));
+  request.Reply(fuse_reply_err, 0);
   co_return {};
 }
 

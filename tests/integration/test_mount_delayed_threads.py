@@ -16,6 +16,7 @@ import pytest
 
 from harness import Cluster, Mount, wait_until
 from harness.kernel import requires_shared_mappings
+from harness.system_calls import punch_hole
 from test_mount_eviction import start_mapper
 
 pytestmark = pytest.mark.skipif(
@@ -29,6 +30,7 @@ REQUEST_DURATION_S = 0.05  # A slower request makes a test weaker, but does not 
 # The alarm ends the loop if the test is killed.
 BUSY_LOOP = "import signal\nsignal.alarm(5)\nprint(flush=True)\nwhile True: pass"
 DELAYED_BUSY_LOOP = f"import sys\nsys.stdin.read()\n{BUSY_LOOP}"
+zeroes_a_later_store = pytest.mark.xfail(reason="no request orders the store", strict=False)
 
 
 @contextmanager
@@ -239,24 +241,50 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize("call", ["fchown", "copy_file_range"])
-def test_delayed_reply_discards_no_store(cluster: Cluster, call: str) -> None:
+@pytest.mark.parametrize(
+    "call, change, has_page",
+    [
+        ("fchown", "store", False),
+        ("copy_file_range", "store", False),
+        ("pwrite", "store", True),
+        pytest.param("ftruncate", "store", False, marks=zeroes_a_later_store),
+        ("ftruncate", "read_and_store", True),
+        ("fallocate", "read_and_store", False),
+        ("fallocate", "remote_write", True),
+        pytest.param("ftruncate", "store", True, marks=zeroes_a_later_store),
+        pytest.param("fallocate", "store", False, marks=zeroes_a_later_store),
+    ],
+)
+def test_delayed_reply_discards_no_store(
+    cluster: Cluster, call: str, change: str, has_page: bool
+) -> None:
     def run_call() -> None:
+        calls: dict[str, Callable[[], object]] = {
+            "fchown": lambda: os.fchown(file.fileno(), -1, os.getegid()),
+            "copy_file_range": lambda: os.copy_file_range(source.fileno(), file.fileno(), 1, 0, 0),
+            "ftruncate": lambda: os.ftruncate(file.fileno(), 200),
+            "pwrite": lambda: os.pwrite(file.fileno(), b"x", 200),
+            "fallocate": lambda: punch_hole(file.fileno(), 2, 6),
+        }
         os.sched_setaffinity(0, {core})
-        if call == "fchown":
-            os.fchown(file.fileno(), -1, os.getegid())
-        else:
-            os.copy_file_range(source.fileno(), file.fileno(), 1, 0, 0)
+        calls[call]()
 
     def store_byte() -> None:
         time.sleep(REQUEST_DURATION_S)
         if call == "fchown":
             os.truncate(path, offset + 1)
-        assert run_statement(f"mapping[{offset}] = 1")
+        if change == "read_and_store":
+            assert run_statement("os.pread(descriptor, 1, 0)")
+        if change != "remote_write":
+            assert run_statement(f"mapping[{offset}] = 1")
+        else:
+            with open(path, "r+b") as remote_file:
+                os.pwrite(remote_file.fileno(), b"\1", offset)
+            assert run_statement("mapping[0] = 1")
 
     first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
     core = statistics.median_low(os.sched_getaffinity(0))  # The last one can be the disk's.
-    offset = 100_000 if call == "fchown" else 5
+    offset = {"fchown": 100_000, "ftruncate": 100, "pwrite": 100}.get(call, 5)
     (first / "source").write_bytes(b"c")
     path.write_bytes(bytes(offset + 1))
     with (
@@ -271,6 +299,7 @@ def test_delayed_reply_discards_no_store(cluster: Cluster, call: str) -> None:
     ):
         assert loop.stdin is not None and run_statement("mapping = mmap.mmap(descriptor, 0)")
         file.truncate(10)
+        assert not has_page or run_statement("mapping[0]")
         old_ctime_ns = path.stat().st_ctime_ns
         paused.pause()  # The reply waits for the update of its kernel.
         try:

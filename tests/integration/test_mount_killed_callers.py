@@ -161,3 +161,23 @@ def test_truncation_of_a_killed_caller_reaches_its_kernel(
         )
         file.truncate(3)
         assert read_with_sendfile(file.fileno(), 3, 0) == os.pread(file.fileno(), 3, 0)
+
+
+def test_append_of_a_killed_caller_reaches_its_kernel(cluster: Cluster) -> None:
+    first, paused = cluster.mount(), cluster.mount()
+    setup_code = "os.dup2(os.open('data', os.O_WRONLY), descriptor); os.write(descriptor, b'x')"
+    with (
+        open(first / "data", "wb") as file,  # A reader would make the mount poll the size.
+        open(paused / "data", "rb"),
+        start_caller(first.path, setup_code, "os.write(descriptor, b'new')") as kill_during_call,
+    ):
+        paused.pause()
+        try:
+            kill_during_call()
+        finally:
+            paused.resume()
+        time.sleep(0.3)  # On an overloaded machine, the signal can precede the write.
+        wait_until(
+            lambda: get_cached_size(file.fileno()) == (paused / "data").stat().st_size,
+            "the kernel has the file's size",
+        )
