@@ -78,3 +78,12 @@ Limit: a server that is down at the time of the salvage is not waited for, becau
 Tests: `test_shard_returns_to_a_paused_server_that_has_lost_its_role` and
 `ShardFaultTest.ServerWithoutARoleKeepsItsReplicaUntilTheShardServes`. Cost: one request per server, shard and rollback. That
 takeover waits while any server is up but unreachable from the writer.
+
+## The server with the newest replica was down
+
+That limit lost confirmed changes that a disk still had. `accept-loss` of a metadata group now refuses while a metadata server is
+down, and the salvage waits for one that fails after the command. `node remove` ends both waits. A rollback by `map restore` alone
+does not wait. `fsck` prints the map's rollback count, because lost changes leave nothing that it could check.
+
+Tests: `test_loss_is_not_accepted_while_a_metadata_server_is_down` and
+`test_shard_waits_for_a_server_that_fails_as_the_loss_is_accepted`. Cost: the shards are unavailable during that wait.

@@ -8,5 +8,15 @@ does so too, if one of its segments is in such a group. `fsck` lists the file as
 
 Test: `test_write_after_an_accepted_loss_outlives_its_writer`.
 
-Cost, shown by another independent test: the skipped writes now read as zeros inside the file, instead of shortening it. Their offsets
-were lost with them, so they cannot give `EIO` (`test_accepted_loss_of_a_write_gives_no_zeros`, an expected failure).
+## The lost writes read as zeros or older bytes
+
+Found by a model's independent test of that fix. The offsets of lost writes are lost with them, so no extent could give `EIO`.
+
+Fix: the recovery stores in the inode the ranges that a lost write may have changed, and the shard describes them to clients as
+extents of a group that does not exist. They cover the whole file except the writes after the last gap. Without a gap, the lost
+writes may be the last ones, so they cover the whole file unless a write in a segment from after the loss was recovered.
+A later write makes its range readable, and a truncation the whole file. Replacing the extents was rejected: it deletes intact data.
+
+Tests: `test_accepted_loss_of_a_write_gives_no_zeros` and `test_accepted_loss_of_a_last_write_gives_no_older_bytes`.
+
+Cost: an intact file that was open in such a group can give `EIO` until `truncate -r`. Limit: lost last appends only shorten the file.

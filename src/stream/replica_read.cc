@@ -128,6 +128,11 @@ Task<Result<Bytes>> ReadHalves(StorageClient& storage, const pb::Extent& extent)
 }  // namespace
 
 Task<Result<Bytes>> ReadFromReplicas(StorageClient& storage, pb::Extent extent) {
+  if (GroupId{extent.group_id()} == kLostGroupId) {
+    co_return MakeError(ErrorCode::kCorrupt,
+                        "a write to offset={} length={} may be lost; see `epochfs fsck`",
+                        extent.offset(), extent.length());
+  }
   pb::ReadSegmentRequest request;
   request.set_segment_id(extent.segment_id());
   request.set_group_id(extent.group_id());

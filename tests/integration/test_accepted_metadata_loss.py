@@ -3,6 +3,8 @@ remaining storage nodes have."""
 
 import pytest
 
+from checker.faults import has_problem
+from epochfs import Client
 from harness import Cluster, wait_until
 
 STORAGE_NODE_COUNT = 4
@@ -25,7 +27,10 @@ def spread_journals(cluster: Cluster) -> list[str]:
 def lose_disks_and_accept(cluster: Cluster, names: list[str]) -> None:
     cluster.erase_nodes(*names)
     cluster.start_nodes(*(node.name for node in cluster.list_nodes() if node.pid is None))
+    accept_losses(cluster, names)
 
+
+def accept_losses(cluster: Cluster, names: list[str]) -> None:
     def accept_and_check() -> bool:
         for name in names:
             cluster.run("node", "accept-loss", name, check=False)
@@ -115,6 +120,58 @@ def test_shard_returns_to_a_paused_server_that_has_lost_its_role(
     mount = cluster.mount()
     assert sorted(path.name for path in mount.path.iterdir()) == names
     assert len(list(mount.path.glob("*/*"))) == 8 * ROUND_COUNT
+
+
+def test_loss_is_not_accepted_while_a_metadata_server_is_down(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+
+    def is_loss_refused() -> bool:
+        result = cluster.run("node", "accept-loss", "storage-0", check=False)
+        assert result.returncode != 0
+        return "node remove metadata-1" in result.stderr
+
+    cluster.start_all("--metadata-servers", 2, "--storage-nodes", 3)
+    assert "may be lost" not in cluster.run("fsck").stdout
+    node_names = cluster.list_node_names("storage")
+    cluster.kill_nodes("metadata-1", *node_names)
+    wait_until(lambda: has_problem(cluster, "metadata_server_down"), "the server is down")
+    cluster.erase_nodes(*node_names)
+    cluster.start_nodes(*node_names)
+    wait_until(is_loss_refused, "the command names the server")
+    cluster.run("node", "remove", "metadata-1")
+    cluster.run("node", "accept-loss", "storage-0")
+    cluster.start_nodes("metadata-1")
+    cluster.run("status", "--wait")
+    assert "may be lost" in cluster.run("fsck", check=False).stdout
+
+
+def test_shard_waits_for_a_server_that_fails_as_the_loss_is_accepted(
+    unstarted_cluster: Cluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--metadata-servers", 2, "--storage-nodes", 3)
+    cluster.kill_nodes("metadata-0")
+    with Client(cluster.config_path) as client:
+        client.mkdir("/directory")
+    node_names = cluster.list_node_names("storage")
+    cluster.kill_nodes(*node_names)
+    cluster.erase_nodes("metadata-0", *node_names)
+    cluster.start_nodes("metadata-0", *node_names)
+    wait_until(
+        lambda: (
+            "accept-loss" in (problems := str(cluster.get_status()["problems"]))
+            and "_down" not in problems
+        ),
+        "the loss can be accepted",
+    )
+    cluster.pause_nodes("metadata-1")
+    cluster.run("node", "accept-loss", "storage-0", check=False)
+    wait_until(lambda: has_problem(cluster, "metadata_server_down"), "the server is down")
+    cluster.run("status", "--wait", "--timeout", 8, check=False)  # Exceeds the query's timeout.
+    cluster.resume_nodes("metadata-1")
+    accept_losses(cluster, node_names)
+    with Client(cluster.config_path) as client:
+        assert list(client.scandir("/")) == ["directory"]
 
 
 def test_restarted_shards_continue_before_the_gap(cluster: Cluster) -> None:

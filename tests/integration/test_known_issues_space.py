@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 import epochfs
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.system_calls import write_with_aio
 from test_recovery_on_full_nodes import check_files_of_dead_writer
 from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
@@ -60,19 +60,3 @@ def test_changes_continue_during_a_long_map_outage(unstarted_cluster: Cluster) -
                 change.result(timeout=15)
         finally:
             cluster.start_nodes(*map_names)
-
-
-@pytest.mark.xfail(reason="see journal/added-nodes-stay-empty.md", strict=False)
-def test_two_added_nodes_give_space_to_three_full_ones(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
-    with epochfs.Client(cluster.config_path) as client:
-
-        def write_file(size: int) -> bool:
-            return try_write_file(client, f"/{os.urandom(8).hex()}", bytes(size))
-
-        while write_file(MIB):
-            pass
-        for _ in range(2):
-            cluster.run("cluster", "add-storage", cluster.directory)
-        wait_until(lambda: write_file(8 * MIB), "the added space is writable", timeout_s=25)

@@ -1,6 +1,9 @@
 """Recovery after all members of a replica group are declared lost."""
 
+import errno
+import os
 import re
+import shutil
 import subprocess
 import sys
 from contextlib import suppress
@@ -80,12 +83,59 @@ def write_around_an_accepted_loss(cluster: Cluster) -> None:
     assert writer.returncode == 0
 
 
-@pytest.mark.xfail(reason="the offsets of lost writes are unknown", strict=False)
+def check_read_fails(client: Client, offset: int) -> None:
+    with client.open_raw("/log", os.O_RDONLY) as file, pytest.raises(OSError) as failure:
+        file.pread(1, offset)
+    assert failure.value.errno == errno.EIO
+
+
 def test_accepted_loss_of_a_write_gives_no_zeros(unstarted_cluster: Cluster) -> None:
     write_around_an_accepted_loss(unstarted_cluster)
-    with Client(unstarted_cluster.config_path) as client, client.open("/log", "rb") as file:
-        with suppress(OSError):
-            assert 0 not in file.read()
+    with Client(unstarted_cluster.config_path) as client:
+        check_read_fails(client, 0)
+        with client.open_raw("/log", os.O_WRONLY) as file:
+            file.pwrite(b"OS", 1)
+    with Client(unstarted_cluster.config_path) as client:
+        check_read_fails(client, 0)
+        check_read_fails(client, 3)
+        with client.open_raw("/log", os.O_RDONLY) as file:
+            assert file.pread(2, 1) == b"OS"
+            path = unstarted_cluster.mount() / "log"
+            with pytest.raises(OSError, match="Input/output error"):
+                path.read_bytes()
+            os.truncate(path, path.stat().st_size)
+            assert path.read_bytes() == file.pread(8, 0) == b"\0OS\0kept"
+
+
+def test_accepted_loss_of_a_last_write_gives_no_older_bytes(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3)
+    mount = cluster.mount()
+    (mount / "log").write_bytes(b"older")
+    descriptor = os.open(mount / "log", os.O_WRONLY)
+    os.pwrite(descriptor, b"O", 0)
+    os.fsync(descriptor)
+    names = cluster.list_node_names("storage")
+    cluster.pause_nodes(*names)
+    for name in names:
+        shutil.copytree(cluster.get_node(name).data_directory, cluster.directory / "old" / name)
+    cluster.resume_nodes(*names)
+    os.pwrite(descriptor, b"newer", 0)
+    mount.kill()
+    with suppress(OSError):
+        os.close(descriptor)
+    cluster.kill_nodes(*names)
+    cluster.erase_nodes(*names)
+    for name in names:
+        (cluster.directory / "old" / name / "identity").unlink()  # The disk check must fail.
+        shutil.copytree(cluster.directory / "old" / name, cluster.get_node(name).data_directory)
+    cluster.start_nodes(*names)
+    wait_until(
+        lambda: cluster.run("node", "accept-loss", names[0], check=False).returncode == 0,
+        "the loss is accepted",
+    )
+    with Client(cluster.config_path) as client:
+        check_read_fails(client, 1)
 
 
 def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Cluster) -> None:

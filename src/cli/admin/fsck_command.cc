@@ -31,7 +31,7 @@ Task<> PrintProgress(Runtime& runtime, const FsckReport& report) {
   }
 }
 
-void PrintReport(const FsckReport& report, bool is_json) {
+void PrintReport(const FsckReport& report, uint64_t rollback_count, bool is_json) {
   if (is_json) {
     PrintJson({{"inode_count", report.inode_count},
                {"entry_count", report.entry_count},
@@ -39,12 +39,19 @@ void PrintReport(const FsckReport& report, bool is_json) {
                {"verified_replica_bytes", report.verified_replica_bytes},
                {"changed_inode_count", report.changed_inode_count},
                {"pending_replica_count", report.pending_replica_count},
+               {"rollback_count", rollback_count},
                {"problem_count", report.problem_count},
                {"problems", report.problems}});
     return;
   }
   for (const std::string& problem : report.problems) fmt::print("{}\n", problem);
   fmt::print("Checked {}\n", FormatTotals(report));
+  if (rollback_count > 0) {
+    fmt::print(
+        "rollback_count={}: the last metadata changes before each `node accept-loss` or incomplete "
+        "`map restore` may be lost, which leaves no trace to check\n",
+        rollback_count);
+  }
   if (report.pending_replica_count > 0) {
     fmt::print("{} replicas are still being copied; `epochfs status --wait` waits for them\n",
                report.pending_replica_count);
@@ -65,7 +72,7 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
   TaskScope progress;
   progress.Spawn(PrintProgress(rpc.runtime(), report));
   CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower.map(), report));
-  PrintReport(report, arguments.is_json);
+  PrintReport(report, follower.map().rollback_count(), arguments.is_json);
   if (report.problem_count == 0) co_return {};
   co_return MakeError(ErrorCode::kCorrupt, "found {} problems; the first: {}", report.problem_count,
                       report.problems.front());

@@ -62,6 +62,11 @@ void StorageController::UpdateLiveness() {
 void StorageController::RemoveGroupIfEmpty(GroupId group_id) {
   const ReplicaGroup* group = editor_.map().FindGroup(group_id);
   if (group == nullptr || !group->is_retired || !group->AreAllMembersTrusted()) return;
+  // Files may still refer to its lost records.
+  if (std::ranges::count(editor_.map().pool(GetPool(group_id)).accepted_losses(),
+                         ToInteger(group_id), &pb::AcceptedLoss::group_id) > 0) {
+    return;
+  }
   const auto is_this_group = [&](const pb::GroupVersion& reported) {
     return GroupId{reported.group_id()} == group_id && reported.version() == group->version;
   };

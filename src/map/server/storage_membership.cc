@@ -80,6 +80,18 @@ void RecordAcceptedLoss(MapEditor& editor, const ReplicaGroup& group) {
   pb::AcceptedLoss& loss = previous != losses.end() ? *previous : *losses.Add();
   loss.set_group_id(ToInteger(group.group_id));
   loss.set_group_version(group.version);
+  loss.set_rollback_count(editor.map().rollback_count());
+}
+
+Status CheckMetadataServersAreUp(const ClusterMap& map) {
+  for (const auto& [name, server] : map.metadata_servers()) {
+    if (server.is_up()) continue;
+    return MakeError(ErrorCode::kBusy,
+                     "{0} is down and may have the only copy of a shard's last changes; start it, "
+                     "or if its disk is gone: `epochfs node remove {0}`",
+                     name);
+  }
+  return {};
 }
 
 // Declares that the members of the node's unrecoverable groups hold everything that is left. Each
@@ -121,7 +133,10 @@ Status AcceptLoss(MapEditor& editor, const pb::NodeInfo& node) {
                      node.name());
   }
   const auto get_pool = [](const ReplicaGroup& group) { return GetPool(group.group_id); };
-  if (std::ranges::count(groups, PoolId::kMetadata, get_pool) > 0) editor.IncrementRollbackCount();
+  if (std::ranges::count(groups, PoolId::kMetadata, get_pool) > 0) {
+    RETURN_IF_ERROR(CheckMetadataServersAreUp(map));
+    editor.IncrementRollbackCount();
+  }
   for (ReplicaGroup& group : groups) {
     if (is_lost(group)) group.node_ids[0] = replacement->first;
     for (size_t index = 0; index < kReplicaCount; ++index) {

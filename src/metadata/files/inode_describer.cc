@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "metadata/files/extent_table.h"
+#include "metadata/files/unreadable_ranges.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 
@@ -22,14 +23,17 @@ Status DescribeExtents(Transaction& transaction, const pb::FileContent& content,
                                  : kFirstExtentCount;
   state.set_extents_begin(std::min(extents_offset.value_or(0), kMaxFileSize));
   state.set_extents_end(kMaxFileSize);
-  return VisitExtents(transaction, content, state.extents_begin(), [&](const pb::Extent& extent) {
+  const auto add_extent = [&](const pb::Extent& extent) {
     if (std::cmp_equal(state.extents_size(), max_count)) {
       state.set_extents_end(extent.offset());
       return false;
     }
     *state.add_extents() = extent;
     return true;
-  });
+  };
+  RETURN_IF_ERROR(VisitExtents(transaction, content, state.extents_begin(), add_extent));
+  MaskUnreadableRanges(content, state);
+  return {};
 }
 
 }  // namespace

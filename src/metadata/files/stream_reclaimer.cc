@@ -1,12 +1,58 @@
 #include "metadata/files/stream_reclaimer.h"
 
 #include "metadata/files/rewrite_allocator.h"
+#include "metadata/files/unreadable_ranges.h"
 #include "metadata/sessions/client_clock.h"
 #include "protocol/limits.h"
-#include "stream/extent_map.h"
 #include "stream/stream_recovery.h"
 
 namespace epochfs {
+namespace {
+
+// Storage nodes do not validate offsets, and an invalid one must not block the file.
+void InsertValidExtent(ExtentMap& extents, const pb::Extent& extent) {
+  if (extent.offset() <= kMaxFileSize - extent.length()) extents.Insert(extent);
+}
+
+// Returns whether the segment of `extent` was registered after every accepted loss.
+bool FollowsAcceptedLosses(const pb::Extent& extent, const pb::StoredStream& stream,
+                           const ClusterMap& map) {
+  const auto segment =
+      std::ranges::find(stream.segments(), extent.segment_id(), &pb::SegmentGrant::segment_id);
+  return segment != stream.segments().end() &&
+         std::ranges::all_of(map.pool(PoolId::kData).accepted_losses(), [&](const auto& loss) {
+           return segment->epoch() >= loss.group_version();
+         });
+}
+
+// Returns the extents of the recovered `writes` that follow every lost write, or nullopt if none is
+// lost.
+std::optional<ExtentMap> FindFinalExtents(const std::vector<StreamWrite>& writes,
+                                          const pb::StoredStream& stream, const ClusterMap& map) {
+  std::optional<ExtentMap> extents;
+  uint64_t next_sequence = stream.committed_sequence() + 1;
+  bool has_write_after_loss = false;
+  for (const StreamWrite& write : writes) {
+    if (std::exchange(next_sequence, write.sequence + 1) != write.sequence) extents.emplace();
+    has_write_after_loss |= FollowsAcceptedLosses(write.extents.front(), stream, map);
+    if (!extents) continue;
+    for (const pb::Extent& extent : write.extents) InsertValidExtent(*extents, extent);
+  }
+  if (!extents && !has_write_after_loss) extents.emplace();  // The last writes may be lost.
+  return extents;
+}
+
+void RecordLostWrites(const std::optional<ExtentMap>& final_extents, pb::StoredInode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  pb::FileContent& content = *inode.mutable_content();
+  content.set_may_have_lost_writes(true);
+  if (!final_extents) return;
+  MarkContentUnreadable(content, attributes.size());
+  for (const pb::Extent& extent : final_extents->GetExtents()) MarkExtentReadable(content, extent);
+  attributes.set_content_version(attributes.content_version() + 1);
+}
+
+}  // namespace
 
 Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_epoch) {
   pb::StoredStream stream;
@@ -17,10 +63,11 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
   pb::CommitStreamRequest commit;
   commit.mutable_header()->set_epoch(ToInteger(blocklist_epoch));
   commit.set_should_close(true);
+  std::optional<ExtentMap> final_extents = ExtentMap();
   // A write of a shared stream is acknowledged only by its commit.
   if (stream.capability() == pb::CAPABILITY_EXCLUSIVE_WRITE) {
     commit.set_is_last_close(true);  // UnclosedFiles reports a file that may have readers.
-    CO_RETURN_IF_ERROR(co_await RecoverWrites(stream, blocklist_epoch, commit));
+    CO_RETURN_IF_ERROR(co_await RecoverWrites(stream, blocklist_epoch, commit, final_extents));
   }
   shard_.runtime.ReachTracePoint("eviction.stream_recovered");
 
@@ -29,15 +76,20 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
     ASSIGN_OR_RETURN(stream, StreamTable::LoadStream(transaction, stream_id));
     ASSIGN_OR_RETURN(pb::StoredInode inode,
                      inodes_.Load(transaction, InodeId{stream.inode()}, LockMode::kNone));
-    if (StreamTable::MayHaveLostWrites(stream, shard_.map()))
-      inode.mutable_content()->set_may_have_lost_writes(true);
     transaction.OnCommit([this] { unclosed_files_.RequestScan(); });
-    return streams_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode);
+    RETURN_IF_ERROR(
+        streams_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode));
+    if (StreamTable::MayHaveLostWrites(stream, shard_.map())) {
+      RecordLostWrites(final_extents, inode);
+      InodeTable::StoreSameVersion(transaction, inode);
+    }
+    return {};
   });
 }
 
 Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoch blocklist_epoch,
-                                            pb::CommitStreamRequest& commit) {
+                                            pb::CommitStreamRequest& commit,
+                                            std::optional<ExtentMap>& final_extents) {
   Semaphore::Permit permit = co_await recovery_permits_.Acquire();
   // A recovery that waits for an unavailable group must not delay the other files.
   Timer permit_timer;
@@ -50,15 +102,20 @@ Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoc
                           .committed_sequence = stream.committed_sequence(),
                           .blocklist_epoch = blocklist_epoch,
                           .is_writer_trusted = false};
-  request.should_skip_lost_writes = StreamTable::MayHaveLostWrites(stream, shard_.map());
+  const bool may_have_lost_writes = StreamTable::MayHaveLostWrites(stream, shard_.map());
+  request.should_skip_lost_writes = may_have_lost_writes;
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,
                       co_await RecoverStream(shard_.storage, std::move(request), &allocator));
+  if (StreamTable::MayHaveLostWrites(stream, shard_.map())) {
+    if (!may_have_lost_writes) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "a loss was accepted during the recovery of stream_id={}", stream_id);
+    }
+    final_extents = FindFinalExtents(writes, stream, shard_.map());
+  }
   ExtentMap extents;
   for (const StreamWrite& write : writes) {
-    for (const pb::Extent& extent : write.extents) {
-      // Storage nodes do not validate offsets, and an invalid one must not block the file.
-      if (extent.offset() <= kMaxFileSize - extent.length()) extents.Insert(extent);
-    }
+    for (const pb::Extent& extent : write.extents) InsertValidExtent(extents, extent);
     commit.set_mtime_ns(write.mtime_ns);
   }
   for (pb::Extent& extent : extents.GetExtents()) *commit.add_extents() = std::move(extent);

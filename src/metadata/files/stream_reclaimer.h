@@ -3,6 +3,7 @@
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/inode_table.h"
+#include "stream/extent_map.h"
 
 namespace epochfs {
 
@@ -21,9 +22,11 @@ class StreamReclaimer {
  private:
   static constexpr uint64_t kMaxRecoveryCount = 256;
 
-  // Adds the writes after the stream's last commit to `commit`.
+  // Adds the writes after the stream's last commit to `commit`. If the stream may have lost
+  // writes, sets `final_extents` to the writes that follow them, or to nullopt if none is lost.
   Task<Status> RecoverWrites(const pb::StoredStream& stream, Epoch blocklist_epoch,
-                             pb::CommitStreamRequest& commit);
+                             pb::CommitStreamRequest& commit,
+                             std::optional<ExtentMap>& final_extents);
 
   const ShardContext& shard_;
   InodeTable& inodes_;

@@ -5,6 +5,7 @@
 #include "map/segment_grant.h"
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/unclosed_files.h"
+#include "metadata/files/unreadable_ranges.h"
 #include "metadata/inode_table.h"
 #include "metadata/paths/link_table.h"
 #include "metadata/sessions/session_table.h"
@@ -88,6 +89,7 @@ Status ApplyWrites(const pb::CommitStreamRequest& commit, const pb::StoredStream
     RETURN_IF_ERROR(
         ExtentPurger::CheckInsertable(shard.runtime, transaction, inode.content(), extent));
     RETURN_IF_ERROR(editor.InsertExtent(extent));
+    MarkExtentReadable(*inode.mutable_content(), extent);
   }
   attributes.set_content_version(attributes.content_version() + 1);
   // A shared write takes effect now, possibly after writes that their clients stamped later.

@@ -99,19 +99,34 @@ Task<Status> CutImage(StorageClient& storage, pb::ShardImage& image, uint64_t ga
   co_return {};
 }
 
+// False if only a restore of the map has caused the rollback.
+bool HasNewAcceptedLoss(const ClusterMap& map, const pb::ShardImage& image) {
+  return std::ranges::any_of(map.pool(PoolId::kMetadata).accepted_losses(), [&](const auto& loss) {
+    return std::cmp_greater(loss.rollback_count(), image.rollback_offsets_size());
+  });
+}
+
 struct RemoteReplica {
   Address address;
   uint64_t offset = 0;
 };
 
 // Returns the replica with the highest offset that `image` can continue from, among all other
-// servers that are up: one that has lost its role keeps its replica. The offset is 0 if none
-// exists.
+// servers: one that has lost its role keeps its replica. The offset is 0 if none exists. After an
+// accepted loss, fails while a server is down.
 Task<Result<RemoteReplica>> FindNewestRemoteReplica(const ShardWriter& writer, RpcClient& rpc,
                                                     const pb::ShardImage& image) {
   std::vector<Address> addresses;
   for (const auto& [name, server] : writer.storage.map().metadata_servers()) {
-    if (server.is_up() && server.address() != writer.address) addresses.push_back(server.address());
+    if (server.address() == writer.address) continue;
+    if (server.is_up()) {
+      addresses.push_back(server.address());
+    } else if (HasNewAcceptedLoss(writer.storage.map(), image)) {
+      co_return MakeError(
+          ErrorCode::kUnavailable,
+          "{0} is down and may have a newer replica; start it, or run `epochfs node remove {0}`",
+          name);
+    }
   }
   pb::FollowJournalRequest request;
   request.set_shard_id(ToInteger(writer.shard_id));

@@ -13,6 +13,8 @@ constexpr double kFullDensityNodeCount = 1000;
 constexpr double kMinGroupsPerNode = 10;  // Every group of a six-node cluster.
 constexpr double kExcessFactor = 1.5;
 constexpr size_t kMinUsableGroupCount = 4;
+// Indexed by PoolId. Rebalancing moves whole groups, so it could not spread a single one.
+constexpr std::array<size_t, kPoolCount> kMinActiveGroupCount = {4, 1, 1};
 
 // Up to 16 candidates, the search for two partners is exhaustive.
 constexpr size_t kMaxPairAttemptCount = 256;
@@ -29,6 +31,8 @@ class PoolPlanner {
   PoolPlanner(Runtime& runtime, MapEditor& editor, PoolId pool_id, const NodeList& eligible_nodes)
       : runtime_(runtime), editor_(editor), pool_id_(pool_id), eligible_nodes_(eligible_nodes) {
     const auto node_count = static_cast<double>(eligible_nodes.size());
+    active_group_count_ =
+        std::ranges::count(editor.map().groups(pool_id), false, &ReplicaGroup::is_retired);
     double total_quota = 0;
     for (const pb::NodeInfo* node : eligible_nodes) total_quota += GetWeight(*node);
     const double total_target =
@@ -42,8 +46,9 @@ class PoolPlanner {
   void CountGroupsAndRetireDuplicates() {
     for (const ReplicaGroup& group : editor_.map().groups(pool_id_)) {
       if (group.is_retired) continue;
-      const bool is_duplicate =
-          AreEligible(group.node_ids) && member_sets_.contains(SortMembers(group.node_ids));
+      const bool is_duplicate = active_group_count_ > kMinActiveGroupCount[ToInteger(pool_id_)] &&
+                                AreEligible(group.node_ids) &&
+                                member_sets_.contains(SortMembers(group.node_ids));
       if (group.AreAllMembersTrusted() && (is_duplicate || HasOtherDeviceClass(group))) {
         RetireGroup(group);
       } else {
@@ -88,6 +93,13 @@ class PoolPlanner {
     }
   }
 
+  void CreateDuplicateGroups() {
+    while (usable_group_count_ > 0 &&
+           active_group_count_ < kMinActiveGroupCount[ToInteger(pool_id_)]) {
+      AddGroup(usable_members_);
+    }
+  }
+
  private:
   struct NodeLoad {
     double target = 0;
@@ -118,13 +130,23 @@ class PoolPlanner {
 
   void CountGroup(const GroupMembers& node_ids) {
     member_sets_.insert(SortMembers(node_ids));
-    if (AreEligible(node_ids)) ++usable_group_count_;
+    if (AreEligible(node_ids)) {
+      ++usable_group_count_;
+      usable_members_ = node_ids;
+    }
     for (const NodeId node_id : node_ids) {
       if (const auto load = loads_.find(node_id); load != loads_.end()) ++load->second.group_count;
     }
   }
 
+  void AddGroup(GroupMembers node_ids) {
+    editor_.AddGroup(pool_id_, node_ids);
+    CountGroup(node_ids);
+    ++active_group_count_;
+  }
+
   void RetireGroup(ReplicaGroup group) {
+    --active_group_count_;
     runtime_.ReachTracePoint("map.group_retired");
     group.is_retired = true;
     group.version = editor_.next_epoch();
@@ -144,8 +166,7 @@ class PoolPlanner {
           first.failure_domain() != third.failure_domain() &&
           second.failure_domain() != third.failure_domain() &&
           !member_sets_.contains(SortMembers(node_ids))) {
-        editor_.AddGroup(pool_id_, node_ids);
-        CountGroup(node_ids);
+        AddGroup(node_ids);
         return true;
       }
     }
@@ -159,6 +180,8 @@ class PoolPlanner {
   absl::flat_hash_map<NodeId, NodeLoad> loads_;    // Of eligible nodes.
   absl::flat_hash_set<GroupMembers> member_sets_;  // Of active groups, each sorted.
   size_t usable_group_count_ = 0;                  // Active groups of eligible nodes only.
+  GroupMembers usable_members_{};                  // Of one of those groups.
+  size_t active_group_count_ = 0;
 };
 
 }  // namespace
@@ -169,6 +192,7 @@ void CreateAndRetireGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
   planner.CountGroupsAndRetireDuplicates();
   planner.RetireExcessGroups();
   planner.CreateGroups();
+  planner.CreateDuplicateGroups();
 }
 
 }  // namespace epochfs

@@ -6,8 +6,8 @@
 namespace epochfs {
 
 // Creates groups until each of `eligible_nodes` has a count proportional to its quota, and until a
-// few groups consist of eligible nodes only. No two active groups of a pool have the same members,
-// so a small cluster gets one group for each three nodes. Retires duplicate and excess groups.
+// few groups consist of eligible nodes only. A small cluster gets one group for each three nodes,
+// but at least four data groups. Retires other duplicate groups, and excess ones.
 void CreateAndRetireGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
                            const NodeList& eligible_nodes);
 
