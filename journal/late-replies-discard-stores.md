@@ -25,3 +25,6 @@ a mapped file cannot be killed. Direct reads of a file that is open with `O_RDWR
 **What remains.** The mount cannot wait for a thread outside its PID namespace. Until a hole punch, or an extending truncation under a page grant, has returned, it can
 zero a store by a process that learned of it without a direct read (two expected failures in that test). A hole punch can do the same to another client's
 unfinished write into the hole, if this mount loads and changes that page.
+
+The first version waited for a starved thread without a limit, and an independent test by a model had a `SCHED_IDLE` process evict its mount. The wait now ends
+after 5 s, so a thread that gets no CPU time for that long directly after its reply can still discard a store.

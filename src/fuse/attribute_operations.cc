@@ -172,6 +172,7 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
     abandonment = request.mount().abandoned_truncations.Begin(node.id);
     return true;
   });
+  const auto zeroing = request.mount().page_cache.BeginZeroing(node.inode());
   kernel_sizes.BeginTruncation(node);
   const auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
                                          : TruncateByPath(request, node.inode(), changes));
@@ -179,6 +180,9 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   request.SetAbandonmentHandler([] { return false; });  // The rest waits for no server.
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
+  // The reply then zeroes nothing. Under a page grant, it must zero the stores after the old end.
+  if (!request.client().HasPageGrant(node.inode()))
+    co_await kernel_sizes.PrepareChangeReply(node, attributes->size());
   request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());
   if (co_await ReplyWithAttributes(request, node, *attributes)) {
     kernel_sizes.RecordTruncation(node, attributes->size());

@@ -11,9 +11,12 @@
 #include "fuse/caller.h"
 #include "fuse/internal_file.h"
 #include "fuse/process_mappings.h"
+#include "protocol/limits.h"
 
 namespace epochfs::fuse {
 namespace {
+
+using Outcome = AttributeRefresher::Outcome;
 
 constexpr Duration kMinPollInterval = 50us;
 constexpr Duration kMaxPollInterval = 50ms;
@@ -55,8 +58,7 @@ void VisitFilesOfThread(pid_t thread_id, dev_t device, InodeId inode,
   }
 }
 
-// Returns false after an error, or if the kernel ignores each reply, as for an evicted node.
-bool FetchUntilCached(const FileDescriptor& file) {
+Outcome FetchUntilCached(const FileDescriptor& file) {
   struct statx attributes{};
   const auto read_attributes = [&](int flags) {
     return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) == 0;
@@ -64,11 +66,14 @@ bool FetchUntilCached(const FileDescriptor& file) {
   const auto get_size_and_owner = [&] {
     return std::tuple(attributes.stx_size, attributes.stx_uid, attributes.stx_gid);
   };
-  for (int count = 0; count < kMaxFetchCount && read_attributes(AT_STATX_FORCE_SYNC); ++count) {
+  for (int count = 0; count < kMaxFetchCount; ++count) {
+    if (!read_attributes(AT_STATX_FORCE_SYNC)) return Outcome::kFailed;
     const auto size_and_owner = get_size_and_owner();
-    if (read_attributes(AT_STATX_DONT_SYNC) && get_size_and_owner() == size_and_owner) return true;
+    if (read_attributes(AT_STATX_DONT_SYNC) && get_size_and_owner() == size_and_owner)
+      return Outcome::kCached;
   }
-  return false;
+  const bool is_evicted = attributes.stx_size == kMaxFileSize;  // See KernelSizes::kEvictedSize.
+  return is_evicted ? Outcome::kFailed : Outcome::kIgnored;
 }
 
 }  // namespace
@@ -78,9 +83,9 @@ void AttributeRefresher::SetMount(std::string mount_point, dev_t device) {
   device_ = device;
 }
 
-Task<bool> AttributeRefresher::RefreshAttributes(Target target,
-                                                 KnownAttributesGetter get_attributes) {
-  if (is_stopped_) co_return true;
+Task<Outcome> AttributeRefresher::RefreshAttributes(Target target,
+                                                    KnownAttributesGetter get_attributes) {
+  if (is_stopped_) co_return Outcome::kCached;
   const auto job = std::make_shared<Job>();
   const auto refresh =
       refreshes_.insert(refreshes_.end(), {target.node.inode(), job, std::move(get_attributes)});
@@ -89,9 +94,8 @@ Task<bool> AttributeRefresher::RefreshAttributes(Target target,
     co_await workers_.RunOnWorker([this, job, target] { RunJob(*job, target); });
     job->ended.Set();
   });
-  const std::optional<bool> is_stored =
-      co_await RunUntil(WaitUntilBlocked(*job), job->ended.Wait());
-  co_return is_stored.value_or(!job->has_failed);
+  const auto outcome = co_await RunUntil(WaitUntilBlocked(*job), job->ended.Wait());
+  co_return outcome.value_or(job->outcome.load());
 }
 
 std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, InodeId inode) const {
@@ -117,11 +121,9 @@ FileDescriptor AttributeRefresher::OpenNode(KernelNode node) const {
 void AttributeRefresher::RunJob(Job& job, const Target& target) const {
   job.thread_id = gettid();
   const absl::Cleanup clear_thread_id = [&] { job.thread_id = 0; };
-  bool is_cached = false;
   const auto fetch_attributes = [&](const FileDescriptor& file) {
     job.is_fetching = true;
-    is_cached |= FetchUntilCached(file);
-    job.has_failed = !is_cached;
+    job.outcome = FetchUntilCached(file);
     job.is_fetching = false;
   };
   FileDescriptor file = OpenByNodeId(mount_point_, device_, target.node);
@@ -131,7 +133,7 @@ void AttributeRefresher::RunJob(Job& job, const Target& target) const {
       std::ranges::copy(ListProcessIds(), std::back_inserter(thread_ids));
     for (const pid_t thread_id : thread_ids) {
       VisitFilesOfThread(thread_id, device_, target.node.inode(), fetch_attributes);
-      if (is_cached) return;
+      if (job.outcome != Outcome::kFailed) return;
     }
     job.is_fetching = true;  // The lookup stores the attributes too.
     job.is_resolving_path = true;
@@ -139,7 +141,7 @@ void AttributeRefresher::RunJob(Job& job, const Target& target) const {
     const bool is_unreachable = errno == ENOENT || errno == EACCES;
     job.is_resolving_path = false;
     if (!file.is_valid()) {
-      job.has_failed = !is_unreachable || !target.should_search_all_processes;
+      if (is_unreachable && target.should_search_all_processes) job.outcome = Outcome::kCached;
       return;
     }
   }
@@ -148,17 +150,17 @@ void AttributeRefresher::RunJob(Job& job, const Target& target) const {
 
 // The kernel stores the attributes before it locks any page in order to drop it. The sum of the
 // intervals omits a pause of this process.
-Task<bool> AttributeRefresher::WaitUntilBlocked(const Job& job) {
+Task<Outcome> AttributeRefresher::WaitUntilBlocked(const Job& job) {
   Duration lock_wait_duration{};
   for (Duration interval = kMinPollInterval; lock_wait_duration < kRootLockTimeout;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await runtime_.Sleep(interval);
     const pid_t thread_id = job.thread_id;
-    if (job.is_fetching && IsBlockedOnPage(thread_id)) co_return true;
+    if (job.is_fetching && IsBlockedOnPage(thread_id)) co_return Outcome::kCached;
     if (job.is_resolving_path && IsInUninterruptibleSleepOrExited(thread_id))
       lock_wait_duration += interval;
   }
-  co_return false;
+  co_return Outcome::kFailed;
 }
 
 }  // namespace epochfs::fuse

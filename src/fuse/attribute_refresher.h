@@ -27,14 +27,18 @@ class AttributeRefresher {
     bool should_search_all_processes = false;  // For a descriptor, after `thread_ids`.
   };
 
+  enum class Outcome : uint8_t {
+    kCached,   // Also if nothing leads to the file.
+    kIgnored,  // As throughout the kernel's own truncation or extending copy.
+    kFailed,   // After an error, or if the path has been locked for kRootLockTimeout.
+  };
+
   explicit AttributeRefresher(SystemRuntime& runtime) : runtime_(runtime) {}
 
   void SetMount(std::string mount_point, dev_t device);
 
-  // Returns true once the kernel has stored the attributes, or if nothing leads to the file.
-  // Returns false after an error, or if the path has been locked for kRootLockTimeout. Waits for no
-  // page. May be cancelled.
-  Task<bool> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
+  // Waits for no page. May be cancelled.
+  Task<Outcome> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.
   std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;
@@ -49,7 +53,7 @@ class AttributeRefresher {
     std::atomic<pid_t> thread_id = 0;  // While it runs.
     std::atomic<bool> is_resolving_path = false;
     std::atomic<bool> is_fetching = false;
-    std::atomic<bool> has_failed = false;
+    std::atomic<Outcome> outcome = Outcome::kFailed;
     Event ended;
   };
   struct Refresh {
@@ -59,8 +63,7 @@ class AttributeRefresher {
   };
 
   void RunJob(Job& job, const Target& target) const;
-  // Returns whether it is blocked on a page, instead of a lock.
-  Task<bool> WaitUntilBlocked(const Job& job);
+  Task<Outcome> WaitUntilBlocked(const Job& job);
 
   SystemRuntime& runtime_;
   std::string mount_point_;

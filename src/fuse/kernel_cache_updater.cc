@@ -112,16 +112,17 @@ Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
   AttributeRefresher::Target target{.node = node,
                                     .thread_ids = kernel_sizes.ListOpeningThreads(node),
                                     .path = GetInodePath(mount_.mount_point, node)};
-  while (!co_await kernel_sizes.refresher().RefreshAttributes(target, get_attributes)) {
-    // The kernel ignores every reply until that to its truncation, which has the newest attributes
-    // and may wait for the changing client.
-    if (kernel_sizes.IsTruncating(node)) co_return false;
+  while (true) {
+    using enum AttributeRefresher::Outcome;
+    const auto outcome =
+        co_await kernel_sizes.refresher().RefreshAttributes(target, get_attributes);
+    // The call during which the kernel ignores the replies may wait for the changing client.
+    if (outcome != kFailed) co_return outcome == kCached;
     if (!mount_.file_nodes.IsOpen(node.inode()) || !mount_.file_nodes.CheckNotEvicted(node))
       co_return false;
     if (std::exchange(target.should_search_all_processes, true))
       co_await mount_.runtime.Sleep(kRefreshRetryInterval);
   }
-  co_return true;
 }
 
 }  // namespace epochfs::fuse

@@ -37,7 +37,7 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   // Hold the result until the reply to a read into the page cache.
   std::shared_ptr<PageRead> BeginPageRead(InodeId inode, PageRange range);
   // Makes the kernel cache the current size and owner, however long that takes. Returns false if it
-  // has not, and the file is closed or being truncated. See AttributeRefresher for
+  // has not, and the file is closed or being resized. See AttributeRefresher for
   // `get_attributes`.
   Task<bool> RefreshOpenFile(KernelNode node, KnownAttributesGetter get_attributes = nullptr);
 

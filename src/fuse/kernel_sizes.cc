@@ -21,6 +21,8 @@ constexpr Duration kMinPageReadLockDuration = 50ms;
 constexpr Duration kPageReadRefreshTimeout = 1s;
 // A thread applies its reply long before it has used this much CPU time.
 constexpr Duration kMaxReplyCpuTime = 10ms;
+// A starved thread has usually applied its reply long ago, and must not cause an eviction.
+constexpr Duration kStarvedThreadTimeout = 5s;
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
@@ -96,11 +98,6 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
   // A later notification would undo the truncation.
   co_await WaitForNotifications(node, kNotificationTimeout);
   ReleaseNode(node);
-}
-
-bool KernelSizes::IsTruncating(KernelNode node) {
-  const OpenNode* state = FindNode(node);
-  return state != nullptr && state->is_size_frozen;
 }
 
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
@@ -273,9 +270,10 @@ Task<> KernelSizes::WaitForChangingThread(KernelNode node) {
   co_await state.delayed_replies.WaitForEnd(0, state.operation_count);
   if (!state.MayHavePendingChangeReply()) co_return;
   const pid_t thread_id = state.sizes.changing_thread.value_or(0);
+  const TimePoint deadline = runtime_.GetDeadline(kStarvedThreadTimeout);
   const Duration start_cpu_time = ReadCpuTime(thread_id);
   for (Duration delay = kMinThreadPollInterval;
-       start_cpu_time != Duration::max() &&
+       runtime_.GetTime() < deadline && start_cpu_time != Duration::max() &&
        ReadCpuTime(thread_id) - start_cpu_time < kMaxReplyCpuTime;
        delay = std::min(2 * delay, kMaxThreadPollInterval)) {
     co_await runtime_.Sleep(delay);
@@ -405,7 +403,8 @@ Task<> KernelSizes::RaiseSize(KernelNode node, uint64_t size) {
 Task<> KernelSizes::PrepareChangeReply(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
-  if (!state.has_read_pages || !state.sizes.possible.HasValueBelow(size)) co_return;
+  const bool may_get_pages = state.has_read_pages || state.writer_count > 0;
+  if (!may_get_pages || !state.sizes.possible.HasValueBelow(size)) co_return;
   const PendingOperations::Guard reply = state.delayed_replies.Begin(++state.operation_count);
   state.sizes.possible.Add(size);
   co_await DropPaddedPagesAndRaise(node, size);

@@ -51,7 +51,6 @@ class KernelSizes {
   // Enclose the change of a setattr request that sets the size. The node need not be open.
   void BeginTruncation(KernelNode node);
   Task<> EndTruncation(KernelNode node);
-  bool IsTruncating(KernelNode node);
 
   // A cached last page has zeros after the file's end, which a larger cached size would turn into
   // content. Call the first with the end of each page read, and the second before reporting `size`.

@@ -247,7 +247,7 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
         ("fchown", "store", False),
         ("copy_file_range", "store", False),
         ("pwrite", "store", True),
-        pytest.param("ftruncate", "store", False, marks=zeroes_a_later_store),
+        ("ftruncate", "store", False),
         ("ftruncate", "read_and_store", True),
         ("fallocate", "read_and_store", False),
         ("fallocate", "remote_write", True),

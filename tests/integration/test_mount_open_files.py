@@ -386,6 +386,20 @@ def test_two_mounts_truncate_one_open_file_concurrently(mounted_directories: Dir
                 file.truncate(random.randrange(1000))
 
 
+def test_mounts_copy_to_one_file_concurrently(cluster: Cluster) -> None:
+    def copy_file(mount: Mount) -> None:
+        with open(mount / "source", "rb") as source, open(mount / "file", "wb") as target:
+            for index in range(5 * ROUND_COUNT):
+                if index % 5 == 0:
+                    target.truncate(0)
+                os.copy_file_range(source.fileno(), target.fileno(), 1, 0, random.randrange(1000))
+
+    mounts = [cluster.mount() for _ in range(3)]
+    (mounts[0] / "source").write_bytes(b"x")
+    with ThreadPoolExecutor(len(mounts)) as executor:
+        list(executor.map(copy_file, mounts))
+
+
 def test_changes_beside_page_reads_are_visible(mounted_directories: Directories) -> None:
     def read_pages() -> None:
         read_with_sendfile(reader.fileno(), 20_000, random.randrange(30_000))
