@@ -12,8 +12,9 @@ write. It only acknowledges the other requests (`fuse/split_writes.h`). This was
 the rest. But only a fatal signal or an unreadable buffer ends the kernel's loop. The first leaves no caller to see a count, and the
 second fails the mount's read too.
 
-A later request must never be taken for a first one. So a descriptor with one unreadable call keeps the old behaviour, and the
-copy must start with the request's data.
+A later request must never be taken for a first one. So after an unreadable call, a thread keeps the old behaviour until its
+offset or arguments show a new call, and the copy must start with the request's data. An independent test of this fix, by a model, showed
+that a rule for the whole descriptor let unrelated calls end atomicity, as did 16 callers with slow buffers.
 
 | Rejected | Why |
 | --- | --- |
@@ -23,6 +24,8 @@ copy must start with the request's data.
 | Copy calls up to the kernel's 2 GiB | A mount under a memory limit would be killed, which fails all of its users |
 
 **Still open:** calls above 256 MiB, AIO, io_uring and callers without ptrace access. Their count is exact, as POSIX allows.
+The same test found that stalled calls of 512 MiB in total delay other large writes, and that a remote truncation during the
+acknowledgements leaves the kernel's size too large, which gives the next append a wrong file position.
 
 **Test.** `test_mount_large_writes.py`. Its tests of the full pool, the quota and concurrent calls fail without the fix.
 

@@ -52,7 +52,7 @@ struct MountState {
                                [this](InodeId inode) { return directory_gate.IsContended(inode); }};
   // A thread may be blocked on a page of this mount until `session` is destroyed.
   WorkerPool path_readers{runtime, /*max_thread_count=*/2};
-  WorkerPool buffer_readers{runtime, /*max_thread_count=*/16};
+  WorkerPool buffer_readers{runtime, /*max_thread_count=*/1024};
   // A thread may wait for a request to this mount until then.
   WorkerPool path_walkers{runtime, /*max_thread_count=*/16};
   KernelSession session{dispatcher, *this};

@@ -17,6 +17,8 @@ constexpr uint64_t kDefaultRequestPageCount = 256;
 constexpr size_t kMemoryReadSize = 4 * kMiB;
 // Another thread of the caller can hold its address space lock while it waits for this write.
 constexpr Duration kMemoryReadTimeout = 5s;
+// No request reports the end of an unreadable call, or of its thread.
+constexpr size_t kMaxRemainderCount = 4096;
 
 using Buffers = std::vector<iovec>;
 
@@ -101,28 +103,28 @@ Task<Result<SplitWrites::WriteData>> SplitWrites::PrepareWrite(Request& request,
                                                                FileHandle file, uint64_t offset,
                                                                Bytes data) {
   const pid_t thread_id = request.thread_id();
-  const FileState& state = files_[file];
-  // Each page of a request has at least one byte.
-  const bool may_start_split_call =
-      data.size() >= max_request_page_count_ && !state.has_unknown_call;
-  if (!may_start_split_call && !state.remainders.contains(thread_id))
+  if (!MayBeSplit(SystemCall(), data.size()) && !files_[file].remainders.contains(thread_id))
     co_return WriteData{.data = data};
-
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
   if (const auto is_applied = ContinueCall(file, thread_id, call, offset, data.size()))
     co_return WriteData{.data = *is_applied ? Bytes() : data};
-  if (call.type == SystemCall::Type::kUnknown) files_[file].has_unknown_call = true;
-  if (!may_start_split_call || !MayBeSplit(call, data.size())) co_return WriteData{.data = data};
+  if (files_[file].lacks_remainders || !MayBeSplit(call, data.size()))
+    co_return WriteData{.data = data};
 
+  const auto record_unknown_call = [&] {
+    RecordRemainder(file, thread_id, call, {.offset = offset + data.size()});
+    return WriteData{.data = data};
+  };
+  if (call.type == SystemCall::Type::kUnknown) co_return record_unknown_call();
   const Buffers buffers = co_await ReadBuffers(request, memory_readers_, call);
-  if (buffers.empty()) files_[file].has_unknown_call = true;
+  if (buffers.empty()) co_return record_unknown_call();
   uint64_t size = 0;
   for (const iovec& buffer : buffers) size += std::min<uint64_t>(buffer.iov_len, INT_MAX);
   if (size <= data.size()) co_return WriteData{.data = data};
   const std::optional<uint64_t> size_limit = ReadFileSizeLimit(thread_id);
-  if (!size_limit) files_[file].has_unknown_call = true;
+  if (!size_limit) co_return record_unknown_call();
   // The kernel also shortens a call to the whole pages below INT_MAX.
-  size = std::min({size, std::max(size_limit.value_or(0), offset) - offset,
+  size = std::min({size, std::max(*size_limit, offset) - offset,
                    static_cast<uint64_t>(INT_MAX - (INT_MAX % getpagesize()))});
   if (size <= data.size()) co_return WriteData{.data = data};
 
@@ -135,10 +137,10 @@ Task<Result<SplitWrites::WriteData>> SplitWrites::PrepareWrite(Request& request,
   }
   if (request.is_answered())
     co_return MakeError(ErrorCode::kInterrupted, "thread_id={} was killed", thread_id);
-  files_[file].remainders[thread_id] = {.call_hash = call.ComputeHash(),
-                                        .offset = offset + data.size(),
-                                        .size = size - data.size(),
-                                        .is_applied = write.data.size() == size};
+  RecordRemainder(file, thread_id, call,
+                  {.offset = offset + data.size(),
+                   .size = size - data.size(),
+                   .is_applied = write.data.size() == size});
   co_return write;
 }
 
@@ -149,21 +151,35 @@ void SplitWrites::RecordFailure(FileHandle file, pid_t thread_id) {
 std::optional<bool> SplitWrites::ContinueCall(FileHandle file, pid_t thread_id,
                                               const SystemCall& call, uint64_t offset,
                                               size_t size) {
-  auto& remainders = files_[file].remainders;
-  const auto entry = remainders.extract(thread_id);
+  const auto entry = files_[file].remainders.extract(thread_id);
   if (!entry) return std::nullopt;
   Remainder remainder = entry.mapped();
-  const bool is_other_call =
-      call.type != SystemCall::Type::kUnknown && call.ComputeHash() != remainder.call_hash;
-  if (is_other_call || offset != remainder.offset || size > remainder.size) return std::nullopt;
+  const bool is_other_call = call.type != SystemCall::Type::kUnknown && remainder.call_hash &&
+                             call.ComputeHash() != remainder.call_hash;
+  if (is_other_call || offset != remainder.offset || size > remainder.size.value_or(size))
+    return std::nullopt;
   remainder.offset += size;
-  remainder.size -= size;
-  if (remainder.size > 0) remainders[thread_id] = remainder;
+  if (remainder.size) *remainder.size -= size;
+  if (remainder.size ? *remainder.size > 0 : MayBeSplit(call, size))
+    RecordRemainder(file, thread_id, call, remainder);
   return remainder.is_applied;
 }
 
-// A buffer can start and end with a part of a page.
+void SplitWrites::RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
+                                  Remainder remainder) {
+  FileState& state = files_[file];
+  if (call.type != SystemCall::Type::kUnknown) remainder.call_hash = call.ComputeHash();
+  if (remainder.size || state.remainders.size() < kMaxRemainderCount) {
+    state.remainders[thread_id] = remainder;
+  } else {
+    state.lacks_remainders = true;
+  }
+}
+
+// Each page of a request has at least one byte. A buffer can start and end with a part of a page.
 bool SplitWrites::MayBeSplit(const SystemCall& call, size_t request_size) const {
+  if (request_size < max_request_page_count_) return false;
+  if (call.type == SystemCall::Type::kUnknown) return true;
   const uint64_t buffer_count = GetBufferCount(call);
   return call.type == SystemCall::Type::kSynchronous && buffer_count > 0 &&
          (request_size / getpagesize()) + (2 * buffer_count) >= max_request_page_count_;

@@ -40,19 +40,21 @@ class SplitWrites {
  private:
   // The part of a call that the kernel has yet to send.
   struct Remainder {
-    size_t call_hash = 0;
+    std::optional<size_t> call_hash;  // Unset for an unreadable call.
     uint64_t offset = 0;
-    uint64_t size = 0;
+    std::optional<uint64_t> size;  // Unset if it is unknown.
     bool is_applied = false;
   };
   struct FileState {
     absl::flat_hash_map<pid_t, Remainder> remainders;
-    bool has_unknown_call = false;  // Any later request may continue that call.
+    bool lacks_remainders = false;  // There were too many, so any request may continue a call.
   };
 
   // Returns nullopt if the request starts a call, or else whether it is already applied.
   std::optional<bool> ContinueCall(FileHandle file, pid_t thread_id, const SystemCall& call,
                                    uint64_t offset, size_t size);
+  void RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
+                       Remainder remainder);
   bool MayBeSplit(const SystemCall& call, size_t request_size) const;
 
   WorkerPool& memory_readers_;

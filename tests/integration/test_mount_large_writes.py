@@ -7,6 +7,7 @@ import os
 import random
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -113,3 +114,24 @@ def test_count_is_exact_before_an_unreadable_page(mounted_directories: Directori
         assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(address), mmap.PAGESIZE, 0) == 0
         assert [file.write(buffer), file.write(buffer)] == [3 * MIB, 3 * MIB]
     assert (second / "file").stat().st_size == 6 * MIB
+
+
+def test_unreadable_call_of_another_thread_leaves_writes_atomic(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    directory = mounted_directories[0]
+    shared_cluster.run("quota", "set", directory.name, "--bytes", 8 * MIB)
+    with (
+        open(directory / "file", "wb", buffering=0) as file,
+        open(os.devnull, "wb") as null,
+        open(os.devnull, "wb") as duplicate,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        for _ in range(200):  # The mount then finds another file behind the call's descriptor.
+            os.dup2(file.fileno(), duplicate.fileno())
+            write = executor.submit(os.pwrite, duplicate.fileno(), bytes(1000), 1)
+            time.sleep(0)
+            os.dup2(null.fileno(), duplicate.fileno())
+            write.result()
+        with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
+            file.write(bytes(12 * MIB))
