@@ -26,7 +26,7 @@ The drops before a raise used the runtime's 8 workers, which one blocked page re
 Tests that failed before: `test_truncation_reaches_a_locked_root_after_the_openers_exit[descriptor]` and
 `test_truncation_waits_for_a_locked_root_if_no_process_has_a_descriptor`.
 
-The first version deadlocked until an eviction if two mounts truncated or copied to one file at once, which the history tests and an independent test by a model showed.
+The first version deadlocked until an eviction if two mounts truncated one file at once, which the history tests and an independent test by a model showed.
 A kernel ignores every refresh throughout its own truncation or extending copy, and that call can wait for the changing client. So the mount answers if the kernel ignores
 100 replies in a row. Such a call can therefore still leave an old cached size or owner after an overlapping change, until the next `stat`.
-Tests: `test_two_mounts_truncate_one_open_file_concurrently` and `test_mounts_copy_to_one_file_concurrently`.
+Tests: `test_two_mounts_truncate_*`.

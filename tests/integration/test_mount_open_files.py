@@ -386,18 +386,27 @@ def test_two_mounts_truncate_one_open_file_concurrently(mounted_directories: Dir
                 file.truncate(random.randrange(1000))
 
 
-def test_mounts_copy_to_one_file_concurrently(cluster: Cluster) -> None:
-    def copy_file(mount: Mount) -> None:
-        with open(mount / "source", "rb") as source, open(mount / "file", "wb") as target:
-            for index in range(5 * ROUND_COUNT):
-                if index % 5 == 0:
-                    target.truncate(0)
-                os.copy_file_range(source.fileno(), target.fileno(), 1, 0, random.randrange(1000))
-
-    mounts = [cluster.mount() for _ in range(3)]
-    (mounts[0] / "source").write_bytes(b"x")
-    with ThreadPoolExecutor(len(mounts)) as executor:
-        list(executor.map(copy_file, mounts))
+@requires_shared_mappings
+def test_two_mounts_truncate_and_store_to_one_file(mounted_directories: Directories) -> None:
+    script = """
+import mmap, os, random, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 16384)
+deadline = time.monotonic() + 6
+while time.monotonic() < deadline:
+    if sys.argv[2] == "store":
+        mapping[random.randrange(16384)] = 1
+    else:
+        os.ftruncate(descriptor, random.randrange(16384, 80000))
+    time.sleep(random.random() / 500)
+"""
+    (mounted_directories[0] / "file").write_bytes(bytes(80000))
+    processes = [
+        subprocess.Popen([sys.executable, "-c", script, directory / "file", call])
+        for directory in mounted_directories
+        for call in ("ftruncate", "store")
+    ]
+    assert [process.wait(DEFAULT_TIMEOUT_S) for process in processes] == [0] * len(processes)
 
 
 def test_changes_beside_page_reads_are_visible(mounted_directories: Directories) -> None:
