@@ -51,8 +51,11 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node) {
   MountState& mount = request.mount();
   const InodeId inode = node.inode();
   Freshness freshness = Freshness::kExact;
-  if (mount.directory_nodes.IsDirectory(inode))
+  const bool is_directory = mount.directory_nodes.IsDirectory(inode);
+  if (is_directory) {
+    co_await mount.directory_mover.MoveOutdatedAncestor(request);
     freshness = co_await PrepareDirectoryReply(request, inode);
+  }
   auto attributes = co_await mount.client.GetAttributes(inode, freshness);
   if (attributes && mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
     co_await mount.directory_mover.MoveEntry(request, node, InodeId{attributes->parent()});
@@ -63,6 +66,8 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node) {
     co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
     attributes = co_await mount.client.GetAttributes(inode, freshness);
   }
+  if (is_directory)
+    co_await mount.rename_barrier.PrepareDirectoryReply(request.shared_thread(), node);
   co_return attributes;
 }
 
@@ -212,7 +217,7 @@ Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
 Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* values, int field_mask,
                            fuse_file_info* file_info) {
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
-  const pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
+  pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
   MountState& mount = request.mount();
   request.RefreshCaller();
   mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
@@ -221,6 +226,8 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     co_return co_await ReplyWithCurrentAttributes(request, node, /*is_seek=*/false);
   }
   if (changes.has_size()) {
+    // A mode here only removes set-ID bits. The shard does that too, without needing owner rights.
+    if (request.caller().uid() != 0) changes.clear_mode();
     std::optional<FileHandle> file;
     if (file_info != nullptr) file = FileHandle{file_info->fh};
     co_return co_await TruncateFile(request, node, changes, file);

@@ -33,6 +33,15 @@ int WalkPath(const std::string& mount_point, const std::vector<std::string>& nam
   return 0;
 }
 
+// Returns the current parent of `node`, unless the kernel's entry is in it.
+Task<std::optional<InodeId>> FindNewParent(MountState& mount, KernelNode node) {
+  const auto attributes =
+      co_await mount.client.GetAttributes(node.inode(), Freshness::kDirectoryPermissions);
+  if (!attributes || !mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()}))
+    co_return std::nullopt;
+  co_return InodeId{attributes->parent()};
+}
+
 }  // namespace
 
 Task<> DirectoryMover::MoveEntry(Request& request, KernelNode node, InodeId parent) {
@@ -65,6 +74,29 @@ Task<Status> DirectoryMover::CheckNotFormerParent(Request& request, KernelNode n
   if (!co_await MayResolveParentEntry(request, call)) co_return {};
   request.thread().has_looked_up_destination = false;
   co_return MakeError(ErrorCode::kStale, "directory={} is no longer the parent", node.inode());
+}
+
+Task<Status> DirectoryMover::CheckRenameAncestors(Request& request, DirectoryNodes::Location source,
+                                                  DirectoryNodes::Location target) {
+  const DirectoryNodes& nodes = request.mount().directory_nodes;
+  std::vector<KernelNode> path;
+  if (const auto node = nodes.FindNode(source)) path = nodes.ListNodesBelow(*node, target.first);
+  if (const auto node = nodes.FindNode(target); node && path.empty())
+    path = nodes.ListNodesBelow(*node, source.first);
+  for (const KernelNode node : path) {
+    if (!co_await FindNewParent(request.mount(), node)) continue;
+    request.thread().outdated_ancestor = node;
+    request.thread().has_looked_up_destination = false;
+    co_return MakeError(ErrorCode::kStale, "directory={} has another parent", node.inode());
+  }
+  co_return {};
+}
+
+Task<> DirectoryMover::MoveOutdatedAncestor(Request& request) {
+  const KernelNode node = std::exchange(request.thread().outdated_ancestor, 0);
+  if (node.id == 0) co_return;
+  if (const auto parent = co_await FindNewParent(mount_, node))
+    co_await MoveEntry(request, node, *parent);
 }
 
 Task<bool> DirectoryMover::TryReplyToLookup(Request& request, KernelNode parent,

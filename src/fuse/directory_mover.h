@@ -28,6 +28,12 @@ class DirectoryMover {
   // For each getattr. Fails with kStale if the call has reached `node` as the outdated `..` of an
   // entry that MoveEntry could not move.
   static Task<Status> CheckNotFormerParent(Request& request, KernelNode node);
+  // For the lookup of a rename's `target`. The kernel refuses the call by itself if one of its
+  // entries is below the other. If that is outdated, this fails with kStale, and the restarted
+  // call's first getattr corrects it with MoveOutdatedAncestor.
+  static Task<Status> CheckRenameAncestors(Request& request, DirectoryNodes::Location source,
+                                           DirectoryNodes::Location target);
+  Task<> MoveOutdatedAncestor(Request& request);
 
   bool has_moves() const { return !moves_.empty(); }
   // Returns false, without a reply, unless this is the lookup by which a worker moves an entry.

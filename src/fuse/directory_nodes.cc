@@ -66,6 +66,16 @@ std::optional<KernelNode> DirectoryNodes::FindOutdatedParent(KernelNode node,
   return std::nullopt;
 }
 
+std::vector<KernelNode> DirectoryNodes::ListNodesBelow(KernelNode ancestor, KernelNode node) const {
+  std::vector<KernelNode> nodes;
+  while (node.id != ancestor.id) {
+    const std::optional<KernelNode> parent = FindOutdatedParent(node, /*parent=*/InodeId{});
+    if (!parent || std::ranges::count(nodes, node.id, &KernelNode::id) > 0) return {};
+    nodes.push_back(std::exchange(node, *parent));
+  }
+  return nodes;
+}
+
 void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location, bool is_private) {
   const auto directory = directories_.find(node.inode());
   if (directory == directories_.end()) return;

@@ -44,6 +44,9 @@ class DirectoryNodes {
   void MoveNode(KernelNode node, const Location& new_location, bool is_private = false);
   // Returns the kernel's `..` of `node`, unless it is a node of `parent` or outside the mount.
   std::optional<KernelNode> FindOutdatedParent(KernelNode node, InodeId parent) const;
+  // Returns the kernel's nodes from `node` up to, but without, `ancestor`. The result is empty
+  // unless `node` is below `ancestor`.
+  std::vector<KernelNode> ListNodesBelow(KernelNode ancestor, KernelNode node) const;
   // Returns the kernel's entries for `directory` that name another parent inode or name.
   std::vector<Location> FindOutdatedLocations(InodeId directory, InodeId parent,
                                               std::string_view name) const;

@@ -62,6 +62,15 @@ Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode 
                       offset, node.inode());
 }
 
+// Keeps the end of an overwrite from becoming a possible size, which would make the offset of the
+// next sequential write ambiguous.
+Task<> RaiseBeyondWriteEnd(Request& request, KernelNode node, uint64_t end_offset) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  if (request.is_answered() || !kernel_sizes.MayCacheWriteEnd(node, end_offset)) co_return;
+  const uint64_t min_size = co_await kernel_sizes.RaiseToFileSize(node);
+  if (!request.is_answered() && min_size > 0) kernel_sizes.RecordMinSize(node, min_size);
+}
+
 Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t size) {
   if (!request.mount().kernel_sizes.MayBeCachedSize(node, size)) co_return false;
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
@@ -100,7 +109,10 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
     if (co_await IsAppend(request, call, node.inode(), offset))
       co_return co_await write(/*is_append=*/true);
   }
-  if (!may_be_cached_size) co_return co_await write(/*is_append=*/false);
+  if (!may_be_cached_size) {
+    co_await RaiseBeyondWriteEnd(request, node, offset + data.size());
+    co_return co_await write(/*is_append=*/false);
+  }
   result = co_await write(/*is_append=*/false, WriteCondition::kAtEnd);
   if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
   co_return co_await RefuseAmbiguousOffset(request, node, offset);

@@ -163,6 +163,11 @@ bool KernelSizes::MayBeCachedSize(KernelNode node, uint64_t offset) const {
          open_nodes_.at(node.id).sizes.possible.Contains(offset);
 }
 
+bool KernelSizes::MayCacheWriteEnd(KernelNode node, uint64_t end_offset) const {
+  const SizeSet& sizes = open_nodes_.at(node.id).sizes.possible;
+  return sizes.HasValueBelow(end_offset) && sizes.HasValueAbove(end_offset);
+}
+
 Task<Result<uint64_t>> KernelSizes::RaiseBeyondOffset(KernelNode node, uint64_t offset) {
   OpenNode& state = AcquireNode(node);  // A killed caller's file may be closed meanwhile.
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
@@ -177,6 +182,14 @@ Task<Result<uint64_t>> KernelSizes::RaiseBeyondOffset(KernelNode node, uint64_t 
   }
   co_return co_await EnforceMinSize(node, std::max(attributes.size(), offset + 1),
                                     /*should_drop_pages=*/true);
+}
+
+Task<uint64_t> KernelSizes::RaiseToFileSize(KernelNode node) {
+  AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const auto attributes = co_await client_.GetAttributes(node.inode());
+  if (!attributes) co_return 0;
+  co_return co_await EnforceMinSize(node, attributes->size(), /*should_drop_pages=*/true);
 }
 
 void KernelSizes::RecordMinSize(KernelNode node, uint64_t min_size) {

@@ -72,10 +72,14 @@ class KernelSizes {
   // These are for a request that holds the inode lock of an open node.
   bool IsBelowCachedSize(KernelNode node, uint64_t offset) const;
   bool MayBeCachedSize(KernelNode node, uint64_t offset) const;
+  // Returns whether a write that ends at `end_offset` would add a possible size below another one.
+  bool MayCacheWriteEnd(KernelNode node, uint64_t end_offset) const;
   // Raises the cached size to the file's size, but at least beyond `offset`, and returns a lower
   // bound for RecordMinSize. No notification can lower the cached size, so this fails with kStale
   // if an earlier call has raised it to `offset`, beyond the file's size.
   Task<Result<uint64_t>> RaiseBeyondOffset(KernelNode node, uint64_t offset);
+  // The same, but never beyond the file's size. Returns 0 if it fails.
+  Task<uint64_t> RaiseToFileSize(KernelNode node);
   void RecordMinSize(KernelNode node, uint64_t min_size);
 
   // Call before a reply to getattr or setattr. Includes RecordSize.

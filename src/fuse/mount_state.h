@@ -19,6 +19,7 @@
 #include "fuse/kernel_session.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
+#include "fuse/rename_barrier.h"
 #include "fuse/split_writes.h"
 #include "fuse/thread_record.h"
 #include "runtime/busy_poll_policy.h"
@@ -65,6 +66,7 @@ struct MountState {
   FileNodes file_nodes;
   EntryInvalidator entry_invalidator{runtime, session};
   ThreadTable threads;
+  RenameBarrier rename_barrier{runtime, session};
   SplitWrites split_writes{buffer_readers};
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;

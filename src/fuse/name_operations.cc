@@ -65,6 +65,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   if (mount.directory_mover.has_moves()) {
     if (co_await mount.directory_mover.TryReplyToLookup(request, parent, name)) co_return {};
   }
+  const RenameBarrier::Guard running_lookup =
+      mount.rename_barrier.BeginLookup(request.shared_thread(), {parent.id, name});
   request.KeepAdmission();
   RecordLookupDuringListing(request, parent.inode());
   const auto look_up = [&] {
@@ -116,6 +118,10 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   request.thread().found_directory_name = attributes && !is_file ? name : "";
   if (is_file || !attributes)
     request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
+  if (is_destination) {
+    CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckRenameAncestors(
+        request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
+  }
   request.AllowThreadedReply();
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
@@ -203,7 +209,19 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   // Read first, because a concurrent lookup can already show the result of this request.
   const std::optional<KernelNode> source_node = source ? nodes.FindNode(*source) : std::nullopt;
   const KernelNode target_node = nodes.FindNode(target).value_or(0);
+  // With two nodes of the parent, the kernel does not recognize a rename to the same name.
+  if (!is_restarted && source && target_node.id != 0 && source->second == target.second &&
+      KernelNode(source->first).inode() == KernelNode(target.first).inode()) {
+    thread.RecordRemoval(target.second);
+    co_return MakeError(ErrorCode::kStale, "name={:?} is renamed to itself", target.second);
+  }
   const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
+  RenameBarrier::Guard barrier;
+  // The barrier could delay the correction of a replaced file's link count.
+  if (status && source && target_file.id == 0) {
+    barrier = co_await request.mount().rename_barrier.PrepareRenameReply(request.shared_thread(),
+                                                                         *source);
+  }
   if (status)
     co_await PrepareRemovalReply(request, target_file, target.first, source.value_or(target).first);
   if (status && request.Reply(fuse_reply_err, 0)) {

@@ -27,6 +27,7 @@ class Request {
   bool RefreshCaller();
   const Credentials& caller() const { return caller_; }
   ThreadRecord& thread() const { return *thread_; }
+  const std::shared_ptr<ThreadRecord>& shared_thread() const { return thread_; }
   pid_t thread_id() const { return thread_->thread_id(); }
   bool is_answered() const { return handle_ == nullptr; }
   // These two tell what must wait for the handler if a fatal signal ends the call early.

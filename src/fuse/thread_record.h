@@ -85,6 +85,7 @@ class ThreadRecord {
   bool has_found_symlink = false;                   // In its last lookup that found no directory.
   uint64_t page_watch_version = 0;                  // At the last read.
   uint64_t page_read_count = 0;
+  KernelNode outdated_ancestor = 0;        // See DirectoryMover::CheckRenameAncestors.
   KernelNode found_file = 0;               // In its last lookup.
   bool has_looked_up_destination = false;  // Its last lookup was that of a rename's new name.
 

@@ -1,6 +1,8 @@
 """Open differences of a mount from a local file system."""
 
 import os
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -39,3 +41,38 @@ def test_threads_of_an_overloading_process_get_similar_shares(
         for descriptor in descriptors:
             os.close(descriptor)
     assert max(counts) < 10 * min(counts)
+
+
+@pytest.mark.xfail(reason="the mount opens a mapped file itself", strict=False)
+def test_mapping_keeps_its_own_write_lease(mounted_directories: Directories) -> None:
+    """See journal/side-effects-of-the-internal-open.md."""
+    script = """
+import fcntl, mmap
+file = open("file", "w+b", 0)
+file.write(b"x")
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+mmap.mmap(file.fileno(), 0)[0]
+"""
+    command = [sys.executable, "-c", script]
+    subprocess.run(command, cwd=mounted_directories[0], check=True, timeout=30)
+
+
+@pytest.mark.xfail(reason="the mount's own open waits for parallel writes", strict=False)
+def test_sendfile_does_not_stall_beside_writes(mounted_directories: Directories) -> None:
+    """See journal/side-effects-of-the-internal-open.md."""
+
+    def run_calls(is_writer: bool) -> None:
+        while (start_time := time.monotonic()) < deadline:
+            with open(path, "r+b") as file, open(os.devnull, "wb") as sink:
+                if is_writer:
+                    os.pwrite(file.fileno(), b"x", 0)
+                else:
+                    os.sendfile(sink.fileno(), file.fileno(), 0, 1)
+            assert time.monotonic() - start_time < 2.5
+
+    with ThreadPoolExecutor(4) as executor:
+        for index in range(50):
+            path = mounted_directories[0] / str(index)
+            path.write_bytes(bytes(30_000))
+            deadline = time.monotonic() + 0.02
+            list(executor.map(run_calls, [True, True, True, False]))

@@ -1,14 +1,19 @@
 """`..` follows another client's move, although the kernel resolves it from its own entries."""
 
 import errno
+import itertools
 import os
-from collections.abc import Iterator
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster
+from harness.waiting import DEFAULT_TIMEOUT_S
 from test_known_issues_kernel_caches import Directories, run_race
 from test_mount_eviction import get_errno
 
@@ -111,3 +116,51 @@ def test_rename_from_a_directory_that_left_a_subdirectory_mount(
         (other / "group/job").rename(other / "job")
         os.rename("output", group / "output")
     assert (other / "group/output").exists()
+
+
+@pytest.mark.parametrize("is_source", [True, False], ids=["source", "target"])
+def test_rename_accepts_a_former_ancestor(
+    mounted_directories: Directories, is_source: bool
+) -> None:
+    first, second = mounted_directories
+    (first / "a/b/c/d").mkdir(parents=True)
+    with open_directory(second / "a/b/c") as descriptor:
+        with pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
+            os.rename(second / "a", "a", dst_dir_fd=descriptor)
+        (first / "a/b").rename(first / "b")
+        if is_source:
+            os.rename(second / "a", "a", dst_dir_fd=descriptor)
+        else:
+            os.rename("d", second / "a", src_dir_fd=descriptor)
+    assert sorted(os.listdir(first / "b/c")) == (["a", "d"] if is_source else [])
+
+
+def test_rename_to_the_same_name_keeps_the_directory(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
+    (first / "old/work/data").mkdir(parents=True)
+    with open_directory(second / "old/work") as descriptor:
+        (first / "old").rename(first / "new")
+        os.rename(second / "new/work", "../work", dst_dir_fd=descriptor)
+        os.mkdir("data/output", dir_fd=descriptor)
+    assert (second / "new/work/data/output").is_dir()
+
+
+@pytest.mark.parametrize("create_entry", [Path.mkdir, Path.touch])
+def test_lookup_of_the_old_name_keeps_a_renamed_entry_attached(
+    mounted_directories: Directories, create_entry: Callable[[Path], None]
+) -> None:
+    def poll_name(path: Path, started: threading.Event) -> None:
+        deadline = time.monotonic() + DEFAULT_TIMEOUT_S
+        while os.access(path, os.F_OK) and time.monotonic() < deadline:
+            started.set()
+
+    paths = [mounted_directories[0] / str(index) for index in range(20)]
+    create_entry(paths[0])
+    with open_directory(paths[0]) as descriptor, ThreadPoolExecutor(1) as executor:
+        for source, target in itertools.pairwise(paths):
+            started = threading.Event()
+            poller = executor.submit(poll_name, source, started)
+            assert started.wait(DEFAULT_TIMEOUT_S)
+            source.rename(target)
+            poller.result()
+            assert get_kernel_path(descriptor) == target

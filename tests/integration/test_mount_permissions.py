@@ -85,6 +85,17 @@ def test_content_change_clears_set_id_bits(mounted_directories: Directories, com
     assert stat.S_IMODE((first / "file").stat().st_mode) == 0o777
 
 
+def test_truncation_by_a_nonmember_clears_setgid_without_execute_permission(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_text("content")
+    (first / "file").chmod(0o6666)
+    assert succeeds_as_user("""/usr/bin/python3 -c 'import os; os.truncate("file", 3)'""", second)
+    attributes = (first / "file").stat()
+    assert (stat.S_IMODE(attributes.st_mode), attributes.st_size) == (0o666, 3)
+
+
 def test_call_by_descriptor_uses_a_group_that_was_just_gained(
     mounted_directories: Directories
 ) -> None:

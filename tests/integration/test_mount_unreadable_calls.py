@@ -46,6 +46,18 @@ def test_append_follows_a_remote_append(mounted_directories: Directories, open_f
 
 
 @with_and_without_direct_io
+def test_sequential_overwrites_follow_a_remote_append(
+    mounted_directories: Directories, open_flags: int
+) -> None:
+    first, second = mounted_directories
+    with open_descriptor(second / "file", open_flags) as file:
+        with open(first / "file", "ab") as other:
+            other.write(b"abcdef")
+        assert [write_with_aio(file, b"X", offset, 0) for offset in (1, 2, 3)] == [1, 1, 1]
+    assert (first / "file").read_bytes() == b"aXXXef"
+
+
+@with_and_without_direct_io
 def test_write_at_an_outdated_end_fails_once(
     mounted_directories: Directories, open_flags: int
 ) -> None:
