@@ -29,3 +29,8 @@ that ends at `..` and checks no permission there, such as `open` with `O_PATH` o
 **Tests.** `test_mount_moved_directories.py`; all 6 cases failed before.
 
 **Cost.** One hash lookup per getattr. The first use of a moved directory can list its new ancestors, and wait for up to 1 s.
+
+## `ESTALE` on a busy machine
+
+`test_rename_from_a_directory_that_left_a_subdirectory_mount` failed once at a load average above 100. By reading, the check for `..` in
+the call's paths gave up after 50 ms, and then assumed one. It now waits 5 s. The failure was not reproduced, and the change has no test of its own.

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kMaxPathSize = 1024;  // A call with a longer path is not scheduled.
 // Reading a caller's memory can block on a page fault that needs this mount.
 constexpr Duration kPathReadTimeout = 50ms;
+// The same where the timeout fails the call, which a busy machine must not cause.
+constexpr Duration kRequiredPathReadTimeout = 5s;
 
 // What a call does to the entry that its first path names.
 enum class Effect : uint8_t { kLookUp, kOpen, kCreate, kRemove };
@@ -72,7 +74,8 @@ std::filesystem::path ReadAbsolutePath(pid_t thread_id, const SystemCall& call) 
 // Returns nullopt after a timeout.
 Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(Request& request,
                                                                   PathCall path_call,
-                                                                  SystemCall call) {
+                                                                  SystemCall call,
+                                                                  Duration timeout) {
   const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
     std::vector paths{ReadPath(thread_id, call.arguments[path_call.path_index])};
     if (path_call.second_path_index != 0)
@@ -80,7 +83,7 @@ Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(Request& reque
     return paths;
   };
   co_return co_await request.mount().runtime.RunWithTimeout(
-      ComputeOnWorker(request.mount().path_readers, read_paths), kPathReadTimeout);
+      ComputeOnWorker(request.mount().path_readers, read_paths), timeout);
 }
 
 // Judges only by the parent's name, because the call may just pass through `directory`.
@@ -121,7 +124,7 @@ Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call) {
   const auto may_have_parent_entry = [](const std::filesystem::path& path) {
     return path.empty() || std::find(path.begin(), path.end(), "..") != path.end();
   };
-  const auto paths = co_await ReadPaths(request, *path_call, call);
+  const auto paths = co_await ReadPaths(request, *path_call, call, kRequiredPathReadTimeout);
   co_return !paths || std::ranges::any_of(*paths, may_have_parent_entry);
 }
 
@@ -167,7 +170,7 @@ Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& 
   const bool is_removal = path_call->effect == Effect::kRemove;
   if (!is_creation && !is_removal) co_return;
 
-  const auto paths = co_await ReadPaths(request, *path_call, call);
+  const auto paths = co_await ReadPaths(request, *path_call, call, kPathReadTimeout);
   if (!paths) co_return;
 
   bool will_change = false;
