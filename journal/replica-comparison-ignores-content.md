@@ -14,7 +14,7 @@ until the segment is deleted or equal.
 Rejected: checksums in the digests need a new index format, and a read of all old records. Repair by majority would destroy
 the only right copy after an erased member has copied from the foreign disk.
 
-**Limit.** Until the operator erases the foreign disk, a read can return its content.
+**Limit.** A read can return the content of a foreign disk that the [check of starts](disk-of-a-clone.md) misses.
 
 **Tests.** `test_periodic_comparison_finds_different_content` and `RepairTest.StatusWarnsWhileReplicasHaveDifferentContent`.
 

@@ -50,7 +50,15 @@ Task<Result<bool>> DiskIdentity::CheckDisk(uint64_t disk_id, const pb::NodeInfo*
   co_return is_intact;
 }
 
-Task<Status> DiskIdentity::RecordStart(uint64_t disk_id, Epoch epoch) {
+bool DiskIdentity::HasUnlistedStart(const pb::NodeInfo& node) const {
+  return content_.has_start() && !node.starts().empty() &&
+         start().boot_count() >= node.starts(0).boot_count() &&
+         std::ranges::count(node.starts(), start().start_id(), &pb::NodeStart::start_id) == 0;
+}
+
+Task<Status> DiskIdentity::RecordStart(uint64_t disk_id, uint64_t start_id, Epoch epoch) {
+  content_.mutable_start()->set_boot_count(boot_count());
+  content_.mutable_start()->set_start_id(start_id);
   content_.set_disk_id(disk_id);
   return RecordEpoch(epoch);
 }

@@ -23,15 +23,19 @@ class DiskIdentity {
   bool IsCurrent(const pb::NodeInfo& node) const {
     return content_.disk_id() == node.disk_id() && boot_count() >= node.boot_count();
   }
+  // Returns whether `node` lacks the disk's last start, although it lists the starts of that time.
+  bool HasUnlistedStart(const pb::NodeInfo& node) const;
+  void ClearStart() { content_.clear_start(); }
   // The disk check. Returns whether the store `disk_id` is the one that `node` last started with,
   // and durably increments the boot count. `node` is null for a new node. A failed check keeps
   // failing until RecordStart, so a crash cannot hide it from the map service.
   Task<Result<bool>> CheckDisk(uint64_t disk_id, const pb::NodeInfo* node);
-  Task<Status> RecordStart(uint64_t disk_id, Epoch epoch);
+  Task<Status> RecordStart(uint64_t disk_id, uint64_t start_id, Epoch epoch);
   Task<Status> RecordEpoch(Epoch epoch);
 
   uint64_t disk_id() const { return content_.disk_id(); }
   uint64_t boot_count() const { return content_.boot_count(); }
+  const pb::NodeStart& start() const { return content_.start(); }
   Epoch epoch() const { return Epoch{content_.epoch()}; }
 
  private:

@@ -106,10 +106,35 @@ class NodeInstance {
     server_.set_name(server_options_.name);
   }
 
+  std::string GetAdoptionMarkerPath() const {
+    return server_options_.data_directory + "/adopt-disk";
+  }
+
+  // A clone of the cluster has the same history id, and other content in segments with the same
+  // ids.
+  Task<Status> CheckDiskIsNotFromClone() {
+    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
+    if (node == nullptr || !HasHistoryOfMap() || !disk_identity_.HasUnlistedStart(*node))
+      co_return {};
+    const bool may_map_be_outdated = follower_.epoch() < disk_identity_.epoch() &&
+                                     node->boot_count() < disk_identity_.start().boot_count();
+    if (co_await runtime_.disk().ReadFile(GetAdoptionMarkerPath())) {
+      disk_identity_.ClearStart();
+    } else if (!may_map_be_outdated) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "data_directory={} was used by another cluster, a clone of this one: the "
+                          "map lacks its start_id={:016x}; use another disk, or create the file {} "
+                          "if its records are this cluster's",
+                          server_options_.data_directory, disk_identity_.start().start_id(),
+                          GetAdoptionMarkerPath());
+    }
+    co_return {};
+  }
+
   // Assigns the disk to the map's history. Fails if it has records that may be of another.
   Task<Status> AdoptDisk() {
     co_await WaitForMatchingMap();
-    const std::string marker_path = server_options_.data_directory + "/adopt-disk";
+    const std::string marker_path = GetAdoptionMarkerPath();
     if (!HasHistoryOfMap()) {
       if (store_.usage().record_count() > 0 && !co_await runtime_.disk().ReadFile(marker_path)) {
         co_return MakeError(
@@ -120,11 +145,11 @@ class NodeInstance {
             server_options_.data_directory, store_.disk_id(), marker_path);
       }
       CO_RETURN_IF_ERROR(co_await backup_mirror_.MoveAside());
+      disk_identity_.ClearStart();
       if (disk_identity_.epoch() != Epoch{})
         CO_RETURN_IF_ERROR(co_await disk_identity_.RecordEpoch(Epoch{}));
     }
     CO_RETURN_IF_ERROR(co_await cluster_id_file_.Write(follower_.map().history_id()));
-    service_.MarkDiskAdopted();
     co_return co_await runtime_.disk().RemoveAll(marker_path);
   }
 
@@ -138,6 +163,7 @@ class NodeInstance {
 
   Task<Status> JoinCluster(bool is_index_rebuild) {
     co_await follower_.WaitForEpoch(Epoch{1});
+    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
     CO_RETURN_IF_ERROR(co_await AdoptDisk());
     if (follower_.epoch() < disk_identity_.epoch()) {
       LOG(kError, "the map service is at epoch={}, behind this node's epoch={}; waiting for it",
@@ -149,6 +175,8 @@ class NodeInstance {
         std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
+    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
+    service_.MarkDiskAdopted();
     const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
     const bool is_reindexed = is_index_rebuild && !store_.may_have_lost_records() &&
                               node != nullptr && disk_identity_.IsCurrent(*node);
@@ -166,7 +194,8 @@ class NodeInstance {
     } while (!registration && IsTransientError(registration.error().code));
     CO_RETURN_IF_ERROR(registration);
     runtime_.ReachTracePoint("storage.start_committed");
-    CO_RETURN_IF_ERROR(co_await disk_identity_.RecordStart(store_.disk_id(), registration->epoch));
+    CO_RETURN_IF_ERROR(
+        co_await disk_identity_.RecordStart(store_.disk_id(), start_id_, registration->epoch));
     co_await follower_.WaitForEpoch(registration->epoch);
     // A restore may have replaced the map since the first call.
     if (!HasHistoryOfMap()) CO_RETURN_IF_ERROR(co_await AdoptDisk());
@@ -186,6 +215,7 @@ class NodeInstance {
     request.set_quota_bytes(options_.quota_bytes);
     request.set_disk_id(store_.disk_id());
     request.set_boot_count(disk_identity_.boot_count());
+    request.set_start_id(start_id_);
     request.set_is_disk_intact(is_disk_intact);
     request.set_is_reindexed(is_reindexed);
     request.set_persisted_epoch(ToInteger(disk_identity_.epoch()));
@@ -264,6 +294,7 @@ class NodeInstance {
   Runtime& runtime_;
   const ServerOptions& server_options_;
   const StorageNodeOptions& options_;
+  uint64_t start_id_ = runtime_.GetRandom(UINT64_MAX) + 1;
   uint64_t buffer_bytes_ = options_.memory_budget_bytes / kBufferDivisor;
 
   ClusterIdFile cluster_id_file_{runtime_, server_options_.data_directory,
@@ -295,8 +326,8 @@ class NodeInstance {
 
   AppendHandler append_handler_{runtime_,    server_options_.keyring, node_epoch_, store_,
                                 heartbeats_, repair_throttle_};
-  StorageService service_{runtime_,       node_epoch_,      store_,       append_handler_,
-                          group_tracker_, cluster_id_file_, buffer_bytes_};
+  StorageService service_{runtime_,       node_epoch_,      store_,         append_handler_,
+                          group_tracker_, cluster_id_file_, disk_identity_, buffer_bytes_};
   RpcServer server_{runtime_, server_options_.keyring, server_options_.name};
   KeyEnforcer key_enforcer_{follower_, server_};
 };

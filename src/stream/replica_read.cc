@@ -81,9 +81,14 @@ class HedgedRead {
     NodeActivity& activity = storage_.GetActivity(node_id);
     ++activity.pending_read_count;
     const absl::Cleanup end_read = [&activity] { --activity.pending_read_count; };
+    pb::ReadSegmentRequest request = request_;
+    if (const pb::NodeInfo* node = storage_.map().FindNode(node_id);
+        node != nullptr && !node->starts().empty()) {
+      request.set_start_id(node->starts().rbegin()->start_id());
+    }
     Bytes payload;
     const auto response = co_await storage_.CallNode(
-        kReadSegment, node_id, request_,
+        kReadSegment, node_id, request,
         {.timeout = kReadTimeout, .lane = Lane::kData, .response_payload = &payload});
     if (response && payload.size() == request_.length()) {
       activity.response_time = storage_.runtime().GetTime();

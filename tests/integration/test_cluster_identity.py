@@ -2,6 +2,7 @@
 
 import shutil
 import tarfile
+import threading
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -68,7 +69,8 @@ def cluster(unstarted_cluster: Cluster) -> Cluster:
 
 
 def start_with_disk(cluster: Cluster, name: str, source_directory: Path) -> None:
-    cluster.kill_nodes(name)
+    if cluster.get_node(name).pid is not None:
+        cluster.kill_nodes(name)
     cluster.erase_nodes(name)
     shutil.copytree(source_directory / name, cluster.get_node(name).data_directory)
     cluster.run("cluster", "start", cluster.directory, name, check=False)
@@ -153,6 +155,100 @@ def test_restore_recovers_from_a_start_without_etcd_data_and_disks(cluster: Clus
     check_files(cluster)
 
 
+def start_after_a_clone(cluster: Cluster) -> Path:
+    """Write files in two copies of a cluster. Return the other copy's directory of nodes."""
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    cluster.stop_all()
+    node_directory = cluster.directory / "nodes"
+    base_directory = shutil.copytree(node_directory, cluster.directory / "base-nodes")
+    cluster.start_all()
+    write_files(cluster, "old")
+    cluster.stop_all()
+    clone_directory = node_directory.rename(cluster.directory / "clone-nodes")
+    base_directory.rename(node_directory)
+    cluster.start_all()
+    write_files(cluster)
+    return clone_directory
+
+
+def is_disk_accepted(cluster: Cluster, source_directory: Path) -> bool:
+    cluster.kill_nodes("storage-0")
+    wait_until(lambda: has_problem(cluster, "node_down"), "the node is down")
+    start_with_disk(cluster, "storage-0", source_directory)
+    wait_until(
+        lambda: cluster.get_node("storage-0").pid is None or not has_problem(cluster, "node_down"),
+        "the node has exited or joined",
+    )
+    return cluster.get_node("storage-0").pid is not None
+
+
+def test_disk_of_a_clone_serves_no_read(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster)
+    map_names = cluster.list_node_names("map")
+    with Client(cluster.config_path) as client:
+        client.scandir("/")
+        cluster.kill_nodes(*map_names)  # A node without a map serves reads too.
+        start_with_disk(cluster, "storage-0", clone_directory)
+        start_with_disk(cluster, "storage-1", clone_directory)
+        cluster.pause_nodes("storage-2")  # The reads try the other two replicas.
+        threading.Timer(1, cluster.resume_nodes, ["storage-2"]).start()
+        for index in range(FILE_COUNT):
+            with client.open(f"/{index}") as file:
+                assert file.read() == f"own-{index:02}"
+        # The clone's copies of the map would halt the service, as after a rollback of etcd.
+        cluster.kill_nodes("storage-0", "storage-1")
+        cluster.erase_nodes("storage-0", "storage-1")
+        cluster.start_nodes(*map_names, "storage-0", "storage-1")
+    cluster.run("status", "--wait")
+    assert not is_disk_accepted(cluster, clone_directory)
+    wait_for_refusal(cluster, "storage-0")
+
+
+def test_own_disks_are_accepted_after_a_restore_without_their_last_start(
+    unstarted_cluster: Cluster,
+) -> None:
+    """A node's start does not wait until the copies of the map have it."""
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    write_files(cluster)
+    names = cluster.list_node_names("storage")
+    cluster.pause_nodes("metadata-0")  # Its commits do wait for the copies.
+    cluster.kill_nodes(*names)
+    for name in names:
+        shutil.copytree(
+            cluster.get_node(name).data_directory / "map-backup", cluster.directory / name
+        )
+    log_paths = [cluster.log_directory / f"{name}.log" for name in names]
+    cluster.start_nodes(*names)
+    wait_until(
+        lambda: all(path.read_text().count("started as node_id") > 1 for path in log_paths),
+        "the disks have recorded another start",
+    )
+    erase_etcd(cluster)
+    for name in names:
+        mirror_directory = cluster.get_node(name).data_directory / "map-backup"
+        shutil.rmtree(mirror_directory)
+        (cluster.directory / name).rename(mirror_directory)
+    start_until_halted(cluster)
+    wait_until(
+        lambda: cluster.run("map", "restore", check=False).returncode == 0, "the map is restored"
+    )
+    restart_all(cluster)
+    check_files(cluster)
+
+
+def test_disk_of_another_history_without_records_is_adopted(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    cluster.stop_all()
+    old_directory = (cluster.directory / "nodes").rename(cluster.directory / "old-nodes")
+    for name in ("containers", "index"):
+        shutil.rmtree(old_directory / "storage-0" / name)
+    cluster.start_all()
+    assert is_disk_accepted(cluster, old_directory)
+
+
 def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) -> None:
     """A disk comes from a clone of the cluster, whose segments have the same ids and lengths."""
     cluster = unstarted_cluster
@@ -174,6 +270,7 @@ def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) 
     )
     restart_all(cluster)
     write_files(cluster)
+    (old_directory / "storage-0/adopt-disk").touch()
     start_with_disk(cluster, "storage-0", old_directory)
     cluster.run("status", "--wait")
     assert "has replicas with different content" in cluster.run("fsck", check=False).stdout

@@ -1,5 +1,5 @@
-"""An open limit of storage after three faults in one group. See journal/negative-answers.md. The
-test has to hit a short interval, so it is not strict."""
+"""Open limits of storage. See negative-answers.md, damaged-last-commit.md and disk-of-a-clone.md in
+journal/. The tests depend on timing or on random placement, so they are not strict."""
 
 import os
 import threading
@@ -8,9 +8,11 @@ from contextlib import suppress
 
 import pytest
 
+from epochfs import Client
 from harness import Cluster
-from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
-from test_lost_records import CONTENT, NODE_NAMES, becomes_redundant, damage_record
+from test_accepted_metadata_loss import lose_disks_and_accept
+from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, is_disk_accepted, start_after_a_clone
+from test_lost_records import CONTENT, NODE_NAMES, becomes_redundant, damage_record, write_and_crash
 
 
 @pytest.mark.xfail(
@@ -47,3 +49,39 @@ def test_damaged_unacknowledged_record_leaves_no_group_degraded(unstarted_cluste
     cluster.start_nodes("storage-0")
     cluster.wait_until_healthy()
     assert has_recovered
+
+
+@pytest.mark.xfail(reason="it looks like a torn write", raises=AssertionError, strict=False)
+def test_loss_of_the_last_commit_and_its_mark_is_reported(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    marks_path = cluster.get_node("storage-0").data_directory / "commit-marks"
+    old_marks = marks_path.read_bytes()
+    write_and_crash(cluster)
+    damage_record(cluster, "storage-0")
+    marks_path.write_bytes(old_marks)
+    cluster.erase_nodes(*NODE_NAMES[1:])
+    cluster.start_nodes(*NODE_NAMES)
+    assert not becomes_redundant(cluster)
+
+
+@pytest.mark.xfail(reason="the map keeps eight starts", raises=AssertionError, strict=False)
+def test_disk_of_an_old_clone_is_refused(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster)
+    for _ in range(8):
+        cluster.restart_nodes("storage-0")
+        cluster.run("status", "--wait")
+    assert not is_disk_accepted(cluster, clone_directory)
+
+
+@pytest.mark.xfail(reason="no disk has a trace of the change", raises=AssertionError, strict=False)
+def test_fsck_lists_a_metadata_change_lost_with_its_journal(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    with Client(cluster.config_path) as client:
+        client.mkdir("/last-directory")
+    cluster.kill_nodes("metadata-0", *NODE_NAMES)
+    cluster.erase_nodes("metadata-0")
+    lose_disks_and_accept(cluster, list(NODE_NAMES))
+    assert "last-directory" in cluster.run("fsck", check=False).stdout

@@ -111,7 +111,10 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits) {
   pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
   delta.set_epoch(delta.epoch() + kCounterMargin);
   if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
-  for (pb::NodeInfo& node : *delta.mutable_nodes()) node.set_is_up(false);
+  for (pb::NodeInfo& node : *delta.mutable_nodes()) {
+    node.set_is_up(false);
+    node.clear_starts();  // A start does not wait for the mirrors, so the last may be missing.
+  }
   for (pb::MetadataServerInfo& server : *delta.mutable_metadata_servers()) server.set_is_up(false);
   for (pb::ShardAssignment& shard : *delta.mutable_shards()) {
     shard.clear_active();

@@ -6,6 +6,17 @@
 namespace epochfs {
 namespace {
 
+constexpr int kMaxStartCount = 8;  // Of each node in the map.
+
+void RecordStart(const pb::StartStorageNodeRequest& request, pb::NodeInfo& node) {
+  auto& starts = *node.mutable_starts();
+  if (!starts.empty() && starts.rbegin()->start_id() == request.start_id()) return;  // A retry.
+  if (starts.size() >= kMaxStartCount) starts.erase(starts.begin());
+  pb::NodeStart& start = *starts.Add();
+  start.set_boot_count(request.boot_count());
+  start.set_start_id(request.start_id());
+}
+
 // Stops relying on the copies that the node kept of groups in which it was replaced.
 void RemoveFormerMember(MapEditor& editor, NodeId node_id) {
   editor.map().ForEachGroup([&](ReplicaGroup group) {
@@ -175,6 +186,7 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
   node.set_start_epoch(editor.next_epoch());
   node.set_disk_id(request.disk_id());
   node.set_boot_count(request.boot_count());
+  RecordStart(request, node);
   SetNodeUp(editor, node_id, true);
   if (existing != nullptr) RevokeTrust(editor, node_id, disk_state);
   return node_id;

@@ -90,7 +90,8 @@ Task<Result<pb::ReadSegmentResponse>> StorageService::ReadSegment(
   const SegmentKey key = ToSegmentKey(request);
   CO_RETURN_IF_ERROR(CheckReadAccess(context.role, GetPool(key.group_id)));
   if (const std::optional<uint64_t> history_id = cluster_id_file_.history_id();
-      !history_id || (request.has_history_id() && request.history_id() != *history_id)) {
+      !history_id || (request.has_history_id() && request.history_id() != *history_id) ||
+      (request.start_id() != 0 && request.start_id() != disk_identity_.start().start_id())) {
     CO_RETURN_IF_ERROR(CheckDiskIsAdopted());
   }
   // Trust is checked first: the bytes may arrive by catch-up just after they were found missing.

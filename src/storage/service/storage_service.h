@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/cluster_id_file.h"
+#include "storage/disk_identity.h"
 #include "storage/repair/group_tracker.h"
 #include "storage/service/append_handler.h"
 
@@ -12,19 +13,21 @@ class StorageService {
   // Concurrent reads and their unsent responses buffer at most `read_buffer_bytes`.
   StorageService(Runtime& runtime, NodeEpoch& node_epoch, LocalStore& store,
                  AppendHandler& append_handler, GroupTracker& group_tracker,
-                 const ClusterIdFile& cluster_id_file, uint64_t read_buffer_bytes)
+                 const ClusterIdFile& cluster_id_file, const DiskIdentity& disk_identity,
+                 uint64_t read_buffer_bytes)
       : runtime_(runtime),
         node_epoch_(node_epoch),
         store_(store),
         append_handler_(append_handler),
         group_tracker_(group_tracker),
         cluster_id_file_(cluster_id_file),
+        disk_identity_(disk_identity),
         read_buffer_(read_buffer_bytes) {}
 
   // `server` must be destroyed before the service.
   void RegisterMethods(RpcServer& server);
   // Call it once the disk is known to have the map's history. Until then, it serves only readers
-  // with the history that its ClusterIdFile names.
+  // with the history that its ClusterIdFile names, and whose map has the disk's last start.
   void MarkDiskAdopted() { is_disk_adopted_ = true; }
 
  private:
@@ -55,6 +58,7 @@ class StorageService {
   AppendHandler& append_handler_;
   GroupTracker& group_tracker_;
   const ClusterIdFile& cluster_id_file_;
+  const DiskIdentity& disk_identity_;
   bool is_disk_adopted_ = false;
   Semaphore read_buffer_;
   BusyPollPolicy read_poll_policy_{runtime_};

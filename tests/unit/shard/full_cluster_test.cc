@@ -256,7 +256,8 @@ TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
   ExpectReadFromNewClient();
 }
 
-// Two of the six full nodes fail before a takeover, so no checkpoint of the root's shard fits.
+// Two of the six full nodes fail before a takeover, so a checkpoint of the root's shard fits only
+// with a rare placement of its segments.
 class RefusedCheckpointTest : public StoppedConsumerTest {
  protected:
   void SetUp() override {
@@ -266,6 +267,10 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     simulator.RunFor(1min);
     cluster.nodes()[0]->Crash();
     cluster.nodes()[1]->Crash();
+    RestartAndWaitForRefusal();
+  }
+
+  void RestartAndWaitForRefusal() {
     RestartMetadataServers();
     for (int round_count = 0; !IsCheckpointFailing(); ++round_count) {
       ASSERT_LT(round_count, 90);
@@ -289,9 +294,20 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     return simulator.Run(cluster.GetShardImage(GetShard(kRootInodeId))).value();
   }
 
+  // The crash of step 50 waits for a compaction, so it can follow the restart of step 80.
+  void RestartCrashedStandby(ShardId shard_id) {
+    for (SimulatedProcess* server : cluster.metadata_servers()) {
+      if (server->is_running()) continue;
+      server->Restart();
+      ASSERT_TRUE(simulator.RunUntil(
+          [&] { return cluster.map().FindShard(shard_id)->has_standby(); }, 1min));
+    }
+  }
+
   // A standby misses several compactions and then takes over. Later, every server loses its disk.
   void InjectFault(uint64_t step) {
     const ShardId shard_id = GetShard(kRootInodeId);
+    if (step == 20) RestartCrashedStandby(shard_id);
     SimulatedProcess& server = cluster.GetActiveServer(shard_id);
     if (step == 20) simulator.network().Partition(server, cluster.GetStandbyServer(shard_id));
     if (step == 40) simulator.network().Heal();
@@ -307,10 +323,21 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
 };
 
 TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
-  ReadFor(30s);
-  const uint64_t journal_end = GetImage().end_offset();
-  ReadFor(2min);
-  EXPECT_EQ(GetImage().end_offset(), journal_end);
+  for (int takeover_count = 1;; ++takeover_count) {
+    const uint64_t checkpoint_offset = GetImage().checkpoint_offset();
+    ReadFor(30s);
+    const uint64_t journal_end = GetImage().end_offset();
+    ReadFor(2min);
+    const pb::ShardImage image = GetImage();
+    if (image.checkpoint_offset() == checkpoint_offset) {
+      EXPECT_EQ(image.end_offset(), journal_end);
+      break;
+    }
+    // A retry of the checkpoint has succeeded, so the journal is trimmable and may grow.
+    LOG(kInfo, "a checkpoint was committed after takeover_count={}", takeover_count);
+    ASSERT_LT(takeover_count, 5);
+    ASSERT_NO_FATAL_FAILURE(RestartAndWaitForRefusal());
+  }
   ExpectReadAndDeletion();
 }
 
