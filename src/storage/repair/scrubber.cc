@@ -1,5 +1,7 @@
 #include "storage/repair/scrubber.h"
 
+#include <algorithm>
+
 #include "base/metrics.h"
 #include "runtime/backoff.h"
 #include "storage/store/segment_cursor.h"
@@ -34,6 +36,10 @@ Task<> Scrubber::RunPasses(Duration interval) {
     }
     is_locating_damage_ |= std::exchange(damage.is_scrub_needed, false);
     if (const Status status = co_await ScrubAllSegments()) {
+      // A pass reads no dead entry, so damage to one must not wait in the tail for the next start.
+      if (damage.segments.empty() && (is_locating_damage_ || delay > kFirstPassDelay)) {
+        std::ignore = co_await store_.ClearLogTail();  // The store handles its errors.
+      }
       is_locating_damage_ = false;
     } else {
       LOG(kError, "the scrub pass failed: {}", status.error().message);
@@ -80,11 +86,16 @@ Task<> Scrubber::RunRepairs() {
 
 Task<Status> Scrubber::RepairSegment(SegmentKey key) {
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  bool is_tail_damaged = false;
   for (const uint64_t offset : co_await store_.reader().FindDamagedRecords(*segment)) {
+    is_tail_damaged |= std::ranges::any_of(segment->records(), [&](const RecordLocation& record) {
+      return record.segment_offset == offset && store_.IsInLogTail(record.container_id);
+    });
     CO_RETURN_IF_ERROR(co_await copier_.RepairRecord(*segment, offset));
     runtime_.ReachTracePoint("storage.record_repaired");
     kRepairedCount.Increment();
   }
+  if (is_tail_damaged) CO_RETURN_IF_ERROR(co_await store_.ClearLogTail());
   co_return {};
 }
 

@@ -12,6 +12,7 @@ Task<Status> ContainerChecker::RunOnce(DiskFile& probe_file) {
   const auto next = containers.upper_bound(last_id_);
   const Container container = (next == containers.end() ? containers.begin() : next)->second;
   last_id_ = container.header.id;
+  const bool is_header_synced = container.is_cataloged || usage_.GetLiveBytes(last_id_) > 0;
   const bool was_open = containers_.HasOpenFile(container);
   const auto file = co_await containers_.OpenForCheck(container);
   if (was_open && HasErrorCode(file, ErrorCode::kNotFound) && containers.contains(last_id_)) {
@@ -21,14 +22,17 @@ Task<Status> ContainerChecker::RunOnce(DiskFile& probe_file) {
   if (!file) co_return {};  // A read of its records reports a missing file.
   const Result<Bytes> block = co_await (*file)->Read(0, kDiskBlockSize);
   const Result<uint64_t> size = co_await (*file)->GetSize();
-  // Any other file may be written or recycled meanwhile, and the next start verifies it.
-  if (!container.is_cataloged || !containers.contains(last_id_)) co_return {};
+  // The file of a released container may have been recycled meanwhile.
+  if (!is_header_synced || !containers.contains(last_id_)) co_return {};
   if (!block || size.value_or(0) < container.allocated_size) {
     ReportDamage(last_id_, "is unreadable or truncated");
   }
   const std::string header = EncodeContainerHeader(container.header);
   if (!block || block->size() < kDiskBlockSize || block->view().starts_with(header)) co_return {};
   ReportDamage(last_id_, "has a damaged header");
+  containers_.MarkCataloged(last_id_);  // The write must not reach the file's next use.
+  if (!container.is_complete())
+    CO_RETURN_IF_ERROR(co_await writer_.SealContainer(container.header));
   const MutableBytes repaired_block(kDiskBlockSize, kDiskBlockSize);
   block->view().copy(repaired_block.data(), kDiskBlockSize);
   header.copy(repaired_block.data(), header.size());

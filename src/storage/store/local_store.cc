@@ -225,6 +225,22 @@ Task<Status> LocalStore::DeleteSegments(std::span<const SegmentKey> keys) {
       });
 }
 
+Task<Status> LocalStore::ClearLogTail() {
+  std::vector<ContainerHeader> open_headers;
+  for (const auto& [id, container] : containers_.containers()) {
+    if (!container.is_complete() && container.header.log != LogKind::kDeletion) {
+      open_headers.push_back(container.header);
+    }
+  }
+  Status status = failure_;
+  for (const ContainerHeader& header : open_headers) {
+    if (status) status = co_await writer_.SealContainer(header);
+  }
+  if (status) status = co_await checkpointer_.WriteFullCheckpoint();
+  if (!status) HandleError(status.error());
+  co_return status;
+}
+
 uint64_t LocalStore::GetUsedBytes() const {
   return usage().live_bytes() + writer_.pending_bytes() + containers_.reserved_bytes();
 }

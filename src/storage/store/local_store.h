@@ -58,6 +58,12 @@ class LocalStore {
   Task<Result<CommitPtr>> RetryWhileBlocked(std::function<Result<CommitPtr>()> try_admit);
   // Also drops pending appends. The deletions become durable in the background.
   Task<Status> DeleteSegments(std::span<const SegmentKey> keys);
+  // Whether the next Open scans the container, and counts its damaged entries as lost.
+  bool IsInLogTail(ContainerId id) const {
+    return index_.tail().Contains(id) && containers_.containers().contains(id);
+  }
+  // Seals the open containers of records and writes a checkpoint that covers them.
+  Task<Status> ClearLogTail();
 
   const UsageTable& usage() const { return index_.usage(); }
   DamageReports& damage() { return damage_; }
@@ -117,7 +123,7 @@ class LocalStore {
   ContainerCompactor compactor_{containers_, container_reader_, index_, writer_, damage_};
   SpaceReclaimer reclaimer_;
   SegmentDefragmenter defragmenter_{runtime_, limits_, containers_, index_, compactor_};
-  ContainerChecker checker_{runtime_, containers_, damage_};
+  ContainerChecker checker_{runtime_, containers_, index_.usage(), writer_, damage_};
   TaskScope tasks_;
 };
 
