@@ -3,9 +3,11 @@
 **Found by** `shard_test` with seed 1, after a storage node's start got one more random draw. Both were errors of the tests.
 
 **`ReadsAndRetriesDoNotGrowTheJournal`** saw the journal grow by 25 KB. The first guess, unbounded retries of the feed archive, was wrong.
-The test assumes that no checkpoint fits, but the seventh attempt did. The journal was then trimmable, so lease renewals and
+The test assumes that no checkpoint fits, but a retry did. The journal was then trimmable, so lease renewals and
 archive attempts wrote to it, as they may until the next checkpoint is due. The test now checks its premise: if a checkpoint is committed,
-it causes another takeover and measures again. It still requires no growth at all during two minutes of refusals.
+it stops a third node, causes another takeover and measures again. Takeovers alone took five tries.
+The test still requires no growth at all during two minutes of refusals.
 
 **`SessionsLocksAndAcknowledgementsDoNotExhaustTheReserve`** aborted in its fixture. Its crash at the next compaction happened
 after the step that restarts the servers, so the next partition found no standby. That step now restarts a crashed server first.
+Then the crashes of two rounds stopped both servers, so a task restarts them in that case.

@@ -304,6 +304,31 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     }
   }
 
+  // Likewise, the crashes of two rounds can stop both servers.
+  Task<> RestartServersWhenAllCrash() {
+    const auto& servers = cluster.metadata_servers();
+    while (true) {
+      co_await simulator.driver().Sleep(1s);
+      if (std::ranges::any_of(servers, &SimulatedProcess::is_running)) continue;
+      for (SimulatedProcess* server : servers) server->Restart();
+    }
+  }
+
+  // Leaves less space for a checkpoint, if a third node can fail without any group's last replica.
+  void CrashThirdNode() {
+    if (std::ranges::count_if(cluster.nodes(), &SimulatedProcess::is_running) < 4) return;
+    std::vector<SimulatedProcess*> candidates(cluster.nodes().begin() + 2, cluster.nodes().end());
+    cluster.map().ForEachGroup([&](const ReplicaGroup& group) {
+      std::vector<SimulatedProcess*> holders;
+      for (const NodeId node_id : group.node_ids) {
+        SimulatedProcess& node = cluster.GetProcess(node_id);
+        if (node.is_running() && group.HasTrustedMember(node_id)) holders.push_back(&node);
+      }
+      if (holders.size() == 1) std::erase(candidates, holders.front());
+    });
+    if (!candidates.empty()) candidates.front()->Crash();
+  }
+
   // A standby misses several compactions and then takes over. Later, every server loses its disk.
   void InjectFault(uint64_t step) {
     const ShardId shard_id = GetShard(kRootInodeId);
@@ -335,7 +360,8 @@ TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
     }
     // A retry of the checkpoint has succeeded, so the journal is trimmable and may grow.
     LOG(kInfo, "a checkpoint was committed after takeover_count={}", takeover_count);
-    ASSERT_LT(takeover_count, 5);
+    ASSERT_LT(takeover_count, 20);
+    CrashThirdNode();
     ASSERT_NO_FATAL_FAILURE(RestartAndWaitForRefusal());
   }
   ExpectReadAndDeletion();
@@ -409,6 +435,8 @@ TEST_F(RefusedCheckpointTest, SessionsLocksAndAcknowledgementsDoNotExhaustTheRes
     co_await locker.Stop();
     co_return co_await feed->Acknowledge("stopped", GetShard(kRootInodeId), ++round_count);
   };
+  TaskScope restarts;
+  restarts.Spawn(RestartServersWhenAllCrash());
   // The journal grows by more than all reserves of the four nodes.
   for (const uint64_t end_offset = GetImage().end_offset() + 6 * kMiB;
        GetImage().end_offset() < end_offset;) {
