@@ -299,7 +299,7 @@ Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t
     const auto record_failure = [&](const Status& result) {
       if (!result) status = result;
     };
-    if (!pages.reloaded.empty()) co_await file->gate.ReleasePages(pages.reloaded);
+    if (!pages.reloaded.empty()) co_await file->gate.DropOutdatedPages(pages.reloaded);
     for (const PageRange& range : pages.reloaded) record_failure(file->RecordDrop(range));
     const PageSet changed_pages = pages.dropped + pages.reloaded;
     for (const PageRange& range : changed_pages) {
@@ -420,11 +420,11 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
   co_return Guard(nullptr, [file](void*) { file->gate.EndChange(); });
 }
 
-// A needless release would cancel the request for a page grant.
 Task<> PageCache::DropOutdatedPages(InodeId inode) {
   const FilePointer file = FindFile(inode);
   if (!file || !file->has_read_pages || client_.HasPageGrant(inode)) co_return;
-  if (file->gate.has_pages() || !file->NeedsGrant()) co_await StartRelease(inode);
+  if (file->gate.has_pages() || !file->NeedsGrant())
+    co_await StartRelease(inode, /*ends_grant=*/false);
 }
 
 Task<Status> PageCache::PrepareReadReply(InodeId inode) {
@@ -501,12 +501,12 @@ PageCache::FilePointer PageCache::FindFile(InodeId inode) const {
   return entry == files_.end() ? nullptr : entry->second->shared_from_this();
 }
 
-Task<> PageCache::StartRelease(InodeId inode) {
+Task<> PageCache::StartRelease(InodeId inode, bool ends_grant) {
   const auto released = std::make_shared<Event>();
-  tasks_.Spawn([file = FindFile(inode), released]() -> Task<> {
+  tasks_.Spawn([file = FindFile(inode), released, ends_grant]() -> Task<> {
     const absl::Cleanup notify_client = [&] { released->Set(); };  // Also at the unmount.
     if (!file) co_return;
-    co_await file->gate.ReleasePages();
+    co_await (ends_grant ? file->gate.ReleasePages() : file->gate.DropOutdatedPages());
     // Otherwise a pending reply could zero another client's write in a reloaded page.
     co_await file->cache.kernel_sizes_.WaitForChangingThread(file->node);
   });

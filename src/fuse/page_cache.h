@@ -91,7 +91,7 @@ class PageCache {
 
   FilePointer FindFile(InodeId inode) const;
   Task<Status> CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id);
-  Task<> StartRelease(InodeId inode);
+  Task<> StartRelease(InodeId inode, bool ends_grant = true);
   void StartTrim();
   Task<> TrimWatch();
   Task<> ScanForActiveReads();

@@ -60,7 +60,8 @@ Task<Status> PageGate::AdmitAccess(PageRange range) {
     }
     const bool may_block_eviction =
         stall_count_ != initial_stall_count && boost::icl::intersects(evicted_pages_, range);
-    if (change_count_ + release_count_ == 0 || (may_block_eviction && running_change_count_ == 0)) {
+    if (change_count_ + release_count_ + drop_count_ == 0 ||
+        (may_block_eviction && running_change_count_ == 0)) {
       cached_pages_ += range;
       last_read_time_ = runtime_.GetTime();
       co_return {};
@@ -95,8 +96,15 @@ void PageGate::EndChange() {
   changed_.NotifyAll();
 }
 
-Task<> PageGate::ReleasePages(PageSet pages) {
+Task<> PageGate::ReleasePages() {
   ++release_count_;
+  co_await DropOutdatedPages();
+  --release_count_;
+  changed_.NotifyAll();
+}
+
+Task<> PageGate::DropOutdatedPages(PageSet pages) {
+  ++drop_count_;
   changed_.NotifyAll();
   // On an overloaded machine, a thread would otherwise lose each page before it runs again.
   const Duration delay = last_read_time_ + release_delay_ - runtime_.GetTime();
@@ -105,7 +113,7 @@ Task<> PageGate::ReleasePages(PageSet pages) {
   const TimePoint start_time = runtime_.GetTime();
   co_await EvictPages(pages);
   release_delay_ = std::min<Duration>(2 * (runtime_.GetTime() - start_time), kMaxReleaseDelay);
-  --release_count_;
+  --drop_count_;
   changed_.NotifyAll();
 }
 

@@ -57,8 +57,10 @@ class PageGate {
   // If pages may be dirty, the caller must be a request that holds the inode lock.
   Task<> BeginChange(PageSet pages);
   void EndChange();
-  // Evicts `pages`. A grant that is ending must last until then, but already count as missing.
-  Task<> ReleasePages(PageSet pages = PageSet(GetPageRange(0)));
+  // Evicts all pages. The grant that is ending must last until then, but already count as missing.
+  Task<> ReleasePages();
+  // Evicts `pages` for another reason than the end of a grant, so reads still need one.
+  Task<> DropOutdatedPages(PageSet pages = PageSet(GetPageRange(0)));
 
  private:
   Task<Status> AdmitAccess(PageRange range);
@@ -78,6 +80,7 @@ class PageGate {
   uint32_t change_count_ = 0;
   uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
   uint32_t release_count_ = 0;
+  uint32_t drop_count_ = 0;  // Includes the releases.
   uint64_t stall_count_ = 0;
   TimePoint last_read_time_;
   Duration release_delay_{};  // After that time. Proportional to the duration of the last release.
