@@ -52,3 +52,7 @@ An independent test of the feed, by a model, found that the only consumer proces
 restored its predecessor as the holder. Each change of the holder now gets a lease id, which no rollback reuses, and a request carries the
 sender's last one. Only a higher id is a takeover. Clearing the holder at a rollback would have forgotten real takeovers too.
 The test is `test_rollback_to_an_earlier_lease_holder_is_no_takeover`. A cursor is 8 bytes larger.
+
+An independent test of that fix, by a model, found that a restored holder could consume records without `EBUSY` for its successor,
+because it kept its old id. Each acknowledgement that advances the cursor now gets a new id too. The test is
+`test_records_that_a_restored_lease_holder_consumes_are_a_takeover`.

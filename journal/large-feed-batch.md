@@ -6,6 +6,6 @@
 block 64 MiB.
 
 **Fix.** A chunk is split after each 4 MiB when it enters the feed's buffer, also at a restart. The stored format is unchanged.
-A block above 64 MiB that an earlier version has archived stays unreadable.
+A reader accepts the larger blocks of earlier versions up to Protobuf's limit of 2 GiB.
 
-**Test.** `FeedJournalTest.LargeBatchIsReadInBoundedChunks`. **Cost.** None.
+**Test.** `FeedJournalTest.LargeBatchIsReadInBoundedChunks` and `FeedBlockTest.LargeBlockOfAnEarlierReleaseIsReadable`. **Cost.** None.

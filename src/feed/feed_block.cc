@@ -7,7 +7,8 @@ namespace {
 
 // The fastest regular level, because a metadata server may have no idle core.
 constexpr int kCompressionLevel = 1;
-constexpr uint64_t kMaxBlockSize = 64 * kMiB;
+// Protobuf's limit. Earlier releases archived a journal batch of any size as one block.
+constexpr uint64_t kMaxBlockSize = INT32_MAX;
 
 }  // namespace
 
@@ -41,7 +42,8 @@ Result<Bytes> DecompressFeedBlock(const pb::FeedBlock& block, const Bytes& compr
     return MakeError(ErrorCode::kUnsupported, "archive block has format_version={}; expected {}",
                      block.format_version(), kFeedBlockFormatVersion);
   }
-  const MutableBytes buffer(std::min(block.uncompressed_size(), kMaxBlockSize));
+  const uint64_t frame_size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  const MutableBytes buffer(std::min({block.uncompressed_size(), frame_size, kMaxBlockSize}));
   const size_t size =
       ZSTD_decompress(buffer.data(), buffer.size(), compressed.data(), compressed.size());
   if (ZSTD_isError(size) != 0 || size != block.uncompressed_size()) {

@@ -1,8 +1,11 @@
 """The feed after `node accept-loss` has discarded records that consumers had read."""
 
 import os
+import signal
+import sys
 from contextlib import ExitStack
 from pathlib import Path
+from subprocess import PIPE, Popen
 from typing import Any
 
 import pytest
@@ -119,3 +122,35 @@ def test_rollback_to_an_earlier_lease_holder_is_no_takeover(cluster: Cluster) ->
         assert [record["type"] for record in batch] == ["rollback"]
         reader.acknowledge_batch(batch)
     assert get_lag(cluster, "reader") == 0
+
+
+def test_records_that_a_restored_lease_holder_consumes_are_a_takeover(cluster: Cluster) -> None:
+    program = """
+import sys, epochfs
+with epochfs.Feed(sys.argv[1]) as feed:
+    for _ in sys.stdin:
+        with feed.open_reader("reader") as reader:
+            reader.acknowledge_batch(next(iter(reader)))
+        print(flush=True)
+"""
+    create_symlinks(cluster, "/kept")
+    with ExitStack() as stack:
+        command = [sys.executable, "-c", program, str(cluster.config_path)]
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        predecessor = Popen(command, env=environment, stdin=PIPE, stdout=PIPE, bufsize=0)
+        stack.enter_context(predecessor)
+        stack.callback(predecessor.kill)
+        assert predecessor.stdin is not None
+        assert predecessor.stdout is not None
+        predecessor.stdin.write(b"\n")
+        assert predecessor.stdout.readline() == b"\n"
+        with roll_back_storage(cluster):
+            predecessor.send_signal(signal.SIGSTOP)
+            create_symlinks(cluster, "/lost")
+            feed = stack.enter_context(Feed(cluster.config_path))
+            with feed.open_reader("reader") as reader:
+                reader.acknowledge_batch(next(iter(reader)))
+            predecessor.send_signal(signal.SIGCONT)
+        assert predecessor.communicate(b"\n", timeout=60)[0] == b"\n"
+        with pytest.raises(OSError, match="has taken over"), feed.open_reader("reader") as reader:
+            reader.read_batch(1)

@@ -205,8 +205,10 @@ Status FeedService::ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor
   const TimePoint now = shard_.runtime.GetTime();
   if (now < available_time)
     return transaction.RetryAfter(shard_.runtime.Sleep(available_time - now));
-  // A transient caller is stored only to fence the previous holder.
-  if (InstanceId{cursor.holder_instance_id()} != instance_id &&
+  // A transient caller is stored only to fence the previous holder. A holder that consumes records
+  // gets a new id too, which fences a successor that a rollback has erased.
+  if ((InstanceId{cursor.holder_instance_id()} != instance_id ||
+       request.through_record() > cursor.acknowledged_record()) &&
       (!request.is_transient() || cursor.holder_instance_id() != 0)) {
     cursor.set_holder_instance_id(ToInteger(instance_id));
     cursor.set_lease_id(transaction.AllocateId());
