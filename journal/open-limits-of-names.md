@@ -18,6 +18,5 @@ any request, and no notification sets it. The mount cannot take that check over,
 The revocation of its grant precedes the change, so a refresh from there cannot end before the other client's `chown` returns.
 An exact fix must register each open directory at its shard, as for files; a dead mount would then block `chown`.
 
-**In a map outage, a dead client keeps unlinked files in their quota.** An independent test of quotas, by a model, found this cost of
-[keeping open files](open-file-lifetime.md). Exempting the inodes that are newer than the end of its lease was not built: a create of that
-client can still be in progress then, and deleting its file would be worse than `EDQUOT`.
+**In a map outage, a dead client keeps older unlinked files in their quota.** Only the files that are newer than the end of its lease
+[are deleted](unlink-beside-a-dead-client.md).

@@ -10,3 +10,7 @@ quota of a removed directory is removed in the same way if it has such files, an
 A file whose last directory was removed before `quota set` belongs to no tree.
 
 **Test.** `test_unlinked_file_stays_under_the_enclosing_quota`. **Cost.** One request to each shard for each count or removal.
+
+**One false `EDQUOT`.** An independent test of this fix, by a model, found that a removed nested quota counted as a file until its
+unlinked files had moved. A create now waits up to 1 s for that. The test is
+`test_removed_nested_quota_with_an_open_file_counts_as_no_file`.

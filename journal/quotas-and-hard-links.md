@@ -18,3 +18,7 @@ directories of all other links, on any shard.
 
 **Cost.** Such a tree gets no quota until the link is replaced by a copy. During a count, the authority holds the id of each file with
 several links. A quota from before this change is checked only if it is removed and set again.
+
+**A link that is deleted during a refusal.** An independent test of this fix, by a model, found files outside the tree that kept the
+removed quota's id, and so had no limit: the removal walked only the tree. It now scans the shards if the quota still counts a file.
+The test is `test_refused_quota_keeps_no_file_whose_link_was_deleted_meanwhile`.

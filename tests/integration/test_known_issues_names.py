@@ -122,12 +122,14 @@ def test_rename_noreplace_without_a_source_outside_the_pid_namespace(
 
 
 @pytest.mark.xfail(reason="the dead client may have any file open", raises=OSError, strict=False)
-def test_unlink_frees_quota_beside_a_dead_client_in_a_map_outage(cluster: Cluster) -> None:
+def test_unlink_of_an_old_file_frees_quota_beside_a_dead_client_in_a_map_outage(
+    cluster: Cluster,
+) -> None:
     mount, dead_mount = cluster.mount(), cluster.mount()
     cluster.run("quota", "set", "/", "--bytes", "1MiB")
-    os.stat(dead_mount.path)
+    (mount / "file").write_bytes(bytes(600_000))
+    os.listdir(dead_mount.path)
     cluster.kill_nodes(*cluster.list_node_names("map"))
     dead_mount.kill()
-    for _ in range(2):
-        (mount / "file").write_bytes(bytes(600_000))  # The first create waits for the lease.
-        (mount / "file").unlink()
+    (mount / "file").unlink()  # This waits for the lease.
+    (mount / "file").write_bytes(bytes(600_000))

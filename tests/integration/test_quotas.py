@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -377,3 +378,65 @@ def test_completed_overwrites_of_open_files_cause_no_refusal(
     with ExitStack() as stack:
         for path in paths:
             assert stack.enter_context(open(path, "r+b", buffering=0)).write(data) == len(data)
+
+
+def test_concurrent_overwrites_wait_for_several_commit_intervals(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    directory, data = mounted_directories[0], bytes(MIB // 2)
+    paths = [directory / str(index) for index in range(12)]
+    for path in paths:
+        path.write_bytes(data)
+    shared_cluster.run("quota", "set", directory.name, "--bytes", "8MiB")
+    with ExitStack() as stack, ThreadPoolExecutor(len(paths)) as executor:
+        files = [stack.enter_context(open(path, "r+b", buffering=0)) for path in paths]
+        writes = [executor.submit(os.write, file.fileno(), data) for file in files]
+        assert {write.result() for write in writes} == {len(data)}
+
+
+def test_refused_quota_keeps_no_file_whose_link_was_deleted_meanwhile(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    outer = mounted_directories[0]
+    for name in ("data", "tree/copy"):
+        (outer / name).mkdir(parents=True)
+    shared_cluster.run("quota", "set", outer.name, "--bytes", "8MiB")
+    paths = [outer / f"data/{index}" for index in range(500)]
+    for path in paths:
+        path.touch()
+        os.link(path, outer / "tree/copy" / path.name)
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(shutil.rmtree, outer / "tree/copy")
+        shared_cluster.run("quota", "set", f"{outer.name}/tree", "--bytes", "1MiB", check=False)
+        removal.result()
+    for path in paths:
+        os.link(path, f"{path}.link")
+
+
+def test_removed_nested_quota_with_an_open_file_counts_as_no_file(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    outer = mounted_directories[0]
+    (outer / "job").mkdir()
+    for path in (outer.name, f"{outer.name}/job"):
+        shared_cluster.run("quota", "set", path, "--files", "2")
+    with open(outer / "job/log", "wb"):
+        shutil.rmtree(outer / "job")
+        time.sleep(1.1)  # A request is repeated anyway for 1 s after an unlink.
+        (outer / "new").touch()
+
+
+def test_unlink_of_a_new_file_frees_quota_beside_a_dead_client_in_a_map_outage(
+    cluster: Cluster,
+) -> None:
+    mount, dead_mount = cluster.mount(), cluster.mount()
+    cluster.run("quota", "set", "/", "--bytes", "1MiB")
+    (mount / "old").touch()
+    os.listdir(dead_mount.path)
+    cluster.kill_nodes(*cluster.list_node_names("map"))
+    dead_mount.kill()
+    (mount / "old").unlink()  # This waits for the lease. The orphan must not block later ones.
+    for _ in range(3):
+        with open(mount / "file", "wb") as file:
+            file.write(bytes(600_000))
+            (mount / "file").unlink()

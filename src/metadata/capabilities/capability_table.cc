@@ -282,7 +282,8 @@ std::vector<InstanceId> CapabilityTable::ListOtherMounts(InstanceId instance_id,
 bool CapabilityTable::IsInUse(InodeId inode_id) {
   const auto writer = unclosed_writers_.lower_bound({inode_id, InstanceId{}});
   if (writer != unclosed_writers_.end() && writer->first == inode_id) return true;
-  return has_unknown_open_files() || FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
+  return MayHaveUnknownOpener(inode_id) ||
+         FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
          FindHolders({pb::CAPABILITY_OPEN, inode_id}) != nullptr ||
          FindHolders(MakeStreamKey(inode_id)) != nullptr;
 }
@@ -307,9 +308,23 @@ void CapabilityTable::SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown)
   if (std::exchange(holder.has_unknown_open_files, are_unknown) == are_unknown) return;
   if (are_unknown) {
     ++unknown_opener_count_;
+    first_tracked_inode_id_.reset();
   } else if (--unknown_opener_count_ == 0) {
     open_files_known_.NotifyAll();
   }
+}
+
+void CapabilityTable::RecordNewFile(const GrantHolder& creator, InodeId inode_id) {
+  if (creator.has_unknown_open_files) {
+    first_tracked_inode_id_.reset();
+  } else if (!first_tracked_inode_id_) {
+    first_tracked_inode_id_ = inode_id;
+  }
+}
+
+bool CapabilityTable::MayHaveUnknownOpener(InodeId inode_id) const {
+  return has_unknown_open_files() &&
+         (!first_tracked_inode_id_ || inode_id < *first_tracked_inode_id_);
 }
 
 Task<> CapabilityTable::WaitUntilOpenFilesAreKnown() {

@@ -105,10 +105,12 @@ class CapabilityTable {
   void RemoveUnknownHolder();
   bool has_unknown_holders() const { return unknown_holder_count_ > 0; }
   Task<> WaitForReconnectWindow();
-  // Every file is in use while a holder has open files for which the table has no grants. Unlike
-  // the reconnect window, that does not end with the holder's lease.
+  // Every existing file is in use while a holder has open files for which the table has no grants.
+  // Unlike the reconnect window, that does not end with the holder's lease.
   void SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown);
   bool has_unknown_open_files() const { return unknown_opener_count_ > 0; }
+  void RecordNewFile(const GrantHolder& creator, InodeId inode_id);
+  bool MayHaveUnknownOpener(InodeId inode_id) const;
   Task<> WaitUntilOpenFilesAreKnown();
 
  private:
@@ -138,6 +140,8 @@ class CapabilityTable {
   size_t unknown_holder_count_ = 0;
   Condition reconnect_window_closed_;
   size_t unknown_opener_count_ = 0;
+  // The first file that was created after a holder last lost its grants. Inode ids increase.
+  std::optional<InodeId> first_tracked_inode_id_;
   Condition open_files_known_;
   absl::btree_set<std::pair<InodeId, InstanceId>> unclosed_writers_;
   std::function<void(InodeId)> use_observer_;

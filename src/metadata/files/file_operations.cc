@@ -28,6 +28,10 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
     }
   }
   InodeTable::Store(transaction, inode);
+  transaction.OnCommit(
+      [this, &creator = request.session.grants, inode_id = InodeId{inode.attributes().inode()}] {
+        capabilities_.RecordNewFile(creator, inode_id);
+      });
   pb::InodeState& state = *response.mutable_entry()->mutable_state();
   RETURN_IF_ERROR(DescribeInode(transaction, capabilities_, request, inode, state));
   // CAPABILITY_READ is not enough: the client may get its revocation before this response.

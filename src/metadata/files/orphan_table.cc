@@ -64,7 +64,17 @@ void OrphanTable::ScheduleCheck(InodeId inode_id) {
   check_scheduled_.NotifyAll();
 }
 
+Task<> OrphanTable::ScheduleDeferredChecks() {
+  while (true) {
+    while (deferred_ids_.empty()) co_await check_deferred_.Wait();
+    co_await capabilities_.WaitUntilOpenFilesAreKnown();
+    for (const InodeId inode_id : std::exchange(deferred_ids_, {})) ScheduleCheck(inode_id);
+  }
+}
+
 Task<> OrphanTable::Run() {
+  TaskScope deferred_checks;
+  deferred_checks.Spawn(ScheduleDeferredChecks());
   while (true) {
     while (unchecked_ids_.empty()) co_await check_scheduled_.Wait();
     const absl::btree_set<InodeId> inode_ids = std::exchange(unchecked_ids_, {});
@@ -80,8 +90,10 @@ Task<> OrphanTable::Run() {
 
 Task<Status> OrphanTable::DeleteIfUnused(InodeId inode_id) {
   co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
-    if (capabilities_.has_unknown_open_files())
-      return transaction.RetryAfter(capabilities_.WaitUntilOpenFilesAreKnown());
+    if (capabilities_.MayHaveUnknownOpener(inode_id)) {
+      deferred_ids_.insert(inode_id);
+      check_deferred_.NotifyAll();
+    }
     if (!orphan_ids_.contains(inode_id) || capabilities_.IsInUse(inode_id)) return {};
     ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
     transaction.Delete(kOrphanPartition, EncodeKey(inode_id));

@@ -24,6 +24,7 @@ class OrphanTable {
  private:
   void AddOrphan(InodeId inode_id);
   void ScheduleCheck(InodeId inode_id);
+  Task<> ScheduleDeferredChecks();
   Task<Status> DeleteIfUnused(InodeId inode_id);
   Status DeleteInode(Transaction& transaction, pb::StoredInode& inode);
 
@@ -34,6 +35,8 @@ class OrphanTable {
   absl::flat_hash_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> unchecked_ids_;
   Condition check_scheduled_;
+  absl::btree_set<InodeId> deferred_ids_;  // Checked again once all open files are known.
+  Condition check_deferred_;
 };
 
 }  // namespace epochfs

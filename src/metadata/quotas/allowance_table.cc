@@ -14,7 +14,9 @@ constexpr Duration kOrphanWaitDelay = 50ms;
 constexpr int kMaxOrphanWaitCount = 20;
 // An overwrite keeps its reservation until its client commits it, within 3 s.
 constexpr Duration kCommitWaitDelay = 100ms;
-constexpr int kMaxCommitWaitCount = 50;
+constexpr Duration kCommitProgressTimeout = 5s;
+// Bounds the wait beside a mapping while other writers keep changing the reservations.
+constexpr int kMaxCommitWaitCount = 600;
 
 const Counter kRefusalCount("epochfs_quota_refusals_total",
                             "Requests that exceeded a directory's quota.");
@@ -73,6 +75,7 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   if (allowance != nullptr &&
       (bytes == 0 || bytes <= allowance->max_bytes() - usage.bytes() - usage.reserved_bytes()) &&
       (file_count == 0 || file_count <= allowance->max_file_count() - usage.file_count())) {
+    if (bytes > 0) table_.commit_waits_.erase(quota_id);
     return {};
   }
   RETURN_IF_ERROR(status_);
@@ -86,10 +89,12 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
 
 bool QuotaAdmission::ShouldWaitForCommits(uint64_t quota_id,
                                           const pb::RequestAllowanceResponse& response) {
-  if (!response.may_fit_after_commits()) return false;
-  int64_t& retained_bytes = table_.retained_bytes_[quota_id];
-  if (++commit_wait_count_ > kMaxCommitWaitCount) retained_bytes = response.reserved_bytes();
-  return retained_bytes != response.reserved_bytes();
+  if (!response.may_fit_after_commits() || ++commit_wait_count_ > kMaxCommitWaitCount) return false;
+  const TimePoint now = table_.shard_.runtime.GetTime();
+  AllowanceTable::CommitWait& wait = table_.commit_waits_[quota_id];
+  if (wait.reserved_bytes != response.reserved_bytes())
+    wait = {.reserved_bytes = response.reserved_bytes(), .deadline = now + kCommitProgressTimeout};
+  return now < wait.deadline;
 }
 
 Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {

@@ -31,13 +31,18 @@ class AllowanceTable {
     pb::QuotaRound round;  // Of the latest suspension.
   };
 
+  // Restarts when reserved_bytes changes or bytes are admitted. It times out if mappings hold them.
+  struct CommitWait {
+    int64_t reserved_bytes = 0;
+    TimePoint deadline;
+  };
+
   // Returns nullptr if the shard has none.
   const pb::QuotaAllowance* FindAllowance(uint64_t quota_id) const;
 
   const ShardContext& shard_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
-  // By quota id: reserved_bytes when a wait for commits last timed out. Mappings hold those bytes.
-  mutable absl::flat_hash_map<uint64_t, int64_t> retained_bytes_;
+  mutable absl::flat_hash_map<uint64_t, CommitWait> commit_waits_;  // By quota id.
   uint64_t authority_epoch_ = 0;
 };
 

@@ -138,6 +138,10 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
     if (std::ranges::any_of(family,
                             [&](const auto& entry) { return !quotas_.contains(entry.first); }))
       co_return co_await RequestAllowance(call, request);
+    // One with unlinked files is erased only after they have moved to the enclosing quota.
+    response.set_has_recent_orphans(std::ranges::any_of(family, [&](const auto& entry) {
+      return quotas_.at(entry.first).state() == pb::Quota::REMOVING;
+    }));
   }
   const pb::QuotaUsage& usage =
       round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
@@ -145,8 +149,8 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
   response.set_reserved_bytes(usage.reserved_bytes());
   response.set_may_fit_after_commits(
       round->distribution.CanAdmit(request, /*should_ignore_uncommitted_writes=*/true));
-  response.set_has_recent_orphans(shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() <
-                                  kMaxRecentOrphanAge.count());
+  if (shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() < kMaxRecentOrphanAge.count())
+    response.set_has_recent_orphans(true);
   co_return response;
 }
 
@@ -244,7 +248,14 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   };
   CO_RETURN_IF_ERROR(co_await assigner.AssignOrphans(is_in_tree));
   Status link_status;
-  if (!is_removal) {
+  if (is_removal) {
+    // A file that has lost its link in the tree, but has one outside, is found only by a scan.
+    QuotaMap removed_quota;
+    removed_quota[quota.id()].set_id(quota.id());
+    CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage(removed_quota));
+    if (usage.GetTotalUsage(quota.id()).file_count() != 0)
+      CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}, is_partly_assigned));
+  } else {
     link_status = co_await CheckLinksAreInTree(quota.id(), assigner);
     if (link_status) link_status = co_await assigner.AssignForeignFiles();
     if (!HasErrorCode(link_status, ErrorCode::kCrossDevice)) CO_RETURN_IF_ERROR(link_status);
@@ -341,7 +352,8 @@ Task<Status> QuotaAuthority::DeleteStaleQuotas(QuotaMap quotas) {
         CO_ASSIGN_OR_RETURN(const QuotaDistribution usage,
                             co_await CollectUsage(SelectQuotaFamily(quotas_, entry.first)));
         QuotaMap remaining = quotas_;
-        if (usage.GetTotalUsage(entry.first).orphan_count() > 0) {
+        if (usage.GetTotalUsage(entry.first).orphan_count() > 0 ||
+            remaining.at(entry.first).state() != pb::Quota::ACTIVE) {
           remaining.at(entry.first).set_state(pb::Quota::REMOVING);
         } else {
           EraseQuota(remaining, entry.first);

@@ -51,8 +51,8 @@ class QuotaAuthority {
   Task<Status> CheckLinksAreInTree(uint64_t quota_id, const TreeAssigner& assigner);
   // Returns nullopt if the directory is removed.
   Task<Result<std::optional<pb::StoredInode>>> FetchDirectory(uint64_t directory);
-  // Deletes those of `quotas` whose directories are removed. One that still has unlinked files
-  // becomes REMOVING instead.
+  // Deletes those of `quotas` whose directories are removed. One that still has unlinked files,
+  // or is not ACTIVE, becomes REMOVING instead.
   Task<Status> DeleteStaleQuotas(QuotaMap quotas);
   // Returns an empty string for the root, and nullopt if the directory is removed.
   Task<Result<std::optional<std::string>>> FetchPath(uint64_t directory_id);

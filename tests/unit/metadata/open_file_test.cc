@@ -57,6 +57,26 @@ TEST_F(OpenFileTest, MissedReconnectWindowWithoutAnEvictionKeepsUnlinkedFiles) {
   ExpectFilesToOutlastTheLease(/*should_fail_over=*/true);
 }
 
+TEST_F(OpenFileTest, SecondMissedLeaseKeepsFilesThatAreNewerThanTheFirst) {
+  const FileHandle old_file = OpenNewFile("old");
+  Client& idle_client = cluster.AddClient();
+  ASSERT_OK(RunTask(WriteFile(idle_client, "/session", "x")));
+  simulator.RunFor(1s);
+  for (SimulatedProcess* map_server : cluster.processes()) map_server->Crash();
+  cluster.GetClientProcess(idle_client).Pause();
+  simulator.RunFor(2 * kSessionLease);
+  const FileHandle new_file = OpenNewFile("new");
+  ASSERT_OK(RunTask(UnlinkPath(other, "/new")));
+  opener_process.Pause();
+  simulator.RunFor(2 * kSessionLease);
+  ASSERT_EQ(simulator.GetTracePointCount("session.lease_expired"), 2U);
+
+  opener_process.Resume();
+  simulator.RunFor(5s);
+  EXPECT_EQ(RunTask(ReadFile(opener, old_file)), "old");
+  EXPECT_EQ(RunTask(ReadFile(opener, new_file)), "new");
+}
+
 TEST_F(OpenFileTest, SessionWithOnlyAQueryEndsByEvictionAfterAFailover) {
   ASSERT_OK(RunTask(WriteFile(other, "/a", "x")));
   RawSession& reader = AddRawSession();
