@@ -15,7 +15,7 @@ Found by a model's independent test of that fix. The offsets of lost writes are 
 Fix: the recovery stores in the inode the ranges that a lost write may have changed, and the shard describes them to clients as
 extents of a group that does not exist. They cover the whole file except the writes after the last gap. Without a gap, the lost
 writes may be the last ones, so they cover the whole file unless a write in a segment from after the loss was recovered.
-A later write makes its range readable, and a truncation the whole file. Replacing the extents was rejected: it deletes intact data.
+A later write makes its range readable, and `truncate -r` the whole file. Replacing the extents was rejected: it deletes intact data.
 
 Tests: `test_accepted_loss_of_a_write_gives_no_zeros` and `test_accepted_loss_of_a_last_write_gives_no_older_bytes`.
 

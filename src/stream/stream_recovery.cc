@@ -198,7 +198,8 @@ Task<Status> RewriteExtents(StorageClient& storage, SegmentAllocator& allocator,
 
 StreamWrite MakeWrite(const std::vector<StoredPart>& parts) {
   StreamWrite write{.sequence = parts.front().header.sequence(),
-                    .mtime_ns = parts.front().header.mtime_ns()};
+                    .mtime_ns = parts.front().header.mtime_ns(),
+                    .writer_epoch = parts.front().header.writer_epoch()};
   for (const StoredPart& part : parts) write.extents.push_back(part.extent);
   write.CoalesceExtents();
   return write;

@@ -21,6 +21,7 @@ inline constexpr StreamId kTailCopyStreamId{UINT64_MAX};
 struct StreamWrite {
   uint64_t sequence = 0;  // Numbered from 1 without gaps; 0 means "no write".
   int64_t mtime_ns = 0;
+  uint64_t writer_epoch = 0;  // See pb::RecordHeader. Only a recovery sets it.
   // Not empty; contiguous and ascending in logical offset.
   absl::InlinedVector<pb::Extent, 1> extents;
 

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
+#include "map/cluster_map.h"
 #include "runtime/for_each.h"
 #include "stream/segment_appender.h"
 #include "stream/spare_segments.h"
@@ -414,6 +415,9 @@ class StreamWriter::Impl {
       }
       PendingRecord& record = unsent_records_.front();
       record.header.set_acknowledged_sequence(acknowledged_sequence_);
+      if (!storage_.map().pool(PoolId::kData).accepted_losses().empty()) {
+        record.header.set_writer_epoch(ToInteger(storage_.GetEpoch()));
+      }
       in_flight_bytes_ += record.payload.size();
       OpenSegment& segment = segments_.back();
       segment.appender.AppendFirst(unsent_records_);

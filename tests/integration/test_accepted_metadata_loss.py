@@ -174,6 +174,18 @@ def test_shard_waits_for_a_server_that_fails_as_the_loss_is_accepted(
         assert list(client.scandir("/")) == ["directory"]
 
 
+def test_shard_added_after_a_loss_does_not_wait_for_a_server(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--metadata-servers", 2, "--storage-nodes", 3)
+    node_names = cluster.list_node_names("storage")
+    cluster.kill_nodes(*node_names)
+    lose_disks_and_accept(cluster, node_names)
+    cluster.kill_nodes("metadata-1")
+    wait_until(lambda: has_problem(cluster, "metadata_server_down"), "the server is down")
+    cluster.run("shard", "add", "--count", 1)
+    wait_until(lambda: not has_problem(cluster, "shard_recovering"), "every shard serves")
+
+
 def test_restarted_shards_continue_before_the_gap(cluster: Cluster) -> None:
     spread_journals(cluster)
     cluster.stop_all()

@@ -12,6 +12,7 @@ from epochfs import Client
 from harness import Cluster
 from test_accepted_metadata_loss import lose_disks_and_accept
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, is_disk_accepted, start_after_a_clone
+from test_lost_groups import WRITER_PROGRAM, write_around_an_accepted_loss
 from test_lost_records import CONTENT, NODE_NAMES, becomes_redundant, damage_record, write_and_crash
 
 
@@ -85,3 +86,14 @@ def test_fsck_lists_a_metadata_change_lost_with_its_journal(unstarted_cluster: C
     cluster.erase_nodes("metadata-0")
     lose_disks_and_accept(cluster, list(NODE_NAMES))
     assert "last-directory" in cluster.run("fsck", check=False).stdout
+
+
+@pytest.mark.xfail(reason="an inode stores 256 unreadable ranges", raises=OSError, strict=False)
+def test_many_separate_writes_replace_lost_bytes(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    write_around_an_accepted_loss(cluster, WRITER_PROGRAM.replace('b"lost"', "bytes(1000)"))
+    with Client(cluster.config_path) as client, client.open_raw("/log", os.O_WRONLY) as file:
+        for offset in range(1, 600, 2):
+            file.pwrite(b"x", offset)
+    with Client(cluster.config_path) as client, client.open_raw("/log", os.O_RDONLY) as file:
+        assert file.pread(1, 599) == b"x"

@@ -25,6 +25,19 @@ input()
 file.write(b"kept")
 os._exit(0)
 """
+FILE_COUNT = 200
+MULTI_FILE_WRITER_PROGRAM = f"""
+import epochfs, os, sys
+clients = [epochfs.Client(sys.argv[1]) for _ in range(10)]
+files = [clients[i % 10].open_raw(str(i), os.O_RDWR | os.O_CREAT) for i in range({FILE_COUNT})]
+for file in files:
+    file.write(b"lost")
+print(flush=True)
+input()
+for file in files:
+    file.write(b"kept")
+os._exit(0)
+"""
 
 
 def test_status_names_the_commands_that_recover_lost_groups(unstarted_cluster: Cluster) -> None:
@@ -59,14 +72,16 @@ def test_status_names_the_commands_that_recover_lost_groups(unstarted_cluster: C
     assert result.returncode == 1 and "has only 0 of 1000000 bytes" in result.stdout
 
 
-def write_around_an_accepted_loss(cluster: Cluster) -> None:
+def write_around_an_accepted_loss(
+    cluster: Cluster, program: str = WRITER_PROGRAM, node_count: int = 3
+) -> None:
     def accept_loss() -> bool:
         return cluster.run("node", "accept-loss", names[0], check=False).returncode == 0
 
-    cluster.start_all("--storage-nodes", 3)
-    names = cluster.list_node_names("storage")
+    cluster.start_all("--storage-nodes", node_count)
+    names = cluster.list_node_names("storage")[:3]
     with subprocess.Popen(
-        [sys.executable, "-c", WRITER_PROGRAM, cluster.config_path],
+        [sys.executable, "-c", program, cluster.config_path],
         cwd=REPOSITORY_DIRECTORY / "python",
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
@@ -143,3 +158,29 @@ def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Clu
     with Client(unstarted_cluster.config_path) as client, client.open("/log", "rb") as file:
         file.seek(len(b"lost"))
         assert file.read() == b"kept"
+
+
+def test_write_to_an_unaffected_group_outlives_its_writer(unstarted_cluster: Cluster) -> None:
+    """Some of the files have only a spare segment in the lost group."""
+    write_around_an_accepted_loss(unstarted_cluster, MULTI_FILE_WRITER_PROGRAM, node_count=6)
+    with Client(unstarted_cluster.config_path) as client:
+        for index in range(FILE_COUNT):
+            with client.open_raw(f"/{index}", os.O_RDONLY) as file:
+                assert file.pread(4, 4) == b"kept"
+
+
+def test_resize_and_hole_keep_other_lost_bytes_unreadable(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    write_around_an_accepted_loss(cluster)
+    path = cluster.mount() / "log"
+    with Client(cluster.config_path) as client, client.open_raw("/log", os.O_RDONLY) as file:
+        for size in (9, 3, 8):
+            os.truncate(path, size)
+            check_read_fails(client, 2)
+        subprocess.run(["fallocate", "--punch-hole", "-o", "2", "-l", "1", path], check=True)
+        check_read_fails(client, 1)
+        assert file.pread(6, 2) == bytes(6)
+    assert "may be lost and read as" in cluster.run("fsck", check=False).stdout
+    path.write_bytes(b"restored")
+    assert path.read_bytes() == b"restored"
+    cluster.run("fsck")

@@ -7,6 +7,7 @@
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/stream_table.h"
+#include "metadata/files/unreadable_ranges.h"
 #include "protocol/permissions.h"
 
 namespace epochfs {
@@ -47,11 +48,7 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
 Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& inode,
                                      const pb::AttributeChanges& changes) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  if (changes.has_size() && inode.content().may_have_lost_writes()) {
-    inode.mutable_content()->clear_may_have_lost_writes();
-    inode.mutable_content()->clear_unreadable_ranges();
-    attributes.set_content_version(attributes.content_version() + 1);
-  }
+  UpdateUnreadableRanges(inode, changes);
   const bool is_resized = changes.has_size() && changes.size() != attributes.size();
   if (!is_resized && changes.hole_length() == 0) return {};
   const uint64_t old_allocated_bytes = attributes.allocated_bytes();

@@ -14,15 +14,16 @@ void InsertValidExtent(ExtentMap& extents, const pb::Extent& extent) {
   if (extent.offset() <= kMaxFileSize - extent.length()) extents.Insert(extent);
 }
 
-// Returns whether the segment of `extent` was registered after every accepted loss.
-bool FollowsAcceptedLosses(const pb::Extent& extent, const pb::StoredStream& stream,
+// Returns whether `write` was sent after every accepted loss. For a client of an earlier release,
+// only the epoch of its segment shows that.
+bool FollowsAcceptedLosses(const StreamWrite& write, const pb::StoredStream& stream,
                            const ClusterMap& map) {
-  const auto segment =
-      std::ranges::find(stream.segments(), extent.segment_id(), &pb::SegmentGrant::segment_id);
-  return segment != stream.segments().end() &&
-         std::ranges::all_of(map.pool(PoolId::kData).accepted_losses(), [&](const auto& loss) {
-           return segment->epoch() >= loss.group_version();
-         });
+  const auto segment = std::ranges::find(stream.segments(), write.extents.front().segment_id(),
+                                         &pb::SegmentGrant::segment_id);
+  uint64_t epoch = write.writer_epoch;
+  if (segment != stream.segments().end()) epoch = std::max(epoch, segment->epoch());
+  return std::ranges::all_of(map.pool(PoolId::kData).accepted_losses(),
+                             [&](const auto& loss) { return epoch >= loss.group_version(); });
 }
 
 // Returns the extents of the recovered `writes` that follow every lost write, or nullopt if none is
@@ -34,7 +35,7 @@ std::optional<ExtentMap> FindFinalExtents(const std::vector<StreamWrite>& writes
   bool has_write_after_loss = false;
   for (const StreamWrite& write : writes) {
     if (std::exchange(next_sequence, write.sequence + 1) != write.sequence) extents.emplace();
-    has_write_after_loss |= FollowsAcceptedLosses(write.extents.front(), stream, map);
+    has_write_after_loss |= FollowsAcceptedLosses(write, stream, map);
     if (!extents) continue;
     for (const pb::Extent& extent : write.extents) InsertValidExtent(*extents, extent);
   }

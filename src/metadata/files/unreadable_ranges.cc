@@ -1,5 +1,7 @@
 #include "metadata/files/unreadable_ranges.h"
 
+#include <algorithm>
+
 #include "stream/extent_map.h"
 #include "stream/replica_read.h"
 
@@ -15,6 +17,15 @@ ExtentMap MakeExtentMap(const google::protobuf::RepeatedPtrField<pb::Extent>& ex
   return extent_map;
 }
 
+void MarkRangeReadable(pb::FileContent& content, uint64_t offset, uint64_t length) {
+  if (content.unreadable_ranges().empty()) return;
+  ExtentMap range_map = MakeExtentMap(content.unreadable_ranges());
+  range_map.Erase(offset, length);
+  if (range_map.extent_count() > kMaxRangeCount) return;
+  const std::vector<pb::Extent> ranges = range_map.GetExtents();
+  content.mutable_unreadable_ranges()->Assign(ranges.begin(), ranges.end());
+}
+
 }  // namespace
 
 void MarkContentUnreadable(pb::FileContent& content, uint64_t file_size) {
@@ -27,12 +38,24 @@ void MarkContentUnreadable(pb::FileContent& content, uint64_t file_size) {
 }
 
 void MarkExtentReadable(pb::FileContent& content, const pb::Extent& extent) {
-  if (content.unreadable_ranges().empty()) return;
-  ExtentMap range_map = MakeExtentMap(content.unreadable_ranges());
-  range_map.Erase(extent.offset(), extent.length());
-  if (range_map.extent_count() > kMaxRangeCount) return;
-  const std::vector<pb::Extent> ranges = range_map.GetExtents();
-  content.mutable_unreadable_ranges()->Assign(ranges.begin(), ranges.end());
+  MarkRangeReadable(content, extent.offset(), extent.length());
+}
+
+void UpdateUnreadableRanges(pb::StoredInode& inode, const pb::AttributeChanges& changes) {
+  if (!inode.content().may_have_lost_writes()) return;
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  pb::FileContent& content = *inode.mutable_content();
+  const uint64_t size = attributes.size();
+  if (changes.has_size() && (changes.size() == 0 || changes.size() == size)) {
+    content.clear_may_have_lost_writes();
+    content.clear_unreadable_ranges();
+    attributes.set_content_version(attributes.content_version() + 1);
+  } else if (changes.has_size() && changes.size() < size) {
+    MarkRangeReadable(content, changes.size(), size - changes.size());
+  }
+  if (const uint64_t offset = changes.hole_offset(); changes.hole_length() > 0 && offset < size) {
+    MarkRangeReadable(content, offset, std::min(changes.hole_length(), size - offset));
+  }
 }
 
 void MaskUnreadableRanges(const pb::FileContent& content, pb::InodeState& state) {

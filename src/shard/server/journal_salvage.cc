@@ -99,10 +99,11 @@ Task<Status> CutImage(StorageClient& storage, pb::ShardImage& image, uint64_t ga
   co_return {};
 }
 
-// False if only a restore of the map has caused the rollback.
+// False if only a restore of the map has caused the rollback, or the shard is newer than the loss.
 bool HasNewAcceptedLoss(const ClusterMap& map, const pb::ShardImage& image) {
   return std::ranges::any_of(map.pool(PoolId::kMetadata).accepted_losses(), [&](const auto& loss) {
-    return std::cmp_greater(loss.rollback_count(), image.rollback_offsets_size());
+    return loss.rollback_count() > image.initial_rollback_count() &&
+           std::cmp_greater(loss.rollback_count(), image.rollback_offsets_size());
   });
 }
 
