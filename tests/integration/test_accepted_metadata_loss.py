@@ -138,7 +138,10 @@ def test_loss_is_not_accepted_while_a_metadata_server_is_down(unstarted_cluster:
     cluster.erase_nodes(*node_names)
     cluster.start_nodes(*node_names)
     wait_until(is_loss_refused, "the command names the server")
-    cluster.run("node", "remove", "metadata-1")
+    wait_until(
+        lambda: cluster.run("node", "remove", "metadata-1", check=False).returncode == 0,
+        "the server's shard has failed over, and the server is removed",
+    )
     cluster.run("node", "accept-loss", "storage-0")
     cluster.start_nodes("metadata-1")
     cluster.run("status", "--wait")
