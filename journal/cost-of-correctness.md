@@ -26,3 +26,21 @@ The fixes were not timed alone. The largest part is probably that the kernel get
 quadrupled its requests in [an earlier measurement](directory-cache.md). Each frame is also [signed](signed-frames.md).
 Appends and the shared directory probably lost their speed to the second sync of each commit, which followed e2bebea.
 The cost at the design size is unknown; exact directory times send more requests to the shards there.
+
+## At d6abb15
+
+The same method, with steal time below 2%:
+
+| Through 8 mounts, per second | 7726553 | d6abb15 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Main job, saturated, files | 4,190; 2,693; 4,386 | 1,201; 1,094; 1,212 | 0.29 |
+| Its CPU time per file, ms | 3.9; 4.2; 3.9 | 16.2; 17.4; 15.9 | 4.1 |
+| Creates in private directories | 15,619; 14,806; 15,268 | 7,897; 7,419; 6,950 | 0.49 |
+| Small reads | 52,504; 57,380; 55,104 | 32,384; 31,255; 29,794 | 0.57 |
+| Creates in a shared directory | 2,942; 2,640; 3,285 | 1,711; 1,427; 1,530 | 0.52 |
+| Appends | 2,575; 2,733; 2,796 | 1,645; 1,293; 1,658 | 0.60 |
+| Stream writes, MiB | 565; 340; 613 | 340; 356; 324 | 0.60 |
+| Stream reads, MiB | 3,110; 3,101; 3,171 | 2,941; 2,998; 3,580 | 0.96 |
+
+Only stream writes changed much since df265b9. Their runs vary widely, and the cause was not isolated. The candidates are the
+storage nodes' bound on pending appends and the [atomic split writes](split-writes.md).
