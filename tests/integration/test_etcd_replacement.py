@@ -1,5 +1,6 @@
 """etcd after most of its disks are lost, and after members move to other addresses."""
 
+import base64
 import json
 import re
 import tomllib
@@ -9,6 +10,7 @@ import pytest
 
 from epochfs import Client
 from harness import Cluster, create_etcd_tls_context, fetch_url, wait_until
+from stored_cluster import call_etcd, kill_all_but_etcd
 from test_cluster import assert_quota_and_file_are_kept, read_etcd_member_ids
 from test_operations import wait_for_problem
 
@@ -193,3 +195,24 @@ def test_status_reports_a_dead_member_that_the_configuration_lacks(cluster: Clus
     cluster.restart_nodes("etcd-0")
     cluster.run("status", "--wait")
     assert "etcd-4" not in read_etcd_member_ids(cluster, "etcd-2")
+
+
+def test_damage_on_every_member_is_refused_and_restored(cluster: Cluster) -> None:
+    """A snapshot copies one member's damaged database to the others."""
+    store_quota_and_file(cluster)
+    kill_all_but_etcd(cluster)
+    request = {"key": base64.b64encode(b"epochfs/state/manifest/0").decode()}
+    value = bytearray(base64.b64decode(call_etcd(cluster, "range", request)["kvs"][0]["value"]))
+    value[len(value) // 2] ^= 1
+    call_etcd(cluster, "put", request | {"value": base64.b64encode(value).decode()})
+    cluster.run("cluster", "start", cluster.directory, "map-0", check=False)
+    log_path = cluster.log_directory / "map-0.log"
+    wait_until(lambda: "fails its checksum" in log_path.read_text(), "map-0 refuses", timeout_s=30)
+    cluster.stop_all()
+    cluster.erase_nodes(*cluster.list_node_names("etcd"))
+    cluster.start_nodes(*cluster.list_node_names())
+    wait_for_halt(cluster)
+    cluster.run("map", "restore")
+    cluster.stop_all()
+    cluster.start_all()
+    assert_quota_and_file_are_kept(cluster)

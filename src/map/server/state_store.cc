@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/checksum.h"
 #include "base/log.h"
 
 namespace epochfs {
@@ -16,6 +17,8 @@ constexpr const char* kStateEnd = "epochfs/state0";
 constexpr const char* kHeadKey = "epochfs/state/head";
 constexpr std::string_view kManifestPrefix = "epochfs/state/manifest/";
 constexpr std::string_view kMapPrefix = "epochfs/state/map/";
+constexpr std::string_view kChecksumFieldPrefix = "\xfa\xff\xff\xff\x0f\x08";  // Tag and length.
+constexpr size_t kChecksumFieldSize = kChecksumFieldPrefix.size() + 8;
 
 // A transaction is closed at these sizes, which leave room for one more value of any kind.
 constexpr size_t kTransactionBytes = ConsensusStore::kMaxTransactionBytes / 4;
@@ -31,6 +34,24 @@ std::string GetMapKeyPrefix(uint64_t epoch) { return fmt::format("{}{:020}/", kM
 
 std::unexpected<Error> MakeCorruptionError(std::string_view key) {
   return MakeError(ErrorCode::kCorrupt, "etcd key {} is malformed", key);
+}
+
+// A protobuf field with the largest number, so that an earlier release still parses the head.
+std::string FormatChecksumField(std::string_view key, std::string_view value) {
+  return fmt::format("{}{:08x}", kChecksumFieldPrefix, ComputeCrc32c(value, ComputeCrc32c(key)));
+}
+
+// A value of a release before 0.2.0 has no checksum.
+Status RemoveChecksumField(ConsensusStore::Entry& entry) {
+  if (entry.value.size() < kChecksumFieldSize) return {};
+  const std::string field = entry.value.substr(entry.value.size() - kChecksumFieldSize);
+  if (!field.starts_with(kChecksumFieldPrefix)) return {};
+  entry.value.resize(entry.value.size() - kChecksumFieldSize);
+  if (field == FormatChecksumField(entry.key, entry.value)) return {};
+  return MakeError(ErrorCode::kCorrupt,
+                   "etcd key {} fails its checksum; stop all etcd members, empty their data "
+                   "directories, start all nodes and run `epochfs map restore`",
+                   entry.key);
 }
 
 // Joins the chunks of the map records up to `epoch`.
@@ -62,9 +83,9 @@ void RaiseSegmentCounter(MapServiceState& state) {
 }
 
 Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
-  CO_ASSIGN_OR_RETURN(const auto entries,
-                      co_await leadership_.store().ReadRange(
-                          {.begin = kStateBegin, .end = kStateEnd}, kLeaderTimeout));
+  CO_ASSIGN_OR_RETURN(auto entries, co_await leadership_.store().ReadRange(
+                                        {.begin = kStateBegin, .end = kStateEnd}, kLeaderTimeout));
+  for (ConsensusStore::Entry& entry : entries) CO_RETURN_IF_ERROR(RemoveChecksumField(entry));
   MapServiceState state;
   pb::MapHeadRecord head;
   for (const auto& [key, value, revision] : entries) {
@@ -144,7 +165,10 @@ Task<Status> StateStore::Write(Batch batch) {
 
 Task<Status> StateStore::CommitTransaction(ConsensusStore::Transaction transaction) {
   uncompacted_bytes_ += kTransactionOverheadBytes;
-  for (const auto& [key, value] : transaction.puts) uncompacted_bytes_ += value.size();
+  for (auto& [key, value] : transaction.puts) {
+    value += FormatChecksumField(key, value);
+    uncompacted_bytes_ += value.size();
+  }
   CO_RETURN_IF_ERROR(co_await leadership_.Commit(std::move(transaction)));
   if (uncompacted_bytes_ >= kBytesPerCompaction) {
     uncompacted_bytes_ = 0;

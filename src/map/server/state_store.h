@@ -10,6 +10,7 @@ namespace epochfs {
 //   head                   pb::MapHeadRecord
 //   manifest/<shard>       pb::ShardManifest
 //   map/<epoch>/<chunk>    a snapshot for the first epoch, then one delta for each later epoch
+// Each value ends with a checksum of its key and content.
 // A batch may need several transactions. The head is in the last one, which commits the epoch.
 class StateStore {
  public:
