@@ -11,3 +11,6 @@ The test still requires no growth at all during two minutes of refusals.
 **`SessionsLocksAndAcknowledgementsDoNotExhaustTheReserve`** aborted in its fixture. Its crash at the next compaction happened
 after the step that restarts the servers, so the next partition found no standby. That step now restarts a crashed server first.
 Then the crashes of two rounds stopped both servers, so a task restarts them in that case.
+
+The checksums in etcd changed the schedule again, and no standby then missed a compaction, which that test requires. Its rounds now
+continue until one has, for up to four times as long. Its assertions are unchanged.

@@ -360,7 +360,7 @@ TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
     }
     // A retry of the checkpoint has succeeded, so the journal is trimmable and may grow.
     LOG(kInfo, "a checkpoint was committed after takeover_count={}", takeover_count);
-    ASSERT_LT(takeover_count, 20);
+    ASSERT_LT(takeover_count, 5);
     CrashThirdNode();
     ASSERT_NO_FATAL_FAILURE(RestartAndWaitForRefusal());
   }
@@ -437,9 +437,13 @@ TEST_F(RefusedCheckpointTest, SessionsLocksAndAcknowledgementsDoNotExhaustTheRes
   };
   TaskScope restarts;
   restarts.Spawn(RestartServersWhenAllCrash());
-  // The journal grows by more than all reserves of the four nodes.
-  for (const uint64_t end_offset = GetImage().end_offset() + 6 * kMiB;
-       GetImage().end_offset() < end_offset;) {
+  const auto has_missed_compaction = [&] {
+    return simulator.GetTracePointCount("shard.replica_inside_compacted_range") > 0;
+  };
+  // The journal grows by more than all reserves of the four nodes. Not every partition of the
+  // standby overlaps a compaction.
+  for (const uint64_t start_offset = GetImage().end_offset();
+       GetImage().end_offset() < start_offset + (has_missed_compaction() ? 6 : 24) * kMiB;) {
     Client& locker = cluster.AddClient();
     const auto status = simulator.Run(simulator.driver().RunWithTimeout(run_round(locker), 2min));
     ASSERT_TRUE(status) << "the shard stopped at round_count=" << round_count;
