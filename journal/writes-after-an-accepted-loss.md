@@ -20,3 +20,8 @@ A later write makes its range readable, and `truncate -r` the whole file. Replac
 Tests: `test_accepted_loss_of_a_write_gives_no_zeros` and `test_accepted_loss_of_a_last_write_gives_no_older_bytes`.
 
 Cost: an intact file that was open in such a group can give `EIO` until `truncate -r`. Limit: lost last appends only shorten the file.
+
+## A test's premise
+
+`test_accepted_loss_of_a_write_gives_no_zeros` failed once on a busy machine, where the writer's 3 s commit preceded the fault. A committed
+lost write rightly keeps giving `EIO`. A delay of 4 s reproduced that. The test now repeats its setup until the write is uncommitted.

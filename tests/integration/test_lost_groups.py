@@ -104,8 +104,21 @@ def check_read_fails(client: Client, offset: int) -> None:
     assert failure.value.errno == errno.EIO
 
 
+def lose_an_uncommitted_write(cluster: Cluster) -> None:
+    """On a slow machine the writer commits its first write, whose loss is then another case."""
+    for _ in range(8):
+        write_around_an_accepted_loss(cluster)
+        with Client(cluster.config_path) as client:
+            check_read_fails(client, 0)
+            cluster.run("status", "--wait")
+            if "has only 0 of" not in cluster.run("fsck", check=False).stdout:
+                return
+            client.unlink("/log")
+    pytest.fail("the writer committed its first write in every attempt")
+
+
 def test_accepted_loss_of_a_write_gives_no_zeros(unstarted_cluster: Cluster) -> None:
-    write_around_an_accepted_loss(unstarted_cluster)
+    lose_an_uncommitted_write(unstarted_cluster)
     with Client(unstarted_cluster.config_path) as client:
         check_read_fails(client, 0)
         with client.open_raw("/log", os.O_WRONLY) as file:
@@ -171,7 +184,7 @@ def test_write_to_an_unaffected_group_outlives_its_writer(unstarted_cluster: Clu
 
 def test_resize_and_hole_keep_other_lost_bytes_unreadable(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
-    write_around_an_accepted_loss(cluster)
+    lose_an_uncommitted_write(cluster)
     path = cluster.mount() / "log"
     with Client(cluster.config_path) as client, client.open_raw("/log", os.O_RDONLY) as file:
         for size in (9, 3, 8):
