@@ -15,6 +15,8 @@ constexpr int kMaxOrphanWaitCount = 20;
 // An overwrite keeps its reservation until its client commits it, within 3 s.
 constexpr Duration kCommitWaitDelay = 100ms;
 constexpr Duration kCommitProgressTimeout = 5s;
+// After a longer interval, equal reserved_bytes may belong to other writes.
+constexpr Duration kMaxCommitCheckInterval = 2s;
 // Bounds the wait beside a mapping while other writers keep changing the reservations.
 constexpr int kMaxCommitWaitCount = 600;
 
@@ -92,8 +94,11 @@ bool QuotaAdmission::ShouldWaitForCommits(uint64_t quota_id,
   if (!response.may_fit_after_commits() || ++commit_wait_count_ > kMaxCommitWaitCount) return false;
   const TimePoint now = table_.shard_.runtime.GetTime();
   AllowanceTable::CommitWait& wait = table_.commit_waits_[quota_id];
-  if (wait.reserved_bytes != response.reserved_bytes())
+  if (wait.reserved_bytes != response.reserved_bytes() ||
+      now > wait.last_check_time + kMaxCommitCheckInterval) {
     wait = {.reserved_bytes = response.reserved_bytes(), .deadline = now + kCommitProgressTimeout};
+  }
+  wait.last_check_time = now;
   return now < wait.deadline;
 }
 

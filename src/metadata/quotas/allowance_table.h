@@ -35,6 +35,7 @@ class AllowanceTable {
   struct CommitWait {
     int64_t reserved_bytes = 0;
     TimePoint deadline;
+    TimePoint last_check_time;
   };
 
   // Returns nullptr if the shard has none.
