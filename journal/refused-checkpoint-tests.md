@@ -6,11 +6,11 @@
 The test assumes that no checkpoint fits, but a retry did. The journal was then trimmable, so lease renewals and
 archive attempts wrote to it, as they may until the next checkpoint is due. The test now checks its premise: if a checkpoint is committed,
 it stops a third node, causes another takeover and measures again. Takeovers alone took five tries.
-The test still requires no growth at all during two minutes of refusals.
+The test still requires no growth at all during two minutes of refusals. It checks each second, so an interrupted measurement hides none.
 
 **`SessionsLocksAndAcknowledgementsDoNotExhaustTheReserve`** aborted in its fixture. Its crash at the next compaction happened
 after the step that restarts the servers, so the next partition found no standby. That step now restarts a crashed server first.
-Then the crashes of two rounds stopped both servers, so a task restarts them in that case.
+Then the crashes of two rounds stopped both servers, so a task restarts them in that case. Both restarts require an injected crash.
 
 The checksums in etcd changed the schedule again, and no standby then missed a compaction, which that test requires. Its rounds now
 continue until one has, for up to four times as long. Its assertions are unchanged.

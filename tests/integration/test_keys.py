@@ -12,6 +12,7 @@ import pytest
 from checker.faults import get_active_node, get_instance_id, has_problem, interrupt_nodes
 from epochfs import Client, Feed
 from harness import Cluster, Mount, wait_until
+from harness.waiting import DEFAULT_TIMEOUT_S
 
 
 def wait_for_mount_log(cluster: Cluster, text: str) -> None:
@@ -279,4 +280,4 @@ def test_revocation_waits_for_servers_that_are_down_but_running(cluster: Cluster
     )
     assert command.poll() is None
     cluster.resume_nodes("metadata-1", "storage-1")
-    assert command.wait() == 0
+    assert command.wait(DEFAULT_TIMEOUT_S) == 0

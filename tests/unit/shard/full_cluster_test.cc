@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include <set>
+
 #include "feed/feed_consumer.h"
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
@@ -294,11 +296,26 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     return simulator.Run(cluster.GetShardImage(GetShard(kRootInodeId))).value();
   }
 
+  void CrashAtNextCompaction(SimulatedProcess& server) {
+    simulator.AddTracePointObserver([this, &server, is_pending = true](
+                                        SimulatedProcess& process, std::string_view name) mutable {
+      if (!is_pending || &process != &server || name != "shard.compacted_range_written") return;
+      is_pending = false;
+      crashed_servers.insert(&server);
+      server.Crash();
+    });
+  }
+
+  void RestartAfterInjectedCrash(SimulatedProcess& server) {
+    EXPECT_EQ(crashed_servers.erase(&server), 1) << server.name() << " stopped unexpectedly";
+    server.Restart();
+  }
+
   // The crash of step 50 waits for a compaction, so it can follow the restart of step 80.
   void RestartCrashedStandby(ShardId shard_id) {
     for (SimulatedProcess* server : cluster.metadata_servers()) {
       if (server->is_running()) continue;
-      server->Restart();
+      RestartAfterInjectedCrash(*server);
       ASSERT_TRUE(simulator.RunUntil(
           [&] { return cluster.map().FindShard(shard_id)->has_standby(); }, 1min));
     }
@@ -310,7 +327,7 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     while (true) {
       co_await simulator.driver().Sleep(1s);
       if (std::ranges::any_of(servers, &SimulatedProcess::is_running)) continue;
-      for (SimulatedProcess* server : servers) server->Restart();
+      for (SimulatedProcess* server : servers) RestartAfterInjectedCrash(*server);
     }
   }
 
@@ -336,8 +353,11 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     SimulatedProcess& server = cluster.GetActiveServer(shard_id);
     if (step == 20) simulator.network().Partition(server, cluster.GetStandbyServer(shard_id));
     if (step == 40) simulator.network().Heal();
-    if (step == 50) server.CrashAtTracePoint("shard.compacted_range_written");
-    if (step == 80) RestartMetadataServers();
+    if (step == 50) CrashAtNextCompaction(server);
+    if (step == 80) {
+      crashed_servers.clear();
+      RestartMetadataServers();
+    }
   }
 
   void ExpectReadAndDeletion() {
@@ -345,6 +365,8 @@ class RefusedCheckpointTest : public StoppedConsumerTest {
     for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
     EXPECT_OK(simulator.Run(feed->DeregisterConsumer("stopped")));
   }
+
+  std::set<SimulatedProcess*> crashed_servers;
 };
 
 TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
@@ -352,12 +374,14 @@ TEST_F(RefusedCheckpointTest, ReadsAndRetriesDoNotGrowTheJournal) {
     const uint64_t checkpoint_offset = GetImage().checkpoint_offset();
     ReadFor(30s);
     const uint64_t journal_end = GetImage().end_offset();
-    ReadFor(2min);
-    const pb::ShardImage image = GetImage();
-    if (image.checkpoint_offset() == checkpoint_offset) {
-      EXPECT_EQ(image.end_offset(), journal_end);
-      break;
+    pb::ShardImage image = GetImage();
+    for (const Duration end = simulator.elapsed() + 2min;
+         image.checkpoint_offset() == checkpoint_offset; image = GetImage()) {
+      ASSERT_EQ(image.end_offset(), journal_end);
+      if (simulator.elapsed() >= end) break;
+      ASSERT_NO_FATAL_FAILURE(ReadFor(1s));
     }
+    if (image.checkpoint_offset() == checkpoint_offset) break;
     // A retry of the checkpoint has succeeded, so the journal is trimmable and may grow.
     LOG(kInfo, "a checkpoint was committed after takeover_count={}", takeover_count);
     ASSERT_LT(takeover_count, 5);
