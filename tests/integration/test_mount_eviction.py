@@ -73,6 +73,12 @@ def evict_mount(cluster: Cluster, mount: Mount) -> None:
     )
 
 
+def skip_if_store_was_written_back(cluster: Cluster, name: str) -> None:
+    """A writeback can precede a slow eviction, which then has no lost store to signal."""
+    if (cluster.mount() / name).read_bytes()[0] == 1:
+        pytest.skip("the store was written back before the eviction")
+
+
 def get_errno(function: Callable[[], object]) -> int | None:
     try:
         function()
@@ -120,7 +126,8 @@ def test_eviction_signals_a_process_that_stored_to_pages_of_another(cluster: Clu
         # The child's exit keeps the page. A second mmap would drop it.
         assert run_writer("os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1")
         evict_mount(cluster, mount)
-        run_writer("import time; time.sleep(20)")
+        if run_writer("import time; time.sleep(20)"):
+            skip_if_store_was_written_back(cluster, "file")
 
 
 @requires_shared_mappings
@@ -138,7 +145,8 @@ def test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus(cluster: Clu
                 reopening = executor.submit(run_new, f"exec({REOPEN_SCRIPT!r})")
                 evict_mount(cluster, mount)
                 assert reopening.result()
-                run_old("import time; time.sleep(20)")
+                if run_old("import time; time.sleep(20)"):
+                    skip_if_store_was_written_back(cluster, path.name)
                 assert run_new("mapping[0] = 2; mapping.flush()")
 
 
