@@ -8,3 +8,5 @@ same size looked like no progress.
 **Fix.** The shard forgets the timeout after 2 s without such a request. A repeated refusal can therefore take 5 s again.
 
 **Test.** `test_quota_after_refusal.py` fails without the fix.
+
+These timers were later [replaced](long-quota-waits.md).

@@ -17,3 +17,5 @@ timeout disabled all later waits at the same `reserved_bytes`. The 5 s now resta
 A request gives up after 60 s in any case, so overwrites that need more than 20 commit intervals can still be refused.
 The test is `test_concurrent_overwrites_wait_for_several_commit_intervals`.
 Beside such a mapping, other writers restart the 5 s too, so a correct refusal, and another client's read of that file, can take 60 s.
+
+These timers were later [replaced](long-quota-waits.md).

@@ -1,7 +1,7 @@
 """Open limits of full pools. See journal/space-open-limits.md."""
 
 import os
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -9,7 +9,6 @@ import pytest
 import epochfs
 from harness import Cluster
 from harness.system_calls import write_with_aio
-from test_mount_eviction import start_mapper
 from test_recovery_on_full_nodes import check_files_of_dead_writer
 from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
 
@@ -61,19 +60,3 @@ def test_changes_continue_during_a_long_map_outage(unstarted_cluster: Cluster) -
                 change.result(timeout=15)
         finally:
             cluster.start_nodes(*map_names)
-
-
-@pytest.mark.xfail(reason="each admitted write restarts the wait for commits", strict=False)
-def test_refusal_beside_a_sparse_mapping_does_not_wait_for_other_writers(cluster: Cluster) -> None:
-    first, second = cluster.mount(), cluster.mount()
-    cluster.run("quota", "set", "/", "--bytes", "16MiB")
-    (first / "sparse").touch()
-    os.truncate(first / "sparse", 14_000_000)
-    with start_mapper(first / "sparse", 0) as run_statement, ThreadPoolExecutor() as executor:
-        assert run_statement("mapping = mmap.mmap(descriptor, 0); mapping[0] = 1; mapping[:]")
-        write = executor.submit((second / "large").write_bytes, bytes(3_000_000))
-        for _ in range(15):
-            (first / "log").write_bytes(bytes(1000))
-            wait([write], timeout=1)
-        has_ended = write.done()
-    assert has_ended

@@ -149,6 +149,7 @@ Task<Status> StreamTable::LoadWriteGrants(SessionTable& sessions) {
           capabilities_.AddGrant(session->grants, MakeStreamKey(InodeId{stream.inode()}),
                                  stream.capability(), stream.stream_id());
           CopyPageFlagToGrant(stream, capabilities_);
+          admitted_writes_.AddWrite(stream, stream.reserved_bytes());
         }
         return {};
       });
@@ -319,6 +320,8 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
                      stream.stream_id(), stream.quota_id(), request.min_bytes(),
                      request.preferred_bytes());
   }
+  // The client has committed its writes. A request that waits below must not wait for itself.
+  admitted_writes_.RemoveWrite(StreamId{stream.stream_id()});
   auto min_bytes = static_cast<int64_t>(request.min_bytes());
   const int64_t margin_bytes =
       stream.is_page_stream()
@@ -335,6 +338,7 @@ Result<int64_t> StreamTable::ReserveQuota(Transaction& transaction,
   allowances_.ReserveBytes(transaction, stream, min_bytes,
                            static_cast<int64_t>(request.preferred_bytes()) + margin_bytes);
   StoreStream(transaction, stream);
+  transaction.OnCommit([this, stream, min_bytes] { admitted_writes_.AddWrite(stream, min_bytes); });
   return stream.reserved_bytes() - margin_bytes;
 }
 
@@ -367,7 +371,12 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
     stream.set_committed_sequence(std::max(stream.committed_sequence(), commit.through_sequence()));
     const auto added_bytes =
         static_cast<int64_t>(inode.attributes().allocated_bytes() - old_allocated_bytes);
+    const int64_t old_reserved_bytes = stream.reserved_bytes();
     ConsumeReservation(transaction, commit, added_bytes, stream);
+    transaction.OnCommit([this, stream_id = StreamId{stream.stream_id()},
+                          bytes = old_reserved_bytes - stream.reserved_bytes()] {
+      admitted_writes_.RecordCommit(stream_id, bytes);
+    });
     RETURN_IF_ERROR(DeregisterFinishedSegments(commit, stream, editor.segments()));
     StoreStream(transaction, stream);
   }
@@ -396,10 +405,12 @@ Status StreamTable::CloseStream(Transaction& transaction, const pb::StoredStream
   }
   ChargeReservation(transaction, stream, /*reserved_bytes=*/0);
   transaction.Delete(kStreamPartition, EncodeKey(stream.stream_id()));
-  transaction.OnCommit(
-      [this, instance_id = InstanceId{stream.instance_id()}, inode_id = InodeId{stream.inode()}] {
-        capabilities_.RemoveGrant(instance_id, MakeStreamKey(inode_id));
-      });
+  transaction.OnCommit([this, instance_id = InstanceId{stream.instance_id()},
+                        inode_id = InodeId{stream.inode()},
+                        stream_id = StreamId{stream.stream_id()}] {
+    admitted_writes_.RemoveWrite(stream_id);
+    capabilities_.RemoveGrant(instance_id, MakeStreamKey(inode_id));
+  });
   return {};
 }
 

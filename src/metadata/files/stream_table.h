@@ -2,6 +2,7 @@
 
 #include "metadata/capabilities/capability_table.h"
 #include "metadata/files/content_editor.h"
+#include "metadata/quotas/admitted_writes.h"
 #include "metadata/quotas/allowance_table.h"
 
 namespace epochfs {
@@ -22,6 +23,7 @@ class StreamTable {
         allowances_(allowances) {}
 
   const AllowanceTable& allowances() const { return allowances_; }
+  AdmittedWrites& admitted_writes() { return admitted_writes_; }
 
   // Restores the write grants of the loaded `sessions`.
   Task<Status> LoadWriteGrants(SessionTable& sessions);
@@ -76,6 +78,7 @@ class StreamTable {
   CapabilityTable& capabilities_;
   DeletionQueue& deletions_;
   const AllowanceTable& allowances_;
+  AdmittedWrites admitted_writes_{shard_.runtime, capabilities_};
 };
 
 }  // namespace epochfs

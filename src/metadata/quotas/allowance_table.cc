@@ -12,13 +12,6 @@ constexpr int64_t kReservationDivisor = 4;
 // An unlinked file is deleted once the clients that cached it have released it.
 constexpr Duration kOrphanWaitDelay = 50ms;
 constexpr int kMaxOrphanWaitCount = 20;
-// An overwrite keeps its reservation until its client commits it, within 3 s.
-constexpr Duration kCommitWaitDelay = 100ms;
-constexpr Duration kCommitProgressTimeout = 5s;
-// After a longer interval, equal reserved_bytes may belong to other writes.
-constexpr Duration kMaxCommitCheckInterval = 2s;
-// Bounds the wait beside a mapping while other writers keep changing the reservations.
-constexpr int kMaxCommitWaitCount = 600;
 
 const Counter kRefusalCount("epochfs_quota_refusals_total",
                             "Requests that exceeded a directory's quota.");
@@ -77,7 +70,6 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   if (allowance != nullptr &&
       (bytes == 0 || bytes <= allowance->max_bytes() - usage.bytes() - usage.reserved_bytes()) &&
       (file_count == 0 || file_count <= allowance->max_file_count() - usage.file_count())) {
-    if (bytes > 0) table_.commit_waits_.erase(quota_id);
     return {};
   }
   RETURN_IF_ERROR(status_);
@@ -89,19 +81,6 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   return transaction.RetryAfter(RequestAllowance(std::move(request)));
 }
 
-bool QuotaAdmission::ShouldWaitForCommits(uint64_t quota_id,
-                                          const pb::RequestAllowanceResponse& response) {
-  if (!response.may_fit_after_commits() || ++commit_wait_count_ > kMaxCommitWaitCount) return false;
-  const TimePoint now = table_.shard_.runtime.GetTime();
-  AllowanceTable::CommitWait& wait = table_.commit_waits_[quota_id];
-  if (wait.reserved_bytes != response.reserved_bytes() ||
-      now > wait.last_check_time + kMaxCommitCheckInterval) {
-    wait = {.reserved_bytes = response.reserved_bytes(), .deadline = now + kCommitProgressTimeout};
-  }
-  wait.last_check_time = now;
-  return now < wait.deadline;
-}
-
 Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
   const auto response =
       co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, kRequestAllowance, request);
@@ -109,8 +88,6 @@ Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
     status_ = std::unexpected(response.error());
   } else if (response->has_recent_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
     co_await table_.shard_.runtime.Sleep(kOrphanWaitDelay);
-  } else if (ShouldWaitForCommits(request.quota_id(), *response)) {
-    co_await table_.shard_.runtime.Sleep(kCommitWaitDelay);
   } else if (response->is_exceeded()) {
     kRefusalCount.Increment();
     status_ = MakeError(ErrorCode::kQuotaExceeded,

@@ -31,19 +31,11 @@ class AllowanceTable {
     pb::QuotaRound round;  // Of the latest suspension.
   };
 
-  // Restarts when reserved_bytes changes or bytes are admitted. It times out if mappings hold them.
-  struct CommitWait {
-    int64_t reserved_bytes = 0;
-    TimePoint deadline;
-    TimePoint last_check_time;
-  };
-
   // Returns nullptr if the shard has none.
   const pb::QuotaAllowance* FindAllowance(uint64_t quota_id) const;
 
   const ShardContext& shard_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
-  mutable absl::flat_hash_map<uint64_t, CommitWait> commit_waits_;  // By quota id.
   uint64_t authority_epoch_ = 0;
 };
 
@@ -58,13 +50,11 @@ class QuotaAdmission {
                         int64_t file_count);
 
  private:
-  bool ShouldWaitForCommits(uint64_t quota_id, const pb::RequestAllowanceResponse& response);
   Task<> RequestAllowance(pb::RequestAllowanceRequest request);
 
   const AllowanceTable& table_;
   Status status_;
   int orphan_wait_count_ = 0;
-  int commit_wait_count_ = 0;
 };
 
 }  // namespace epochfs

@@ -118,17 +118,16 @@ Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
 Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
     CallContext& call, const pb::RequestAllowanceRequest& request) {
   const uint64_t quota_id = request.quota_id();
-  const uint64_t earlier_round_count = started_round_count_;
-  const auto earlier_round = last_rounds_[quota_id];
-  Semaphore::Permit permit = co_await mutex_.Acquire();
-  // Waiting requests share a round, but only one that started after a request may refuse it.
-  auto round = last_rounds_[quota_id];
-  if (!round || round == earlier_round ||
-      (round->sequence <= earlier_round_count && !round->distribution.CanAdmit(request))) {
-    CO_RETURN_IF_ERROR(co_await RunRound(request));
-    round = last_rounds_[quota_id];
+  CO_ASSIGN_OR_RETURN(RoundPointer round,
+                      co_await WaitForRound(request, /*should_commit_writes=*/false));
+  if (!round->distribution.CanAdmit(request) &&
+      round->distribution.CanAdmit(request, /*should_ignore_uncommitted_writes=*/true)) {
+    // A round delays all other requests, so the wait for an unresponsive client precedes it.
+    pb::CollectUsageRequest collection;
+    collection.set_should_commit_writes(true);
+    CO_RETURN_IF_ERROR(co_await CollectUsage(round->distribution.quotas(), collection));
+    CO_ASSIGN_OR_RETURN(round, co_await WaitForRound(request, /*should_commit_writes=*/true));
   }
-  permit.reset();
   pb::RequestAllowanceResponse response;
   if (round->distribution.CanAdmit(request)) co_return response;
   const QuotaMap& family = round->distribution.quotas();
@@ -146,12 +145,24 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
   const pb::QuotaUsage& usage =
       round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
   response.set_is_exceeded(true);
-  response.set_reserved_bytes(usage.reserved_bytes());
-  response.set_may_fit_after_commits(
-      round->distribution.CanAdmit(request, /*should_ignore_uncommitted_writes=*/true));
   if (shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() < kMaxRecentOrphanAge.count())
     response.set_has_recent_orphans(true);
   co_return response;
+}
+
+Task<Result<QuotaAuthority::RoundPointer>> QuotaAuthority::WaitForRound(
+    const pb::RequestAllowanceRequest& request, bool should_commit_writes) {
+  const uint64_t earlier_round_count = started_round_count_;
+  const RoundPointer earlier_round = last_rounds_[request.quota_id()];
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (const RoundPointer round = last_rounds_[request.quota_id()];
+      round && round != earlier_round) {
+    const bool may_refuse = round->sequence > earlier_round_count &&
+                            (round->has_committed_writes || !should_commit_writes);
+    if (may_refuse || round->distribution.CanAdmit(request)) co_return round;
+  }
+  CO_RETURN_IF_ERROR(co_await RunRound(request, should_commit_writes));
+  co_return last_rounds_[request.quota_id()];
 }
 
 Task<Result<QuotaDistribution>> QuotaAuthority::CollectUsage(QuotaMap quotas,
@@ -168,9 +179,11 @@ Task<Result<QuotaDistribution>> QuotaAuthority::CollectUsage(QuotaMap quotas,
   co_return QuotaDistribution(std::move(quotas), std::move(usages));
 }
 
-Task<Status> QuotaAuthority::RunRound(pb::RequestAllowanceRequest request) {
+Task<Status> QuotaAuthority::RunRound(pb::RequestAllowanceRequest request,
+                                      bool should_commit_writes) {
   kRoundCount.Increment();
   pb::CollectUsageRequest collection;
+  collection.set_should_commit_writes(should_commit_writes);
   collection.mutable_round()->set_takeover_epoch(ToInteger(shard_.takeover_epoch));
   collection.mutable_round()->set_sequence(++started_round_count_);
   CO_ASSIGN_OR_RETURN(
@@ -185,7 +198,8 @@ Task<Status> QuotaAuthority::RunRound(pb::RequestAllowanceRequest request) {
             co_await CallPeerShard(shard_, ShardId{update.shard()}, kSetAllowances, update));
         co_return {};
       }));
-  const auto round = std::make_shared<FinishedRound>(started_round_count_, std::move(distribution));
+  const auto round = std::make_shared<FinishedRound>(started_round_count_, should_commit_writes,
+                                                     std::move(distribution));
   for (const auto& [quota_id, quota] : round->distribution.quotas()) last_rounds_[quota_id] = round;
   co_return {};
 }

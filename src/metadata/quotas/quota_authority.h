@@ -24,8 +24,10 @@ class QuotaAuthority {
  private:
   struct FinishedRound {
     uint64_t sequence = 0;
+    bool has_committed_writes = false;
     QuotaDistribution distribution;
   };
+  using RoundPointer = std::shared_ptr<const FinishedRound>;
 
   Task<Result<pb::EmptyQuotaResponse>> SetQuota(CallContext& call,
                                                 const pb::SetQuotaRequest& request);
@@ -36,8 +38,11 @@ class QuotaAuthority {
 
   Task<Result<QuotaDistribution>> CollectUsage(QuotaMap quotas,
                                                pb::CollectUsageRequest request = {});
+  // Returns a round that admits `request`, or that started after this call. Calls share rounds.
+  Task<Result<RoundPointer>> WaitForRound(const pb::RequestAllowanceRequest& request,
+                                          bool should_commit_writes);
   // These three require mutex_.
-  Task<Status> RunRound(pb::RequestAllowanceRequest request);
+  Task<Status> RunRound(pb::RequestAllowanceRequest request, bool should_commit_writes = false);
   Task<Status> ResetAllowances(uint64_t quota_id);
   Task<Status> StoreQuotas(QuotaMap quotas);
 
@@ -61,8 +66,8 @@ class QuotaAuthority {
   QuotaMap quotas_;
   Semaphore mutex_{1};
   uint64_t started_round_count_ = 0;
-  std::map<uint64_t, std::shared_ptr<const FinishedRound>> last_rounds_;  // By quota id.
-  std::map<uint64_t, std::string> refusal_reasons_;                       // By quota id.
+  std::map<uint64_t, RoundPointer> last_rounds_;     // By quota id.
+  std::map<uint64_t, std::string> refusal_reasons_;  // By quota id.
   Condition quotas_changed_;
   TaskScope assignment_;
 };

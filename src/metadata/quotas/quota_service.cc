@@ -46,6 +46,16 @@ void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
 Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
     CallContext& /*call*/, const pb::CollectUsageRequest& request) {
   if (request.should_close_streams()) CO_RETURN_IF_ERROR(co_await CloseStreams(request));
+  if (request.should_commit_writes()) {
+    if (request.has_round()) CO_RETURN_IF_ERROR(co_await ReadUsage(request));
+    co_await admitted_writes_.CommitWrites(
+        std::span(request.quota_ids().data(), request.quota_ids().size()));
+  }
+  co_return co_await ReadUsage(request);
+}
+
+Task<Result<pb::CollectUsageResponse>> QuotaService::ReadUsage(
+    const pb::CollectUsageRequest& request) {
   pb::CollectUsageResponse response;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     response.Clear();

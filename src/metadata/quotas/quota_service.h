@@ -2,6 +2,7 @@
 
 #include "metadata/capabilities/capability_table.h"
 #include "metadata/inode_table.h"
+#include "metadata/quotas/admitted_writes.h"
 #include "metadata/quotas/allowance_table.h"
 #include "shard/shard_router.h"
 
@@ -11,8 +12,12 @@ namespace epochfs {
 class QuotaService {
  public:
   QuotaService(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
-               AllowanceTable& allowances)
-      : shard_(shard), inodes_(inodes), capabilities_(capabilities), allowances_(allowances) {}
+               AllowanceTable& allowances, AdmittedWrites& admitted_writes)
+      : shard_(shard),
+        inodes_(inodes),
+        capabilities_(capabilities),
+        allowances_(allowances),
+        admitted_writes_(admitted_writes) {}
 
   static void RegisterMethods(const ShardRoutes<QuotaService>& routes);
 
@@ -26,6 +31,8 @@ class QuotaService {
   Task<Result<pb::ListOrphansResponse>> ListOrphans(CallContext& call,
                                                     const pb::ListOrphansRequest& request);
 
+  // Also suspends the allowances, if `request` has a round.
+  Task<Result<pb::CollectUsageResponse>> ReadUsage(const pb::CollectUsageRequest& request);
   Task<Status> CloseStreams(const pb::CollectUsageRequest& request);
   Task<Status> AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,
                            pb::AssignQuotaResponse& response);
@@ -34,6 +41,7 @@ class QuotaService {
   InodeTable& inodes_;
   CapabilityTable& capabilities_;
   AllowanceTable& allowances_;
+  AdmittedWrites& admitted_writes_;
   Semaphore assignment_permits_{256};  // Leaves most of the event loop to clients.
 };
 
