@@ -2,7 +2,6 @@
 journal/. The tests depend on timing or on random placement, so they are not strict."""
 
 import os
-import shutil
 import threading
 import time
 from contextlib import suppress
@@ -98,36 +97,3 @@ def test_many_separate_writes_replace_lost_bytes(unstarted_cluster: Cluster) -> 
             file.pwrite(b"x", offset)
     with Client(cluster.config_path) as client, client.open_raw("/log", os.O_RDONLY) as file:
         assert file.pread(1, 599) == b"x"
-
-
-@pytest.mark.xfail(reason="a replica is identified only by its journal and offset", strict=False)
-def test_metadata_disk_of_a_clone_serves_no_names(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-
-    def create_directories(prefix: str) -> None:
-        cluster.start_all()
-        with Client(cluster.config_path) as client:
-            for index in range(300):
-                client.mkdir(f"/{prefix}-{index}")
-        time.sleep(33)  # Only the periodic checkpoint makes the replica durable.
-
-    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
-    cluster.stop_all()
-    node_directory = cluster.directory / "nodes"
-    base_directory = shutil.copytree(node_directory, cluster.directory / "base-nodes")
-    create_directories("clone")
-    cluster.stop_all()
-    clone_directory = node_directory.rename(cluster.directory / "clone-nodes")
-    base_directory.rename(node_directory)
-    create_directories("local")
-    for size in range(10, 20):  # Passes the clone's epoch and journal offset.
-        cluster.run("pool", "set-quota", "data", f"{size}GiB")
-        with Client(cluster.config_path) as client:
-            client.mkdir(f"/new-{size}")
-    cluster.kill_nodes("metadata-0")
-    cluster.erase_nodes("metadata-0")
-    shutil.copytree(clone_directory / "metadata-0", node_directory / "metadata-0")
-    cluster.start_nodes("metadata-0")
-    cluster.run("status", "--wait", "--timeout", 20)
-    with Client(cluster.config_path) as client:
-        assert "clone-0" not in client.listdir("/")

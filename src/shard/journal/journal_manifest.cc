@@ -68,6 +68,7 @@ Task<Result<PreviousWriter>> JournalManifest::TakeOver(Salvage salvage) {
       continue;
     }
     recovery_start_time_.reset();
+    AddTakeover(FindTakeover(body.image().takeovers(), UINT64_MAX).sequence() + 1);
     writer_.runtime().ReachTracePoint("shard.journal_recovered");
     co_await Commit(checkpoint_, begin_offset_);
     writer_.runtime().ReachTracePoint("shard.takeover_committed");
@@ -101,6 +102,7 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   extents_ = {};
   for (const pb::Extent& extent : image.extents()) extents_.Insert(extent);
   compacted_ranges_ = image.compacted_ranges();
+  takeovers_ = image.takeovers();
   checkpoint_ = image.checkpoint();
   begin_offset_ = image.begin_offset();
   for (const StreamWrite& write : writes) {
@@ -108,6 +110,17 @@ Task<Result<PreviousWriter>> JournalManifest::RecoverJournal(const pb::ShardMani
   }
   co_return PreviousWriter{previous_instance_id, body.writer_address(),
                            writer_.runtime().GetTime()};
+}
+
+void JournalManifest::AddTakeover(uint64_t sequence) {
+  pb::JournalTakeover takeover;
+  takeover.set_takeover_id(1 + writer_.runtime().GetRandom(UINT64_MAX));
+  takeover.set_sequence(sequence);
+  takeover.set_begin_offset(end_offset_);
+  if (!takeovers_.empty() && takeovers_.rbegin()->begin_offset() == end_offset_) {
+    takeovers_.RemoveLast();  // It wrote no batch.
+  }
+  takeovers_.Add(std::move(takeover));
 }
 
 bool JournalManifest::HasNewRollback() const {
@@ -120,11 +133,13 @@ Task<Status> JournalManifest::ApplyRollback(const Salvage& salvage) {
   const uint64_t rollback_count = writer_.storage.map().rollback_count();
   // A long upload is no stall, but another server may succeed where this one fails.
   const std::optional<TimePoint> start_time = std::exchange(recovery_start_time_, std::nullopt);
-  Result<std::optional<pb::Checkpoint>> result = co_await salvage(BuildImage());
+  Result<std::optional<SalvagedState>> result = co_await salvage(BuildImage());
   recovery_start_time_ = start_time;
-  CO_ASSIGN_OR_RETURN(std::optional<pb::Checkpoint> checkpoint, std::move(result));
-  if (checkpoint) {
-    checkpoint_ = *std::move(checkpoint);
+  CO_ASSIGN_OR_RETURN(std::optional<SalvagedState> state, std::move(result));
+  if (state) {
+    checkpoint_ = std::move(state->checkpoint);
+    takeovers_.Clear();
+    takeovers_.Add(std::move(state->takeover));
     begin_offset_ = end_offset_ = checkpoint_.journal_offset();
     extents_ = {};
     compacted_ranges_.Clear();
@@ -161,6 +176,9 @@ Task<> JournalManifest::Commit(pb::Checkpoint checkpoint, uint64_t begin_offset)
   compacted_ranges_.erase(compacted_ranges_.begin(),
                           std::ranges::upper_bound(compacted_ranges_, begin_offset, {},
                                                    &pb::CompactedRange::end_offset));
+  while (takeovers_.size() > 1 && takeovers_[1].begin_offset() < begin_offset) {
+    takeovers_.erase(takeovers_.begin());
+  }
   for (Backoff backoff(writer_.runtime(), 20ms, 1s);; co_await backoff.Wait()) {
     const Status status = co_await SwapManifest();
     if (status) co_return;
@@ -173,6 +191,7 @@ pb::ShardImage JournalManifest::BuildImage(const pb::JournalPosition& position) 
   pb::ShardImage image;
   image.set_journal_id(journal_id_);
   *image.mutable_rollback_offsets() = rollback_offsets_;
+  *image.mutable_takeovers() = takeovers_;
   image.set_initial_rollback_count(initial_rollback_count_);
   if (position.journal_id() == journal_id_ && position.offset() >= begin_offset_ &&
       !IsInsideCompactedRange(compacted_ranges_, position.offset())) {

@@ -4,6 +4,7 @@
 
 #include "map/map_service_client.h"
 #include "proto/journal.pb.h"
+#include "shard/journal/journal_takeovers.h"
 #include "shard/journal/shard_segment_allocator.h"
 #include "stream/extent_map.h"
 #include "stream/storage_client.h"
@@ -31,13 +32,18 @@ struct PreviousWriter {
   TimePoint fence_time;  // It sent every acknowledged write before this time.
 };
 
+struct SalvagedState {
+  pb::Checkpoint checkpoint;
+  pb::JournalTakeover takeover;  // The one that wrote the checkpoint's last batch.
+};
+
 // The writer's copy of a shard's manifest: where the checkpoint and the acknowledged journal are.
 // The copy in etcd lacks only the writes since the last commit, which stream recovery finds.
 // Calls to the map service are retried without a time limit; a fenced writer is cancelled.
 class JournalManifest {
  public:
   // Gets an image that may have lost parts. Returns the checkpoint that replaces it, if one must.
-  using Salvage = std::function<Task<Result<std::optional<pb::Checkpoint>>>(pb::ShardImage)>;
+  using Salvage = std::function<Task<Result<std::optional<SalvagedState>>>(pb::ShardImage)>;
 
   explicit JournalManifest(const ShardWriter& writer) : writer_(writer) {}
 
@@ -68,6 +74,7 @@ class JournalManifest {
   const google::protobuf::RepeatedField<uint64_t>& rollback_offsets() const {
     return rollback_offsets_;
   }
+  const JournalTakeovers& takeovers() const { return takeovers_; }
   uint64_t initial_rollback_count() const { return initial_rollback_count_; }
   const pb::Checkpoint& checkpoint() const { return checkpoint_; }
   uint64_t begin_offset() const { return begin_offset_; }
@@ -79,6 +86,7 @@ class JournalManifest {
  private:
   Task<Result<PreviousWriter>> RecoverJournal(const pb::ShardManifest& manifest,
                                               const pb::JournalManifest& body);
+  void AddTakeover(uint64_t sequence);
   bool HasNewRollback() const;
   Task<Status> ApplyRollback(const Salvage& salvage);
   std::vector<SegmentLocation> FindUnreferencedSegments(const pb::ShardManifest& manifest,
@@ -95,6 +103,7 @@ class JournalManifest {
   google::protobuf::RepeatedPtrField<pb::CompactedRange> compacted_ranges_;
   google::protobuf::RepeatedField<uint64_t> rollback_offsets_;
   uint64_t initial_rollback_count_ = 0;
+  JournalTakeovers takeovers_;
   uint64_t last_sequence_ = 0;
   absl::flat_hash_set<SegmentId> finished_segment_ids_;
   std::optional<TimePoint> recovery_start_time_;

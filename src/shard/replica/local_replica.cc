@@ -109,9 +109,14 @@ void LocalReplica::ReportFailure(const Error& error) {
 }
 
 void LocalReplica::AppendBatch(Bytes batch) {
-  position_.set_offset(position_.offset() + batch.size());
+  AdvancePosition(position_.offset() + batch.size());
   write_buffer_.push_back(std::move(batch));
   if (CountFullBuffers() > 0) buffer_filled_.NotifyAll();
+}
+
+void LocalReplica::AdvancePosition(uint64_t offset) {
+  position_.set_offset(offset);
+  *position_.mutable_takeover() = FindTakeover(takeovers_, offset);
 }
 
 Task<> LocalReplica::WaitForBufferSpace() {
@@ -175,8 +180,10 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
     CO_RETURN_IF_ERROR(co_await RemoveFiles());
     CO_RETURN_IF_ERROR(co_await OpenDatabase());
   }
-  if (HasRolledBackBatches(position_, image.rollback_offsets())) {
-    LOG(kWarning, "replacing {}, whose last changes the journal has lost", directory_);
+  if (HasRolledBackBatches(position_, image.rollback_offsets()) ||
+      HasDivergentBatches(position_, image.takeovers(), image.begin_offset())) {
+    LOG(kWarning, "replacing {}, whose last changes the journal has lost or a clone has made",
+        directory_);
     download_.Reset();
     CO_RETURN_IF_ERROR(co_await RemoveDatabase(/*should_keep_files=*/true));
     CO_RETURN_IF_ERROR(co_await OpenDatabase());
@@ -186,6 +193,7 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
     CO_RETURN_IF_ERROR(co_await RemoveDatabase());
     CO_RETURN_IF_ERROR(co_await OpenDatabase());
   }
+  takeovers_ = image.takeovers();
   position_.set_journal_id(image.journal_id());
   position_.set_rollback_count(image.rollback_offsets_size());
   if (position_.offset() < image.begin_offset()) {
@@ -200,6 +208,7 @@ Task<Status> LocalReplica::ApplyImage(pb::ShardImage image) {
                           position_.offset(), image.begin_offset());
     }
     position_.set_rollback_count(image.rollback_offsets_size());
+    AdvancePosition(position_.offset());
     kRestoreCount.Increment();
     runtime_.ReachTracePoint("shard.checkpoint_restored");
   }
@@ -211,7 +220,7 @@ Task<Status> LocalReplica::ReplayJournal(const pb::ShardImage& image) {
     CO_ASSIGN_OR_RETURN(
         const uint64_t offset,
         co_await ReadJournalBatches(storage_, image, position_.offset(), write_buffer_));
-    position_.set_offset(offset);
+    AdvancePosition(offset);
     if (CountFullBuffers() > 0) CO_RETURN_IF_ERROR(co_await WriteBuffer());
   }
   co_return {};

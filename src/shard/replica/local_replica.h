@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/journal/journal_takeovers.h"
 #include "shard/replica/checkpoint_download.h"
 
 namespace epochfs {
@@ -16,7 +17,8 @@ struct ReplicaMemoryBudget {
 // its own, so cancelling a caller never leaves one half done.
 //
 // Invariants: it is given only acknowledged batches, and the key-value store always holds a prefix
-// of the journal together with that prefix's length. Any older copy of it is therefore usable.
+// of the journal together with that prefix's length and last takeover. Any older copy of it is
+// therefore usable, and a copy from a clone of the cluster is detected.
 class LocalReplica {
  public:
   LocalReplica(StorageClient& storage, std::string directory);
@@ -65,6 +67,7 @@ class LocalReplica {
  private:
   template <typename T>
   Task<Result<T>> RunExclusively(Task<Result<T>> operation, bool should_clear_failure = false);
+  void AdvancePosition(uint64_t offset);
   // Returns the unflushed bytes in units of write_buffer_bytes.
   uint64_t CountFullBuffers() const;
   std::string GetPath(std::string_view name) const;
@@ -88,6 +91,7 @@ class LocalReplica {
   CheckpointDownload download_;
   std::unique_ptr<KeyValueStore> database_;
   pb::JournalPosition position_;
+  JournalTakeovers takeovers_;  // Those of the last image.
   uint64_t flushed_offset_ = 0;
   uint64_t sync_offset_ = 0;  // Of the latest accepted RequestSync.
   std::vector<Bytes> write_buffer_;

@@ -74,9 +74,18 @@ class SurvivingImage {
   absl::flat_hash_map<uint64_t, uint64_t> segment_lengths_;  // By segment id.
 };
 
+// The manifest of an old backup lacks the takeovers that followed it.
+bool HasLaterTakeover(const pb::JournalPosition& position, const pb::ShardImage& image) {
+  return position.offset() > image.end_offset() &&
+         position.takeover().sequence() >
+             FindTakeover(image.takeovers(), image.end_offset()).sequence();
+}
+
 bool CanContinueFrom(const pb::JournalPosition& position, const pb::ShardImage& image) {
   return position.journal_id() == image.journal_id() && position.offset() >= image.begin_offset() &&
          !HasRolledBackBatches(position, image.rollback_offsets()) &&
+         (!HasDivergentBatches(position, image.takeovers(), image.begin_offset()) ||
+          HasLaterTakeover(position, image)) &&
          !IsInsideCompactedRange(image.compacted_ranges(), position.offset());
 }
 
@@ -159,9 +168,9 @@ Task<Status> YieldToNewerReplica(const ShardWriter& writer, RpcClient& rpc,
 
 }  // namespace
 
-Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& writer,
-                                                           RpcClient& rpc, LocalReplica& replica,
-                                                           pb::ShardImage image) {
+Task<Result<std::optional<SalvagedState>>> SalvageJournal(const ShardWriter& writer, RpcClient& rpc,
+                                                          LocalReplica& replica,
+                                                          pb::ShardImage image) {
   const pb::ShardImage recorded_image = image;
   SurvivingImage remains(recorded_image);
   co_await remains.Load(writer.storage);
@@ -183,6 +192,10 @@ Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& wr
         "start the metadata server that served it last",
         image.begin_offset());
   }
+  if (has_replica && HasLaterTakeover(replica.position(), image)) {
+    image.clear_takeovers();
+    *image.add_takeovers() = replica.position().takeover();
+  }
   // A replica that is ahead of the checkpoint also gets at least as far as the checkpoint does.
   const uint64_t checkpoint_offset = has_checkpoint ? image.checkpoint().journal_offset() : 0;
   image.set_begin_offset(std::max(replica_offset, checkpoint_offset));
@@ -202,7 +215,7 @@ Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& wr
       co_await UploadCheckpoint(writer, replica, {},
                                 writer.storage.map().ComputePoolCapacity(PoolId::kMetadata),
                                 uploaded_bytes));
-  co_return checkpoint;
+  co_return SalvagedState{std::move(checkpoint), replica.position().takeover()};
 }
 
 }  // namespace epochfs

@@ -13,8 +13,8 @@ namespace epochfs {
 // a new checkpoint of that state, which must replace the image. Waits for as long as a segment has
 // no trusted replica. Fails if neither the checkpoint nor `replica` reaches the journal's start.
 // If another server's replica is ahead of that state, asks that server to take over, and fails.
-Task<Result<std::optional<pb::Checkpoint>>> SalvageJournal(const ShardWriter& writer,
-                                                           RpcClient& rpc, LocalReplica& replica,
-                                                           pb::ShardImage image);
+Task<Result<std::optional<SalvagedState>>> SalvageJournal(const ShardWriter& writer, RpcClient& rpc,
+                                                          LocalReplica& replica,
+                                                          pb::ShardImage image);
 
 }  // namespace epochfs

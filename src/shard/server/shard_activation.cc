@@ -4,6 +4,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/wait_for_first.h"
+#include "shard/journal/journal_rollback.h"
 #include "shard/server/journal_salvage.h"
 #include "shard/server/shard_methods.h"
 #include "shard/store/journaled_store.h"
@@ -76,6 +77,14 @@ Task<Status> ShardActivation::TakeOver() {
 
 Task<Status> ShardActivation::CatchUpReplica() {
   const pb::ShardImage image = manifest_.BuildImage();
+  // Such a replica may have the only copy of acknowledged batches, so CatchUp must not replace it.
+  if (const pb::JournalPosition& position = replica_.position();
+      position.journal_id() == image.journal_id() && position.offset() > image.end_offset() &&
+      !HasRolledBackBatches(position, image.rollback_offsets())) {
+    co_return MakeError(ErrorCode::kCorrupt,
+                        "the journal of shard={} ends at offset={}, but offset={} was acknowledged",
+                        writer_.shard_id, image.end_offset(), position.offset());
+  }
   Backoff backoff(server_.runtime, 100ms, 5s);
   do {
     const Status status = co_await replica_.CatchUp(image);
@@ -84,11 +93,6 @@ Task<Status> ShardActivation::CatchUpReplica() {
     LOG(kWarning, "shard={} cannot read its state: {}", writer_.shard_id, status.error().message);
     co_await backoff.Wait();
   } while (replica_.position().offset() < image.end_offset());
-  if (replica_.position().offset() > image.end_offset()) {
-    co_return MakeError(ErrorCode::kCorrupt,
-                        "the journal of shard={} ends at offset={}, but offset={} was acknowledged",
-                        writer_.shard_id, image.end_offset(), replica_.position().offset());
-  }
   co_return co_await replica_.Flush();
 }
 

@@ -12,7 +12,8 @@ constexpr Duration kMaxTrimDelay = 300ms;
 
 Task<Result<pb::ShardImage>> StandbyTracker::FollowJournal(const pb::JournalPosition& position) {
   if (position.journal_id() != manifest_.journal_id() ||
-      HasRolledBackBatches(position, manifest_.rollback_offsets())) {
+      HasRolledBackBatches(position, manifest_.rollback_offsets()) ||
+      HasDivergentBatches(position, manifest_.takeovers(), manifest_.begin_offset())) {
     co_return manifest_.BuildImage();
   }
   standby_offset_ = position.offset();
