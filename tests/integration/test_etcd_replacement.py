@@ -197,14 +197,21 @@ def test_status_reports_a_dead_member_that_the_configuration_lacks(cluster: Clus
     assert "etcd-4" not in read_etcd_member_ids(cluster, "etcd-2")
 
 
-def test_damage_on_every_member_is_refused_and_restored(cluster: Cluster) -> None:
+@pytest.mark.parametrize("damage", ["value", "checksum_tag", "missing_key", "old_revision"])
+def test_damage_on_every_member_is_refused_and_restored(cluster: Cluster, damage: str) -> None:
     """A snapshot copies one member's damaged database to the others."""
+    request = {"key": base64.b64encode(b"epochfs/state/manifest/0").decode()}
+    old_value = call_etcd(cluster, "range", request)["kvs"][0]["value"]
     store_quota_and_file(cluster)
     kill_all_but_etcd(cluster)
-    request = {"key": base64.b64encode(b"epochfs/state/manifest/0").decode()}
-    value = bytearray(base64.b64decode(call_etcd(cluster, "range", request)["kvs"][0]["value"]))
-    value[len(value) // 2] ^= 1
-    call_etcd(cluster, "put", request | {"value": base64.b64encode(value).decode()})
+    if damage == "missing_key":
+        call_etcd(cluster, "deleterange", request)
+    elif damage == "old_revision":  # etcd returns it if the latest revision has a damaged key.
+        call_etcd(cluster, "put", request | {"value": old_value})
+    else:
+        value = bytearray(base64.b64decode(call_etcd(cluster, "range", request)["kvs"][0]["value"]))
+        value[len(value) // 2 if damage == "value" else -12] ^= 1
+        call_etcd(cluster, "put", request | {"value": base64.b64encode(value).decode()})
     cluster.run("cluster", "start", cluster.directory, "map-0", check=False)
     log_path = cluster.log_directory / "map-0.log"
     wait_until(lambda: "fails its checksum" in log_path.read_text(), "map-0 refuses", timeout_s=30)

@@ -14,6 +14,7 @@ constexpr uint32_t kStateFormatVersion = 3;
 
 constexpr const char* kStateBegin = "epochfs/state/";
 constexpr const char* kStateEnd = "epochfs/state0";
+constexpr const char* kDigestKey = "epochfs/state/digest";
 constexpr const char* kHeadKey = "epochfs/state/head";
 constexpr std::string_view kManifestPrefix = "epochfs/state/manifest/";
 constexpr std::string_view kMapPrefix = "epochfs/state/map/";
@@ -36,9 +37,20 @@ std::unexpected<Error> MakeCorruptionError(std::string_view key) {
   return MakeError(ErrorCode::kCorrupt, "etcd key {} is malformed", key);
 }
 
+std::unexpected<Error> MakeChecksumError(std::string_view key) {
+  return MakeError(ErrorCode::kCorrupt,
+                   "etcd key {} fails its checksum; stop all etcd members, empty their data "
+                   "directories, start all nodes and run `epochfs map restore`",
+                   key);
+}
+
+uint32_t ComputeEntryChecksum(std::string_view key, std::string_view value) {
+  return ComputeCrc32c(value, ComputeCrc32c(key));
+}
+
 // A protobuf field with the largest number, so that an earlier release still parses the head.
 std::string FormatChecksumField(std::string_view key, std::string_view value) {
-  return fmt::format("{}{:08x}", kChecksumFieldPrefix, ComputeCrc32c(value, ComputeCrc32c(key)));
+  return fmt::format("{}{:08x}", kChecksumFieldPrefix, ComputeEntryChecksum(key, value));
 }
 
 // A value of a release before 0.2.0 has no checksum.
@@ -48,10 +60,7 @@ Status RemoveChecksumField(ConsensusStore::Entry& entry) {
   if (!field.starts_with(kChecksumFieldPrefix)) return {};
   entry.value.resize(entry.value.size() - kChecksumFieldSize);
   if (field == FormatChecksumField(entry.key, entry.value)) return {};
-  return MakeError(ErrorCode::kCorrupt,
-                   "etcd key {} fails its checksum; stop all etcd members, empty their data "
-                   "directories, start all nodes and run `epochfs map restore`",
-                   entry.key);
+  return MakeChecksumError(entry.key);
 }
 
 // Joins the chunks of the map records up to `epoch`.
@@ -88,7 +97,13 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
   for (ConsensusStore::Entry& entry : entries) CO_RETURN_IF_ERROR(RemoveChecksumField(entry));
   MapServiceState state;
   pb::MapHeadRecord head;
+  std::optional<std::string> digest;
   for (const auto& [key, value, revision] : entries) {
+    if (key == kDigestKey) {
+      digest = value;
+      continue;
+    }
+    checksums_[key] = ComputeEntryChecksum(key, value);
     uint32_t shard_id = 0;
     if (key == kHeadKey) {
       if (!head.ParseFromString(value)) co_return MakeCorruptionError(key);
@@ -103,6 +118,8 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
       }
     }
   }
+  is_digest_stored_ = head.is_digest_stored() || (digest && !checksums_.contains(kHeadKey));
+  if (is_digest_stored_ && digest != ComputeDigest()) co_return MakeChecksumError(kDigestKey);
 
   const pb::MapUpdate update = AssembleMapRecords(entries, head.epoch());
   MapChange change;
@@ -152,6 +169,8 @@ Task<Status> StateStore::Write(Batch batch) {
     transaction.puts.push_back(std::move(put));
   }
   batch.head.set_format_version(kStateFormatVersion);
+  batch.head.set_is_digest_stored(true);
+  is_digest_stored_ = true;
   transaction.puts.emplace_back(kHeadKey, batch.head.SerializeAsString());
   if (batch.is_snapshot) {
     transaction.deletions.push_back({.begin = std::string(kMapPrefix), .end = map_prefix});
@@ -163,7 +182,19 @@ Task<Status> StateStore::Write(Batch batch) {
   co_return co_await CommitTransaction(std::move(transaction));
 }
 
+std::string StateStore::ComputeDigest() const {
+  uint64_t sum = 0;
+  for (const auto& [key, checksum] : checksums_) sum += checksum;
+  return fmt::format("{:016x}", sum);
+}
+
 Task<Status> StateStore::CommitTransaction(ConsensusStore::Transaction transaction) {
+  for (const auto& [begin, end] : transaction.deletions) {
+    checksums_.erase(checksums_.lower_bound(begin), checksums_.lower_bound(end));
+  }
+  for (const auto& [key, value] : transaction.puts)
+    checksums_[key] = ComputeEntryChecksum(key, value);
+  if (is_digest_stored_) transaction.puts.emplace_back(kDigestKey, ComputeDigest());
   uncompacted_bytes_ += kTransactionOverheadBytes;
   for (auto& [key, value] : transaction.puts) {
     value += FormatChecksumField(key, value);

@@ -7,10 +7,12 @@
 namespace epochfs {
 
 // The layout of MapServiceState in etcd, under "epochfs/state/":
+//   digest                 a checksum of all other entries, rewritten by every transaction
 //   head                   pb::MapHeadRecord
 //   manifest/<shard>       pb::ShardManifest
 //   map/<epoch>/<chunk>    a snapshot for the first epoch, then one delta for each later epoch
-// Each value ends with a checksum of its key and content.
+// Each value ends with a checksum of its key and content. The digest also detects a missing or
+// outdated entry, and damage to a value of an earlier release.
 // A batch may need several transactions. The head is in the last one, which commits the epoch.
 class StateStore {
  public:
@@ -32,9 +34,13 @@ class StateStore {
   Task<Status> Write(Batch batch);
 
  private:
+  std::string ComputeDigest() const;
   Task<Status> CommitTransaction(ConsensusStore::Transaction transaction);
 
   Leadership leadership_;
+  absl::btree_map<std::string, uint32_t> checksums_;  // Of each stored entry but the digest.
+  // False while an earlier release can still become the leader, which would not update the digest.
+  bool is_digest_stored_ = false;
   size_t delta_count_ = 0;
   size_t delta_bytes_ = 0;
   size_t uncompacted_bytes_ = 0;
