@@ -13,3 +13,12 @@ years; a random multiple of 2^32 would take feed record numbers backward half of
 a higher epoch would hide a disk that returns from the first restore.
 
 **Test.** `test_repeated_restore.py` fails without the fix. **Cost:** 1.4% of a shard's ids for each year that it is rolled back or idle.
+
+## The map service's ids, and a clock that was ahead
+
+A review of that fix, by a model, found two gaps.
+
+- Instance ids and the ids of journal and checkpoint segments still repeated. A forced restore now adds the same offset to them, from the wall clock.
+- The offset was 0 for as long as a shard's stored clock was ahead of the wall clock. A negative time now wraps like a positive one, which takes up to 3% of the shard's ids.
+
+`test_repeated_restore.py` and `RollbackIdOffsetTest` fail without these fixes. Node and group ids have 32 bits, too few for a clock.

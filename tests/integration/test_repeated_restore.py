@@ -19,7 +19,7 @@ def test_two_forced_restores_from_one_backup_issue_different_ids(
     node_directory = cluster.directory / "nodes"
     snapshot_directory = node_directory.rename(cluster.directory / "snapshot")
 
-    def restore_and_create_inode() -> int:
+    def restore_and_allocate_ids() -> tuple[int, int]:
         ignore = shutil.ignore_patterns("map-backup")
         shutil.copytree(snapshot_directory, node_directory, ignore=ignore)
         cluster.start_nodes(*cluster.list_node_names("etcd"), *cluster.list_node_names("map"))
@@ -28,8 +28,12 @@ def test_two_forced_restores_from_one_backup_issue_different_ids(
         with Client(cluster.config_path) as client:
             client.mkdir("/directory")
             inode = client.scandir("/")["directory"].inode
+            instance_id = client.get_instance_id()
         cluster.stop_all()
         shutil.rmtree(node_directory)
-        return inode
+        return inode, instance_id
 
-    assert restore_and_create_inode() != restore_and_create_inode()
+    first_inode, first_instance_id = restore_and_allocate_ids()
+    second_inode, second_instance_id = restore_and_allocate_ids()
+    assert first_inode != second_inode
+    assert abs(second_instance_id - first_instance_id) > 1000  # Exceeds the ids of one run.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/rollback_id_offset.h"
 #include "map/map_methods.h"
 #include "map/server/restore_sources.h"
 #include "map/server/state_store.h"
@@ -98,13 +99,16 @@ Status KeepRevocations(ClusterMap& map, std::span<const pb::BackupRecords> mirro
   return map.ApplyDelta(delta);
 }
 
-Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits) {
+Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, int64_t wall_time_ns) {
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
   }
+  // The missing commits may include an earlier restore from the same records.
+  const uint64_t id_margin =
+      kCounterMargin + (may_lack_commits ? ComputeRollbackIdOffset(wall_time_ns) : 0);
   pb::IdCounters& counters = state.counters;
-  counters.set_instance_id(counters.instance_id() + kCounterMargin);
-  counters.set_segment_counter(counters.segment_counter() + kCounterMargin);
+  counters.set_instance_id(counters.instance_id() + id_margin);
+  counters.set_segment_counter(counters.segment_counter() + id_margin);
   counters.set_node_id(counters.node_id() + kTopologyCounterMargin);
   counters.set_group_counter(counters.group_counter() + kTopologyCounterMargin);
 
@@ -172,7 +176,8 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
   if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(state.map, mirrors));
   CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
-  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force()));
+  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(),
+                                           rpc.runtime().GetWallTimeNs()));
   co_return state;
 }
 
