@@ -6,5 +6,7 @@ directory is renamed to itself through both paths. Its next rename then gives `E
 **Cause,** by reading. The first rename is restarted, and `ReplyWithDirectory` chooses a private node by the name alone, so the source
 gets one too. `RunRemoval` then records the older node at the target, although the kernel has not moved it.
 
-**Open.** No fix was tried. The restart stays, because without it the directory listed as empty.
-`test_directory_can_be_renamed_after_a_rename_to_itself` is the expected failure.
+**Fix.** If the source of a restarted rename is private, no indexed node moves. This covers every restarted rename with equal names.
+A rename to itself also keeps the target's node, which the next lookup attaches again.
+
+**Test.** `test_directory_can_be_renamed_after_a_rename_to_itself`, which failed before. **Cost.** None.

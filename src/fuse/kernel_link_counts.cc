@@ -58,9 +58,14 @@ Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode fil
   }
   mount_.reported_attributes.SetMinLinkCount(
       file.inode(), std::max(min_link_count, kMinLinkCountBeforeRemoval) - 1);
+  co_return false;
+}
+
+void KernelLinkCounts::RecordRemovalReply(KernelNode file) {
+  const std::shared_ptr<Removal> removal = last_removals_.Find(file.inode()).value_or(nullptr);
+  if (!removal || removal->reply_time) return;
   removal->request_count = removal->thread->request_count();
   removal->reply_time = mount_.runtime.GetTime();
-  co_return false;
 }
 
 bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attributes) {

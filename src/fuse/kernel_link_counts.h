@@ -18,10 +18,12 @@ class KernelLinkCounts {
  public:
   explicit KernelLinkCounts(MountState& mount) : mount_(mount) {}
 
-  // Call directly before the reply to a request that has removed a name of `file`. Returns whether
+  // Call before the reply to a request that has removed a name of `file`. Returns whether
   // that reply may be threaded. If the call `locks_root`, a mount that is not root's corrects the
   // count only afterwards.
   Task<bool> PrepareRemovalReply(pid_t thread_id, KernelNode file, bool locks_root);
+  // Call after that, directly before the reply.
+  void RecordRemovalReply(KernelNode file);
   // Returns false if a reply to `thread_id` must wait, and then read `attributes` again. May raise
   // the link count for the mount's own threads.
   bool TryPrepareReply(pid_t thread_id, pb::Attributes& attributes);

@@ -189,6 +189,7 @@ Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
   const KernelNode file = request.thread().found_file;
   CO_RETURN_IF_ERROR(co_await request.client().Unlink(request.caller(), parent.inode(), name));
   if (co_await PrepareRemovalReply(request, file, parent, parent)) request.AllowThreadedReply();
+  request.mount().kernel_link_counts.RecordRemovalReply(file);
   co_return {};
 }
 
@@ -203,29 +204,35 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   DirectoryNodes& nodes = request.mount().directory_nodes;
   ThreadRecord& thread = request.thread();
   const bool is_restarted = thread.IsRestartedRemoval(target.second);
+  // The kernel then moves a node that no other lookup gets, instead of the indexed one.
+  const bool is_source_private = source && thread.IsRestartedRemoval(source->second);
   thread.FinishRestartedCall();
   thread.has_looked_up_destination = false;
   const KernelNode target_file = thread.found_file;
   // Read first, because a concurrent lookup can already show the result of this request.
-  const std::optional<KernelNode> source_node = source ? nodes.FindNode(*source) : std::nullopt;
+  const std::optional<KernelNode> source_node =
+      source && !is_source_private ? nodes.FindNode(*source) : std::nullopt;
   const KernelNode target_node = nodes.FindNode(target).value_or(0);
   // With two nodes of the parent, the kernel does not recognize a rename to the same name.
-  if (!is_restarted && source && target_node.id != 0 && source->second == target.second &&
-      KernelNode(source->first).inode() == KernelNode(target.first).inode()) {
+  const bool is_same_name = source && source->second == target.second &&
+                            KernelNode(source->first).inode() == KernelNode(target.first).inode();
+  if (!is_restarted && is_same_name && target_node.id != 0) {
     thread.RecordRemoval(target.second);
     co_return MakeError(ErrorCode::kStale, "name={:?} is renamed to itself", target.second);
   }
   const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
   RenameBarrier::Guard barrier;
-  // The barrier could delay the correction of a replaced file's link count.
-  if (status && source && target_file.id == 0) {
-    barrier = co_await request.mount().rename_barrier.PrepareRenameReply(request.shared_thread(),
-                                                                         *source);
-  }
-  if (status)
+  if (status) {
+    // This comes first, because the barrier would block its path walks.
     co_await PrepareRemovalReply(request, target_file, target.first, source.value_or(target).first);
+    if (source) {
+      barrier = co_await request.mount().rename_barrier.PrepareRenameReply(request.shared_thread(),
+                                                                           *source);
+    }
+    request.mount().kernel_link_counts.RecordRemovalReply(target_file);
+  }
   if (status && request.Reply(fuse_reply_err, 0)) {
-    nodes.RemoveLocation(target);
+    if (!is_same_name) nodes.RemoveLocation(target);
     if (source_node) nodes.MoveNode(*source_node, target);
   }
   if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) thread.RecordRemoval(target.second);

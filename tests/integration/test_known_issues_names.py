@@ -133,18 +133,3 @@ def test_unlink_of_an_old_file_frees_quota_beside_a_dead_client_in_a_map_outage(
     dead_mount.kill()
     (mount / "file").unlink()  # This waits for the lease.
     (mount / "file").write_bytes(bytes(600_000))
-
-
-@pytest.mark.xfail(reason="the restarted rename moves a private node", strict=False)
-def test_directory_can_be_renamed_after_a_rename_to_itself(
-    mounted_directories: Directories, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    local, remote = mounted_directories
-    (local / "old/child").mkdir(parents=True)
-    with monkeypatch.context() as context:
-        context.chdir(local / "old")
-        (remote / "old").rename(remote / "new")
-        with os.scandir(local / "new/child"):
-            os.rename(local / "new/child", "child")
-            os.rename("child", local / "moved")
-    assert (remote / "moved").is_dir()

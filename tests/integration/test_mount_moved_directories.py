@@ -145,9 +145,24 @@ def test_rename_to_the_same_name_keeps_the_directory(mounted_directories: Direct
     assert (second / "new/work/data/output").is_dir()
 
 
+def test_directory_can_be_renamed_after_a_rename_to_itself(
+    mounted_directories: Directories, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    local, remote = mounted_directories
+    (local / "old/child").mkdir(parents=True)
+    with monkeypatch.context() as context:
+        context.chdir(local / "old")
+        (remote / "old").rename(remote / "new")
+        with os.scandir(local / "new/child"):
+            os.rename(local / "new/child", "child")
+            os.rename("child", local / "moved")
+    assert (remote / "moved").is_dir()
+
+
+@pytest.mark.parametrize("is_replacing", [False, True], ids=["new", "replacing"])
 @pytest.mark.parametrize("create_entry", [Path.mkdir, Path.touch])
 def test_lookup_of_the_old_name_keeps_a_renamed_entry_attached(
-    mounted_directories: Directories, create_entry: Callable[[Path], None]
+    mounted_directories: Directories, create_entry: Callable[[Path], None], is_replacing: bool
 ) -> None:
     def poll_name(path: Path, started: threading.Event) -> None:
         deadline = time.monotonic() + DEFAULT_TIMEOUT_S
@@ -155,7 +170,8 @@ def test_lookup_of_the_old_name_keeps_a_renamed_entry_attached(
             started.set()
 
     paths = [mounted_directories[0] / str(index) for index in range(20)]
-    create_entry(paths[0])
+    for path in paths if is_replacing else paths[:1]:
+        create_entry(path)
     with open_directory(paths[0]) as descriptor, ThreadPoolExecutor(1) as executor:
         for source, target in itertools.pairwise(paths):
             started = threading.Event()
