@@ -23,9 +23,9 @@ that a rule for the whole descriptor let unrelated calls end atomicity, as did 1
 | Reserve the largest possible call at each request | Small writes would fail with 2 GiB free |
 | Copy calls up to the kernel's 2 GiB | A mount under a memory limit would be killed, which fails all of its users |
 
-**Still open:** calls above 256 MiB, AIO, io_uring and callers without ptrace access. Their count is exact, as POSIX allows.
-The same test found that stalled calls of 512 MiB in total delay other large writes, and that a remote truncation during the
-acknowledgements leaves the kernel's size too large, which gives the next append a wrong file position.
+Calls above 256 MiB and AIO followed in [lazy-writes.md](lazy-writes.md), which also has the cases that remain.
+The same test found that a remote truncation during the acknowledgements leaves the kernel's size too large, which gives the next append
+a wrong file position.
 
 **Test.** `test_mount_large_writes.py`. Its tests of the full pool, the quota and concurrent calls fail without the fix.
 

@@ -240,8 +240,9 @@ Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t 
       }));
 }
 
-Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
-                                     WriteCondition condition, const Credentials* writer) {
+Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset,
+                                     WriteData data, WriteCondition condition,
+                                     const Credentials* writer) {
   return supervisor_->RunMutation(BindFile(
       *supervisor_, file,
       [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {

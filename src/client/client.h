@@ -21,6 +21,7 @@
 #include "proto/metadata.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/pending_operations.h"
+#include "stream/write_data.h"
 
 namespace epochfs {
 
@@ -117,7 +118,7 @@ class Client {
   // Applies all of `data` or, on kNoSpace or kQuotaExceeded, none of it. An `offset` of nullopt
   // appends atomically. Returns the offset of the first byte. A `condition` requires an `offset`.
   // `writer` decides which privileges the file loses. Null stands for the file's opener.
-  Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, Bytes data,
+  Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, WriteData data,
                                WriteCondition condition = WriteCondition::kNone,
                                const Credentials* writer = nullptr);
   // `whence` is SEEK_DATA or SEEK_HOLE.

@@ -54,6 +54,9 @@ class ClientInstance final : private SessionObserver {
   std::vector<InodeId> ListOpenInodes(ShardId shard_id) const override {
     return cache_.ListOpenInodes(shard_id);
   }
+  bool IsReleaseDelayedByLargeWrite(ShardId shard_id) const override {
+    return file_writer_.IsReleaseDelayedByLargeWrite(shard_id);
+  }
   bool IsSessionNeeded(ShardId shard_id) const override {
     const KernelCacheObserver* const observer = options_.kernel_cache_observer;
     return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty() ||

@@ -42,9 +42,8 @@ Task<bool> IsAppend(Request& request, SystemCall call, InodeId inode, uint64_t o
   const auto inspect_caller = [=, thread_id = request.thread_id()] {
     return !MayHaveNoAppendFlag(thread_id, call, inode, offset);
   };
-  SystemRuntime& runtime = request.mount().runtime;
-  const std::optional<bool> is_append = co_await RunUntil(ComputeOnWorker(runtime, inspect_caller),
-                                                          runtime.Sleep(kMemoryReadTimeout));
+  const std::optional<bool> is_append = co_await request.mount().runtime.RunWithTimeout(
+      ComputeOnWorker(request.mount().buffer_readers, inspect_caller), kMemoryReadTimeout);
   co_return is_append.value_or(false);
 }
 
@@ -83,7 +82,7 @@ Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t siz
 }  // namespace
 
 Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
-                                     uint64_t offset, Bytes data, bool has_append_flag) {
+                                     uint64_t offset, WriteData data, bool has_append_flag) {
   const KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const bool is_below_cached_size = kernel_sizes.IsBelowCachedSize(node, offset);
   const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);

@@ -13,7 +13,7 @@ namespace epochfs::fuse {
 
 // `has_append_flag` is the descriptor's O_APPEND, which the flags of pwritev2 override.
 Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
-                                     uint64_t offset, Bytes data, bool has_append_flag);
+                                     uint64_t offset, WriteData data, bool has_append_flag);
 
 // Applies `changes`, which set the size through `file`.
 Task<Result<pb::Attributes>> TruncateOpenFile(Request& request, FileHandle file, KernelNode node,

@@ -67,7 +67,7 @@ struct MountState {
   EntryInvalidator entry_invalidator{runtime, session};
   ThreadTable threads;
   RenameBarrier rename_barrier{runtime, session};
-  SplitWrites split_writes{buffer_readers};
+  SplitWrites split_writes;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
   PageDropper page_dropper{runtime, session, mount_point};

@@ -6,12 +6,14 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "client/client_types.h"
+#include "fuse/io_uring_tracker.h"
 #include "runtime/sync.h"
-#include "runtime/system/worker_pool.h"
+#include "stream/write_data.h"
 
 namespace epochfs::fuse {
 
 class Request;
+class WriteBufferReader;
 struct SystemCall;
 
 // Makes a call atomic that the kernel splits into several write requests.
@@ -21,23 +23,25 @@ struct SystemCall;
 // See journal/split-writes.md.
 class SplitWrites {
  public:
-  static constexpr uint64_t kMaxCallSize = 256 * kMiB;
-
-  struct WriteData {
-    Bytes data;  // Empty if an earlier request has applied it.
-    Semaphore::Permit memory;
+  struct PreparedWrite {
+    WriteData data;                             // Empty if an earlier request has applied it.
+    Semaphore::Permit memory;                   // Of a copy.
+    std::shared_ptr<WriteBufferReader> reader;  // Of lazy data.
   };
 
-  explicit SplitWrites(WorkerPool& memory_readers);
+  SplitWrites();
 
-  // Returns what the request with `data` must write at `offset`.
-  Task<Result<WriteData>> PrepareWrite(Request& request, InodeId inode, FileHandle file,
-                                       uint64_t offset, Bytes data);
+  // Returns what the request with `data` must write. If the result `may_be_lazy`, this never waits
+  // for memory.
+  Task<Result<PreparedWrite>> PrepareWrite(Request& request, InodeId inode, Transfer transfer,
+                                           Bytes data, bool may_be_lazy);
   // After an error, the kernel sends no further request of that call.
   void RecordFailure(FileHandle file, pid_t thread_id);
   void RecordClose(FileHandle file) { files_.erase(file); }
 
  private:
+  static constexpr uint64_t kMaxCopySize = 256 * kMiB;
+
   // The part of a call that the kernel has yet to send.
   struct Remainder {
     std::optional<size_t> call_hash;  // Unset for an unreadable call.
@@ -55,11 +59,14 @@ class SplitWrites {
                                    uint64_t offset, size_t size);
   void RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
                        Remainder remainder);
+  // Returns all `size` bytes of a call, or only the first request's `data`.
+  Task<PreparedWrite> PrepareCall(Request& request, std::shared_ptr<WriteBufferReader> reader,
+                                  Bytes data, uint64_t size, bool may_be_lazy);
   bool MayBeSplit(const SystemCall& call, size_t request_size) const;
 
-  WorkerPool& memory_readers_;
   uint64_t max_request_page_count_;
-  Semaphore memory_{2 * kMaxCallSize};
+  Semaphore copy_memory_{2 * kMaxCopySize};
+  Semaphore chunk_memory_{16 * WriteData::kMaxLoadedSize};
   absl::flat_hash_map<FileHandle, FileState> files_;
 };
 

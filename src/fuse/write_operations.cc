@@ -38,17 +38,17 @@ Task<> EnsureCurrentSize(MountState& mount, KernelNode node) {
 }
 
 Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file, int flags,
-                             uint64_t offset, Bytes data) {
+                             uint64_t offset, Bytes data, bool may_be_lazy) {
   MountState& mount = request.mount();
+  const Transfer transfer{file, flags, /*is_write=*/true, offset};
   CO_ASSIGN_OR_RETURN(
-      const SplitWrites::WriteData write,
-      co_await mount.split_writes.PrepareWrite(request, node.inode(), file, offset, data));
+      const SplitWrites::PreparedWrite write,
+      co_await mount.split_writes.PrepareWrite(request, node.inode(), transfer, data, may_be_lazy));
   if (write.data.empty()) {
     ReplyWithWrittenSize(request, node, offset, data.size());
     co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
-                                                   {file, flags, /*is_write=*/true, offset}));
+  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(), transfer));
   CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
                       co_await mount.page_cache.BeginChange(file, offset, write.data.size()));
   const size_t applied_size =
@@ -76,11 +76,15 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
 Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, size_t size,
                        uint64_t offset, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
+  const int flags = file_info->flags;
   Bytes data = request.mount().dispatcher.ShareRequestData({buffer, size});
   if (file_info->writepage == 0) {
-    const Status status =
-        co_await WriteFromCaller(request, node, file, file_info->flags, offset, std::move(data));
-    if (!status) request.mount().split_writes.RecordFailure(file, request.thread_id());
+    Status status;
+    for (const bool may_be_lazy : {true, false}) {
+      status = co_await WriteFromCaller(request, node, file, flags, offset, data, may_be_lazy);
+      if (!status) request.mount().split_writes.RecordFailure(file, request.thread_id());
+      if (!HasErrorCode(status, WriteData::kLoadErrorCode) || request.is_answered()) break;
+    }
     co_return status;
   }
   PageCache& page_cache = request.mount().page_cache;

@@ -29,6 +29,9 @@ constexpr int kMaxTimeoutDoublingCount = 4;
 constexpr Duration kStallCheckInterval = 50ms;
 constexpr Duration kSpaceRetryInterval = 1s;
 constexpr int kMaxStandbyCount = 3;
+constexpr Duration kProgressTimeout = 3s;
+static_assert(kMaxInFlightBytes + 2 * WriteData::kChunkSize <= WriteData::kMaxLoadedSize);
+static_assert(WriteData::kChunkSize % kMaxRecordSize == 0);
 
 const Counter kAbandonedSegmentCount(
     "epochfs_stream_abandoned_segments_total",
@@ -66,7 +69,7 @@ class StreamWriter::Impl {
         options_(options),
         spares_(storage, allocator, std::move(grants), options.spare_count, changed_) {}
 
-  Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
+  Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, WriteData data,
                                   pb::SpaceClass space_class) {
     CO_RETURN_IF_ERROR(status_);
     if (data.empty()) co_return MakeError(ErrorCode::kInvalidArgument, "a write has 0 bytes");
@@ -80,11 +83,11 @@ class StreamWriter::Impl {
     write.extents.resize((data.size() + kMaxRecordSize - 1) / kMaxRecordSize);
     pending->remaining_part_count = write.extents.size();
     pending_writes_.emplace_hint(pending_writes_.end(), write.sequence, pending);
-    EnqueueParts(write, offset, data, space_class);
-    changed_.NotifyAll();
+    if (!data.is_lazy()) EnqueueParts(write, offset, /*start=*/0, data.bytes(), space_class);
     // A refusal that arrived after the previous write's end may be arbitrarily old.
     if (pending_writes_.size() == 1) spares_.ClearFullNodes();
     if (driver_.empty()) driver_.Spawn(DriveWrites());
+    if (data.is_lazy()) co_await LoadParts(write, offset, data, space_class);
 
     if (status_) co_await pending->finished.Wait();
     if (write.sequence > acknowledged_sequence_) co_return std::unexpected(status_.error());
@@ -129,6 +132,7 @@ class StreamWriter::Impl {
     unsent_records_.clear();
     for (const auto& [sequence, pending] : pending_writes_) pending->finished.NotifyAll();
     pending_writes_.clear();
+    step_ended_.NotifyAll();
     changed_.NotifyAll();
   }
 
@@ -154,6 +158,10 @@ class StreamWriter::Impl {
   uint64_t last_sequence() const { return last_sequence_; }
   uint64_t acknowledged_sequence() const { return acknowledged_sequence_; }
   uint64_t hedge_count() const { return hedge_count_; }
+  bool IsLargeWriteProgressing() const {
+    return !pending_writes_.empty() &&
+           (is_loading_ || storage_.runtime().GetTime() < progress_deadline_);
+  }
   const SpareSegments& spares() const { return spares_; }
 
  private:
@@ -189,11 +197,29 @@ class StreamWriter::Impl {
     return {SegmentId{appender.grant().segment_id()}, appender.length()};
   }
 
-  void EnqueueParts(const StreamWrite& write, uint64_t offset, const Bytes& data,
+  Task<> LoadParts(const StreamWrite& write, uint64_t offset, const WriteData& data,
+                   pb::SpaceClass space_class) {
+    for (size_t start = 0; start < data.size(); start += WriteData::kChunkSize) {
+      while (!unsent_records_.empty()) co_await step_ended_.Wait();
+      if (!status_) co_return;
+      is_loading_ = true;
+      const Result<Bytes> chunk = co_await data.LoadChunk(start);
+      is_loading_ = false;
+      if (!chunk) {
+        while (pending_writes_.size() > 1) co_await step_ended_.Wait();
+        Abort(chunk.error());
+      }
+      if (status_) EnqueueParts(write, offset, start, *chunk, space_class);
+    }
+  }
+
+  // `data` begins `start` bytes after the write's `offset`.
+  void EnqueueParts(const StreamWrite& write, uint64_t offset, size_t start, const Bytes& data,
                     pb::SpaceClass space_class) {
-    for (uint32_t index = 0; index < write.extents.size(); ++index) {
+    for (size_t position = 0; position < data.size(); position += kMaxRecordSize) {
+      const uint32_t index = (start + position) / kMaxRecordSize;
       PendingRecord& record = unsent_records_.emplace_back();
-      record.payload = data.Slice(index * kMaxRecordSize, kMaxRecordSize);
+      record.payload = data.Slice(position, kMaxRecordSize);
       record.checksum = ComputeCrc32c(record.payload.view());
       record.space_class = space_class;
       record.header.set_stream_id(ToInteger(stream_id_));
@@ -203,11 +229,13 @@ class StreamWriter::Impl {
       record.header.set_offset(offset + index * kMaxRecordSize);
       record.header.set_mtime_ns(write.mtime_ns);
     }
+    changed_.NotifyAll();
   }
 
   Task<> DriveWrites() {
     while (status_) {
       Status status = RunStep();
+      step_ended_.NotifyAll();
       if (HasErrorCode(status, ErrorCode::kNoSpace) && options_.should_wait_for_space) {
         storage_.runtime().ReachTracePoint("stream.waiting_for_space");
         co_await storage_.runtime().Sleep(kSpaceRetryInterval);
@@ -266,6 +294,8 @@ class StreamWriter::Impl {
       extent.set_group_id(appender.grant().group_id());
       extent.set_segment_offset(record.segment_offset);
       --pending.remaining_part_count;
+      if (pending.write.extents.size() > kMaxInFlightBytes / kMaxRecordSize)
+        progress_deadline_ = storage_.runtime().GetDeadline(kProgressTimeout);
       timeout_doubling_count_ = 0;
       spares_.ClearFullNodes();
     }
@@ -510,7 +540,10 @@ class StreamWriter::Impl {
   std::optional<Duration> min_hedge_delay_;  // Set if hedging is enabled.
   TimePoint hedge_check_time_ = TimePoint::max();
   uint64_t hedge_count_ = 0;
+  bool is_loading_ = false;
+  TimePoint progress_deadline_;
   Condition changed_;
+  Condition step_ended_;
   absl::btree_map<uint64_t, std::shared_ptr<PendingWrite>> pending_writes_;  // By sequence number.
   PendingRecordList unsent_records_;
   std::vector<ClosedSegment> closed_segments_;
@@ -525,7 +558,7 @@ StreamWriter::StreamWriter(StorageClient& storage, SegmentAllocator& allocator, 
 
 StreamWriter::~StreamWriter() = default;
 
-Task<Result<StreamWrite>> StreamWriter::Write(uint64_t offset, int64_t mtime_ns, Bytes data,
+Task<Result<StreamWrite>> StreamWriter::Write(uint64_t offset, int64_t mtime_ns, WriteData data,
                                               pb::SpaceClass space_class) {
   return impl_->Write(offset, mtime_ns, std::move(data), space_class);
 }
@@ -545,6 +578,8 @@ uint64_t StreamWriter::last_sequence() const { return impl_->last_sequence(); }
 uint64_t StreamWriter::acknowledged_sequence() const { return impl_->acknowledged_sequence(); }
 
 uint64_t StreamWriter::hedge_count() const { return impl_->hedge_count(); }
+
+bool StreamWriter::IsLargeWriteProgressing() const { return impl_->IsLargeWriteProgressing(); }
 
 std::vector<SegmentId> StreamWriter::GetUnusedSegments() const {
   return impl_->spares().GetSegmentIds();

@@ -7,6 +7,7 @@
 #include "proto/storage.pb.h"
 #include "stream/storage_client.h"
 #include "stream/stream_types.h"
+#include "stream/write_data.h"
 
 namespace epochfs {
 
@@ -45,7 +46,10 @@ class StreamWriter {
   // Writes `data`, of any size above 0, for the logical range at `offset`. The sequence number is
   // assigned when the task starts, and concurrent tasks finish in that order. Cancelling the task
   // does not cancel the write. The caller bounds the bytes that it has outstanding.
-  Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, Bytes data,
+  //
+  // With lazy `data`, the task must not be cancelled, and no other write may start before its end.
+  // A failed load ends the stream, but only after the earlier writes.
+  Task<Result<StreamWrite>> Write(uint64_t offset, int64_t mtime_ns, WriteData data,
                                   pb::SpaceClass space_class);
 
   // Succeeds only if no recovery had fenced the stream when the task started, which is what an
@@ -69,6 +73,8 @@ class StreamWriter {
   // Every write through this one is durable, though its Write task may not have resumed yet.
   uint64_t acknowledged_sequence() const;
   uint64_t hedge_count() const;
+  // Returns whether a write is pending only because of its size, or of the time to load it.
+  bool IsLargeWriteProgressing() const;
 
   // Returns the granted segments that nothing was sent to, which need no deletion.
   std::vector<SegmentId> GetUnusedSegments() const;

@@ -5,7 +5,6 @@ import os
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -65,22 +64,4 @@ def test_rename_of_a_file_does_not_wait_for_an_unrelated_shard(cluster: Cluster)
             finished, _ = wait([rename], timeout=2)
         finally:
             cluster.resume_nodes(*paused_names)
-    assert finished
-
-
-@pytest.mark.xfail(reason="stalled large writes hold the memory for split calls", strict=False)
-def test_stalled_large_writes_delay_no_other_file(cluster: Cluster) -> None:
-    first, second = cluster.mount(), cluster.mount()
-    with ExitStack() as stack, ThreadPoolExecutor() as executor:
-        writers = [stack.enter_context(open(first / name, "wb", 0)) for name in "abc"]
-        for name in "ab":
-            stack.enter_context(open(second / name, "wb", 0)).write(b"x")
-        second.pause()
-        wait([executor.submit(file.write, bytes(256 << 20)) for file in writers[:2]], timeout=1)
-        finished, _ = wait([executor.submit(writers[2].write, bytes(4 << 20))], timeout=3)
-        first.kill()
-        second.resume()
-        for file in writers:
-            with suppress(OSError):
-                file.close()
     assert finished

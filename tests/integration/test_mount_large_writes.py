@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import itertools
 import mmap
 import os
 import random
@@ -10,13 +11,16 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.system_calls import IOCB_CMD_PWRITE, get_address, run_aio, run_aio_batch
 
 MIB = 1 << 20
+UNCOPIED_SIZE = 257 * MIB + 1  # The mount loads such a call in chunks.
 Directories = tuple[Path, Path]
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the mount needs ptrace access")
 
@@ -26,11 +30,18 @@ def split_buffer(data: bytes, buffer_count: int) -> list[bytes]:
     return [data[offset:][:size] for offset in range(0, len(data), size)]
 
 
-def test_write_to_a_full_pool_has_no_effect(unstarted_cluster: Cluster) -> None:
+@pytest.mark.parametrize(
+    ("call_name", "size"), [("write", 64 * MIB), ("write", UNCOPIED_SIZE), ("aio", 64 * MIB)]
+)
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["buffered", "direct"])
+def test_write_to_a_full_pool_has_no_effect(
+    unstarted_cluster: Cluster, call_name: str, size: int, flags: int
+) -> None:
     unstarted_cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
     path = unstarted_cluster.mount() / "file"
-    with path.open("wb", buffering=0) as file, pytest.raises(OSError) as failure:
-        file.write(bytes(64 * MIB))
+    with open(os.open(path, os.O_CREAT | os.O_WRONLY | flags), "wb") as file:
+        with pytest.raises(OSError) as failure:
+            WRITE_CALLS[call_name](file.fileno(), bytearray(size))
     assert (failure.value.errno, path.stat().st_size) == (errno.ENOSPC, 0)
 
 
@@ -71,6 +82,7 @@ WRITE_CALLS: dict[str, Callable[[int, bytearray], int]] = {
     "writev": lambda descriptor, data: os.writev(descriptor, [b"", data[:5], data[5:]]),
     "pwrite": lambda descriptor, data: os.pwrite(descriptor, data, os.fstat(descriptor).st_size),
     "append": lambda descriptor, data: os.pwritev(descriptor, [data], 0, os.RWF_APPEND),
+    "aio": lambda descriptor, data: run_aio(IOCB_CMD_PWRITE, descriptor, data, 0, os.RWF_APPEND),
 }
 
 
@@ -135,3 +147,66 @@ def test_unreadable_call_of_another_thread_leaves_writes_atomic(
             write.result()
         with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
             file.write(bytes(12 * MIB))
+
+
+def test_uncopied_write_applies_once_and_keeps_stores(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    data = (random.Random(0).randbytes(MIB + 1) * 257)[:UNCOPIED_SIZE]
+    with open(first / "file", "w+b", buffering=0) as file:
+        file.write(b"old")
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"new"
+            assert file.write(data) == len(data)
+    assert hash((second / "file").read_bytes()) == hash(b"new" + data)
+
+
+def test_count_of_an_uncopied_write_is_exact_before_an_unreadable_page(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    with mmap.mmap(-1, UNCOPIED_SIZE) as buffer, open(first / "file", "ab", buffering=0) as file:
+        address = ctypes.c_void_p(get_address(buffer) + 21 * MIB)
+        assert ctypes.CDLL(None).mprotect(address, mmap.PAGESIZE, 0) == 0
+        assert [file.write(buffer), file.write(b"x")] == [21 * MIB, 1]
+    assert (second / "file").stat().st_size == 21 * MIB + 1
+
+
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["offset", "append"])
+def test_aio_batch_with_equal_prefixes_applies_each_write_once(
+    mounted_directories: Directories, flags: int
+) -> None:
+    first, second = mounted_directories
+    buffers = [bytearray(size) + b"x" for size in (3 * MIB, 1000, MIB - 1, 2 * MIB, 3 * MIB)]
+    offsets = itertools.accumulate(map(len, buffers), initial=0)
+    with open(first / "file", "wb") as file:
+        counts = run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), list(zip(buffers, offsets)), flags)
+    assert counts == list(map(len, buffers))
+    assert hash((second / "file").read_bytes()) == hash(b"".join(buffers))
+
+
+def test_stalled_large_writes_delay_no_other_file(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    with ExitStack() as stack, ThreadPoolExecutor() as executor:
+        writers = [stack.enter_context(open(first / name, "ab", 0)) for name in "abc"]
+        writers[2].write(b"x")
+        for name in "ab":
+            holder = stack.enter_context(open(second / name, "r+b", 0))
+            holder.write(b"x")
+            with mmap.mmap(holder.fileno(), 0) as mapping:
+                assert mapping[:] == b"x"  # Takes a page grant.
+        cluster.kill_nodes(*cluster.list_node_names("map"))  # No eviction can end the stall.
+        second.pause()
+        try:
+            stalled_writes = [executor.submit(file.write, bytes(256 * MIB)) for file in writers[:2]]
+            statm_path = Path(f"/proc/{first.process.pid}/statm")
+            wait_until(
+                lambda: int(statm_path.read_text().split()[1]) * mmap.PAGESIZE > 512 * MIB,
+                "the mount has copied both writes",
+            )
+            assert executor.submit(writers[2].write, bytes(4 * MIB)).result(30) == 4 * MIB
+            assert not any(write.done() for write in stalled_writes)
+        finally:
+            first.kill()
+            second.kill()
+            with suppress(OSError):
+                stack.close()

@@ -135,7 +135,7 @@ Task<Status> FileStream::UseReservation(uint64_t length) {
   co_return {};
 }
 
-Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes data,
+Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteData data,
                                          bool is_end_required, Semaphore::Permit write_permit) {
   if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
     co_await CommitAcknowledgedWrites(/*should_close=*/false);
@@ -149,7 +149,7 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, Bytes d
                         data.size(), kMaxFileSize);
   }
   pending_end_offset_ = std::max(pending_end_offset_, stream_offset + data.size());
-  write_permit.reset();
+  if (!data.is_lazy()) write_permit.reset();
   const bool should_commit = data.size() > kMaxUncommittedWriteSize;
   // A refused write would also fail the later writebacks, so all of a page stream uses a reserve.
   const Result<StreamWrite> result = co_await writer_.Write(

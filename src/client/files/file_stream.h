@@ -36,6 +36,9 @@ class FileStream final : private SegmentAllocator {
   // A page stream takes writes between these two states, while its pages are released.
   bool is_close_requested() const { return close_requested_.is_set(); }
   bool is_closing() const { return is_closing_; }
+  bool IsCloseDelayedByLargeWrite() const {
+    return is_close_requested() && writer_.IsLargeWriteProgressing();
+  }
 
   // Requires !is_closing().
   Use AcquireUse();
@@ -51,10 +54,11 @@ class FileStream final : private SegmentAllocator {
   // Call after UseReservation for a write other than a writeback. Keeps the holes of the loaded
   // pages reserved in addition to that write.
   Task<Status> ReserveBesidePages(std::optional<uint64_t> offset, uint64_t length);
-  // Releases `write_permit` once the write has its position in the stream. After an error the
-  // caller must close the stream before it reports the error, which cancels the write. With
-  // `is_end_required`, a shared stream's commit fails unless `offset` is the file's size.
-  Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, Bytes data, bool is_end_required,
+  // Releases `write_permit` once the write has its position in the stream, or at the end if `data`
+  // is lazy. After an error the caller must close the stream before it reports the error, which
+  // cancels the write. With `is_end_required`, a shared stream's commit fails unless `offset` is
+  // the file's size.
+  Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, WriteData data, bool is_end_required,
                                Semaphore::Permit write_permit);
   // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
   std::optional<pb::StreamPosition> GetNextCommitPosition() const;

@@ -22,7 +22,7 @@ const Counter kCancelledWriteCount("epochfs_client_cancelled_writes_total",
 }  // namespace
 
 Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file, const Credentials& writer,
-                                         std::optional<uint64_t> offset, Bytes data,
+                                         std::optional<uint64_t> offset, WriteData data,
                                          WriteCondition condition) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   if (data.empty()) co_return offset.value_or(0);
@@ -72,22 +72,27 @@ Task<Result<bool>> FileWriter::TryDropPagesOfOtherMounts(InodeId inode_id, FileS
   co_return status.has_value();
 }
 
+Task<bool> FileWriter::TryClosePageStream(InodeId inode_id) {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  if (!stream || !stream->is_page_stream()) co_return false;
+  CloseStream(inode_id);
+  co_return co_await RunUntil(stream->WaitUntilClosed(),
+                              context_.runtime.Sleep(kPageReleaseTimeout));
+}
+
 Task<Result<uint64_t>> FileWriter::WriteWithinQuota(const OpenFile& file, const Credentials& writer,
-                                                    std::optional<uint64_t> offset, Bytes data,
+                                                    std::optional<uint64_t> offset, WriteData data,
                                                     WriteCondition condition) {
+  if (data.is_lazy()) co_await TryClosePageStream(file.inode().id);
   const Result<uint64_t> result = co_await TryWrite(file, writer, offset, data, condition);
   if (!HasErrorCode(result, ErrorCode::kQuotaExceeded)) co_return result;
   // The end of a page grant frees the quota that is reserved for loaded holes without a store.
-  const std::shared_ptr<FileStream> stream = FindStream(file.inode().id);
-  if (!stream || !stream->is_page_stream()) co_return result;
-  CloseStream(file.inode().id);
-  if (!co_await RunUntil(stream->WaitUntilClosed(), context_.runtime.Sleep(kPageReleaseTimeout)))
-    co_return result;
+  if (!co_await TryClosePageStream(file.inode().id)) co_return result;
   co_return co_await TryWrite(file, writer, offset, std::move(data), condition);
 }
 
 Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credentials& writer,
-                                            std::optional<uint64_t> offset, Bytes data,
+                                            std::optional<uint64_t> offset, WriteData data,
                                             WriteCondition condition) {
   Semaphore::Permit permit = co_await file.inode().write_mutex.Acquire();
   CO_ASSIGN_OR_RETURN(UsedStream used, co_await AcquireStream(file));
@@ -96,6 +101,10 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credenti
     used.use.reset();  // The removal revokes other writers, which may be waiting for this stream.
     CO_RETURN_IF_ERROR(co_await RemovePrivileges(file, writer));
     CO_ASSIGN_OR_RETURN(used, co_await AcquireStream(file));
+  }
+  if (data.is_lazy() &&
+      used.stream->is_page_stream()) {  // A failed load would fail its writebacks.
+    co_return MakeError(WriteData::kLoadErrorCode, "inode={} has a page grant", file.inode().id);
   }
   CO_RETURN_IF_ERROR(co_await used.stream->UseReservation(data.size()));
   const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
@@ -194,7 +203,7 @@ bool FileWriter::IsPoolFull() const {
 }
 
 Task<Result<uint64_t>> FileWriter::WriteToStream(const OpenFile& file, UsedStream used,
-                                                 std::optional<uint64_t> offset, Bytes data,
+                                                 std::optional<uint64_t> offset, WriteData data,
                                                  bool is_end_required,
                                                  Semaphore::Permit write_permit) {
   const InodeId inode_id = file.inode().id;
@@ -388,6 +397,14 @@ void FileWriter::HandleRevocation(const pb::Revocation& revocation) {
 bool FileWriter::HasStream(ShardId shard_id) const {
   const auto iterator = streams_.lower_bound(MakeInodeId(shard_id, 0));
   return iterator != streams_.end() && GetShard(iterator->first) == shard_id;
+}
+
+bool FileWriter::IsReleaseDelayedByLargeWrite(ShardId shard_id) const {
+  for (auto entry = streams_.lower_bound(MakeInodeId(shard_id, 0));
+       entry != streams_.end() && GetShard(entry->first) == shard_id; ++entry) {
+    if (entry->second->IsCloseDelayedByLargeWrite()) return true;
+  }
+  return false;
 }
 
 std::shared_ptr<FileStream> FileWriter::FindStream(InodeId inode_id) const {

@@ -26,7 +26,7 @@ class FileWriter {
 
   // See Client::Write. Only the end of the instance may cancel the task.
   Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, const Credentials& writer,
-                               std::optional<uint64_t> offset, Bytes data,
+                               std::optional<uint64_t> offset, WriteData data,
                                WriteCondition condition);
   // See Client. The same rule of cancellation applies. `release_pages` must outlive the instance.
   Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
@@ -62,6 +62,7 @@ class FileWriter {
   Task<> CloseAllStreams();
   void HandleRevocation(const pb::Revocation& revocation);
   bool HasStream(ShardId shard_id) const;
+  bool IsReleaseDelayedByLargeWrite(ShardId shard_id) const;
 
  private:
   std::shared_ptr<FileStream> FindStream(InodeId inode_id) const;
@@ -70,18 +71,20 @@ class FileWriter {
   // Returns false if the new page `stream` has been revoked for `grace_period` before the end.
   Task<Result<bool>> TryDropPagesOfOtherMounts(InodeId inode_id, FileStream& stream,
                                                Duration grace_period);
+  // Returns false if the file has no page stream, or after a timeout.
+  Task<bool> TryClosePageStream(InodeId inode_id);
   Task<Result<uint64_t>> WriteWithinQuota(const OpenFile& file, const Credentials& writer,
-                                          std::optional<uint64_t> offset, Bytes data,
+                                          std::optional<uint64_t> offset, WriteData data,
                                           WriteCondition condition);
   Task<Result<uint64_t>> TryWrite(const OpenFile& file, const Credentials& writer,
-                                  std::optional<uint64_t> offset, Bytes data,
+                                  std::optional<uint64_t> offset, WriteData data,
                                   WriteCondition condition);
   Task<Status> RemovePrivileges(const OpenFile& file, const Credentials& writer);
   Task<Result<UsedStream>> AcquireStream(const OpenFile& file);
   Task<Result<UsedStream>> OpenStream(const OpenFile& file,
                                       const PageReleaseHandler* release_pages);
   Task<Result<uint64_t>> WriteToStream(const OpenFile& file, UsedStream used,
-                                       std::optional<uint64_t> offset, Bytes data,
+                                       std::optional<uint64_t> offset, WriteData data,
                                        bool is_end_required, Semaphore::Permit write_permit);
   bool IsPoolFull() const;
   Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);

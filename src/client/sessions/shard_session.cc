@@ -371,7 +371,8 @@ Task<std::optional<Status>> ShardSession::SendPoll(pb::PollSessionRequest& reque
   request.set_is_immediate(is_renewal_overdue);
   request.set_held_operation_count(context_.gate.CountLongHeldOperations());
   request.set_storage_delay(GetStorageDelay(context_.rpc.pool()));
-  request.set_has_delayed_stream_request(HasDelayedStreamRequest());
+  request.set_has_delayed_stream_request(HasDelayedStreamRequest() ||
+                                         observer_.IsReleaseDelayedByLargeWrite(shard_id_));
   request.set_is_passive(!is_home && !is_renewal_overdue && CanBePassive());
   const auto call_shard = [&](Duration timeout) {
     return CallWithQueuedReleases(metadata_methods::kPollSession, request,

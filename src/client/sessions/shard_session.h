@@ -28,6 +28,8 @@ class SessionObserver {
   virtual std::vector<InodeId> ListOpenInodes(ShardId shard_id) const = 0;
   // Returns whether an open file or a stream needs the session.
   virtual bool IsSessionNeeded(ShardId shard_id) const = 0;
+  // Returns whether the release of a write grant waits for a large write that makes progress.
+  virtual bool IsReleaseDelayedByLargeWrite(ShardId shard_id) const = 0;
 
  protected:
   ~SessionObserver() = default;

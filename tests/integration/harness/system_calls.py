@@ -7,6 +7,7 @@ import mmap
 import os
 import struct
 import threading
+from collections.abc import Sequence
 from pathlib import Path
 
 FALLOC_FL_KEEP_SIZE = 0x01
@@ -68,7 +69,7 @@ def check_aio_result(result: int) -> int:
 def get_aio_context(thread_id: int) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
     """Return libaio and the context of `thread_id`, which lasts until the process exits."""
     libaio, context = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p()
-    check_aio_result(libaio.io_setup(1, ctypes.byref(context)))
+    check_aio_result(libaio.io_setup(64, ctypes.byref(context)))
     return libaio, context
 
 
@@ -76,17 +77,25 @@ def get_address(data: Buffer) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(data))
 
 
-def run_aio(opcode: int, descriptor: int, data: Buffer, offset: int, flags: int) -> int:
-    """Call io_submit, and wait for the result. An EINTR result is not retried."""
+def run_aio_batch(
+    opcode: int, descriptor: int, transfers: Sequence[tuple[Buffer, int]], flags: int
+) -> list[int]:
+    """Submit each buffer and offset, and wait for the counts. An EINTR result is not retried."""
     libaio, context = get_aio_context(threading.get_native_id())
-    fields = flags, opcode, descriptor, get_address(data), len(data), offset
-    request = ctypes.c_char_p(IOCB_STRUCT.pack(*fields))
-    count, event = ctypes.c_long(1), (ctypes.c_int64 * 4)()
-    check_aio_result(libaio.io_submit(context, count, ctypes.byref(request)))
-    while (result := libaio.io_getevents(context, count, count, event, None)) == -errno.EINTR:
+    requests = (ctypes.c_char_p * len(transfers))(*(
+        IOCB_STRUCT.pack(flags, opcode, descriptor, get_address(data), len(data), offset)
+        for data, offset in transfers
+    ))
+    count, events = ctypes.c_long(len(requests)), (ctypes.c_int64 * 4 * len(requests))()
+    check_aio_result(libaio.io_submit(context, count, requests))
+    while (result := libaio.io_getevents(context, count, count, events, None)) == -errno.EINTR:
         pass
     check_aio_result(result)
-    return check_aio_result(event[2])  # io_event.res
+    return [check_aio_result(event[2]) for event in events]  # io_event.res
+
+
+def run_aio(opcode: int, descriptor: int, data: Buffer, offset: int, flags: int) -> int:
+    return run_aio_batch(opcode, descriptor, [(data, offset)], flags)[0]
 
 
 def write_with_aio(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:

@@ -1,0 +1,29 @@
+# Writes above 256 MiB and with AIO applied in part
+
+**Found by** a model's audit, and left open by [split-writes.md](split-writes.md). An independent test of that fix, by a model, also found
+that two stalled writes of 256 MiB delayed a 4 MiB write to another file by 20 s.
+
+**Cause.** The mount copied a whole call before it had the file's stream, within 512 MiB for all calls. It did not look for AIO buffers.
+
+**Fix.** A call for which no copy fits at once is now a lazy write (`stream/write_data.h`): still one write of its stream, but loaded in
+chunks of 4 MiB while it is sent. No format changes, because recovery already drops a write that lacks a part.
+
+- A failed load, as for a killed caller, ends the stream. So the write holds its file's mutex, lets earlier writes finish first, and never
+  uses a page grant's stream. The mount then repeats the call as before: from a copy, or request by request.
+- A shard evicted a client that kept a revoked stream for 12 s, so a remote `stat` would have evicted the writer of 2 GiB. A client now
+  reports a large write that makes progress, which stops that timer. This also covers the libraries' large writes.
+- The kernel runs an AIO write within `io_submit`, so its `iocb` is among that call's arguments. The mount uses it if it is the only one
+  with the request's file, offset and data.
+- The inspection of an asynchronous append ran on the runtime's shared workers, where a page fault could block it. It now uses the buffer readers.
+
+**Tests.** `test_mount_large_writes.py`, whose full pool and stall cases failed before, and `lazy_write_test.cc`.
+
+**Cost.** Up to 256 MiB more memory; one write of 2 GiB peaked at 58 MiB resident. Each AIO write of 256 bytes or more reads its whole batch.
+Another client's `stat` waits for the whole write, as for any write in flight: 13 s for 2 GiB on a loaded machine. Lazy writes that
+stall after their first chunk, 16 or more at once, still delay other lazy writes.
+
+## Without ptrace access, no fix exists
+
+`fuse_direct_io` sends a request only after the previous reply, and ends with `return res > 0 ? res : err`. `fuse_write_in` has no
+field for the call's length. So the first request of a large call equals a complete call of that size, which must succeed if it fits,
+and after that success no reply makes the call fail.
