@@ -168,6 +168,11 @@ def _call_function(name: str, *arguments: object, results: list[int] | None = No
     return result
 
 
+def is_call_error(error: BaseException | None) -> bool:
+    """Return whether `error` is a call's result, as opposed to a signal handler's exception."""
+    return isinstance(error, OSError) and error.errno is not None
+
+
 def encode_string(text: PathArgument) -> bytes:
     """Encode a path or name. C would truncate one that contains NUL."""
     encoded_text = os.fsencode(text)
@@ -193,13 +198,18 @@ def resolve_config_path(config_path: PathArgument | None) -> str:
 class Handle:
     """Owns a C handle, and raises ValueError where C has undefined behavior."""
 
-    def __init__(self, pointer: c_void_p, destructor_name: str) -> None:
+    def __init__(self, pointer: c_void_p, destructor_name: str, parent: "Handle | None") -> None:
+        """Closing `parent` closes this handle before it frees its own."""
         self._pointer = pointer
         self._destructor_name = destructor_name
         self._process_id = os.getpid()
         self._condition = threading.Condition()
         self._calling_thread_ids: dict[object, int] = {}  # By call.
         self.is_closed = False
+        self._children: set[Handle] = set()
+        self._parent = parent
+        if parent is not None:
+            parent._children.add(self)
 
     def call_function(self, name: str, *arguments: object, results: list[int] | None = None) -> int:
         """Call epochfs_`name` with this handle and `arguments`. A failure raises OSError."""
@@ -243,19 +253,31 @@ class Handle:
         if self.is_inherited():
             return
         with self._condition:
-            if threading.get_ident() in list(self._calling_thread_ids.values()):
+            if self._has_call_of_current_thread():
                 raise RuntimeError("a signal handler cannot close the connection during a call")
             self.is_closed = True
             self._condition.wait_for(lambda: not self._calling_thread_ids)
+            for child in list(self._children):
+                child.close()
             pointer, self._pointer = self._pointer, c_void_p()
             if pointer:
                 _call_function(self._destructor_name, pointer)
+        if self._parent is not None:
+            self._parent._children.discard(self)
+
+    def _has_call_of_current_thread(self) -> bool:
+        return any(
+            threading.get_ident() in list(handle._calling_thread_ids.values())
+            for handle in [self, *self._children]
+        )
 
 
-def create_handle(create: Callable[[object], int], destructor_name: str) -> Handle:
+def create_handle(
+    create: Callable[[object], int], destructor_name: str, parent: Handle | None = None
+) -> Handle:
     """Pass `create` the address for a new C handle, which is freed after an exception."""
     pointer = c_void_p()
-    handle = Handle(pointer, destructor_name)
+    handle = Handle(pointer, destructor_name, parent)
     try:
         create(ctypes.byref(pointer))
     except BaseException:  # A signal handler may raise after the call has succeeded.

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
+from ._library import is_call_error
+
 _THREAD_COUNT = 16
 _MAX_PENDING_COUNT = 4 * _THREAD_COUNT
 
@@ -16,6 +18,7 @@ class TaskBatch:
         self._ignored_errors = ignored_errors
         self._pool = ThreadPoolExecutor(_THREAD_COUNT)
         self._pending: deque[tuple[Future[None], set[str]]] = deque()
+        self._task_error: BaseException | None = None
 
     def add_task(self, function: Callable[[], None], *paths: str) -> None:
         """Start `function` once the earlier tasks that use one of `paths` have ended."""
@@ -29,6 +32,7 @@ class TaskBatch:
         error = self._pending[0][0].exception()
         self._pending.popleft()
         if error is not None and not isinstance(error, self._ignored_errors):
+            self._task_error = error
             raise error
 
     def __enter__(self) -> Self:
@@ -41,5 +45,6 @@ class TaskBatch:
         except BaseException as task_error:
             error = task_error
             raise
-        finally:  # After a KeyboardInterrupt, the running tasks may wait indefinitely.
-            self._pool.shutdown(wait=isinstance(error, Exception), cancel_futures=True)
+        finally:  # After a signal handler's exception, the running tasks may wait indefinitely.
+            should_wait = error is self._task_error or is_call_error(error)
+            self._pool.shutdown(wait=should_wait, cancel_futures=True)

@@ -20,6 +20,7 @@ from ._library import (
     connect_handle,
     encode_string,
 )
+from ._text_file import TextFile
 from .file import RawFile
 
 _FLAGS_BY_MODE = {
@@ -129,7 +130,7 @@ class Client(HandleOwner):
             buffered_file = io.BufferedWriter(self.open_raw(path, flags), _WRITE_ONLY_BUFFER_SIZE)
         file: IO[Any] = buffered_file
         if "b" not in mode:
-            file = io.TextIOWrapper(buffered_file, encoding, errors, newline)
+            file = TextFile(buffered_file, encoding, errors, newline)
         self._open_files.add(file)
         return file
 

@@ -53,22 +53,14 @@ class FeedBatch:
         return list(self)
 
 
-def _close_handles(reader_handles: set[Handle], feed_handle: Handle) -> None:
-    for handle in list(reader_handles):
-        handle.close()
-        reader_handles.discard(handle)
-    feed_handle.close()
-
-
 class Feed(HandleOwner):
     """A thread-safe connection to the change feed."""
 
     def __init__(self, config_path: PathArgument | None = None) -> None:
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
         self._handle = connect_handle("feed_connect", "feed_disconnect", config_path)
-        self._reader_handles: set[Handle] = set()
         # An unreachable connection would renew its consumers' leases until the process ends.
-        weakref.finalize(self, _close_handles, self._reader_handles, self._handle).atexit = False
+        weakref.finalize(self, self._handle.close).atexit = False
 
     @property
     def shard_count(self) -> int:
@@ -132,7 +124,7 @@ class Feed(HandleOwner):
 
     def close(self) -> None:
         """Close the readers and the connection."""
-        _close_handles(self._reader_handles, self._handle)
+        super().close()
 
     def _open_reader_handle(self, consumer: str, options: FeedReaderOptions) -> Handle:
         open_reader = functools.partial(
@@ -141,13 +133,7 @@ class Feed(HandleOwner):
             encode_string(consumer),
             ctypes.byref(options),
         )
-        handle = create_handle(open_reader, "feed_close_reader")
-        self._reader_handles.add(handle)
-        return handle
-
-    def _close_reader_handle(self, handle: Handle) -> None:
-        handle.close()
-        self._reader_handles.discard(handle)
+        return create_handle(open_reader, "feed_close_reader", self._handle)
 
 
 class FeedReader(HandleOwner):
@@ -161,6 +147,7 @@ class FeedReader(HandleOwner):
         self._cursors = cursors + [0] * (feed.shard_count - len(cursors))
         self._options = options
         self._lock = threading.RLock()  # A batch and its cursor are the results of two C calls.
+        self._is_close_requested = False
         self._handle = self._open_handle()
 
     @property
@@ -189,7 +176,8 @@ class FeedReader(HandleOwner):
         self._feed.acknowledge_records(self._consumer, batch.shard, batch.last_record)
 
     def close(self) -> None:
-        self._feed._close_reader_handle(self._handle)
+        self._is_close_requested = True
+        super().close()
 
     def __iter__(self) -> Iterator[FeedBatch]:
         while True:
@@ -213,9 +201,11 @@ class FeedReader(HandleOwner):
         return batch
 
     def _reopen_handle(self) -> None:
-        if self._handle in self._feed._reader_handles:
-            self.close()
+        if not self.closed:
+            self._handle.close()
             self._handle = self._open_handle()
+            if self._is_close_requested:  # Another thread has closed the previous handle.
+                self._handle.close()
 
     def _open_handle(self) -> Handle:
         self._options.cursors = (ctypes.c_uint64 * len(self._cursors))(*self._cursors)

@@ -8,7 +8,7 @@ import os
 import threading
 from typing import TYPE_CHECKING
 
-from ._library import Attributes, Handle, PathArgument, check_range, encode_string
+from ._library import Attributes, Handle, PathArgument, check_range, encode_string, is_call_error
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -96,7 +96,7 @@ class RawFile(io.RawIOBase):
             except BaseException as error:
                 # A signal handler's exception leaves the outcome unknown. A buffered file would
                 # repeat the write at its close, which waits again and duplicates an append.
-                if not isinstance(error, OSError) or error.errno is None:
+                if not is_call_error(error):
                     self.close()
                 raise
 

@@ -18,7 +18,20 @@ from fsspec import AbstractFileSystem
 from ._library import Attributes
 from ._shared_client import ConnectionContext, get_shared_client
 from ._task_batch import TaskBatch
+from ._text_file import TextFile
 from .client import Client
+
+_PATH_ERRNOS = errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG
+
+
+@contextlib.contextmanager
+def _suppress_path_errors() -> Iterator[None]:
+    """Suppress only errors about the path, since another one does not show that it is missing."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _PATH_ERRNOS:
+            raise
 
 
 class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has no type hints.
@@ -49,6 +62,29 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
             return self._describe_entry(path, self.client.stat(path)) | {"islink": True}
         return self._describe_entry(path, attributes)
 
+    # The inherited `exists`, `isfile`, `isdir` and `walk` take any error for a missing entry.
+    def exists(self, path: str, **options: Any) -> bool:
+        return self._find_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._find_type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._find_type(path) == "directory"
+
+    def walk(self, path: str, *arguments: Any, **options: Any) -> Iterator[Any]:
+        listing_errors: list[OSError] = []
+        yield from super().walk(path, *arguments, **options | {"listing_errors": listing_errors})
+        for error in listing_errors:
+            with _suppress_path_errors():
+                raise error
+
+    def _find_type(self, path: str) -> str | None:
+        with _suppress_path_errors():
+            if "\0" not in self._strip_protocol(path):
+                return str(self.info(path)["type"])
+        return None
+
     def lexists(self, path: str, **options: Any) -> bool:
         return self._find_entry(self._strip_protocol(path)) is not None
 
@@ -62,7 +98,7 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         is_link = stat.S_ISLNK(attributes.mode)
         if is_link:
             # In a listing, a link to a directory stays a link, so `walk` does not follow it.
-            with contextlib.suppress(OSError):
+            with _suppress_path_errors():
                 if stat.S_ISREG((target := self.client.stat(path)).mode):
                     attributes = target
         type_names = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
@@ -76,7 +112,13 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         }
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
-        path = self._strip_protocol(path)
+        try:
+            return self._list_entries(self._strip_protocol(path), detail)
+        except OSError as error:
+            options.get("listing_errors", []).append(error)  # For `walk`.
+            raise
+
+    def _list_entries(self, path: str, detail: bool) -> list[Any]:
         try:
             if not detail:
                 return [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
@@ -226,6 +268,12 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         else:
             with self._open(path1, "rb") as source, self._open(path2, "wb") as target:
                 shutil.copyfileobj(source, target)
+
+    def open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        file = super().open(path, mode, *arguments, **options)
+        if "b" in mode:
+            return file
+        return TextFile(file.detach(), file.encoding, file.errors, options.get("newline"))
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if not autocommit and mode != "rb":

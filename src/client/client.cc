@@ -58,13 +58,13 @@ const PathProtections& Client::path_protections() const {
 
 Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId parent,
                                             std::string_view name, Freshness freshness) {
-  return supervisor_->RunQuery([=, &caller](ClientInstance& instance) {
+  return supervisor_->RunRepeatableQuery([=, &caller](ClientInstance& instance) {
     return instance.namespace_reader().Lookup(caller, parent, name, freshness);
   });
 }
 
 Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness) {
-  return supervisor_->RunQuery([=](ClientInstance& instance) {
+  return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {
     return instance.namespace_reader().GetAttributes(inode, freshness);
   });
 }
@@ -98,13 +98,13 @@ void Client::SetReadReleaseHandler(std::function<void(InodeId)> handler) {
 
 Task<Result<DirectoryPage>> Client::ReadDirectory(const Credentials& caller, InodeId directory,
                                                   uint64_t cookie, bool should_prefetch) {
-  return supervisor_->RunQuery([=, &caller](ClientInstance& instance) {
+  return supervisor_->RunRepeatableQuery([=, &caller](ClientInstance& instance) {
     return instance.namespace_reader().ReadDirectory(caller, directory, cookie, should_prefetch);
   });
 }
 
 Task<Result<std::string>> Client::ReadSymlink(InodeId inode) {
-  return supervisor_->RunQuery(
+  return supervisor_->RunRepeatableQuery(
       [=](ClientInstance& instance) { return instance.namespace_reader().ReadSymlink(inode); });
 }
 
@@ -175,7 +175,7 @@ Task<Result<std::string>> Client::GetXattr(const Credentials& caller, InodeId in
                                            std::string_view name) {
   if (name.empty()) co_return MakeError(ErrorCode::kOutOfRange, "the attribute name is empty");
   CO_ASSIGN_OR_RETURN(const pb::GetXattrResponse response,
-                      co_await supervisor_->RunQuery([&](ClientInstance& instance) {
+                      co_await supervisor_->RunRepeatableQuery([&](ClientInstance& instance) {
                         return instance.namespace_reader().GetXattr(caller, inode, name);
                       }));
   co_return response.value();
@@ -184,7 +184,7 @@ Task<Result<std::string>> Client::GetXattr(const Credentials& caller, InodeId in
 Task<Result<std::vector<std::string>>> Client::ListXattrs(const Credentials& caller,
                                                           InodeId inode) {
   CO_ASSIGN_OR_RETURN(const pb::GetXattrResponse response,
-                      co_await supervisor_->RunQuery([&](ClientInstance& instance) {
+                      co_await supervisor_->RunRepeatableQuery([&](ClientInstance& instance) {
                         return instance.namespace_reader().GetXattr(caller, inode, /*name=*/{});
                       }));
   co_return std::vector(response.names().begin(), response.names().end());
@@ -333,7 +333,8 @@ void Client::SetRequestQueueProbe(std::function<bool()> probe) {
 }
 
 Task<Result<SpaceUsage>> Client::GetSpaceUsage() {
-  return supervisor_->RunQuery([](ClientInstance& instance) { return instance.GetSpaceUsage(); });
+  return supervisor_->RunRepeatableQuery(
+      [](ClientInstance& instance) { return instance.GetSpaceUsage(); });
 }
 
 }  // namespace epochfs

@@ -42,7 +42,18 @@ class InstanceSupervisor {
     co_return *std::move(result);
   }
 
-  // The same, but the task continues if the caller is cancelled, so it must own its arguments.
+  // The same for an `operation` without an open file, which the next instance can repeat.
+  template <typename Operation>
+  TaskOf<Operation> RunRepeatableQuery(Operation operation) {
+    while (true) {
+      if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());
+      auto result = co_await queries_.Run(operation(*instance_));
+      if (result) co_return *std::move(result);
+      if (!is_running_) co_return MakeEvictionError();
+    }
+  }
+
+  // Like RunQuery, but the task continues if the caller is cancelled, so it must own its arguments.
   template <typename Operation>
   TaskOf<Operation> RunMutation(Operation operation) {
     if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());

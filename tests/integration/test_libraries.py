@@ -353,6 +353,37 @@ def test_keyboard_interrupt_ends_calls_while_servers_are_paused(cluster: Cluster
                 assert file.read() in ("", "line\n")
 
 
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, TimeoutError])
+def test_fsspec_raises_the_error_of_a_signal_handler(
+    cluster: Cluster, tmp_path: Path, error_type: type[BaseException]
+) -> None:
+    def raise_error(*_: object) -> None:
+        raise error_type()
+
+    with Client(cluster.config_path) as writer, writer.open("/file", "wb") as file:
+        file.write(b"content")
+    (tmp_path / "source").touch()
+    file_system = EpochFileSystem(str(cluster.config_path))
+    calls: list[Callable[[str], object]] = [
+        file_system.exists,
+        file_system.isfile,
+        file_system.isdir,
+        lambda path: list(file_system.walk(path)),
+        lambda path: file_system.touch(path, truncate=False),
+        lambda path: file_system.put([str(tmp_path / "source")], [f"{path}.new"]),
+    ]
+    server_names = cluster.list_node_names("metadata")
+    with file_system.client:
+        cluster.pause_nodes(*server_names)
+        try:
+            for call in calls:
+                with handle_signal_after_delay(raise_error), pytest.raises(error_type):
+                    call("/file")
+        finally:
+            cluster.resume_nodes(*server_names)
+        assert file_system.cat_file("/file") == b"content"
+
+
 def test_listing_succeeds_while_the_directory_is_replaced(
     client: Client, shared_cluster: Cluster
 ) -> None:

@@ -132,6 +132,23 @@ TEST_F(FileIoTest, EvictionFailsOpenFilesAndKeepsTheirWrites) {
   });
 }
 
+TEST_F(FileIoTest, PathQueryContinuesAfterAnEviction) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await WriteFile(second_, "file", "content"));
+    for (SimulatedProcess* server : cluster_.metadata_servers()) server->Pause();
+    TaskScope queries;
+    queries.Spawn([&]() -> Task<> { EXPECT_OK(co_await StatPath(first_, "file")); });
+    queries.Spawn([&]() -> Task<> {
+      EXPECT_OK(co_await first_.ReadDirectory(GetSuperuser(), kRootInodeId, /*cookie=*/0));
+    });
+    CO_ASSERT_OK(co_await cluster_.client().Blocklist({first_.instance_id()}));
+    CO_ASSERT_TRUE(co_await simulator_.WaitUntil(
+        [&] { return simulator_.GetTracePointCount("client.evicted") > 0; }, 1min));
+    for (SimulatedProcess* server : cluster_.metadata_servers()) server->Resume();
+    co_await queries.Join();
+  });
+}
+
 TEST_F(FileIoTest, StopCommitsOpenFilesSoThatNobodyWaitsForALease) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const FileHandle file,

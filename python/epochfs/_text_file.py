@@ -1,0 +1,36 @@
+"""Text files that threads can share."""
+
+import functools
+import io
+import threading
+from collections.abc import Callable
+from typing import IO, Any
+
+
+def _add_locking(method: Callable[..., Any]) -> Any:
+    @functools.wraps(method)
+    def call_with_lock(file: "TextFile", *arguments: object) -> Any:
+        with file._lock:
+            return method(file, *arguments)
+
+    return call_with_lock
+
+
+class TextFile(io.TextIOWrapper):
+    """A TextIOWrapper corrupts its pending text if a thread enters it while another one waits."""
+
+    def __init__(
+        self, buffer: IO[bytes], encoding: str, errors: str | None, newline: str | None
+    ) -> None:
+        self._lock = threading.RLock()  # These methods call each other.
+        super().__init__(buffer, encoding, errors, newline)
+
+    # Iteration, `readlines` and `writelines` call these methods.
+    read = _add_locking(io.TextIOWrapper.read)
+    readline = _add_locking(io.TextIOWrapper.readline)
+    write = _add_locking(io.TextIOWrapper.write)
+    flush = _add_locking(io.TextIOWrapper.flush)
+    seek = _add_locking(io.TextIOWrapper.seek)
+    tell = _add_locking(io.TextIOWrapper.tell)
+    truncate = _add_locking(io.TextIOWrapper.truncate)
+    close = _add_locking(io.TextIOWrapper.close)
