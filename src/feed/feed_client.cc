@@ -141,7 +141,9 @@ Task<> FeedClient::RunLeaseRenewal(std::string name, ShardId shard_id) {
 }
 
 Task<Result<std::vector<pb::FeedStatus>>> FeedClient::GetStatus() {
-  return CallEveryShard(kGetFeedStatus, pb::GetFeedStatusRequest());
+  pb::GetFeedStatusRequest request;
+  request.set_should_apply_decisions(true);
+  return CallEveryShard(kGetFeedStatus, std::move(request));
 }
 
 Task<Result<pb::FeedStatus>> FeedClient::GetShardStatus(ShardId shard_id) {

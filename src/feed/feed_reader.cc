@@ -80,6 +80,7 @@ bool FeedReader::AreDependenciesMet(const pb::FeedRecord& record) const {
 }
 
 bool FeedReader::IsDeliverable(const Shard& shard) const {
+  if (shard.is_start_unacknowledged) return true;
   return !shard.fetched || (!shard.fetched->records.empty() && IsNeeded(shard, shard.cursor + 1) &&
                             AreDependenciesMet(*shard.fetched->records.front()));
 }
@@ -130,7 +131,8 @@ void FeedReader::StartFetches() {
     Shard& shard = shards_[index];
     if (shard.is_fetching || !shard.fetched || !shard.fetched->records.empty()) continue;
     if (IsSelected(index)) {
-      if (IsNeeded(shard, shard.cursor + 1)) fetches_.Spawn(RunFetch(shard, FetchBatch(shard)));
+      if (IsNeeded(shard, shard.cursor + 1))
+        fetches_.Spawn(RunFetch(shard, FetchBatch(ShardId{index})));
     } else if (shard.cursor < shard.required_record && !options_.shard_id &&
                (!options_.should_stop_at_end || !shard.end_record)) {
       fetches_.Spawn(RunFetch(shard, FetchAcknowledgedRecord(ShardId{index})));
@@ -146,7 +148,14 @@ Task<> FeedReader::RunFetch(Shard& shard, Task<Result<FeedBatch>> fetch) {
   state_changed_.NotifyAll();
 }
 
-Task<Result<FeedBatch>> FeedReader::FetchBatch(Shard& shard) {
+Task<Result<FeedBatch>> FeedReader::FetchBatch(ShardId shard_id) {
+  Shard& shard = shards_[ToInteger(shard_id)];
+  if (options_.worker_count > 1 && !shard.end_record && shard.cursor > 0) {
+    CO_ASSIGN_OR_RETURN(const pb::FeedStatus status, co_await client_.GetShardStatus(shard_id));
+    CO_ASSIGN_OR_RETURN(const uint64_t acknowledged_record, FindAcknowledgedRecord(status));
+    shard.is_start_unacknowledged =
+        acknowledged_record < shard.cursor && shard.cursor <= status.last_record();
+  }
   // The first reply has the cursor, which a record of another shard may be waiting for.
   const bool should_wait = shard.end_record && !options_.should_stop_at_end;
   FeedBatch& batch = shard.unresolved;
@@ -171,10 +180,14 @@ Task<Result<FeedBatch>> FeedReader::FetchAcknowledgedRecord(ShardId shard_id) {
   if (shard.end_record) co_await client_.rpc().runtime().Sleep(kAcknowledgementPollInterval);
   CO_ASSIGN_OR_RETURN(const pb::FeedStatus status, co_await client_.GetShardStatus(shard_id));
   shard.end_record = status.last_record();
-  const auto cursor = std::ranges::find(status.cursors(), name_, &pb::FeedCursor::consumer_name);
-  if (cursor == status.cursors().end()) co_return MakeUnknownConsumerError(name_);
-  shard.cursor = cursor->acknowledged_record();
+  CO_ASSIGN_OR_RETURN(shard.cursor, FindAcknowledgedRecord(status));
   co_return FeedBatch{};
+}
+
+Result<uint64_t> FeedReader::FindAcknowledgedRecord(const pb::FeedStatus& status) const {
+  const auto cursor = std::ranges::find(status.cursors(), name_, &pb::FeedCursor::consumer_name);
+  if (cursor == status.cursors().end()) return MakeUnknownConsumerError(name_);
+  return cursor->acknowledged_record();
 }
 
 std::optional<ShardId> FeedReader::ChooseShard() {
@@ -190,6 +203,8 @@ std::optional<ShardId> FeedReader::ChooseShard() {
 
 Result<ShardBatch> FeedReader::TakeBatch(ShardId shard_id) {
   Shard& shard = shards_[ToInteger(shard_id)];
+  if (shard.fetched && std::exchange(shard.is_start_unacknowledged, false))
+    return ShardBatch{{}, shard_id, shard.cursor};
   ASSIGN_OR_RETURN(FeedBatch batch, std::exchange(shard.fetched, {}));
   const auto end = std::ranges::find_if(batch.records, [&](const pb::FeedRecord* record) {
     return !IsNeeded(shard, record->record()) || !AreDependenciesMet(*record);

@@ -64,6 +64,8 @@ class FeedReader {
     Result<FeedBatch> fetched;           // The records after `cursor`, or an undelivered error.
     FeedBatch unresolved;                // Read, but still without paths.
     bool is_fetching = false;
+    // Other workers wait for the acknowledgement of `cursor`, so an empty batch delivers it again.
+    bool is_start_unacknowledged = false;
   };
 
   bool IsSelected(uint32_t shard_index) const;
@@ -75,8 +77,9 @@ class FeedReader {
   Task<> RunShardDiscovery();
   void StartFetches();
   Task<> RunFetch(Shard& shard, Task<Result<FeedBatch>> fetch);
-  Task<Result<FeedBatch>> FetchBatch(Shard& shard);
+  Task<Result<FeedBatch>> FetchBatch(ShardId shard_id);
   Task<Result<FeedBatch>> FetchAcknowledgedRecord(ShardId shard_id);
+  Result<uint64_t> FindAcknowledgedRecord(const pb::FeedStatus& status) const;
   std::optional<ShardId> ChooseShard();
   Result<ShardBatch> TakeBatch(ShardId shard_id);
 

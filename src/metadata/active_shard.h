@@ -65,7 +65,7 @@ class ActiveShard : public ShardServices {
   QuotaService quota_service_{shard_, inodes_, capabilities_, allowances_,
                               streams_.admitted_writes()};
   QuotaAuthority quota_authority_{shard_};
-  FeedService feed_service_{shard_};
+  FeedService feed_service_{shard_, [this] { return inodes_.locks().ApplyDecisions({}); }};
   TaskScope background_tasks_;
 };
 

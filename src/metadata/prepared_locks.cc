@@ -32,6 +32,10 @@ void PreparedLocks::Release(const NamespaceLock& lock) {
   states_.erase(found);
 }
 
+Task<> PreparedLocks::ApplyDecisions(std::optional<InodeId> inode_id) {
+  if (!inode_id || HasConflict({.inode_id = *inode_id})) co_await decision_applier_(inode_id);
+}
+
 Task<> PreparedLocks::WaitForRelease(Key key) {
   if (const auto found = states_.find(key); found != states_.end()) {
     co_await found->second.released.Wait();

@@ -2,6 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -39,6 +41,14 @@ class PreparedLocks {
   void Acquire(const NamespaceLock& lock);
   void Release(const NamespaceLock& lock);
 
+  // An operation returns at its coordinator's decision, so work that ignores these locks could miss
+  // it. This applies the decided transactions that lock `inode_id` exclusively, or all of them. It
+  // waits for their coordinators' replies, but for no undecided transaction.
+  Task<> ApplyDecisions(std::optional<InodeId> inode_id);
+  void set_decision_applier(std::function<Task<>(std::optional<InodeId>)> applier) {
+    decision_applier_ = std::move(applier);
+  }
+
   // How often CheckAvailable has failed.
   uint64_t conflict_count() const { return conflict_count_; }
 
@@ -54,6 +64,7 @@ class PreparedLocks {
 
   absl::node_hash_map<Key, State> states_;
   uint64_t conflict_count_ = 0;
+  std::function<Task<>(std::optional<InodeId>)> decision_applier_;
 };
 
 }  // namespace epochfs

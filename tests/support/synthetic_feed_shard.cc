@@ -42,7 +42,8 @@ pb::FeedRecord MakeRecord(const ShardContext& shard, uint64_t counter) {
 
 class SyntheticFeedShard : public ShardServices {
  public:
-  explicit SyntheticFeedShard(ShardContext& shard) : shard_(shard), feed_(shard) {}
+  explicit SyntheticFeedShard(ShardContext& shard)
+      : shard_(shard), feed_(shard, []() -> Task<> { co_return; }) {}
 
   static void RegisterMethods(const ShardRoutes<SyntheticFeedShard>& routes) {
     FeedService::RegisterMethods(routes.Select(&SyntheticFeedShard::feed_));

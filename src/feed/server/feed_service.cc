@@ -70,7 +70,8 @@ pb::FeedConsumerResponse MakeConsumerResponse(const ClusterMap& map) {
 
 }  // namespace
 
-FeedService::FeedService(const ShardContext& shard) : shard_(shard), archiver_(shard) {}
+FeedService::FeedService(const ShardContext& shard, std::function<Task<>()> apply_decisions)
+    : shard_(shard), apply_decisions_(std::move(apply_decisions)), archiver_(shard) {}
 
 Task<Status> FeedService::Start() {
   CO_RETURN_IF_ERROR(co_await JoinOlderShards(shard_));
@@ -224,6 +225,7 @@ Task<Result<pb::FeedStatus>> FeedService::GetFeedStatus(CallContext& /*context*/
                                                         pb::GetFeedStatusRequest& request) {
   CO_RETURN_IF_ERROR(
       co_await shard_.map_follower.WaitForEpoch(Epoch{request.min_epoch()}, kMaxFeedWait));
+  if (request.should_apply_decisions()) co_await apply_decisions_();
   pb::FeedStatus status;
   status.set_clock_ns(shard_.clock.latest_ns());
   if (request.should_journal_clock()) {
@@ -253,6 +255,7 @@ Task<Result<pb::ReadFeedResponse>> FeedService::ReadFeed(CallContext& context,
   CO_RETURN_IF_ERROR(ValidateConsumerName(request.consumer_name()));
   Runtime& runtime = shard_.runtime;
   const Duration max_wait = std::min<Duration>(request.max_wait_ms() * 1ms, kMaxFeedWait);
+  if (max_wait == 0s) co_await apply_decisions_();  // The reader may stop at last_record.
   pb::ReadFeedResponse response;
   response.set_arrival_time_ns(shard_.clock.GenerateTimestamp());
   const auto select_records = [&](Transaction& transaction) -> Status {

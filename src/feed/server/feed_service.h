@@ -11,7 +11,8 @@ namespace epochfs {
 // feed/feed_methods.h states the contract of each handler.
 class FeedService {
  public:
-  explicit FeedService(const ShardContext& shard);
+  // `apply_decisions` adds this shard's records of the cross-shard operations that have returned.
+  FeedService(const ShardContext& shard, std::function<Task<>()> apply_decisions);
 
   static void RegisterMethods(const ShardRoutes<FeedService>& routes);
   // Await it before the shard's first mutation.
@@ -43,6 +44,7 @@ class FeedService {
                        pb::ReadFeedResponse& response, BytesList& payload) const;
 
   ShardContext shard_;
+  std::function<Task<>()> apply_decisions_;
   ConsumerLeases leases_;
   FeedArchiver archiver_;
 };

@@ -207,6 +207,7 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
   if (request.should_close() && last_seen_epoch > shard_.map().epoch()) {
     CO_RETURN_IF_ERROR(co_await shard_.map_follower.WaitForEpoch(last_seen_epoch, kEpochTimeout));
   }
+  co_await inodes_.locks().ApplyDecisions(inode_id);  // The feed record has the file's link.
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::CommitStreamResponse& response) -> Status {
     RETURN_IF_ERROR(GetWriteGrant(context, inode_id, stream_id));

@@ -41,6 +41,12 @@ std::optional<pb::FeedRecord> DescribeSteps(const pb::ShardSteps& steps) {
 
 }  // namespace
 
+Participant::Participant(const ShardContext& context, InodeTable& inodes,
+                         CapabilityTable& capabilities, StepExecutor& steps)
+    : context_(context), inodes_(inodes), capabilities_(capabilities), steps_(steps) {
+  inodes_.locks().set_decision_applier(std::bind_front(&Participant::FetchDecisions, this));
+}
+
 Task<Status> Participant::Start() {
   CO_ASSIGN_OR_RETURN(const auto rows, co_await LoadPartition<pb::PreparedTransaction>(
                                            context_.store, kPreparedPartition));
@@ -115,7 +121,8 @@ Result<pb::PreparedTransaction> Participant::PrepareSteps(Transaction& transacti
 Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
                                         const pb::CommitDecision& decision) {
   const std::string key = EncodeTransactionKey(id);
-  co_return co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+  uint64_t decision_count = 0;
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(auto prepared,
                      GetMessage<pb::PreparedTransaction>(transaction, kPreparedPartition, key));
     if (!prepared) return {};
@@ -125,13 +132,16 @@ Task<Status> Participant::ApplyDecision(const pb::CrossShardId& id,
     if (is_committed) RETURN_IF_ERROR(CommitSteps(transaction, prepared->steps(), decision));
     transaction.Delete(kPreparedPartition, key);
     transaction.DeferWrites();
-    transaction.OnCommit([this, is_committed, finished = *std::move(prepared)] {
+    transaction.OnCommit([&, is_committed, finished = *std::move(prepared)] {
       context_.runtime.ReachTracePoint(is_committed ? "transaction.committing"
                                                     : "transaction.aborting");
       ReleaseLocks(finished);
+      decision_count = ++applied_decision_count_;
     });
     return {};
-  });
+  }));
+  durable_decision_count_ = std::max(durable_decision_count_, decision_count);
+  co_return {};
 }
 
 Status Participant::CommitSteps(Transaction& transaction, pb::ShardSteps steps,
@@ -149,30 +159,56 @@ Status Participant::CommitSteps(Transaction& transaction, pb::ShardSteps steps,
 
 void Participant::AcquireLocks(const pb::PreparedTransaction& prepared) {
   for (const NamespaceLock& lock : ListLocks(prepared.steps())) inodes_.locks().Acquire(lock);
-  prepared_keys_.insert(EncodeTransactionKey(prepared.id()));
+  prepared_transactions_.emplace(EncodeTransactionKey(prepared.id()), prepared);
   tasks_.Spawn(PollDecision(prepared.id()));
 }
 
 void Participant::ReleaseLocks(const pb::PreparedTransaction& prepared) {
   for (const NamespaceLock& lock : ListLocks(prepared.steps())) inodes_.locks().Release(lock);
-  prepared_keys_.erase(EncodeTransactionKey(prepared.id()));
+  prepared_transactions_.erase(EncodeTransactionKey(prepared.id()));
 }
 
 Task<> Participant::PollDecision(pb::CrossShardId id) {
   while (true) {
     co_await context_.runtime.Sleep(kDecisionPollInterval);
-    if (!prepared_keys_.contains(EncodeTransactionKey(id))) co_return;
-    kDecisionPollCount.Increment();
-    pb::GetDecisionRequest request;
-    *request.mutable_id() = id;
-    const auto response =
-        co_await CallPeerShard(context_, ShardId{id.coordinator_shard()}, kGetDecision, request);
-    if (!response || response->is_pending()) continue;
-    if (const Status status = co_await ApplyDecision(id, response->decision()); !status) {
-      LOG(kError, "shard={} cannot finish transaction {}: {}", context_.shard_id,
-          id.ShortDebugString(), status.error().message);
-    }
+    if (!prepared_transactions_.contains(EncodeTransactionKey(id))) co_return;
+    co_await FetchDecision(id);
   }
+}
+
+Task<> Participant::FetchDecision(pb::CrossShardId id) {
+  kDecisionPollCount.Increment();
+  pb::GetDecisionRequest request;
+  *request.mutable_id() = id;
+  const auto response =
+      co_await CallPeerShard(context_, ShardId{id.coordinator_shard()}, kGetDecision, request);
+  if (!response || response->is_pending()) co_return;
+  if (const Status status = co_await ApplyDecision(id, response->decision()); !status) {
+    LOG(kError, "shard={} cannot finish transaction {}: {}", context_.shard_id,
+        id.ShortDebugString(), status.error().message);
+  }
+}
+
+Task<> Participant::FetchDecisions(std::optional<InodeId> inode_id) {
+  const auto is_inode_lock = [&](const NamespaceLock& lock) {
+    return lock.inode_id == inode_id && lock.mode == LockMode::kExclusive;
+  };
+  TaskScope fetches;
+  std::vector<pb::CrossShardId> ids;
+  for (const auto& [key, prepared] : prepared_transactions_) {
+    if (!inode_id || std::ranges::any_of(ListLocks(prepared.steps()), is_inode_lock))
+      ids.push_back(prepared.id());
+  }
+  for (const pb::CrossShardId& id : ids) fetches.Spawn(FetchDecision(id));
+  co_await fetches.Join();
+
+  const uint64_t decision_count = applied_decision_count_;
+  if (durable_decision_count_ >= decision_count) co_return;
+  const Status status = co_await context_.store.Execute([](Transaction& transaction) -> Status {
+    transaction.DependOnEarlierWrites();
+    return {};
+  });
+  if (status) durable_decision_count_ = std::max(durable_decision_count_, decision_count);
 }
 
 }  // namespace epochfs

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_map.h>
 
 #include "metadata/namespace/step_executor.h"
 #include "rpc/rpc_server.h"
@@ -14,8 +14,7 @@ namespace epochfs {
 class Participant {
  public:
   Participant(const ShardContext& context, InodeTable& inodes, CapabilityTable& capabilities,
-              StepExecutor& steps)
-      : context_(context), inodes_(inodes), capabilities_(capabilities), steps_(steps) {}
+              StepExecutor& steps);
 
   // Restores the locks of the prepared transactions.
   Task<Status> Start();
@@ -37,12 +36,17 @@ class Participant {
   void ReleaseLocks(const pb::PreparedTransaction& prepared);
   // Asks the coordinator for the outcome of a transaction that stays prepared.
   Task<> PollDecision(pb::CrossShardId id);
+  Task<> FetchDecision(pb::CrossShardId id);
+  // Implements PreparedLocks::ApplyDecisions.
+  Task<> FetchDecisions(std::optional<InodeId> inode_id);
 
   const ShardContext& context_;
   InodeTable& inodes_;
   CapabilityTable& capabilities_;
   StepExecutor& steps_;
-  absl::flat_hash_set<std::string> prepared_keys_;
+  absl::btree_map<std::string, pb::PreparedTransaction> prepared_transactions_;  // By key.
+  uint64_t applied_decision_count_ = 0;
+  uint64_t durable_decision_count_ = 0;  // A lower bound.
   TaskScope tasks_;
 };
 

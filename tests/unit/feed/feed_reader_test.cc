@@ -101,5 +101,21 @@ TEST_F(FeedReaderTest, WorkerWaitsUntilAnotherAcknowledgesTheDependency) {
   EXPECT_EQ(cursors, last_records);
 }
 
+TEST_F(FeedReaderTest, WorkerThatResumesAfterUnacknowledgedRecordsGetsABatchToAcknowledge) {
+  ProduceDependentRecord(1);
+  ProduceDependentRecord(0);
+  cursors[1] = 1;
+  const FeedReaderOptions options{
+      .start_records = MakeStartRecords(cursors), .worker_index = 1, .worker_count = 2};
+  FeedReader resumed(*client, kConsumerName, options);
+  FeedReader dependent(*client, kConsumerName, {.worker_index = 0, .worker_count = 2});
+  ReadAvailableRecords(resumed);
+  ReadAvailableRecords(dependent);
+  EXPECT_EQ(cursors, last_records);
+
+  FeedReader acknowledged(*client, kConsumerName, options);
+  EXPECT_EQ(simulator.Run(acknowledged.ReadBatch(2s)).value().cursor, 0);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -25,6 +25,9 @@ class RecordContentTest : public testing::Test {
   // Returns the new records, and acknowledges them.
   std::vector<pb::FeedRecord> TakeRecords(const RecordFilter& filter = {}) {
     simulator.RunFor(30s);
+    return TakeCurrentRecords(filter);
+  }
+  std::vector<pb::FeedRecord> TakeCurrentRecords(const RecordFilter& filter = {}) {
     FeedClient& feed = fixture.feed_client();
     FeedReader reader(feed, NamespaceFixture::kConsumerName,
                       {.should_stop_at_end = true, .should_add_paths = true, .filter = filter});
@@ -51,11 +54,59 @@ class RecordContentTest : public testing::Test {
     return closes;
   }
 
+  // The participants learn the decision one second after the rename has returned.
+  void RenameWithDelayedDecision(const std::string& source, const std::string& target) {
+    simulator.RunFor(1s);
+    simulator.AddTracePointObserver(
+        [this, is_pending = true](SimulatedProcess& process, std::string_view name) mutable {
+          if (name != "transaction.decided" || !std::exchange(is_pending, false)) return;
+          for (const SimulatedProcess* server : fixture.cluster().metadata_servers())
+            simulator.network().Block(process, *server);
+        });
+    ASSERT_OK(simulator.Run(RenamePath(writer, source, target)));
+    simulator.driver().StartTimer(heal_timer, simulator.driver().GetDeadline(1s),
+                                  [this] { simulator.network().Heal(); });
+  }
+
   NamespaceFixture fixture{4};
   Simulator& simulator = fixture.simulator();
   Client& writer = fixture.cluster().AddClient();
   Client& other_client = *fixture.clients()[0];
+  Timer heal_timer;
 };
+
+TEST_F(RecordContentTest, WriteAfterAReturnedRenameHasTheNewPath) {
+  const FileHandle file = OpenFile(writer, "/a/file");
+  AppendByte(writer, file);
+  ASSERT_OK(simulator.Run(RenamePath(writer, "/a/file", "/b/file")));
+  RenameWithDelayedDecision("/b/file", "/c/file");
+  AppendByte(writer, file);
+  ASSERT_OK(writer.Close(file));
+  EXPECT_THAT(TakeCloses(), ElementsAre("CLOSED /c/file 2"));
+}
+
+TEST_F(RecordContentTest, ReadToTheEndHasBothPartsOfAReturnedRename) {
+  ASSERT_OK(simulator.Run(WriteFile(writer, "/a/file", "")));
+  RenameWithDelayedDecision("/a/file", "/b/file");
+  EXPECT_EQ(
+      std::ranges::count(TakeCurrentRecords(), pb::FeedRecord::ENTRY_ADD, &pb::FeedRecord::type),
+      1);
+}
+
+TEST_F(RecordContentTest, LastRecordsCoverAReturnedRename) {
+  const auto count_records = [&] {
+    uint64_t record_count = 0;
+    const auto shards = simulator.Run(fixture.feed_client().GetStatus()).value();
+    for (const pb::FeedStatus& shard : shards) record_count += shard.last_record();
+    return record_count;
+  };
+  ASSERT_OK(simulator.Run(WriteFile(writer, "/a/file", "")));
+  TakeRecords();
+  RenameWithDelayedDecision("/a/file", "/b/file");
+  const uint64_t record_count = count_records();
+  simulator.RunFor(30s);
+  EXPECT_EQ(count_records(), record_count);
+}
 
 TEST_F(RecordContentTest, OnlyTheLastCloseAfterWritingIsReported) {
   const FileHandle first = OpenFile(writer, "/a/file");
