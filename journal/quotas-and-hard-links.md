@@ -17,7 +17,7 @@ directories of all other links, on any shard.
 **Test.** `test_quota_is_refused_for_a_tree_with_a_hard_link_outside`.
 
 **Cost.** Such a tree gets no quota until the link is replaced by a copy. During a count, the authority holds the id of each file with
-several links. A quota from before this change is checked only if it is removed and set again.
+several links. Earlier quotas are [audited](quota-audit.md).
 
 **A link that is deleted during a refusal.** An independent test of this fix, by a model, found files outside the tree that kept the
 removed quota's id, and so had no limit: the removal walked only the tree. It now scans the shards if the quota still counts a file.

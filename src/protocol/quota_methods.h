@@ -27,5 +27,7 @@ inline constexpr Method<pb::AssignQuotaRequest, pb::AssignQuotaResponse> kAssign
     {435, "AssignQuota", Role::kServer}};
 inline constexpr Method<pb::ListOrphansRequest, pb::ListOrphansResponse> kListOrphans{
     {436, "ListOrphans", Role::kServer}};
+inline constexpr Method<pb::ReadAssignmentsRequest, pb::ReadAssignmentsResponse> kReadAssignments{
+    {437, "ReadAssignments", Role::kServer}};
 
 }  // namespace epochfs

@@ -37,7 +37,6 @@ EVICTION_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 REVOCATION_ERRORS = {"EIO", "EACCES"}
 REFUSAL_ERRORS = {"EINTR", "ESTALE"}
 SIZE_CHANGE_KINDS = {"append", "overwrite", "truncate"}
-CROSS_DIRECTORY_KINDS = {"rename", "rename_exclusive", "link", "hard_link", "replace", "move"}
 
 
 @dataclass(frozen=True)
@@ -93,19 +92,6 @@ def drop_refused_writes(operations: Iterable[Operation]) -> list[Operation]:
     calls = list(operations)
     histories = group_by_key(calls)
     return [call for call in calls if not is_allowed_refusal(call, histories[call.key])]
-
-
-def is_refused_by_quota_count(operation: Operation, interval_ns: tuple[int, int] | None) -> bool:
-    """A link or rename that overlaps a quota's count may give EXDEV. It must have no effect."""
-    if interval_ns is None or operation.error != "EXDEV" or operation.object_type == "xattr":
-        return False
-    if operation.kind.startswith("rename") and operation.name_index == operation.source_index:
-        return False  # The indexes select the directories.
-    start_ns, end_ns = interval_ns
-    is_overlapping = operation.start_ns < end_ns and start_ns < (operation.end_ns or 0)
-    # The "unlink" of a "directory" is a rename.
-    is_rename = (operation.object_type, operation.kind) == ("directory", "unlink")
-    return is_overlapping and (is_rename or operation.kind in CROSS_DIRECTORY_KINDS)
 
 
 def are_concurrent(first: Operation, second: Operation) -> bool:
@@ -169,16 +155,8 @@ def judge_history(
     may_fill_feed: bool = False,
     revoked_clients: Collection[int] = (),
     may_fill_pool: bool = False,
-    quota_count_interval_ns: tuple[int, int] | None = None,
 ) -> Report:
-    all_operations = read_operations(history_directory)
-    operations, refused_calls = [], []
-    for call in all_operations:
-        if not is_refused_by_quota_count(call, quota_count_interval_ns):
-            operations.append(call)
-        elif call.object_type != "entry":
-            # As with ENOSPC, only the call's temporary name may have feed records.
-            refused_calls.append(replace(call, error="ENOSPC"))
+    operations = read_operations(history_directory)
     entry_calls = [call for call in operations if call.object_type == "entry"]
     file_calls = [
         call for call in operations if call.object_type != "entry" and call.kind != "lock"
@@ -200,7 +178,7 @@ def judge_history(
     if summary_path.exists():
         summary = json.loads(summary_path.read_text())
         violations += check_feed_sequence(records, summary["record_ranges"])
-        violations += check_feed_changes(file_calls + refused_calls, records, summary["prefix"])
+        violations += check_feed_changes(file_calls, records, summary["prefix"])
         violations += check_feed_sizes(file_calls, records)
         scan_rows = list(read_json_lines(history_directory / SCAN_FILE))
         ordered_records = list(order_by_dependencies(records))
@@ -218,8 +196,8 @@ def judge_history(
     ]
     return Report(
         violations=violations,
-        operation_count=len(all_operations),
-        error_counts=dict(Counter(call.error for call in all_operations if call.error)),
+        operation_count=len(operations),
+        error_counts=dict(Counter(call.error for call in operations if call.error)),
         max_latency_s=max(latencies_ns, default=0) / 1e9,
         feed_record_count=sum(record.get("count", 1) for record in records),
         audit_event_counts=dict(audit_checker.event_counts),

@@ -29,7 +29,6 @@ class Scenario:
     mounts: list[Mount]
     evicted_clients: set[int] = field(default_factory=set)  # Indexes into `mounts`.
     revoked_clients: set[int] = field(default_factory=set)
-    quota_count_interval_ns: tuple[int, int] | None = None  # Of `quota set`, by monotonic_ns.
 
 
 def enable_audit_trace(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -58,14 +57,12 @@ def assert_no_violation(
     history_directory: Path,
     evicted_clients: Collection[int],
     revoked_clients: Collection[int] = (),
-    quota_count_interval_ns: tuple[int, int] | None = None,
 ) -> None:
     report = judge_history(
         history_directory,
         list_audit_paths(cluster),
         evicted_clients,
         revoked_clients=revoked_clients,
-        quota_count_interval_ns=quota_count_interval_ns,
     )
     print(json.dumps(asdict(report)))
     assert report.violations == []
@@ -112,6 +109,5 @@ def check_promises(
         history_directory,
         scenario.evicted_clients,
         scenario.revoked_clients,
-        scenario.quota_count_interval_ns,
     )
     print(f"main_job_max_ms={max(run['max_ms'] for run in main_job.result())}")

@@ -222,15 +222,3 @@ def test_loads_of_a_mapped_counter(values_by_start_ns: dict[int, int], is_valid:
     for start_ns, value in values_by_start_ns.items():
         accesses.append(CounterAccess(0, value, False, start_ns, start_ns + 1))
     assert any(check_counter_accesses(accesses)) != is_valid
-
-
-def test_exdev_is_accepted_only_from_a_link_or_rename_during_a_quota_count() -> None:
-    refused = replace(RENAME, error="EXDEV")
-    assert judge.is_refused_by_quota_count(refused, (15, 30))
-    for interval_ns in (None, (0, 5), (25, 30)):
-        assert not judge.is_refused_by_quota_count(refused, interval_ns)
-    for call in (RENAME, replace(RENAME, error="EIO"), replace(UNLINK, error="EXDEV")):
-        assert not judge.is_refused_by_quota_count(call, (15, 30))
-    within_directory = replace(refused, name_index=refused.source_index)
-    for call in (within_directory, replace(refused, kind="link", object_type="xattr")):
-        assert not judge.is_refused_by_quota_count(call, (15, 30))

@@ -1,7 +1,6 @@
 """The first count of a quota's tree runs beside recorded calls and random faults."""
 
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -29,15 +28,10 @@ def test_quota_count_under_random_faults(
     cluster.start_all()
     split_small_directories(cluster)
 
-    def set_quota() -> tuple[int, int]:
-        start_ns = time.monotonic_ns()
-        cluster.run("quota", "set", "/", "--bytes", "1TiB")
-        return start_ns, time.monotonic_ns()
-
     with check_promises(cluster) as scenario, ThreadPoolExecutor(1) as executor:
         scenario.evicted_clients.add(0)
         names = [get_active_node(cluster, "metadata")]
-        command = executor.submit(set_quota)
+        command = executor.submit(cluster.run, "quota", "set", "/", "--bytes", "1TiB")
         wait_until(lambda: command.done() or cluster.run_json("quota", "list"), "the count starts")
         for _ in range(FAULT_ROUND_COUNT):
             print(f"is_counting={not command.done()}")
@@ -45,5 +39,5 @@ def test_quota_count_under_random_faults(
             names.append(generator.choice(cluster.list_node_names(role)))
             inject_random_fault(cluster, scenario, generator, names)
             names = [generator.choice(cluster.list_node_names("metadata"))]
-        scenario.quota_count_interval_ns = command.result()
+        command.result()
     assert_usage_matches_walk(cluster, cluster.mount().path)

@@ -85,6 +85,15 @@ void PrintQuotasAsText(const std::vector<QuotaEntry>& entries) {
          std::string(GetStateName(quota))});
   }
   PrintTable(rows);
+  for (const QuotaEntry& entry : entries) {
+    if (entry.quota().outside_link().empty()) continue;
+    fmt::print(
+        "{:?} is outside the quota of {:?}, but another hard link of that file is under it, so the "
+        "file counts in only one place. {}\n",
+        entry.quota().outside_link(), entry.path(),
+        entry.quota().is_audited() ? "Replace the link with a copy, and repeat `quota set`."
+                                   : "The servers are checking this again.");
+  }
 }
 
 void PrintQuotasAsJson(const std::vector<QuotaEntry>& entries) {
@@ -102,6 +111,8 @@ void PrintQuotasAsJson(const std::vector<QuotaEntry>& entries) {
                       {"used_files", entry.usage().file_count()},
                       {"quota_files", convert_limit(entry.quota().file_limit())},
                       {"state", GetStateName(entry.quota())}});
+    if (!entry.quota().outside_link().empty())
+      output.back()["outside_link"] = entry.quota().outside_link();
   }
   PrintJson(output);
 }

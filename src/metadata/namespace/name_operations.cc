@@ -64,16 +64,41 @@ Status CheckMayAdd(const pb::Credentials& caller, const ResolvedName& entry) {
   return CheckAccess(caller, entry.directory.attributes(), W_OK);
 }
 
+// Returns the nearest quota at or above `directory`, or 0. Unlike the directory's quota_id, that is
+// already final while a tree is being assigned, because its root is assigned first.
+Result<uint64_t> FindEnclosingQuota(OperationPlan& plan, InodeId directory) {
+  absl::flat_hash_set<InodeId> visited;  // Stale state of other shards may contain a cycle.
+  while (directory != InodeId{} && visited.insert(directory).second) {
+    ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(directory));
+    if (IsQuotaRoot(inode)) return inode.quota_id();
+    directory = InodeId{inode.attributes().parent()};
+  }
+  return 0;
+}
+
 // Usage never moves between quotas, because for a directory that would take a walk.
-Status CheckSameQuota(const pb::StoredInode& inode, const ResolvedName& destination) {
-  if (inode.quota_id() == destination.directory.quota_id()) return {};
+Status CheckSameQuota(OperationPlan& plan, InodeId source_directory,
+                      const ResolvedName& destination) {
+  ASSIGN_OR_RETURN(const uint64_t source_id, FindEnclosingQuota(plan, source_directory));
+  ASSIGN_OR_RETURN(const uint64_t destination_id, FindEnclosingQuota(plan, destination.parent()));
+  if (source_id == destination_id) return {};
   return MakeNameError(ErrorCode::kCrossDevice, destination, "is under another quota");
+}
+
+Status CheckQuotaOfLink(OperationPlan& plan, const pb::StoredInode& file,
+                        const ResolvedName& destination) {
+  if (file.quota_id() == destination.directory.quota_id()) return {};
+  plan.ChangeInode(InodeId{file.attributes().inode()}, /*link_delta=*/1)
+      .set_expected_link_parent(file.link().parent());
+  RETURN_IF_ERROR(CheckSameQuota(plan, InodeId{file.link().parent()}, destination));
+  return CountUnassignedRename(plan.transaction());  // With an unlink, it has the same effect.
 }
 
 Status CheckQuotaOfRename(OperationPlan& plan, const ResolvedName& source,
                           const ResolvedName& destination, const pb::StoredInode& moved) {
-  if (source.parent() != destination.parent())
-    RETURN_IF_ERROR(CheckSameQuota(source.directory, destination));
+  if (source.parent() != destination.parent() &&
+      source.directory.quota_id() != destination.directory.quota_id())
+    RETURN_IF_ERROR(CheckSameQuota(plan, source.parent(), destination));
   if (moved.quota_id() == destination.directory.quota_id() || IsQuotaRoot(moved)) return {};
   return CountUnassignedRename(plan.transaction());
 }
@@ -197,7 +222,7 @@ Status PlanLink(OperationPlan& plan, const pb::LinkRequest& request) {
   RETURN_IF_ERROR(CheckMayAdd(caller, entry));
   ASSIGN_OR_RETURN(const pb::StoredInode inode, plan.ReadInode(InodeId{request.inode()}));
   RETURN_IF_ERROR(PlanLinkDelta(plan, entry, inode, 1));
-  RETURN_IF_ERROR(CheckSameQuota(inode, entry));
+  RETURN_IF_ERROR(CheckQuotaOfLink(plan, inode, entry));
   entry.target.set_inode(request.inode());
   entry.target.set_file_type(inode.attributes().mode() & S_IFMT);
   plan.ChangeEntry(entry.partition(), entry.name, entry.target);

@@ -45,6 +45,8 @@ bool MeetsRequirement(const pb::StoredInode& inode, const pb::InodeStep& step) {
          attributes.gid() == step.expected_gid() && attributes.parent() == step.expected_parent() &&
          std::ranges::equal(attributes.access_acl(), step.expected_access_acl()) &&
          inode.quota_id() == step.expected_quota_id() &&
+         (step.expected_link_parent() == 0 ||
+          inode.link().parent() == step.expected_link_parent()) &&
          attributes.split_count() == step.expected_split_count() &&
          (step.link_delta() >= 0 || inode.splits().empty() ||
           inode.splits().rbegin()->moved_entry_count() == step.expected_moved_entry_count()) &&

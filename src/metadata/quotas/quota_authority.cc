@@ -56,7 +56,7 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
                                                               const pb::SetQuotaRequest& request) {
   const uint64_t quota_id = request.quota_id();
   CO_RETURN_IF_ERROR(ValidateLimits(request));
-  CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(quota_id));
+  CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, quota_id));
   if (shard_.shard_id != kQuotaAuthorityShard || !directory) {
     co_return MakeError(ErrorCode::kInvalidArgument, "shard={} cannot set a quota on inode={}",
                         shard_.shard_id, quota_id);
@@ -68,6 +68,8 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
   refusal_reasons_.erase(quota_id);
   quota.set_id(quota_id);
   if (is_new) quota.set_parent_id(directory->quota_id());
+  if (is_new) quota.set_is_audited(true);
+  if (!quota.outside_link().empty()) quota.set_is_audited(false);
   if (request.has_byte_limit()) quota.set_byte_limit(request.byte_limit());
   if (request.has_file_limit()) quota.set_file_limit(request.file_limit());
   if (quota.byte_limit() == kNoQuotaLimit && quota.file_limit() == kNoQuotaLimit) {
@@ -234,30 +236,74 @@ Task<> QuotaAuthority::AssignPendingTrees() {
   while (true) {
     const auto pending = std::ranges::find_if(
         quotas_, [](const auto& entry) { return entry.second.state() != pb::Quota::ACTIVE; });
-    if (pending == quotas_.end()) {
+    Status status;
+    if (pending != quotas_.end()) {
+      status = co_await AssignTree(pending->second);
+    } else if (audit_ || std::ranges::any_of(quotas_, [](const auto& entry) {
+                 return !entry.second.is_audited();
+               })) {
+      status = co_await ContinueAudit();
+    } else {
       co_await quotas_changed_.Wait();
-    } else if (const Status status = co_await AssignTree(pending->second); !status) {
+    }
+    if (!status) {
       LOG(kWarning, "cannot count the tree of a quota yet: {}", status.error().message);
       co_await shard_.runtime.Sleep(kRetryDelay);
     }
   }
 }
 
+Task<Status> QuotaAuthority::ContinueAudit() {
+  if (!audit_) {
+    audit_.emplace(shard_, /*required_quota_id=*/0);
+    audited_ids_.clear();
+    for (const auto& [quota_id, quota] : quotas_) {
+      if (!quota.is_audited()) audited_ids_.push_back(quota_id);
+    }
+  }
+  if (!audit_->is_complete()) co_return co_await audit_->AuditNextPage();
+  std::map<uint64_t, std::string> paths;
+  for (const auto& [quota_id, link] : audit_->outside_links()) {
+    if (!quotas_.contains(quota_id)) continue;
+    CO_ASSIGN_OR_RETURN(paths[quota_id], co_await FetchLinkPath(link.parent(), link.name()));
+    LOG(kWarning, "the quota of inode={} has a file with outside_link={:?}", quota_id,
+        paths[quota_id]);
+  }
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  QuotaMap quotas = quotas_;
+  for (auto& [quota_id, quota] : quotas) {
+    quota.set_outside_link(paths[quota_id]);
+    if (std::ranges::binary_search(audited_ids_, quota_id)) quota.set_is_audited(true);
+  }
+  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
+  audit_.reset();
+  co_return {};
+}
+
 Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   const bool is_removal = quota.state() == pb::Quota::REMOVING;
   const uint64_t new_quota_id = is_removal ? quota.parent_id() : quota.id();
   TreeAssigner assigner(shard_, is_removal ? quota.id() : quota.parent_id(), new_quota_id);
-  CO_ASSIGN_OR_RETURN(const auto root, co_await FetchDirectory(quota.id()));
+  CO_ASSIGN_OR_RETURN(const auto root, co_await FetchDirectory(shard_, quota.id()));
   bool is_partly_assigned = root && root->quota_id() == new_quota_id;
+  bool should_audit = false;
   for (std::optional<uint64_t> rename_count;; is_partly_assigned = true) {
     CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage({}));
     if (rename_count == usage.CountUnassignedRenames()) break;
     rename_count = usage.CountUnassignedRenames();
     CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}, is_partly_assigned));
+    should_audit = is_partly_assigned && !is_removal;
+  }
+  if (should_audit) {
+    // An assigned inode may have left the tree in an unassigned directory, or have lost its link in
+    // the tree before this attempt.
+    AssignmentAudit audit(shard_, quota.id());
+    while (!audit.is_complete()) CO_RETURN_IF_ERROR(co_await audit.AuditNextPage());
+    if (audit.has_moved_inodes()) co_return {};  // The next attempt finds any that has returned.
   }
   const auto is_in_tree = [&](uint64_t directory_id) -> Task<Result<bool>> {
     if (is_removal || directory_id == 0) co_return is_removal;
-    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(directory_id));
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, directory_id));
     co_return directory.has_value() && directory->quota_id() == quota.id();
   };
   CO_RETURN_IF_ERROR(co_await assigner.AssignOrphans(is_in_tree));
@@ -310,10 +356,10 @@ Task<Result<std::optional<uint64_t>>> QuotaAuthority::FetchParentQuotaId(uint64_
   if (InodeId{directory_id} == kRootInodeId) co_return 0;
   // The directory can leave its parent, which can then be removed.
   for (uint64_t parent_id = 0;;) {
-    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(directory_id));
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, directory_id));
     if (!directory || directory->attributes().parent() == parent_id) co_return std::nullopt;
     parent_id = directory->attributes().parent();
-    CO_ASSIGN_OR_RETURN(const auto parent, co_await FetchDirectory(parent_id));
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await FetchDirectory(shard_, parent_id));
     if (parent) co_return parent->quota_id();
   }
 }
@@ -333,33 +379,26 @@ Task<Result<std::vector<uint64_t>>> QuotaAuthority::FindNestedQuotas(uint64_t qu
 Task<Status> QuotaAuthority::CheckLinksAreInTree(uint64_t quota_id, const TreeAssigner& assigner) {
   co_return co_await ForEachConcurrently(
       assigner.link_names(), kFetchConcurrency, [&](const auto& link) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(link.first));
+        CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, link.first));
         if (!directory || directory->quota_id() == quota_id) co_return {};
-        CO_ASSIGN_OR_RETURN(const auto path, co_await FetchPath(link.first));
+        CO_ASSIGN_OR_RETURN(const auto path, co_await FetchLinkPath(link.first, link.second));
         co_return MakeError(
             ErrorCode::kCrossDevice,
             "{:?} would not be under this quota, but another hard link of that file "
             "would; delete one of them, or replace it with a copy",
-            path.value_or("") + "/" + link.second);
+            path);
       });
 }
 
-Task<Result<std::optional<pb::StoredInode>>> QuotaAuthority::FetchDirectory(uint64_t directory) {
-  pb::FetchStateRequest request;
-  request.set_inode(directory);
-  CO_ASSIGN_OR_RETURN(
-      const auto response,
-      co_await CallPeerShard(shard_, GetShard(InodeId{directory}), kFetchState, request));
-  if (response.inodes().empty() || response.inodes(0).attributes().parent() == 0 ||
-      response.inodes(0).has_partition())
-    co_return std::nullopt;
-  co_return response.inodes(0);
+Task<Result<std::string>> QuotaAuthority::FetchLinkPath(uint64_t directory_id, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto path, co_await FetchPath(directory_id));
+  co_return path.value_or("") + "/" + name;
 }
 
 Task<Status> QuotaAuthority::DeleteStaleQuotas(QuotaMap quotas) {
   co_return co_await ForEachConcurrently(
       quotas, kFetchConcurrency, [this](const auto& entry) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(entry.first));
+        CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, entry.first));
         if (directory) co_return {};
         const Semaphore::Permit permit = co_await mutex_.Acquire();
         if (!quotas_.contains(entry.first)) co_return {};
@@ -381,7 +420,7 @@ Task<Result<std::optional<std::string>>> QuotaAuthority::FetchPath(uint64_t dire
   // The length bounds a walk that concurrent renames lead in a circle.
   for (uint64_t inode = directory_id;
        InodeId{inode} != kRootInodeId && path.size() <= kMaxPathLength;) {
-    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(inode));
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await FetchDirectory(shard_, inode));
     if (!directory && path.empty()) co_return std::nullopt;
     if (!directory) break;
     // Shortly after an upgrade, an inode may not record its name yet.

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "metadata/quotas/assignment_audit.h"
 #include "metadata/quotas/quota_distribution.h"
 #include "metadata/quotas/tree_assigner.h"
 #include "proto/stored_inode.pb.h"
@@ -48,14 +49,15 @@ class QuotaAuthority {
 
   Task<> AssignPendingTrees();
   Task<Status> AssignTree(pb::Quota quota);
+  // Runs one step of the audit for the quotas without is_audited.
+  Task<Status> ContinueAudit();
   // Returns nullopt if the directory is removed.
   Task<Result<std::optional<uint64_t>>> FetchParentQuotaId(uint64_t directory_id);
   // Returns the outermost quotas in a counted tree. Unlike a pass, it misses none that is renamed.
   Task<Result<std::vector<uint64_t>>> FindNestedQuotas(uint64_t quota_id);
   // Fails with kCrossDevice if a file of the counted tree has a link under another quota or none.
   Task<Status> CheckLinksAreInTree(uint64_t quota_id, const TreeAssigner& assigner);
-  // Returns nullopt if the directory is removed.
-  Task<Result<std::optional<pb::StoredInode>>> FetchDirectory(uint64_t directory);
+  Task<Result<std::string>> FetchLinkPath(uint64_t directory_id, std::string name);
   // Deletes those of `quotas` whose directories are removed. One that still has unlinked files,
   // or is not ACTIVE, becomes REMOVING instead.
   Task<Status> DeleteStaleQuotas(QuotaMap quotas);
@@ -68,6 +70,8 @@ class QuotaAuthority {
   uint64_t started_round_count_ = 0;
   std::map<uint64_t, RoundPointer> last_rounds_;     // By quota id.
   std::map<uint64_t, std::string> refusal_reasons_;  // By quota id.
+  std::optional<AssignmentAudit> audit_;
+  std::vector<uint64_t> audited_ids_;  // The quotas that needed audit_ when it started.
   Condition quotas_changed_;
   TaskScope assignment_;
 };

@@ -12,6 +12,8 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kOrphanReadConcurrency = 256;
+constexpr size_t kAssignmentReadConcurrency = 8;
+constexpr size_t kMaxAssignmentsSize = kMiB;  // One file can have thousands of links.
 
 bool HasSeveralLinks(const pb::StoredInode& inode) {
   return !S_ISDIR(inode.attributes().mode()) && inode.attributes().link_count() > 1;
@@ -22,6 +24,19 @@ bool ShouldAssign(const pb::StoredInode& inode, const pb::AssignQuotaRequest& re
   if (inode.quota_id() == request.old_quota_id() || inode.quota_id() == 0) return true;
   // A file with a hard link in another quota's tree stays with that quota.
   return HasSeveralLinks(inode) ? request.should_move_foreign_files() : !IsQuotaRoot(inode);
+}
+
+Status DescribeAssignment(Transaction& transaction, const pb::StoredInode& inode,
+                          pb::ReadAssignmentsResponse::Assignment& assignment) {
+  assignment.set_inode(inode.attributes().inode());
+  assignment.set_quota_id(inode.quota_id());
+  if (!S_ISDIR(inode.attributes().mode())) {
+    ASSIGN_OR_RETURN(const auto links, ListFileLinks(transaction, inode));
+    assignment.mutable_links()->Add(links.begin(), links.end());
+  } else if (!IsQuotaRoot(inode) && inode.attributes().parent() != 0) {
+    assignment.add_links()->set_parent(inode.attributes().parent());
+  }
+  return {};
 }
 
 void MoveCharges(Transaction& transaction, pb::StoredInode& inode, uint64_t quota_id) {
@@ -41,6 +56,7 @@ void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
   routes.Add(kSetAllowances, &QuotaService::SetAllowances);
   routes.Add(kAssignQuota, &QuotaService::AssignQuota);
   routes.Add(kListOrphans, &QuotaService::ListOrphans);
+  routes.Add(kReadAssignments, &QuotaService::ReadAssignments);
 }
 
 Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
@@ -120,6 +136,35 @@ Task<Result<pb::ListOrphansResponse>> QuotaService::ListOrphans(
           return {};
         });
       }));
+  co_return response;
+}
+
+Task<Result<pb::ReadAssignmentsResponse>> QuotaService::ReadAssignments(
+    CallContext& /*call*/, const pb::ReadAssignmentsRequest& request) {
+  std::map<uint64_t, pb::ReadAssignmentsResponse::Assignment> assignments;
+  size_t read_size = 0;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      request.inodes(), kAssignmentReadConcurrency, [&](uint64_t inode_id) -> Task<Status> {
+        if (read_size > kMaxAssignmentsSize) co_return {};
+        auto& assignment = assignments[inode_id];
+        CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+          assignment.Clear();
+          ASSIGN_OR_RETURN(const auto inode, inodes_.Find(transaction, InodeId{inode_id}));
+          if (!inode || (request.required_quota_id() != 0 &&
+                         inode->quota_id() != request.required_quota_id()))
+            return {};
+          return DescribeAssignment(transaction, *inode, assignment);
+        }));
+        read_size += assignment.ByteSizeLong();
+        co_return {};
+      }));
+  pb::ReadAssignmentsResponse response;
+  for (size_t response_size = 0; auto& [inode_id, assignment] : assignments) {
+    response.set_last_inode(inode_id);
+    response_size += assignment.ByteSizeLong();
+    if (!assignment.links().empty()) *response.add_assignments() = std::move(assignment);
+    if (response_size > kMaxAssignmentsSize) break;
+  }
   co_return response;
 }
 

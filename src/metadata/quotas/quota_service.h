@@ -30,6 +30,8 @@ class QuotaService {
                                                     const pb::AssignQuotaRequest& request);
   Task<Result<pb::ListOrphansResponse>> ListOrphans(CallContext& call,
                                                     const pb::ListOrphansRequest& request);
+  Task<Result<pb::ReadAssignmentsResponse>> ReadAssignments(
+      CallContext& call, const pb::ReadAssignmentsRequest& request);
 
   // Also suspends the allowances, if `request` has a round.
   Task<Result<pb::CollectUsageResponse>> ReadUsage(const pb::CollectUsageRequest& request);
