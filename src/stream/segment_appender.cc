@@ -141,6 +141,7 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
   if (response) {
+    if (response->is_namespace_full()) storage_.CountFullNodeResponse();
     slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());
     RecordSync(record, replica_index);
   } else if (record.status) {

@@ -70,6 +70,10 @@ class StorageClient {
     return delay_table_.GetSlowNodes(map(), runtime().GetTime());
   }
 
+  // For a shard: the responses with AppendResponse.is_namespace_full.
+  void CountFullNodeResponse() { ++full_node_response_count_; }
+  uint64_t full_node_response_count() const { return full_node_response_count_; }
+
   // The remaining methods serve the writer and recovery.
 
   // Sends `request` to a node of the current map, once.
@@ -127,6 +131,7 @@ class StorageClient {
   SuspectNodes slow_read_nodes_;
   SuspectNodes late_append_nodes_;
   absl::node_hash_map<NodeId, NodeActivity> activities_;
+  uint64_t full_node_response_count_ = 0;
   NodeDelaySamples delay_samples_;
   NodeDelayTable delay_table_;
   GroupAffinity affinity_{runtime()};

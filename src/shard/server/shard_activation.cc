@@ -38,8 +38,7 @@ ShardActivation::ShardActivation(ServerResources& server, LocalReplica& replica,
               .storage = storage_} {}
 
 ShardActivation::RecoveredState::RecoveredState(ShardActivation& activation)
-    : space(activation.server_.runtime, activation.server_.map_follower.map(),
-            activation.manifest_),
+    : space(activation.storage_, activation.manifest_),
       journal(activation.writer_, activation.manifest_),
       store(activation.server_.runtime, space, activation.replica_, journal,
             activation.server_.GetShardMemoryBudget().cache_bytes),

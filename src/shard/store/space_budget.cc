@@ -86,12 +86,17 @@ void SpaceBudget::HandleCheckpoint(const Status& status, uint64_t sequence,
 
 void SpaceBudget::HandleManifestCommit() {
   committed_journal_bytes_ = GetJournalBytes(manifest_.end_offset());
+  committed_response_count_ = storage_.full_node_response_count();
   checkpoint_ended_.NotifyAll();
 }
 
 void SpaceBudget::UpdateLimits() {
-  if (std::exchange(limits_epoch_, map_.epoch()) == map_.epoch()) return;
-  has_full_node_ = HasFullNode(map_);
+  const bool has_full_node_response =
+      storage_.full_node_response_count() > committed_response_count_;
+  if (limits_epoch_ == map_.epoch() && has_full_node_response_ == has_full_node_response) return;
+  limits_epoch_ = map_.epoch();
+  has_full_node_response_ = has_full_node_response;
+  has_full_node_ = has_full_node_response || HasFullNode(map_);
   journal_quota_bytes_ = ComputeJournalQuota(map_, has_full_node_);
   const uint64_t feed_share_bytes =
       map_.ComputePoolCapacity(PoolId::kFeed) / kFeedCapacityDivisor / map_.shard_count();

@@ -4,6 +4,7 @@
 #include "shard/journal/journal_manifest.h"
 #include "shard/store/admission_rules.h"
 #include "shard/store/feed_journal.h"
+#include "stream/storage_client.h"
 
 namespace epochfs {
 
@@ -17,9 +18,10 @@ class SpaceBudget {
   static constexpr uint64_t kMinJournalQuota = 128 * kKiB;
 
   // `manifest` has taken over.
-  SpaceBudget(Runtime& runtime, const ClusterMap& map, const JournalManifest& manifest)
-      : runtime_(runtime),
-        map_(map),
+  SpaceBudget(const StorageClient& storage, const JournalManifest& manifest)
+      : storage_(storage),
+        runtime_(storage.runtime()),
+        map_(storage.map()),
         manifest_(manifest),
         checkpoint_offset_(manifest.checkpoint().journal_offset()) {}
 
@@ -46,6 +48,7 @@ class SpaceBudget {
  private:
   void UpdateLimits();
 
+  const StorageClient& storage_;
   Runtime& runtime_;
   const ClusterMap& map_;
   const JournalManifest& manifest_;
@@ -56,6 +59,10 @@ class SpaceBudget {
   uint64_t freed_batch_count_ = 0;
   bool is_checkpoint_refused_ = false;
   bool has_full_node_ = false;
+  // A node has reported itself full since the latest HandleManifestCommit. The map cannot show that
+  // during an outage of the map service.
+  bool has_full_node_response_ = false;
+  uint64_t committed_response_count_ = 0;
   uint64_t committed_journal_bytes_ = 0;  // At the latest HandleManifestCommit.
   uint64_t removal_limit_bytes_ = 0;      // The journal's limit after a partial upload, or 0.
   Condition checkpoint_ended_;

@@ -85,7 +85,10 @@ Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
   heartbeats_.AddWrittenBytes(payload_size);
   kAppendedBytes.Increment(static_cast<double>(payload_size));
   kAppendLatency.Observe(runtime_.GetTime() - start_time);
-  co_return pb::AppendResponse();
+  pb::AppendResponse response;
+  response.set_is_namespace_full(request.space_class() == pb::SPACE_CLASS_JOURNAL &&
+                                 store_.ExceedsNamespaceLimit());
+  co_return response;
 }
 
 Task<Result<pb::AppendResponse>> AppendHandler::CheckWriter(CallContext& context,

@@ -288,10 +288,15 @@ void LocalStore::UpdateFullFlag() {
   }
 }
 
+bool LocalStore::ExceedsNamespaceLimit(uint64_t added_bytes) const {
+  return GetChargedBytes(pb::SPACE_CLASS_NAMESPACE_GROWTH) + added_bytes >
+         limits_.GetLiveLimit(pb::SPACE_CLASS_NAMESPACE_GROWTH);
+}
+
 void LocalStore::UpdateNamespaceFullFlag() {
   const uint64_t limit = limits_.GetLiveLimit(pb::SPACE_CLASS_NAMESPACE_GROWTH);
   const uint64_t margin = is_namespace_full_ ? (limit - limits_.file_data_limit()) / 4 : 0;
-  const bool is_full = GetChargedBytes(pb::SPACE_CLASS_NAMESPACE_GROWTH) + margin > limit;
+  const bool is_full = ExceedsNamespaceLimit(margin);
   if (std::exchange(is_namespace_full_, is_full) != is_full) full_flag_changed_.NotifyAll();
 }
 

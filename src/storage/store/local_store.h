@@ -81,6 +81,8 @@ class LocalStore {
   // Set, with hysteresis, while the live records exceed the limit of namespace growth. A journal
   // mixes all classes, so its shard refuses such mutations before it appends them.
   bool is_namespace_full() const { return is_namespace_full_; }
+  // The current value from which that flag is updated in the background.
+  bool ExceedsNamespaceLimit(uint64_t added_bytes = 0) const;
   Condition& full_flag_changed() { return full_flag_changed_; }
 
  private:

@@ -161,6 +161,34 @@ class StoppedConsumerTest : public testing::Test {
     return count;
   }
 
+  // Each request journals the locks of all owners.
+  void ExpectLocksToResumeAfterMapOutage(pb::FileLock::Type lock_type, uint64_t owner_count) {
+    Client& locker = cluster.AddClient();
+    const FileHandle file = simulator.Run(OpenFileHandle(locker, "/kept", O_RDONLY)).value();
+    for (SimulatedProcess* map_server : cluster.processes()) map_server->Crash();
+    uint64_t request_count = 0;
+    TaskScope locks;
+    locks.Spawn([&]() -> Task<> {
+      for (; request_count < 40'000; ++request_count) {
+        const auto type = request_count / owner_count % 2 == 0 ? lock_type : pb::FileLock::UNLOCK;
+        CO_ASSERT_OK(co_await locker.SetLock(
+            file, MakeWholeFileLock(type, 1 + (request_count % owner_count), /*is_flock=*/true)));
+      }
+    });
+    for (uint64_t old_count = UINT64_MAX;
+         std::exchange(old_count, request_count) != request_count;) {
+      simulator.RunFor(20s);
+    }
+    const auto content =
+        simulator.Run(simulator.driver().RunWithTimeout(ReadFile(client, "/kept"), 1min));
+    ASSERT_TRUE(content) << "the shard stopped at request_count=" << request_count;
+    EXPECT_EQ(content->value_or(""), "content");
+
+    const uint64_t outage_count = request_count;
+    for (SimulatedProcess* map_server : cluster.processes()) map_server->Restart();
+    ASSERT_TRUE(simulator.RunUntil([&] { return request_count > outage_count + 100; }, 2min));
+  }
+
   void ExpectWritesAfterDeregistration() {
     ASSERT_OK(simulator.Run(feed->DeregisterConsumer("stopped")));
     simulator.RunFor(1min);
@@ -256,6 +284,21 @@ TEST_F(StoppedConsumerTest, FileDataLeavesSpaceForTheCheckpointAfterATakeover) {
   }
   EXPECT_GT(simulator.GetTracePointCount("shard.checkpoint_committed"), checkpoint_count);
   ExpectReadFromNewClient();
+}
+
+// No full flag can be set while the journal fills the nodes.
+TEST_F(StoppedConsumerTest, MapOutageOnNearlyFullNodesDoesNotExhaustTheReserve) {
+  FillDataPool();
+  const auto is_node_full = [](const auto& entry) { return entry.second.is_full(); };
+  do {
+    ASSERT_OK(simulator.Run(UnlinkPath(client, data_paths.back())));
+    data_paths.pop_back();
+    simulator.RunFor(2s);
+  } while (std::ranges::any_of(cluster.map().nodes(), is_node_full));
+  ASSERT_NO_FATAL_FAILURE(
+      ExpectLocksToResumeAfterMapOutage(pb::FileLock::SHARED, /*owner_count=*/200));
+  ExpectReadFromNewClient();
+  for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
 }
 
 // Two of the six full nodes fail before a takeover, so a checkpoint of the root's shard fits only
@@ -414,28 +457,8 @@ TEST_F(RefusedCheckpointTest, PowerLossDuringACompactionKeepsEveryLock) {
 }
 
 TEST_F(RefusedCheckpointTest, LocksDuringAMapOutageDoNotExhaustTheReserve) {
-  Client& locker = cluster.AddClient();
-  const FileHandle file = simulator.Run(OpenFileHandle(locker, "/kept", O_RDONLY)).value();
-  for (SimulatedProcess* map_server : cluster.processes()) map_server->Crash();
-  uint64_t request_count = 0;
-  TaskScope locks;
-  locks.Spawn([&]() -> Task<> {
-    for (; request_count < 40'000; ++request_count) {
-      const auto type = request_count % 2 == 0 ? pb::FileLock::EXCLUSIVE : pb::FileLock::UNLOCK;
-      CO_ASSERT_OK(co_await locker.SetLock(file, MakeWholeFileLock(type, 1, /*is_flock=*/true)));
-    }
-  });
-  for (uint64_t old_count = UINT64_MAX; std::exchange(old_count, request_count) != request_count;) {
-    simulator.RunFor(20s);
-  }
-  const auto content =
-      simulator.Run(simulator.driver().RunWithTimeout(ReadFile(client, "/kept"), 1min));
-  ASSERT_TRUE(content) << "the shard stopped at request_count=" << request_count;
-  EXPECT_EQ(content->value_or(""), "content");
-
-  const uint64_t outage_count = request_count;
-  for (SimulatedProcess* map_server : cluster.processes()) map_server->Restart();
-  ASSERT_TRUE(simulator.RunUntil([&] { return request_count > outage_count + 100; }, 2min));
+  ASSERT_NO_FATAL_FAILURE(
+      ExpectLocksToResumeAfterMapOutage(pb::FileLock::EXCLUSIVE, /*owner_count=*/1));
   ExpectReadAndDeletion();
 }
 
