@@ -11,5 +11,9 @@ itself. An orphan that must wait no longer delays the deletion of others.
 **Test.** `test_unlink_of_a_new_file_frees_quota_beside_a_dead_client_in_a_map_outage`.
 `OpenFileTest.SecondMissedLeaseKeepsFilesThatAreNewerThanTheFirst` checks the reset. **Cost.** None.
 
-**Still open.** An older file keeps its quota until the eviction. After a failover, nothing shows whether the client has it open.
-Without one, its grants could be kept, which was not built.
+**Older files.** A session that was connected had a grant on each open file, so the shard now retains only those files.
+The test is `test_unlink_of_an_old_file_frees_quota_beside_a_dead_client_in_a_map_outage`.
+
+**Still open.** A file that the dead client had cached keeps its quota until the eviction, and after a failover every older file does.
+The client may have it open and may return, so neither deleting it nor ending its charge is safe. Knowing would take a journaled request
+for each `open`. The expected failure is in `test_known_issues_quotas.py`.

@@ -21,6 +21,7 @@ inline constexpr uint32_t kMinExtentPageSize = 2048;
 inline constexpr uint32_t kMaxExtentPageSize = 262144;
 // A mutation's request_id exceeds the confirmed_request_id by at most this much.
 inline constexpr uint64_t kRequestWindowSize = 65536;
+inline constexpr size_t kMaxUnconfirmedIdCount = 4096;  // Of RequestHeader.unconfirmed_request_ids.
 
 // Checks that `name` can be a directory entry: 1 to 255 bytes, no '/' or NUL, not "." or "..".
 Status ValidateName(std::string_view name);

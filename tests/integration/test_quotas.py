@@ -26,6 +26,7 @@ from harness.kernel import requires_shared_mappings
 from harness.quota import assert_usage_matches_walk, get_quota
 from test_directory_split import SPLIT_ENTRY_COUNT, is_split, split_small_directories
 from test_mount_permissions import USER_ID, Directories
+from test_stored_formats import wait_for_log_message
 
 MIB = 1 << 20
 
@@ -424,6 +425,20 @@ def test_removed_nested_quota_with_an_open_file_counts_as_no_file(
         shutil.rmtree(outer / "job")
         time.sleep(1.1)  # A request is repeated anyway for 1 s after an unlink.
         (outer / "new").touch()
+
+
+def test_unlink_of_an_old_file_frees_quota_beside_a_dead_client_in_a_map_outage(
+    cluster: Cluster,
+) -> None:
+    mount, dead_mount, data = cluster.mount(), cluster.mount(), bytes(600_000)
+    cluster.run("quota", "set", "/", "--bytes", "1MiB")
+    (mount / "old").write_bytes(data)
+    assert not (dead_mount / "new").exists()
+    cluster.kill_nodes(*cluster.list_node_names("map"))
+    dead_mount.kill()
+    wait_for_log_message(cluster, "metadata-*.log", "missed its lease")
+    (mount / "old").unlink()
+    (mount / "new").write_bytes(data)
 
 
 def test_unlink_of_a_new_file_frees_quota_beside_a_dead_client_in_a_map_outage(

@@ -209,11 +209,21 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
   co_return *std::move(status);
 }
 
+template <typename Request>
+void ShardSession::FillConfirmation(Request& request) const {
+  request.set_confirmed_request_id(GetConfirmedRequestId());
+  request.clear_unconfirmed_request_ids();
+  for (const auto& [request_id, unanswered] : unanswered_requests_) {
+    if (request_id > request.confirmed_request_id()) break;
+    request.add_unconfirmed_request_ids(request_id);
+  }
+}
+
 void ShardSession::FillRequestHeader(pb::RequestHeader& header) const {
   header.set_shard(ToInteger(shard_id_));
   header.set_session_id(session_id_);
   header.set_epoch(ToInteger(context_.map_follower.epoch()));
-  header.set_confirmed_request_id(GetConfirmedRequestId());
+  FillConfirmation(header);
   header.set_clock_ns(context_.clock.latest_ns());
 }
 
@@ -248,7 +258,11 @@ void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoi
 }
 
 uint64_t ShardSession::GetConfirmedRequestId() const {
-  return unanswered_requests_.empty() ? last_request_id_ : unanswered_requests_.begin()->first - 1;
+  for (size_t count = 0; const auto& [request_id, unanswered] : unanswered_requests_) {
+    if (last_request_id_ - request_id < kRequestWindowSize / 2 || ++count > kMaxUnconfirmedIdCount)
+      return request_id - 1;
+  }
+  return last_request_id_;
 }
 
 bool ShardSession::HasDelayedStreamRequest() const {
@@ -300,7 +314,7 @@ Task<Status> ShardSession::Open() {
   const std::vector<InodeId> open_inodes = observer_.ListOpenInodes(shard_id_);
   pb::OpenSessionRequest request;
   request.set_shard(ToInteger(shard_id_));
-  request.set_confirmed_request_id(GetConfirmedRequestId());
+  FillConfirmation(request);
   request.set_is_mount(context_.is_mount);
   for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
   for (const auto& [request_id, unanswered] : unanswered_requests_) {

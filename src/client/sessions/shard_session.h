@@ -131,6 +131,8 @@ class ShardSession {
   // Returns a lower bound of the server's wall clock at `time`.
   int64_t GetMinWallTimeNs(TimePoint time) const;
   uint64_t GetConfirmedRequestId() const;
+  template <typename Request>
+  void FillConfirmation(Request& request) const;
   bool HasDelayedStreamRequest() const;
   void WatchOldestCall();
   // Waits for `delay`, or until the session or its server changes.

@@ -282,7 +282,7 @@ std::vector<InstanceId> CapabilityTable::ListOtherMounts(InstanceId instance_id,
 bool CapabilityTable::IsInUse(InodeId inode_id) {
   const auto writer = unclosed_writers_.lower_bound({inode_id, InstanceId{}});
   if (writer != unclosed_writers_.end() && writer->first == inode_id) return true;
-  return MayHaveUnknownOpener(inode_id) ||
+  return MayHaveUnknownOpener(inode_id) || retained_inode_ids_.contains(inode_id) ||
          FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
          FindHolders({pb::CAPABILITY_OPEN, inode_id}) != nullptr ||
          FindHolders(MakeStreamKey(inode_id)) != nullptr;
@@ -294,6 +294,25 @@ void CapabilityTable::AddUnclosedWriter(InodeId inode_id, InstanceId writer_id) 
 
 void CapabilityTable::RemoveUnclosedWriter(InodeId inode_id, InstanceId writer_id) {
   if (unclosed_writers_.erase({inode_id, writer_id}) > 0 && use_observer_) use_observer_(inode_id);
+}
+
+void CapabilityTable::RetainOpenFiles(GrantHolder& holder) {
+  for (const GrantList* list :
+       {&holder.cache_grants, &holder.open_and_write_grants, &holder.revoked_grants}) {
+    for (const HeldGrant& grant : *list) {
+      if (grant.capability != pb::CAPABILITY_READ && grant.capability != pb::CAPABILITY_OPEN)
+        continue;
+      holder.retained_inode_ids.push_back(grant.key->inode_id);
+      retained_inode_ids_.insert(grant.key->inode_id);
+    }
+  }
+}
+
+void CapabilityTable::ReleaseOpenFiles(GrantHolder& holder) {
+  for (const InodeId inode_id : std::exchange(holder.retained_inode_ids, {})) {
+    retained_inode_ids_.erase(retained_inode_ids_.find(inode_id));
+    if (use_observer_) use_observer_(inode_id);
+  }
 }
 
 void CapabilityTable::RemoveUnknownHolder() {

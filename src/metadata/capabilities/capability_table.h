@@ -93,6 +93,9 @@ class CapabilityTable {
   // A file is also in use while the feed lacks the close record of one of its writers.
   void AddUnclosedWriter(InodeId inode_id, InstanceId writer_id);
   void RemoveUnclosedWriter(InodeId inode_id, InstanceId writer_id);
+  // Keeps the files that `holder` may have open in use after ResetHolder, until ReleaseOpenFiles.
+  void RetainOpenFiles(GrantHolder& holder);
+  void ReleaseOpenFiles(GrantHolder& holder);
   // `observer` runs when a file may have ceased to be in use.
   void SetUseObserver(std::function<void(InodeId)> observer) {
     use_observer_ = std::move(observer);
@@ -144,6 +147,7 @@ class CapabilityTable {
   std::optional<InodeId> first_tracked_inode_id_;
   Condition open_files_known_;
   absl::btree_set<std::pair<InodeId, InstanceId>> unclosed_writers_;
+  absl::btree_multiset<InodeId> retained_inode_ids_;
   std::function<void(InodeId)> use_observer_;
   std::function<bool(InodeId, std::string_view)> is_lookup_excluded_;
 };

@@ -48,6 +48,7 @@ struct GrantHolder {
   GrantList revoked_grants;
   size_t cache_grant_count = 0;  // Includes the revoked ones.
   bool has_unknown_open_files = false;
+  std::vector<InodeId> retained_inode_ids;  // See CapabilityTable::RetainOpenFiles.
 
   // The revocations whose receipt the client has not confirmed, and how many preceded them.
   std::deque<pb::Revocation> revocations;

@@ -30,7 +30,9 @@ Result<SessionPointer> RequestExecutor::AdmitRequest(const CallContext& call,
   RETURN_IF_ERROR(sessions_.CheckConnected(call.instance_id, session.get(), header.session_id()));
   session->is_established = true;
   ObserveClientTimestamp(shard_, header.clock_ns());
-  session->results.ConfirmThrough(header.confirmed_request_id());
+  session->results.ConfirmThrough(
+      header.confirmed_request_id(),
+      std::span(header.unconfirmed_request_ids().data(), header.unconfirmed_request_ids().size()));
   for (const pb::Release& release : header.releases()) {
     capabilities_.ApplyRelease(session->grants, release);
   }

@@ -1,5 +1,7 @@
 #include "metadata/sessions/request_results.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "protocol/limits.h"
 #include "shard/keys.h"
@@ -8,18 +10,28 @@ namespace epochfs {
 
 // A row maps (instance id, slot) to the request id followed by the serialized response.
 
-void RequestResults::ConfirmThrough(uint64_t request_id) {
+void RequestResults::ConfirmThrough(uint64_t request_id,
+                                    std::span<const uint64_t> unconfirmed_ids) {
   if (request_id <= confirmed_request_id_) return;
   confirmed_request_id_ = request_id;
+  unconfirmed_ids = unconfirmed_ids.first(std::min(unconfirmed_ids.size(), kMaxUnconfirmedIdCount));
+  unconfirmed_ids_.assign(unconfirmed_ids.begin(), unconfirmed_ids.end());
+  std::ranges::sort(unconfirmed_ids_);
   auto position = entries_.begin();
   while (position != entries_.end() && position->first <= request_id) {
-    position = position->second.is_running ? std::next(position) : EraseEntry(position);
+    position = position->second.is_running || !IsConfirmed(position->first) ? std::next(position)
+                                                                            : EraseEntry(position);
   }
 }
 
+bool RequestResults::IsConfirmed(uint64_t request_id) const {
+  return request_id <= confirmed_request_id_ &&
+         !std::ranges::binary_search(unconfirmed_ids_, request_id);
+}
+
 Status RequestResults::ValidateRequestId(uint64_t request_id) const {
-  if (request_id > confirmed_request_id_ &&
-      request_id - confirmed_request_id_ <= kRequestWindowSize) {
+  if (!IsConfirmed(request_id) &&
+      request_id - std::min(request_id, confirmed_request_id_) <= kRequestWindowSize) {
     return {};
   }
   return MakeError(ErrorCode::kInvalidArgument,
@@ -35,8 +47,7 @@ void RequestResults::EndRequest(uint64_t request_id) {
   const auto position = entries_.find(request_id);
   Entry& entry = position->second;
   entry.is_running = false;
-  if (request_id <= confirmed_request_id_ ||
-      std::holds_alternative<std::monostate>(entry.outcome)) {
+  if (IsConfirmed(request_id) || std::holds_alternative<std::monostate>(entry.outcome)) {
     EraseEntry(position);
   }
   request_ended_.NotifyAll();

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <google/protobuf/message_lite.h>
 
+#include <span>
 #include <variant>
 #include <vector>
 
@@ -22,7 +23,8 @@ class RequestResults {
 
   explicit RequestResults(InstanceId instance_id) : instance_id_(instance_id) {}
 
-  void ConfirmThrough(uint64_t request_id);
+  // Confirms all but `unconfirmed_ids`. Does nothing unless `request_id` is the highest so far.
+  void ConfirmThrough(uint64_t request_id, std::span<const uint64_t> unconfirmed_ids);
   // Fails unless `request_id` is unconfirmed and within the window.
   Status ValidateRequestId(uint64_t request_id) const;
 
@@ -53,10 +55,12 @@ class RequestResults {
   };
   using Entries = absl::btree_map<uint64_t, Entry>;
 
+  bool IsConfirmed(uint64_t request_id) const;
   Entries::iterator EraseEntry(Entries::iterator position);
 
   InstanceId instance_id_;
   uint64_t confirmed_request_id_ = 0;
+  std::vector<uint64_t> unconfirmed_ids_;  // Sorted.
   Entries entries_;
   Slot slot_count_ = 0;
   std::vector<Slot> free_slots_;

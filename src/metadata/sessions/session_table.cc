@@ -98,7 +98,9 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
     Session& connected = FindOrAddSession(instance_id);
     connected.grants.is_mount = request.is_mount();
     ConnectSession(connected, session_id, open_inodes);
-    connected.results.ConfirmThrough(request.confirmed_request_id());
+    connected.results.ConfirmThrough(request.confirmed_request_id(),
+                                     std::span(request.unconfirmed_request_ids().data(),
+                                               request.unconfirmed_request_ids().size()));
   });
   return session_id;
 }
@@ -134,6 +136,7 @@ void SessionTable::RenewLease(Session& session) const {
 void SessionTable::ExpireSession(Session& session) {
   if (session.state == SessionState::kClosed) return;
   capabilities_.ResetHolder(session.grants);
+  capabilities_.ReleaseOpenFiles(session.grants);
   capabilities_.SetOpenFilesUnknown(session.grants, false);
   if (std::exchange(session.state, SessionState::kExpired) == SessionState::kRestored) {
     capabilities_.RemoveUnknownHolder();
@@ -141,6 +144,12 @@ void SessionTable::ExpireSession(Session& session) {
 }
 
 void SessionTable::SuspendSession(Session& session) {
+  if (session.state == SessionState::kConnected) {
+    capabilities_.RetainOpenFiles(session.grants);
+    capabilities_.ResetHolder(session.grants);
+    session.state = SessionState::kExpired;
+    return;
+  }
   ExpireSession(session);
   capabilities_.SetOpenFilesUnknown(session.grants, true);
 }

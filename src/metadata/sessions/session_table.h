@@ -38,8 +38,8 @@ class SessionTable {
   void RenewLease(Session& session) const;
   // Ends all but the write grants. Requires that the client has stopped using them.
   void ExpireSession(Session& session);
-  // The same for a client that has only missed its lease. It may still return, so no file is
-  // deleted until it opens the session again or is evicted.
+  // The same for a client that has only missed its lease. It may still return, so no file that it
+  // may have open is deleted until it opens the session again or is evicted.
   void SuspendSession(Session& session);
   // Fails with kBusy while the session has a stream or a lock.
   Status RemoveSession(Transaction& transaction, Session& session);

@@ -1,4 +1,5 @@
 // Faults of the servers and congestion delay a release, but evict no client.
+#include "protocol/limits.h"
 #include "protocol/quota_methods.h"
 #include "support/namespace_fixture.h"
 #include "unit/metadata/single_shard_fixture.h"
@@ -56,6 +57,42 @@ TEST_F(HealthyClientTest, DelayedRevocationOfAStreamEvictsNobody) {
   simulator.RunFor(25s);
   simulator.network().Heal();
   EXPECT_EQ(WaitForResult(read), "first");
+  ExpectNoEviction();
+}
+
+TEST_F(HealthyClientTest, WaitingRequestDoesNotExhaustTheRequestWindow) {
+  ASSERT_OK(WriteWithoutClosing(holder, "a", "content"));
+  ASSERT_OK(WriteWithoutClosing(other, "b", "content"));
+  const InodeId inode_id{RunTask(StatPath(other, "/b"))->inode()};
+  // The truncation waits for the other client's stream.
+  simulator.network().Block(cluster.GetActiveServer(ShardId{0}), cluster.GetClientProcess(other));
+  pb::AttributeChanges changes;
+  changes.set_size(0);
+  const auto truncation = StartTask(holder.SetAttributes(GetSuperuser(), inode_id, changes));
+  simulator.RunFor(100ms);
+  TaskScope requests;
+  uint64_t request_count = 0;
+  for (int index = 0; index < 512; ++index) {
+    requests.Spawn([&]() -> Task<> {
+      while (request_count++ < kRequestWindowSize) {
+        const std::string name = std::to_string(request_count);
+        EXPECT_ERROR(co_await holder.Unlink(GetSuperuser(), kRootInodeId, name),
+                     ErrorCode::kNotFound);
+      }
+    });
+  }
+  RunTask(requests.Join());
+  EXPECT_EQ(RunTask(ReadFile(cluster.AddClient(), "/a")), "content");
+  EXPECT_FALSE(truncation->has_value());
+
+  // The result of the old request must still be replayed.
+  simulator.network().Heal();
+  BlockResponses();
+  simulator.RunFor(3s);
+  FailOver();
+  simulator.network().Heal();
+  EXPECT_OK(WaitForResult(truncation));
+  EXPECT_GT(simulator.GetTracePointCount("request.replayed"), 0);
   ExpectNoEviction();
 }
 
