@@ -10,5 +10,17 @@
 
 **Test.** `test_resize_and_hole_keep_other_lost_bytes_unreadable`. **Cost.** None.
 
-**Open.** The inode stores at most 256 ranges, so a write that would split one more still gives `EIO`
-(`test_many_separate_writes_replace_lost_bytes`, an expected failure). A fix needs rows for the ranges, and was not attempted.
+## A truncation to the current size
+
+It was the operator's way to keep a file, but databases and `rsync --inplace` make the same call. It now clears nothing, and the operator
+runs `fsck --accept-loss PATH`. The same test covers it.
+
+## The limit of 256 ranges
+
+A write that would have split a 257th range still gave `EIO`. The inode now stores an id that was allocated at the recovery, and an extent
+of a segment with a higher id is readable, so writes need no ranges. Rows for the ranges would have needed their own deletion and paging.
+
+**Tests.** `AcceptedLossTest.ScatteredWrites*`.
+
+**Cost.** Such a file is not compacted, because a copy would get a new segment. Holes still need ranges: at 4,096, a punch that splits
+one fails with `ENOSPC`.

@@ -12,7 +12,21 @@ segment would not help, because that has its group's old version too.
 
 **Test.** `test_write_to_an_unaffected_group_outlives_its_writer`. **Cost.** A few bytes per record in such a cluster.
 
-**Limit.** A client of an earlier release, or one that has not received the map with the loss, can still cause that `EIO`.
+## The writer's map lacked the loss
 
-**Still open.** That test later failed once with `EIO` on a busy machine. By reading, a writer that has not yet received the map with the loss
-marks no write as later. No fix for that was tried, so the test is an expected failure for `OSError`. Wrong bytes still fail it.
+That test later failed once on a busy machine. `AcceptedLossTest.WriteWithAnOutdatedMapOutlivesItsWriter` confirms the cause by delaying
+the writer's map.
+
+**Fix.** A node refuses file data whose header precedes an accepted loss. The writer then waits for a newer map and uses another segment.
+The command returns only when every node that is up has the map. Only the losses in the stream's own groups count for its recovery.
+
+Rejected: letting each node write its own epoch into the header. A record that was delayed across the loss would then seem to follow it.
+
+**Cost.** Writes wait until their client has that map. The command fails, with the loss accepted, if it cannot reach a node for 60 s.
+
+## A write between two lost ones was readable
+
+**Found by** a model's reading of that code. The writes after a stream's last gap counted as final, although a later write could be lost
+too, and then read as older bytes. They now count only if one of them follows the loss.
+
+**Test.** `AcceptedLossTest.WriteBetweenTwoLostWritesIsUnreadable`. **Cost.** More intact bytes give `EIO` until `fsck --accept-loss`.

@@ -12,5 +12,7 @@ inline constexpr Method<pb::ListInodesRequest, pb::ListInodesResponse> kListInod
     {380, "ListInodes", kInspectionRoles}};
 inline constexpr Method<pb::DumpInodeRequest, pb::InodeDump> kDumpInode{
     {381, "DumpInode", kInspectionRoles}};
+inline constexpr Method<pb::AcceptLostWritesRequest, pb::AcceptLostWritesResponse>
+    kAcceptLostWrites{{382, "AcceptLostWrites", Role::kAdmin}};
 
 }  // namespace epochfs

@@ -31,6 +31,7 @@ void SegmentAppender::AppendFirst(PendingRecordList& records) {
   record.segment_offset = length_;
   record.synced_replicas.reset();
   record.send_time = now;
+  record.send_epoch = storage_.GetEpoch();
   storage_.affinity().AddWrittenBytes(record.payload.size());
   length_ += record.payload.size();
   ++record_count_;
@@ -140,6 +141,11 @@ Task<> SegmentAppender::SendToReplica(PendingRecord& record, size_t replica_inde
   const TimePoint start_time = storage_.runtime().GetTime();
   request_.set_node_id(ToInteger(node_id));
   auto response = co_await storage_.CallNode(kAppend, node_id, request_, std::move(options));
+  if (HasErrorCode(response, ErrorCode::kStale)) {
+    // The header needs a newer writer_epoch, and a changed record needs another segment.
+    co_await storage_.WaitForEpoch(Epoch{ToInteger(record.send_epoch) + 1});
+    response.error().code = ErrorCode::kVersionMismatch;
+  }
   if (response) {
     if (response->is_namespace_full()) storage_.CountFullNodeResponse();
     slow_replica_detector_.AddSample(replica_index, start_time, storage_.runtime().GetTime());

@@ -23,6 +23,7 @@ struct PendingRecord {
   // Set by the SegmentAppender that holds the record.
   uint64_t segment_offset = 0;
   std::bitset<kReplicaCount> synced_replicas;
+  Epoch send_epoch{};
   TimePoint send_time;
   TimePoint first_sync_time;  // Valid if a replica has synced it.
   bool did_first_sync_need_handshake = false;

@@ -26,6 +26,7 @@ inline constexpr size_t kMaxSegmentBatchSize = 4096;  // Segments in one request
 //   kCorrupt          the payload does not match its checksum;
 //   kBlocklisted      the sender is in the blocklist;
 //   kVersionMismatch  the group is at another version, or the node is not its member node_id;
+//   kStale            the record is file data, and an accepted loss follows its writer_epoch;
 //   (success)         the record is a duplicate; with other content, that is kOffsetMismatch;
 //   kNoSpace          the record is file data and its pool is full;
 //   kOffsetMismatch   segment_offset is not the segment's length, as after a refused append;

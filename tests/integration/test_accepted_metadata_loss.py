@@ -160,15 +160,16 @@ def test_shard_waits_for_a_server_that_fails_as_the_loss_is_accepted(
     cluster.kill_nodes(*node_names)
     cluster.erase_nodes("metadata-0", *node_names)
     cluster.start_nodes("metadata-0", *node_names)
-    wait_until(
-        lambda: (
-            "accept-loss" in (problems := str(cluster.get_status()["problems"]))
-            and "_down" not in problems
-        ),
-        "the loss can be accepted",
-    )
-    cluster.pause_nodes("metadata-1")
-    cluster.run("node", "accept-loss", "storage-0", check=False)
+
+    def pause_and_accept_loss() -> bool:
+        cluster.resume_nodes("metadata-1")
+        problems = str(cluster.get_status()["problems"])
+        if "accept-loss" not in problems or "_down" in problems:
+            return False
+        cluster.pause_nodes("metadata-1")
+        return cluster.run("node", "accept-loss", "storage-0", check=False).returncode == 0
+
+    wait_until(pause_and_accept_loss, "the loss is accepted before the pause is detected")
     wait_until(lambda: has_problem(cluster, "metadata_server_down"), "the server is down")
     cluster.run("status", "--wait", "--timeout", 8, check=False)  # Exceeds the query's timeout.
     cluster.resume_nodes("metadata-1")

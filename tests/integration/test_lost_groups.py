@@ -13,6 +13,7 @@ import pytest
 from epochfs import Client
 from harness import Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY
+from test_accepted_metadata_loss import lose_disks_and_accept
 from test_operations import wait_for_problem
 from test_replica_placement import list_up_nodes, write_records
 
@@ -23,6 +24,15 @@ file.write(b"lost")
 print(flush=True)
 input()
 file.write(b"kept")
+os._exit(0)
+"""
+CRASHING_WRITER_PROGRAM = """
+import epochfs, os, signal, sys
+file = epochfs.Client(sys.argv[1]).open_raw("/log", os.O_RDWR | os.O_CREAT)
+file.truncate(4)
+file.write(b"lost")
+for pid in sys.argv[2:]:
+    os.kill(int(pid), signal.SIGSTOP)
 os._exit(0)
 """
 FILE_COUNT = 200
@@ -105,16 +115,21 @@ def check_read_fails(client: Client, offset: int) -> None:
 
 
 def lose_an_uncommitted_write(cluster: Cluster) -> None:
-    """On a slow machine the writer commits its first write, whose loss is then another case."""
-    for _ in range(8):
-        write_around_an_accepted_loss(cluster)
-        with Client(cluster.config_path) as client:
-            check_read_fails(client, 0)
-            cluster.run("status", "--wait")
-            if "has only 0 of" not in cluster.run("fsck", check=False).stdout:
-                return
-            client.unlink("/log")
-    pytest.fail("the writer committed its first write in every attempt")
+    """Leave /log with 4 lost bytes and then b"kept". The writer exits before its first commit."""
+    cluster.start_all("--storage-nodes", 3)
+    names = cluster.list_node_names("storage")
+    pids = [str(node.pid) for node in cluster.list_nodes("storage")]
+    subprocess.run(
+        [sys.executable, "-c", CRASHING_WRITER_PROGRAM, cluster.config_path, *pids],
+        cwd=REPOSITORY_DIRECTORY / "python",
+        check=True,
+        timeout=60,
+    )
+    cluster.kill_nodes(*names)
+    lose_disks_and_accept(cluster, names)
+    with Client(cluster.config_path) as client, client.open_raw("/log", os.O_WRONLY) as file:
+        file.pwrite(b"kept", 4)
+    assert "has only 0 of" not in cluster.run("fsck", check=False).stdout
 
 
 def test_accepted_loss_of_a_write_gives_no_zeros(unstarted_cluster: Cluster) -> None:
@@ -131,7 +146,7 @@ def test_accepted_loss_of_a_write_gives_no_zeros(unstarted_cluster: Cluster) -> 
             path = unstarted_cluster.mount() / "log"
             with pytest.raises(OSError, match="Input/output error"):
                 path.read_bytes()
-            os.truncate(path, path.stat().st_size)
+            unstarted_cluster.run("fsck", "--accept-loss", "/log")
             assert path.read_bytes() == file.pread(8, 0) == b"\0OS\0kept"
 
 
@@ -171,9 +186,9 @@ def test_write_after_an_accepted_loss_outlives_its_writer(unstarted_cluster: Clu
     with Client(unstarted_cluster.config_path) as client, client.open("/log", "rb") as file:
         file.seek(len(b"lost"))
         assert file.read() == b"kept"
+        check_read_fails(client, 0)
 
 
-@pytest.mark.xfail(reason="the writer's map can lack the loss", raises=OSError, strict=False)
 def test_write_to_an_unaffected_group_outlives_its_writer(unstarted_cluster: Cluster) -> None:
     """Some of the files have only a spare segment in the lost group."""
     write_around_an_accepted_loss(unstarted_cluster, MULTI_FILE_WRITER_PROGRAM, node_count=6)
@@ -188,7 +203,7 @@ def test_resize_and_hole_keep_other_lost_bytes_unreadable(unstarted_cluster: Clu
     lose_an_uncommitted_write(cluster)
     path = cluster.mount() / "log"
     with Client(cluster.config_path) as client, client.open_raw("/log", os.O_RDONLY) as file:
-        for size in (9, 3, 8):
+        for size in (8, 9, 3, 8):
             os.truncate(path, size)
             check_read_fails(client, 2)
         subprocess.run(["fallocate", "--punch-hole", "-o", "2", "-l", "1", path], check=True)

@@ -85,5 +85,5 @@ def test_fsck_reports_the_lost_last_write_of_an_open_file(cluster: Cluster) -> N
     result = cluster.run("fsck", check=False)
     assert result.returncode != 0 and f"inode={inode_number}: " in result.stdout
 
-    os.truncate(path, path.stat().st_size)
+    cluster.run("fsck", "--accept-loss", "/file")
     cluster.run("fsck")

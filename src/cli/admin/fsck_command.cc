@@ -2,19 +2,24 @@
 #include <nlohmann/json.hpp>
 
 #include "base/size.h"
-#include "cli/admin/admin_connection.h"
+#include "cli/admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "client/paths.h"
 #include "inspection/fsck.h"
 #include "map/map_follower.h"
+#include "map/shard_call.h"
+#include "protocol/inspection_methods.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kProgressInterval = 2s;
+constexpr Duration kAcceptanceTimeout = 60s;  // Covers the eviction of a writer.
 
 struct FsckArguments {
   std::string config_path;
+  std::string accepted_path;
   bool is_json = false;
 };
 
@@ -62,7 +67,29 @@ void PrintReport(const FsckReport& report, uint64_t rollback_count, bool is_json
   }
 }
 
+Task<Status> AcceptLostWrites(AdminConnection& connection, Client& client,
+                              const FsckArguments& arguments) {
+  const Credentials root;
+  const auto file =
+      co_await ResolvePath(client, root, arguments.accepted_path, /*should_follow=*/true);
+  if (!file) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "--accept-loss={:?}, relative to the root of the file system: {}",
+                        arguments.accepted_path, file.error().message);
+  }
+  const ShardId shard_id = GetShard(InodeId{file->inode()});
+  pb::AcceptLostWritesRequest request;
+  request.set_shard(ToInteger(shard_id));
+  request.set_inode(file->inode());
+  const RpcClient rpc = connection.rpc();
+  CO_RETURN_IF_ERROR(co_await CallShard(rpc, client.map_follower(), shard_id, kAcceptLostWrites,
+                                        request, {.timeout = kAcceptanceTimeout}));
+  co_return {};
+}
+
 Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments) {
+  if (!arguments.accepted_path.empty())
+    co_return co_await RunWithClient<FsckArguments, AcceptLostWrites>(connection, arguments);
   const RpcClient rpc = connection.rpc();
   CO_ASSIGN_OR_RETURN(const pb::MapUpdate first_map, co_await connection.Call(kWatchMap));
   MapFollower follower(rpc, {.source_addresses = connection.map_service().addresses()});
@@ -83,7 +110,10 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
 void AddFsckCommand(Command root) {
   Command fsck = root.AddCommand(
       "fsck", "Check the namespace, link counts, extents, replicas and checksums", "epochfs fsck");
-  fsck.AddJsonFlag(&SetAdminHandler(fsck, RunFsck).is_json);
+  FsckArguments& arguments = SetAdminHandler(fsck, RunFsck);
+  fsck.AddJsonFlag(&arguments.is_json);
+  fsck.AddOption("--accept-loss", &arguments.accepted_path,
+                 "Instead of checking, make this file readable although it may lack writes");
 }
 
 }  // namespace epochfs

@@ -8,6 +8,7 @@
 #include "base/text_file.h"
 #include "cli/admin/admin_connection.h"
 #include "cli/admin/client_report.h"
+#include "cli/admin/epoch_poll.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/key_files.h"
@@ -21,7 +22,6 @@ using Json = nlohmann::ordered_json;
 // Exceeds the time for which the leader waits for a silent metadata server.
 constexpr Duration kRevocationAttemptTimeout = 8s;
 constexpr Duration kPropagationTimeout = 60s;
-constexpr Duration kPropagationPollDuration = 1s;
 constexpr Duration kProgressInterval = 5s;
 
 struct KeyArguments {
@@ -101,13 +101,9 @@ std::vector<EnforcingServer> ListEnforcingServers(const ClusterMap& map, bool is
 
 // Returns whether `server` has applied `epoch`, or is stopped and needs a map to accept the key.
 Task<bool> ConfirmRevocation(RpcClient rpc, const EnforcingServer& server, uint64_t epoch) {
-  pb::WatchMapRequest request;
-  request.set_known_epoch(epoch - 1);
-  request.set_max_wait_ms(kPropagationPollDuration / 1ms);
-  const auto update = co_await rpc.Call(kWatchMap, server.address, request,
-                                        {.timeout = 2 * kPropagationPollDuration});
-  if (update) co_return update->ByteSizeLong() > 0;
-  co_return update.error().code == ErrorCode::kConnectionRefused && !server.accepts_key_without_map;
+  const Result<bool> has_epoch = co_await PollServerEpoch(std::move(rpc), server.address, epoch);
+  co_return has_epoch.value_or(HasErrorCode(has_epoch, ErrorCode::kConnectionRefused) &&
+                               !server.accepts_key_without_map);
 }
 
 // Waits until no server accepts the key `key_name`, which is revoked at `epoch`.

@@ -1,5 +1,6 @@
 // `epochfs node add`, `drain`, `remove`, `lost` and `accept-loss`
 #include "cli/admin/admin_connection.h"
+#include "cli/admin/epoch_poll.h"
 #include "cli/commands.h"
 
 namespace epochfs {
@@ -8,6 +9,7 @@ namespace {
 using Request = pb::ChangeNodeRequest;
 
 constexpr Duration kProgressInterval = 500ms;
+constexpr Duration kPropagationTimeout = 60s;
 
 struct NodeArguments {
   std::string config_path;
@@ -35,6 +37,31 @@ Task<Status> WaitUntilDrained(AdminConnection& connection, const std::string& na
   co_return {};
 }
 
+// Afterwards, no node that is up acknowledges a write whose client lacks the loss at `epoch`.
+Task<Status> WaitUntilNodesApplyLoss(AdminConnection& connection, uint64_t epoch) {
+  Runtime& runtime = connection.rpc().runtime();
+  const TimePoint deadline = runtime.GetDeadline(kPropagationTimeout);
+  for (;; co_await runtime.Sleep(kProgressInterval)) {
+    CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
+    std::string pending_name;
+    const auto poll_node = [&](const pb::NodeInfo& node) -> Task<> {
+      const auto has_epoch = co_await PollServerEpoch(connection.rpc(), node.address(), epoch);
+      if (!has_epoch.value_or(false)) pending_name = node.name();
+    };
+    TaskScope polls;
+    for (const auto& [node_id, node] : map.nodes()) {
+      if (node.is_up()) polls.Spawn(poll_node(node));
+    }
+    co_await polls.Join();
+    if (pending_name.empty()) co_return {};
+    if (runtime.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout,
+                          "the loss is accepted at epoch={}, but {} did not confirm it within {} s",
+                          epoch, pending_name, ToSeconds(kPropagationTimeout));
+    }
+  }
+}
+
 Task<Status> RunChangeNode(AdminConnection& connection, const NodeArguments& arguments) {
   Request request;
   request.set_name(arguments.name);
@@ -42,6 +69,8 @@ Task<Status> RunChangeNode(AdminConnection& connection, const NodeArguments& arg
   request.set_request_id(connection.rpc().runtime().GetRandom(UINT64_MAX));
   CO_ASSIGN_OR_RETURN(const auto response, co_await connection.Call(kChangeNode, request));
   fmt::print("{} is {} from epoch {}\n", arguments.name, arguments.outcome, response.epoch());
+  if (arguments.action == Request::ACCEPT_LOSS)
+    co_return co_await WaitUntilNodesApplyLoss(connection, response.epoch());
   if (arguments.action != Request::DRAIN || arguments.should_not_wait) co_return {};
   co_return co_await WaitUntilDrained(connection, arguments.name);
 }

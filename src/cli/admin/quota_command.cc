@@ -6,11 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/size.h"
-#include "cli/admin/admin_connection.h"
+#include "cli/admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "client/paths.h"
-#include "client/process_options.h"
 #include "map/shard_call.h"
 #include "protocol/quota_methods.h"
 
@@ -42,16 +41,6 @@ Task<Result<Response>> CallAuthority(AdminConnection& connection, Client& client
   const RpcClient rpc = connection.rpc();
   co_return co_await CallShard(rpc, client.map_follower(), kQuotaAuthorityShard, method, request,
                                {.timeout = kCallTimeout});
-}
-
-template <typename Arguments, auto Handler>
-Task<Status> RunWithClient(AdminConnection& connection, const Arguments& arguments) {
-  Client client(connection.rpc().pool(),
-                MakeProcessClientOptions(connection.map_service().addresses()));
-  CO_RETURN_IF_ERROR(co_await client.Start());
-  const Status status = co_await Handler(connection, client, arguments);
-  co_await client.Stop();
-  co_return status;
 }
 
 Result<uint64_t> ParseCount(std::string_view text) {

@@ -186,6 +186,9 @@ Result<pb::StoredInode> FileCompactor::LoadIdleFile(Transaction& transaction, In
   if (inode.content().has_removed_range()) {
     return MakeError(ErrorCode::kBusy, "inode={} has extents that are being deleted", inode_id);
   }
+  if (!inode.content().unreadable_ranges().empty()) {
+    return MakeError(ErrorCode::kBusy, "inode={} has unreadable ranges", inode_id);
+  }
   if (content_version && inode.attributes().content_version() != *content_version) {
     return MakeError(ErrorCode::kVersionMismatch, "content_version={} was read, but it is now {}",
                      *content_version, inode.attributes().content_version());

@@ -48,7 +48,7 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
 Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& inode,
                                      const pb::AttributeChanges& changes) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  UpdateUnreadableRanges(inode, changes);
+  RETURN_IF_ERROR(UpdateUnreadableRanges(inode, changes));
   const bool is_resized = changes.has_size() && changes.size() != attributes.size();
   if (!is_resized && changes.hole_length() == 0) return {};
   const uint64_t old_allocated_bytes = attributes.allocated_bytes();

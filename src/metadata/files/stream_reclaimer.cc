@@ -14,16 +14,18 @@ void InsertValidExtent(ExtentMap& extents, const pb::Extent& extent) {
   if (extent.offset() <= kMaxFileSize - extent.length()) extents.Insert(extent);
 }
 
-// Returns whether `write` was sent after every accepted loss. For a client of an earlier release,
-// only the epoch of its segment shows that.
+// Returns whether `write` was sent after every accepted loss in the stream's groups. For a client
+// of an earlier release, only the epoch of its segment shows that.
 bool FollowsAcceptedLosses(const StreamWrite& write, const pb::StoredStream& stream,
                            const ClusterMap& map) {
   const auto segment = std::ranges::find(stream.segments(), write.extents.front().segment_id(),
                                          &pb::SegmentGrant::segment_id);
   uint64_t epoch = write.writer_epoch;
   if (segment != stream.segments().end()) epoch = std::max(epoch, segment->epoch());
-  return std::ranges::all_of(map.pool(PoolId::kData).accepted_losses(),
-                             [&](const auto& loss) { return epoch >= loss.group_version(); });
+  return std::ranges::all_of(map.pool(PoolId::kData).accepted_losses(), [&](const auto& loss) {
+    return epoch >= loss.group_version() ||
+           std::ranges::count(stream.segments(), loss.group_id(), &pb::SegmentGrant::group_id) == 0;
+  });
 }
 
 // Returns the extents of the recovered `writes` that follow every lost write, or nullopt if none is
@@ -39,17 +41,16 @@ std::optional<ExtentMap> FindFinalExtents(const std::vector<StreamWrite>& writes
     if (!extents) continue;
     for (const pb::Extent& extent : write.extents) InsertValidExtent(*extents, extent);
   }
-  if (!extents && !has_write_after_loss) extents.emplace();  // The last writes may be lost.
+  if (!has_write_after_loss) extents.emplace();  // The last writes may be lost.
   return extents;
 }
 
-void RecordLostWrites(const std::optional<ExtentMap>& final_extents, pb::StoredInode& inode) {
+void RecordLostWrites(const std::optional<ExtentMap>& final_extents, SegmentId loss_segment_id,
+                      pb::StoredInode& inode) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  pb::FileContent& content = *inode.mutable_content();
-  content.set_may_have_lost_writes(true);
+  inode.mutable_content()->set_may_have_lost_writes(true);
   if (!final_extents) return;
-  MarkContentUnreadable(content, attributes.size());
-  for (const pb::Extent& extent : final_extents->GetExtents()) MarkExtentReadable(content, extent);
+  MarkContentUnreadable(inode, *final_extents, loss_segment_id);
   attributes.set_content_version(attributes.content_version() + 1);
 }
 
@@ -81,7 +82,8 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
     RETURN_IF_ERROR(
         streams_.CommitStream(transaction, commit, pb::FeedRecord::EVICTED, stream, inode));
     if (StreamTable::MayHaveLostWrites(stream, shard_.map())) {
-      RecordLostWrites(final_extents, inode);
+      RecordLostWrites(final_extents, MakeSegmentId(shard_.shard_id, transaction.AllocateId()),
+                       inode);
       InodeTable::StoreSameVersion(transaction, inode);
     }
     return {};

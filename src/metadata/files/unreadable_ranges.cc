@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "stream/extent_map.h"
+#include "metadata/files/segment_ledger.h"
 #include "stream/replica_read.h"
 
 namespace epochfs {
 namespace {
 
-constexpr size_t kMaxRangeCount = 256;           // The inode stores them.
+constexpr int kMaxRangeCount = 4096;             // The inode stores them.
 constexpr uint64_t kLostSegmentId = UINT64_MAX;  // A client takes id 0 for a hole.
 
 ExtentMap MakeExtentMap(const google::protobuf::RepeatedPtrField<pb::Extent>& extents) {
@@ -17,51 +17,81 @@ ExtentMap MakeExtentMap(const google::protobuf::RepeatedPtrField<pb::Extent>& ex
   return extent_map;
 }
 
-void MarkRangeReadable(pb::FileContent& content, uint64_t offset, uint64_t length) {
-  if (content.unreadable_ranges().empty()) return;
-  ExtentMap range_map = MakeExtentMap(content.unreadable_ranges());
-  range_map.Erase(offset, length);
-  if (range_map.extent_count() > kMaxRangeCount) return;
+void StoreRanges(const ExtentMap& range_map, pb::FileContent& content) {
   const std::vector<pb::Extent> ranges = range_map.GetExtents();
   content.mutable_unreadable_ranges()->Assign(ranges.begin(), ranges.end());
 }
 
+// Returns false and changes nothing if a range would be split although `may_split` is false.
+bool TryRemoveRange(pb::FileContent& content, uint64_t offset, uint64_t length, bool may_split) {
+  if (content.unreadable_ranges().empty()) return true;
+  ExtentMap range_map = MakeExtentMap(content.unreadable_ranges());
+  const size_t old_count = range_map.extent_count();
+  range_map.Erase(offset, length);
+  if (!may_split && range_map.extent_count() > old_count) return false;
+  StoreRanges(range_map, content);
+  return true;
+}
+
+bool IsWrittenAfterLoss(const pb::Extent& extent, const pb::FileContent& content) {
+  return content.loss_segment_id() != 0 && extent.segment_id() > content.loss_segment_id() &&
+         !FindEmbeddingInode(SegmentId{extent.segment_id()});
+}
+
 }  // namespace
 
-void MarkContentUnreadable(pb::FileContent& content, uint64_t file_size) {
-  content.clear_unreadable_ranges();
-  if (file_size == 0) return;
-  pb::Extent& range = *content.add_unreadable_ranges();
-  range.set_length(file_size);
+void MarkContentUnreadable(pb::StoredInode& inode, const ExtentMap& final_extents,
+                           SegmentId loss_segment_id) {
+  pb::Extent range;
+  range.set_length(inode.attributes().size());
   range.set_segment_id(kLostSegmentId);
   range.set_group_id(ToInteger(kLostGroupId));
+  ExtentMap range_map;
+  range_map.Insert(range);
+  for (const pb::Extent& extent : final_extents.GetExtents())
+    range_map.Erase(extent.offset(), extent.length());
+  StoreRanges(range_map, *inode.mutable_content());
+  inode.mutable_content()->set_loss_segment_id(ToInteger(loss_segment_id));
 }
 
 void MarkExtentReadable(pb::FileContent& content, const pb::Extent& extent) {
-  MarkRangeReadable(content, extent.offset(), extent.length());
+  TryRemoveRange(content, extent.offset(), extent.length(), /*may_split=*/false);
 }
 
-void UpdateUnreadableRanges(pb::StoredInode& inode, const pb::AttributeChanges& changes) {
-  if (!inode.content().may_have_lost_writes()) return;
-  pb::Attributes& attributes = *inode.mutable_attributes();
+void ClearLostWrites(pb::StoredInode& inode) {
   pb::FileContent& content = *inode.mutable_content();
-  const uint64_t size = attributes.size();
-  if (changes.has_size() && (changes.size() == 0 || changes.size() == size)) {
-    content.clear_may_have_lost_writes();
-    content.clear_unreadable_ranges();
-    attributes.set_content_version(attributes.content_version() + 1);
+  content.clear_may_have_lost_writes();
+  content.clear_unreadable_ranges();
+  content.clear_loss_segment_id();
+  inode.mutable_attributes()->set_content_version(inode.attributes().content_version() + 1);
+}
+
+Status UpdateUnreadableRanges(pb::StoredInode& inode, const pb::AttributeChanges& changes) {
+  if (!inode.content().may_have_lost_writes()) return {};
+  pb::FileContent& content = *inode.mutable_content();
+  const uint64_t size = inode.attributes().size();
+  if (changes.has_size() && changes.size() == 0) {
+    ClearLostWrites(inode);
   } else if (changes.has_size() && changes.size() < size) {
-    MarkRangeReadable(content, changes.size(), size - changes.size());
+    TryRemoveRange(content, changes.size(), size - changes.size(), /*may_split=*/true);
   }
-  if (const uint64_t offset = changes.hole_offset(); changes.hole_length() > 0 && offset < size) {
-    MarkRangeReadable(content, offset, std::min(changes.hole_length(), size - offset));
+  const uint64_t offset = changes.hole_offset();
+  if (changes.hole_length() == 0 || offset >= size ||
+      TryRemoveRange(content, offset, std::min(changes.hole_length(), size - offset),
+                     content.unreadable_ranges_size() < kMaxRangeCount)) {
+    return {};
   }
+  return MakeError(ErrorCode::kNoSpace, "hole_offset={} would exceed {} unreadable ranges", offset,
+                   kMaxRangeCount);
 }
 
 void MaskUnreadableRanges(const pb::FileContent& content, pb::InodeState& state) {
   if (content.unreadable_ranges().empty()) return;
   ExtentMap page = MakeExtentMap(state.extents());
   for (const pb::Extent& range : content.unreadable_ranges()) page.Insert(range);
+  for (const pb::Extent& extent : state.extents()) {
+    if (IsWrittenAfterLoss(extent, content)) page.Insert(extent);
+  }
   // The first extent may begin before the page, and is clipped like the ranges.
   const std::vector<pb::Extent> extents =
       page.FindRange(state.extents_begin(), state.extents_end() - state.extents_begin());

@@ -2,8 +2,10 @@
 
 #include <sys/stat.h>
 
+#include "metadata/capabilities/revocation_set.h"
 #include "metadata/files/extent_table.h"
 #include "metadata/files/stream_table.h"
+#include "metadata/files/unreadable_ranges.h"
 #include "metadata/namespace/directory_table.h"
 #include "stream/extent_map.h"
 
@@ -71,6 +73,25 @@ Task<Result<pb::InodeDump>> InspectionService::DumpInode(CallContext& call,
   dump.set_epoch(ToInteger(context_.map().epoch()));
   dump.set_shard_epoch(context_.map().shard_epoch());
   co_return dump;
+}
+
+Task<Result<pb::AcceptLostWritesResponse>> InspectionService::AcceptLostWrites(
+    CallContext& /*call*/, pb::AcceptLostWritesRequest& request) {
+  const InodeId inode_id{request.inode()};
+  RevocationSet revocations(capabilities_);
+  CO_RETURN_IF_ERROR(co_await context_.store.Execute([&](Transaction& transaction) -> Status {
+    ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+    if (!S_ISREG(inode.attributes().mode()))
+      return MakeError(ErrorCode::kInvalidArgument, "inode={} is not a regular file", inode_id);
+    revocations.RevokeReaders(inode_id);
+    revocations.RevokeWriters(inode_id);  // A dead writer's recovery would mark the file again.
+    RETURN_IF_ERROR(revocations.CheckReleased(transaction));
+    if (!inode.content().may_have_lost_writes()) return {};
+    ClearLostWrites(inode);
+    InodeTable::StoreSameVersion(transaction, inode);
+    return {};
+  }));
+  co_return pb::AcceptLostWritesResponse();
 }
 
 Result<bool> InspectionService::MayHaveLostWrites(Transaction& transaction,

@@ -17,6 +17,8 @@ class InspectionService {
   Task<Result<pb::ListInodesResponse>> ListInodes(CallContext& call,
                                                   pb::ListInodesRequest& request);
   Task<Result<pb::InodeDump>> DumpInode(CallContext& call, pb::DumpInodeRequest& request);
+  Task<Result<pb::AcceptLostWritesResponse>> AcceptLostWrites(CallContext& call,
+                                                              pb::AcceptLostWritesRequest& request);
 
  private:
   // Covers both the recovered streams of the file and its open one.

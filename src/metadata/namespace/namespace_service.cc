@@ -40,6 +40,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   const auto inspection = routes.Select(&NamespaceService::inspection_);
   inspection.Add(kListInodes, &InspectionService::ListInodes);
   inspection.Add(kDumpInode, &InspectionService::DumpInode);
+  inspection.Add(kAcceptLostWrites, &InspectionService::AcceptLostWrites);
 
   LinkService::RegisterMethods(routes.Select(&NamespaceService::links_));
 

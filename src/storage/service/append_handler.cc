@@ -42,6 +42,16 @@ LogKind ChooseLog(PoolId pool_id, bool is_bulk, const Segment& segment, size_t p
   return pool_id == PoolId::kMetadata && !is_bulk ? LogKind::kJournal : LogKind::kBackground;
 }
 
+// Recovery takes a record from before an accepted loss for one that a lost write may have replaced.
+Status CheckWriterEpoch(const ClusterMap& map, const pb::RecordHeader& header) {
+  for (const pb::AcceptedLoss& loss : map.pool(PoolId::kData).accepted_losses()) {
+    if (header.writer_epoch() >= loss.group_version()) continue;
+    return MakeError(ErrorCode::kStale, "writer_epoch={} precedes the loss accepted at epoch={}",
+                     header.writer_epoch(), loss.group_version());
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Result<pb::AppendResponse>> AppendHandler::Append(CallContext& context,
@@ -201,6 +211,7 @@ Result<AppendHandler::Admission> AppendHandler::TryAdmit(InstanceId writer,
   RETURN_IF_ERROR(CheckFence(writer, request));
   const ClusterMap& map = node_epoch_.map();
   const PoolId pool_id = GetPool(segment.key().group_id);
+  if (pool_id == PoolId::kData) RETURN_IF_ERROR(CheckWriterEpoch(map, request.header()));
   if (request.space_class() == pb::SPACE_CLASS_FILE_DATA && map.pool(pool_id).is_full() &&
       record.segment_offset >= segment.admitted_length()) {
     return MakeError(ErrorCode::kNoSpace, "pool={} is full at epoch={}", GetPoolName(pool_id),
