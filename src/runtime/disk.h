@@ -33,6 +33,8 @@ class DiskFile {
   virtual Task<Result<uint64_t>> GetSize() = 0;
   // Returns the unused space of the file system that holds the file.
   virtual Result<uint64_t> GetFreeBytes() = 0;
+  // Fails with kIo if the path that was opened no longer names this file.
+  virtual Status CheckPath() = 0;
 };
 
 struct DiskFileOptions {

@@ -1,6 +1,8 @@
 """Damage that running storage nodes have repaired does not fail their next disk checks."""
 
 import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,7 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from test_lost_records import NODE_NAMES
+from test_space_reclamation import read_file, try_write_file
 
 CONTAINER_HEADER_SIZE = 1024
 CONTENTS = {name: f"the record to damage on {name}".encode().ljust(20_000) for name in NODE_NAMES}
@@ -66,6 +69,25 @@ def test_repaired_entry_header_passes_the_disk_check(cluster: Cluster) -> None:
 
     wait_until(is_repaired, "the records are repaired")
     restart_and_check_disks(cluster)
+
+
+def test_write_to_a_replaced_container_file_is_not_acknowledged(cluster: Cluster) -> None:
+    for node in cluster.list_nodes("storage"):
+        for path in list(node.data_directory.glob("containers/*")):
+            shutil.copyfile(path, node.data_directory / "copy").rename(path)
+    with Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
+        write = executor.submit(try_write_file, client, "/new", b"content")
+
+        def start_nodes_and_check() -> bool:
+            cluster.run("cluster", "start", cluster.directory, *NODE_NAMES, check=False)
+            return write.done()
+
+        wait_until(start_nodes_and_check, "the write has returned")
+        assert write.result()
+    cluster.stop_all()
+    cluster.start_all()
+    with Client(cluster.config_path) as client:
+        assert read_file(client, "/new") == b"content"
 
 
 def test_header_of_a_recent_container_is_restored(cluster: Cluster) -> None:

@@ -142,6 +142,18 @@ class LocalFile final : public DiskFile {
     return MakeSystemError(errno, "statvfs " + file_->path);
   }
 
+  // Asks for no timestamp, because that would make each following write update the inode.
+  Status CheckPath() override {
+    struct statx opened{};
+    struct statx named{};
+    if (statx(file_->descriptor.get(), "", AT_EMPTY_PATH, STATX_INO, &opened) == 0 &&
+        statx(AT_FDCWD, file_->path.c_str(), 0, STATX_INO, &named) == 0 &&
+        opened.stx_ino == named.stx_ino) {
+      return {};
+    }
+    return MakeError(ErrorCode::kIo, "path={} was deleted or replaced while in use", file_->path);
+  }
+
  private:
   Task<Status> RunSyncedWrite(uint64_t offset, BytesList data) {
     const TimePoint start_time = runtime_.GetTime();

@@ -204,7 +204,7 @@ Task<Status> ContainerSet::WriteAndSync(Container& container, uint64_t offset, B
   CO_RETURN_IF_ERROR(
       co_await scheduler_.WriteAndSync(*file, offset, std::move(data), container.header.log));
   container.allocated_size = std::max(container.allocated_size, end_offset);
-  co_return {};
+  co_return file->CheckPath();
 }
 
 Status ContainerSet::CheckDiskReserve(DiskFile& file, uint64_t size, LogKind log) const {
@@ -264,6 +264,11 @@ Task<Status> ContainerSet::Sync(const Container& container) {
 Task<Result<std::unique_ptr<DiskFile>>> ContainerSet::OpenForCheck(const Container& container) {
   return runtime_.disk().OpenFile(GetPath(container.file_number),
                                   {.is_direct = true, .is_latency_sampled = false});
+}
+
+Status ContainerSet::CheckOpenFile(const Container& container) const {
+  const auto file = open_files_.find(container.file_number);
+  return file == open_files_.end() ? Status() : file->second->CheckPath();
 }
 
 Task<Result<std::shared_ptr<DiskFile>>> ContainerSet::OpenFile(uint64_t file_number,

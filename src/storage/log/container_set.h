@@ -97,9 +97,8 @@ class ContainerSet {
   Task<Status> Sync(const Container& container);
   // Opens a separate handle, whose operations do not count toward the disk's mean latency.
   Task<Result<std::unique_ptr<DiskFile>>> OpenForCheck(const Container& container);
-  bool HasOpenFile(const Container& container) const {
-    return open_files_.contains(container.file_number);
-  }
+  // Fails if the file of `container` is open, but was deleted or replaced.
+  Status CheckOpenFile(const Container& container) const;
 
   const std::map<ContainerId, Container>& containers() const { return containers_; }
   uint64_t container_size() const { return options_.container_size; }

@@ -13,12 +13,8 @@ Task<Status> ContainerChecker::RunOnce(DiskFile& probe_file) {
   const Container container = (next == containers.end() ? containers.begin() : next)->second;
   last_id_ = container.header.id;
   const bool is_header_synced = container.is_cataloged || usage_.GetLiveBytes(last_id_) > 0;
-  const bool was_open = containers_.HasOpenFile(container);
+  CO_RETURN_IF_ERROR(containers_.CheckOpenFile(container));
   const auto file = co_await containers_.OpenForCheck(container);
-  if (was_open && HasErrorCode(file, ErrorCode::kNotFound) && containers.contains(last_id_)) {
-    co_return MakeError(ErrorCode::kIo, "the file of container_id={} was deleted while in use",
-                        last_id_);
-  }
   if (!file) co_return {};  // A read of its records reports a missing file.
   const Result<Bytes> block = co_await (*file)->Read(0, kDiskBlockSize);
   const Result<uint64_t> size = co_await (*file)->GetSize();

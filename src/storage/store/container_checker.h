@@ -24,8 +24,8 @@ class ContainerChecker {
         damage_(damage) {}
 
   // Waits for kInterval and checks the next container. If it is in use and damaged, requests a
-  // scrub and restores its header. Fails if that write fails, or if an open file was deleted.
-  // Without a container, it syncs `probe_file` instead.
+  // scrub and restores its header. Fails if that write fails, or if an open file was deleted or
+  // replaced. Without a container, it syncs `probe_file` instead.
   Task<Status> RunOnce(DiskFile& probe_file);
 
  private:

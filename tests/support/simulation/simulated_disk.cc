@@ -71,6 +71,8 @@ class SimulatedDisk::OpenedFile final : public DiskFile {
 
   Result<uint64_t> GetFreeBytes() override { return disk_.faults_.free_bytes; }
 
+  Status CheckPath() override { return {}; }  // No simulated fault removes an open file.
+
  private:
   Task<Status> SyncThrough(SimulatedFile::SyncPoint sync_point) {
     CO_RETURN_IF_ERROR(co_await disk_.SimulateWrite(/*needs_space=*/false));
