@@ -24,6 +24,14 @@ Rejected: letting each node write its own epoch into the header. A record that w
 
 **Cost.** Writes wait until their client has that map. The command fails, with the loss accepted, if it cannot reach a node for 60 s.
 
+## The write was already committed
+
+With that fix, the integration test still failed: there was a second cause. A commit after the loss left the recovery no write to date,
+while a standby segment in the lost group was still registered. Each commit now stores the epoch of the writer's map at its creation.
+The request header's epoch would not do, because a retry raises it.
+
+**Test.** `AcceptedLossTest.CommittedWriteOutlivesItsWriter`. **Cost.** A few bytes per commit.
+
 ## A write between two lost ones was readable
 
 **Found by** a model's reading of that code. The writes after a stream's last gap counted as final, although a later write could be lost

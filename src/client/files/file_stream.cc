@@ -298,6 +298,8 @@ pb::CommitStreamRequest FileStream::MakeCommitRequest(uint64_t through_sequence,
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_through_sequence(through_sequence);
+  if (through_sequence == writer_.acknowledged_sequence())
+    request.set_writer_epoch(ToInteger(context_.storage.GetEpoch()));
   context_.storage.delay_samples().MoveToReport(*request.mutable_node_delays());
   if (should_finish_segments) {
     AddSentSegments(writer_, request);

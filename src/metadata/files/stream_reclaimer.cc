@@ -14,14 +14,15 @@ void InsertValidExtent(ExtentMap& extents, const pb::Extent& extent) {
   if (extent.offset() <= kMaxFileSize - extent.length()) extents.Insert(extent);
 }
 
-// Returns whether `write` was sent after every accepted loss in the stream's groups. For a client
-// of an earlier release, only the epoch of its segment shows that.
-bool FollowsAcceptedLosses(const StreamWrite& write, const pb::StoredStream& stream,
-                           const ClusterMap& map) {
+// For a client of an earlier release, only the epoch of its segment dates a write.
+uint64_t GetSendEpoch(const StreamWrite& write, const pb::StoredStream& stream) {
   const auto segment = std::ranges::find(stream.segments(), write.extents.front().segment_id(),
                                          &pb::SegmentGrant::segment_id);
-  uint64_t epoch = write.writer_epoch;
-  if (segment != stream.segments().end()) epoch = std::max(epoch, segment->epoch());
+  return std::max(write.writer_epoch, segment != stream.segments().end() ? segment->epoch() : 0);
+}
+
+// Returns whether the map at `epoch` has every accepted loss in the stream's groups.
+bool FollowsAcceptedLosses(uint64_t epoch, const pb::StoredStream& stream, const ClusterMap& map) {
   return std::ranges::all_of(map.pool(PoolId::kData).accepted_losses(), [&](const auto& loss) {
     return epoch >= loss.group_version() ||
            std::ranges::count(stream.segments(), loss.group_id(), &pb::SegmentGrant::group_id) == 0;
@@ -34,14 +35,14 @@ std::optional<ExtentMap> FindFinalExtents(const std::vector<StreamWrite>& writes
                                           const pb::StoredStream& stream, const ClusterMap& map) {
   std::optional<ExtentMap> extents;
   uint64_t next_sequence = stream.committed_sequence() + 1;
-  bool has_write_after_loss = false;
+  bool was_active_after_loss = FollowsAcceptedLosses(stream.committed_epoch(), stream, map);
   for (const StreamWrite& write : writes) {
     if (std::exchange(next_sequence, write.sequence + 1) != write.sequence) extents.emplace();
-    has_write_after_loss |= FollowsAcceptedLosses(write, stream, map);
+    was_active_after_loss |= FollowsAcceptedLosses(GetSendEpoch(write, stream), stream, map);
     if (!extents) continue;
     for (const pb::Extent& extent : write.extents) InsertValidExtent(*extents, extent);
   }
-  if (!has_write_after_loss) extents.emplace();  // The last writes may be lost.
+  if (!was_active_after_loss) extents.emplace();  // The last writes may be lost.
   return extents;
 }
 

@@ -369,6 +369,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
                                 std::span(unused_ids.data(), unused_ids.size())));
   } else {
     stream.set_committed_sequence(std::max(stream.committed_sequence(), commit.through_sequence()));
+    stream.set_committed_epoch(std::max(stream.committed_epoch(), commit.writer_epoch()));
     const auto added_bytes =
         static_cast<int64_t>(inode.attributes().allocated_bytes() - old_allocated_bytes);
     const int64_t old_reserved_bytes = stream.reserved_bytes();

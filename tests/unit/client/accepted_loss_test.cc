@@ -78,6 +78,19 @@ TEST_F(AcceptedLossTest, WriteWithAnOutdatedMapOutlivesItsWriter) {
   EXPECT_EQ(Read(0, kFileSize + 4), content_ + "kept");
 }
 
+// The hedge leaves the first segment registered as a standby.
+TEST_F(AcceptedLossTest, CommittedWriteOutlivesItsWriter) {
+  WriteWithoutNode(*written_nodes_.front(), "older");
+  simulator_.network().Heal();
+  simulator_.RunFor(500ms);
+  ASSERT_OK(Write(first_, file_, 0, "older"));
+  EraseAndAcceptLoss(written_nodes_);
+  ASSERT_OK(Write(first_, file_, 0, "newer"));
+  simulator_.RunFor(5s);  // Exceeds the commit interval.
+  cluster_.CrashClient(first_);
+  EXPECT_EQ(Read(0, 5), "newer");
+}
+
 TEST_F(AcceptedLossTest, WriteBetweenTwoLostWritesIsUnreadable) {
   WriteWithoutNode(*written_nodes_.front(), "older");
   WriteWithoutNode(*other_nodes_.front(), "newer");
@@ -103,9 +116,9 @@ TEST_F(AcceptedLossTest, ScatteredWritesMakeOnlyTheirOwnBytesReadable) {
 }
 
 TEST_F(AcceptedLossTest, ScatteredWritesAfterALostWriteOutliveTheirWriter) {
-  constexpr size_t kLastOffset = 599;
+  constexpr size_t kLastOffset = kFileSize + 599;
   EraseAndAcceptLoss(written_nodes_);
-  for (size_t offset = 1; offset <= kLastOffset; offset += 2)
+  for (size_t offset = kFileSize + 1; offset <= kLastOffset; offset += 2)
     ASSERT_OK(Write(first_, file_, offset, "x"));
   cluster_.CrashClient(first_);
   EXPECT_FALSE(Read(0, 1));
