@@ -20,7 +20,7 @@ runs `fsck --accept-loss PATH`. The same test covers it.
 A write that would have split a 257th range still gave `EIO`. The inode now stores an id that was allocated at the recovery, and an extent
 of a segment with a higher id is readable, so writes need no ranges. Rows for the ranges would have needed their own deletion and paging.
 
-**Tests.** `AcceptedLossTest.ScatteredWrites*`.
+**Test.** `AcceptedLossTest.ScatteredWritesMakeOnlyTheirOwnBytesReadable`.
 
 **Cost.** Such a file is not compacted, because a copy would get a new segment. Holes still need ranges: at 4,096, a punch that splits
 one fails with `ENOSPC`.

@@ -1,6 +1,8 @@
 // The queries of ClusterMap. Its deltas are in cluster_map_delta.cc.
 #include "map/cluster_map.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -37,9 +39,29 @@ const pb::NodeInfo* ClusterMap::FindNodeByName(std::string_view name) const {
   return nullptr;
 }
 
+std::vector<const pb::NodeInfo*> ClusterMap::ListPoolNodes(PoolId pool_id) const {
+  constexpr size_t kMinSsdDomainCount = 5;  // Three remain after two failures.
+  std::vector<const pb::NodeInfo*> all_nodes;
+  std::vector<const pb::NodeInfo*> ssd_nodes;
+  absl::flat_hash_set<std::string_view> ssd_domains;
+  absl::flat_hash_set<std::string_view> writable_domains;
+  for (const auto& [node_id, node] : nodes_) {
+    all_nodes.push_back(&node);
+    if (pool_id == PoolId::kData || node.device_class() != "ssd") continue;
+    ssd_nodes.push_back(&node);
+    if (node.membership() != pb::NodeInfo::IN) continue;
+    ssd_domains.insert(node.failure_domain());
+    if (IsNodeWritable(node, pool_id)) writable_domains.insert(node.failure_domain());
+  }
+  return ssd_domains.size() >= kMinSsdDomainCount && writable_domains.size() >= kReplicaCount
+             ? ssd_nodes
+             : all_nodes;
+}
+
 uint64_t ClusterMap::ComputePoolCapacity(PoolId pool_id) const {
   uint64_t capacity = 0;
-  for (const auto& [node_id, node] : nodes_) capacity += node.quota_bytes() / kReplicaCount;
+  for (const pb::NodeInfo* node : ListPoolNodes(pool_id))
+    capacity += node->quota_bytes() / kReplicaCount;
   const uint64_t quota_bytes = pool(pool_id).quota_bytes();
   return quota_bytes != 0 ? std::min(quota_bytes, capacity) : capacity;
 }

@@ -79,7 +79,10 @@ class ClusterMap {
   const pb::NodeInfo* FindNodeByName(std::string_view name) const;  // O(nodes).
 
   const pb::PoolInfo& pool(PoolId pool_id) const { return pools_[ToInteger(pool_id)]; }
-  // The logical bytes that all nodes can hold, or the pool's quota if that is less. O(nodes).
+  // Returns the nodes, in any state, whose device class the pool uses. The metadata and feed pools
+  // use only SSDs if those span five failure domains, of which three are up.
+  std::vector<const pb::NodeInfo*> ListPoolNodes(PoolId pool_id) const;
+  // The logical bytes that those nodes can hold, or the pool's quota if that is less. O(nodes).
   uint64_t ComputePoolCapacity(PoolId pool_id) const;
 
   // In ascending order of id.

@@ -32,7 +32,7 @@ void StorageController::Reconcile() {
     next_rebalancing_time_ = now + kRebalancingDelay;
     usage_.RecountGroups();
     for (const PoolId pool_id : kAllPools) {
-      const NodeList eligible_nodes = ListEligibleNodes(editor_.map(), pool_id, options_);
+      const NodeList eligible_nodes = ListEligibleNodes(editor_.map(), pool_id);
       RepairGroups(runtime_, editor_, pool_id, eligible_nodes);
       CreateAndRetireGroups(runtime_, editor_, pool_id, eligible_nodes);
     }

@@ -1,5 +1,7 @@
 #include "map/server/usage_tracker.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <functional>
 #include <numeric>
@@ -193,12 +195,12 @@ bool UsageTracker::AreNodesExhausted(const ClusterMap& map, PoolId pool_id) cons
   const auto is_in_service = [](const pb::NodeInfo& node) {
     return node.is_up() && node.membership() == pb::NodeInfo::IN;
   };
-  const size_t writable_domain_count = CountFailureDomains(map, [&](const pb::NodeInfo& node) {
-    const bool is_namespace_full =
-        pool_id == PoolId::kMetadata && GetReport(NodeId{node.node_id()}).is_namespace_full();
-    return is_in_service(node) && IsNodeWritable(node, pool_id) && !is_namespace_full;
-  });
-  return writable_domain_count < kReplicaCount &&
+  absl::flat_hash_set<std::string_view> writable_domains;
+  for (const pb::NodeInfo* node : ListEligibleNodes(map, pool_id)) {
+    if (pool_id != PoolId::kMetadata || !GetReport(NodeId{node->node_id()}).is_namespace_full())
+      writable_domains.insert(node->failure_domain());
+  }
+  return writable_domains.size() < kReplicaCount &&
          CountFailureDomains(map, is_in_service) >= kReplicaCount;
 }
 

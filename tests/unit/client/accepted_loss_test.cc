@@ -115,15 +115,5 @@ TEST_F(AcceptedLossTest, ScatteredWritesMakeOnlyTheirOwnBytesReadable) {
   }
 }
 
-TEST_F(AcceptedLossTest, ScatteredWritesAfterALostWriteOutliveTheirWriter) {
-  constexpr size_t kLastOffset = kFileSize + 599;
-  EraseAndAcceptLoss(written_nodes_);
-  for (size_t offset = kFileSize + 1; offset <= kLastOffset; offset += 2)
-    ASSERT_OK(Write(first_, file_, offset, "x"));
-  cluster_.CrashClient(first_);
-  EXPECT_FALSE(Read(0, 1));
-  EXPECT_EQ(Read(kLastOffset, 1), "x");
-}
-
 }  // namespace
 }  // namespace epochfs

@@ -62,6 +62,7 @@ Task<Result<Registration>> StartServer(MapServiceClient& client, const ServerOpt
     return client.StartMetadataServer(describe(pb::StartMetadataServerRequest()));
   pb::StartStorageNodeRequest request = describe(pb::StartStorageNodeRequest());
   request.set_quota_bytes(server.quota_bytes);
+  request.set_device_class(server.device_class);
   request.set_is_disk_intact(server.is_disk_intact);
   return client.StartStorageNode(request);
 }

@@ -15,6 +15,7 @@ struct FakeServer {
   NodeId node_id{};
   std::function<void(uint64_t)> add_written_bytes;
 
+  std::string device_class;
   uint64_t quota_bytes = kGiB;
   uint64_t data_bytes = 0;
   uint64_t group_bytes = 0;  // Of each data group, unless it is 0.

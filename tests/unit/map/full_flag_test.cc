@@ -85,6 +85,20 @@ TEST_F(FullFlagTest, FullMetadataPoolKeepsItsGroupsWritable) {
   EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
 }
 
+TEST_F(FullFlagTest, MetadataPoolOnSsdsHasNoSpaceOnOtherNodes) {
+  AddStorageNodes(5);
+  for (const char* name : {"s7", "s8", "s9", "s10", "s11"}) GetServer(name).device_class = "ssd";
+  for (const char* name : {"s7", "s8", "s9"}) {
+    EXPECT_FALSE(map().pool(PoolId::kMetadata).is_full());
+    GetServer(name).is_namespace_full = true;
+    simulator.RunFor(5s);
+  }
+  EXPECT_TRUE(map().pool(PoolId::kMetadata).is_full());
+  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kMetadata), 5 * (kGiB / kReplicaCount));
+  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kFeed), 5 * (kGiB / kReplicaCount));
+  EXPECT_EQ(map().ComputePoolCapacity(PoolId::kData), 11 * (kGiB / kReplicaCount));
+}
+
 TEST_F(FullFlagTest, GroupIsCreatedForTheLastThreeNodesWithSpace) {
   AddStorageNodes(54);
   for (int index = 1; index <= 60; ++index) {

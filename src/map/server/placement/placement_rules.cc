@@ -3,12 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 namespace epochfs {
-namespace {
-
-// With five failure domains, three remain after two failures.
-constexpr size_t kMinDeviceClassDomainCount = 5;
-
-}  // namespace
 
 size_t CountFailureDomains(const ClusterMap& map,
                            absl::FunctionRef<bool(const pb::NodeInfo&)> predicate) {
@@ -19,24 +13,11 @@ size_t CountFailureDomains(const ClusterMap& map,
   return domains.size();
 }
 
-NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id, const MapServerOptions& options) {
-  const auto is_available = [&](const pb::NodeInfo& node) {
-    return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, pool_id);
-  };
-  const auto is_preferred = [&](const pb::NodeInfo& node) {
-    return is_available(node) && node.device_class() == options.metadata_device_class;
-  };
-  const auto is_configured = [&](const pb::NodeInfo& node) {
-    return node.membership() == pb::NodeInfo::IN &&
-           node.device_class() == options.metadata_device_class;
-  };
-  const bool uses_device_class =
-      pool_id != PoolId::kData && CountFailureDomains(map, is_preferred) >= kReplicaCount &&
-      CountFailureDomains(map, is_configured) >= kMinDeviceClassDomainCount;
-  NodeList nodes;
-  for (const auto& [node_id, node] : map.nodes()) {
-    if (uses_device_class ? is_preferred(node) : is_available(node)) nodes.push_back(&node);
-  }
+NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id) {
+  NodeList nodes = map.ListPoolNodes(pool_id);
+  std::erase_if(nodes, [&](const pb::NodeInfo* node) {
+    return node->membership() != pb::NodeInfo::IN || !IsNodeWritable(*node, pool_id);
+  });
   return nodes;
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "map/server/map_editor.h"
-#include "map/server/map_server_options.h"
+#include "runtime/runtime.h"
 
 namespace epochfs {
 
@@ -13,7 +13,7 @@ size_t CountFailureDomains(const ClusterMap& map,
                            absl::FunctionRef<bool(const pb::NodeInfo&)> predicate);
 
 // Returns the nodes that may receive a group of the pool: in, writable and of its device class.
-NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id, const MapServerOptions& options);
+NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id);
 
 // True if the group would have three failure domains with `node` as a new member at `index`.
 bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,

@@ -1,0 +1,13 @@
+# Full SSD nodes stopped every shard
+
+**Found by** an independent test of the core, by a model.
+
+**Symptom.** With five small `ssd` nodes and three large, empty `hdd` nodes, a growing namespace or a stopped consumer made every call
+hang. No pool was flagged full, and nothing could be deleted.
+
+**Cause.** Only placement knew that the metadata and feed pools use the SSDs alone. The full flag and the capacity, from which the limits
+of the journal and the feed follow, counted all nodes. So the journal used up its own reserve.
+
+**Fix.** All three take a pool's nodes from `ClusterMap::ListPoolNodes`.
+
+**Test.** `FullFlagTest.MetadataPoolOnSsdsHasNoSpaceOnOtherNodes`. **Cost.** Earlier checkpoints if the SSD nodes are very small.
