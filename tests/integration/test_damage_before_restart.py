@@ -12,7 +12,7 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from test_lost_records import NODE_NAMES
-from test_space_reclamation import read_file, try_write_file
+from test_space_reclamation import MIB, read_file, try_write_file
 
 CONTAINER_HEADER_SIZE = 1024
 CONTENTS = {name: f"the record to damage on {name}".encode().ljust(20_000) for name in NODE_NAMES}
@@ -68,6 +68,14 @@ def test_repaired_entry_header_passes_the_disk_check(cluster: Cluster) -> None:
         )
 
     wait_until(is_repaired, "the records are repaired")
+    # A repair ends with a checkpoint, which only a node's later report can confirm.
+    with Client(cluster.config_path) as client:
+        assert try_write_file(client, "/marker", bytes(MIB))
+    wait_until(
+        lambda: all(node["used_bytes"] >= MIB for node in cluster.get_status()["nodes"]),
+        "every node has reported again",
+    )
+    wait_until(lambda: not has_problem(cluster, "segments_damaged"), "the repairs have ended")
     restart_and_check_disks(cluster)
 
 

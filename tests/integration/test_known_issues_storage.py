@@ -2,17 +2,64 @@
 journal/. The tests depend on timing or on random placement, so they are not strict."""
 
 import os
+import tarfile
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from epochfs import Client
-from harness import Cluster
+from harness import Cluster, wait_until
+from stored_cluster import ARCHIVE_DIRECTORY, install_stored_state
 from test_accepted_metadata_loss import lose_disks_and_accept
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, is_disk_accepted, start_after_a_clone
+from test_damage_before_restart import CONTENTS, find_containers, write_zeros
 from test_lost_records import CONTENT, NODE_NAMES, becomes_redundant, damage_record, write_and_crash
+from test_space_reclamation import MIB, try_write_file
+
+
+@pytest.mark.xfail(reason="only its header names a record", raises=AssertionError, strict=False)
+def test_damaged_deleted_record_passes_the_disk_check(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+
+    def get_data_bytes() -> int:
+        return int(cluster.get_status()["pools"][0]["used_bytes"])
+
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    content = CONTENTS["storage-0"]
+    with Client(cluster.config_path) as client:
+        assert try_write_file(client, "/file", content)
+        wait_until(lambda: get_data_bytes() >= len(content), "the record is counted")
+        client.unlink("/file")
+    wait_until(lambda: get_data_bytes() == 0, "the record is deleted")
+    cluster.kill_nodes("storage-0")
+    for path in find_containers(cluster, "storage-0"):
+        write_zeros(path, path.read_bytes().index(content) - 16, 16)
+    cluster.start_nodes("storage-0")
+    cluster.run("status", "--wait")
+    assert "outdated or damaged" not in (cluster.log_directory / "storage-0.log").read_text()
+
+
+@pytest.mark.xfail(reason="a group cannot be split", raises=TimeoutError, strict=False)
+def test_two_added_nodes_give_space_to_a_single_full_group(
+    unstarted_cluster: Cluster, tmp_path: Path
+) -> None:
+    """The archive is from archive_cluster, after files of 1 MiB of zeros had filled the nodes."""
+    cluster = unstarted_cluster
+    with tarfile.open(ARCHIVE_DIRECTORY / "7726553-full.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    install_stored_state(tmp_path, cluster)
+    cluster.start_nodes(*(node.name for node in cluster.list_nodes() if node.pid is None))
+    for _ in range(2):
+        cluster.run("cluster", "add-storage", cluster.directory)
+    with Client(cluster.config_path) as client:
+        wait_until(
+            lambda: try_write_file(client, "/new", bytes(8 * MIB)),
+            "the added space is writable",
+            timeout_s=60,
+        )
 
 
 @pytest.mark.xfail(
