@@ -22,7 +22,7 @@ a killed truncation: their writebacks would wait for the next truncation, which 
 with `O_WRONLY`. A starved thread delays other clients' appends to its file. In an outage, the truncation of
 a mapped file cannot be killed. Direct reads of a file that is open with `O_RDWR` wait for the mount's truncations and hole punches of it.
 
-**What remains.** The mount cannot wait for a thread outside its PID namespace. Until a hole punch, or an extending truncation under a page grant, has returned, it can
+**What remained,** until `starved-and-unknown-callers.md` and `zeroing-after-the-reply.md`. The mount cannot wait for a thread outside its PID namespace. Until a hole punch, or an extending truncation under a page grant, has returned, it can
 zero a store by a process that learned of it without a direct read (two expected failures in that test). A hole punch can do the same to another client's
 unfinished write into the hole, if this mount loads and changes that page.
 

@@ -26,6 +26,8 @@ Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
   struct stat values = ToStat(attributes);
   if (request.mount().directory_gate.IsContended(node.inode()))
     values.st_blksize = kContendedDirectoryIoSize;
+  if (request.is_mutation() && !request.is_answered())
+    request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
   co_return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
 }
 
@@ -179,14 +181,16 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   });
   const auto zeroing = request.mount().page_cache.BeginZeroing(node.inode());
   kernel_sizes.BeginTruncation(node);
+  const bool may_have_stores_after_end =
+      co_await request.mount().page_cache.MayHaveStoresAfterEnd(node.inode());
   const auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
                                          : TruncateByPath(request, node.inode(), changes));
   abandonment.reset();
   request.SetAbandonmentHandler([] { return false; });  // The rest waits for no server.
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
-  // The reply then zeroes nothing. Under a page grant, it must zero the stores after the old end.
-  if (!request.client().HasPageGrant(node.inode()))
+  // The reply then zeroes nothing. But it must zero the stores after the old end.
+  if (!may_have_stores_after_end || !request.client().HasPageGrant(node.inode()))
     co_await kernel_sizes.PrepareChangeReply(node, attributes->size());
   request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());
   if (co_await ReplyWithAttributes(request, node, *attributes)) {
@@ -220,7 +224,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   pb::AttributeChanges changes = ToAttributeChanges(*values, field_mask);
   MountState& mount = request.mount();
   request.RefreshCaller();
-  mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
+  mount.kernel_sizes.RecordLockAcquisition(node);
   if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(mount.client, node.inode()));
     co_return co_await ReplyWithCurrentAttributes(request, node, /*is_seek=*/false);

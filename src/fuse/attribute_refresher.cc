@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -76,6 +77,13 @@ Outcome FetchUntilCached(const FileDescriptor& file) {
   return is_evicted ? Outcome::kFailed : Outcome::kIgnored;
 }
 
+// The kernel takes the lock before it sends the request, which the mount refuses at once.
+bool TryAcquireInodeLock(const FileDescriptor& file) {
+  return file.is_valid() &&
+         removexattr(GetDescriptorPath(file).c_str(), "system.epochfs_lock_probe") != 0 &&
+         errno == EOPNOTSUPP;
+}
+
 }  // namespace
 
 void AttributeRefresher::SetMount(std::string mount_point, dev_t device) {
@@ -107,6 +115,30 @@ std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, Ino
     if (known.includes_own_writes) return std::move(known.attributes);
   }
   return std::nullopt;
+}
+
+Task<bool> AttributeRefresher::ProbeInodeLock(KernelNode node, std::vector<pid_t> thread_ids) {
+  if (is_stopped_) co_return false;
+  const auto is_acquired = std::make_shared<bool>(false);
+  const auto ended = std::make_shared<Event>();
+  jobs_.Spawn([=, this]() -> Task<> {
+    co_await workers_.RunOnWorker([=, this] { *is_acquired = RunLockProbe(node, thread_ids); });
+    ended->Set();
+  });
+  co_await ended->Wait();
+  co_return *is_acquired;
+}
+
+bool AttributeRefresher::RunLockProbe(KernelNode node, const std::vector<pid_t>& thread_ids) const {
+  bool is_acquired = TryAcquireInodeLock(OpenNode(node));
+  for (const pid_t thread_id : thread_ids) {
+    if (is_acquired) break;
+    VisitFilesOfThread(thread_id, device_, node.inode(), [&](const FileDescriptor& file) {
+      is_acquired |= TryAcquireInodeLock(file);
+    });
+  }
+  const std::string path = GetInodePath(mount_point_, node);
+  return is_acquired || TryAcquireInodeLock(FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC)));
 }
 
 Task<> AttributeRefresher::Stop() {

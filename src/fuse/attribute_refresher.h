@@ -42,6 +42,9 @@ class AttributeRefresher {
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.
   std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;
+  // Waits until a worker has acquired the kernel's inode lock of the regular file `node`. Returns
+  // false if nothing leads to that file. See Target for `thread_ids`.
+  Task<bool> ProbeInodeLock(KernelNode node, std::vector<pid_t> thread_ids);
   // Returns an O_PATH descriptor, or none without CAP_DAC_READ_SEARCH. Call on a worker.
   FileDescriptor OpenNode(KernelNode node) const;
 
@@ -63,6 +66,7 @@ class AttributeRefresher {
   };
 
   void RunJob(Job& job, const Target& target) const;
+  bool RunLockProbe(KernelNode node, const std::vector<pid_t>& thread_ids) const;
   Task<Outcome> WaitUntilBlocked(const Job& job);
 
   SystemRuntime& runtime_;

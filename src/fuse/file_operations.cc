@@ -145,7 +145,8 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
                       co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));
   const fuse_entry_param entry = MakeFileEntry(request.mount(), parent, name, file.attributes);
   request.mount().kernel_sizes.RecordSize(entry.ino, file.attributes.size());
-  request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id());
+  request.mount().kernel_sizes.RecordChangingThread(entry.ino, request.thread_id(),
+                                                    /*holds_inode_lock=*/false);
   co_return co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
 }
 

@@ -117,12 +117,24 @@ Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
     const auto outcome =
         co_await kernel_sizes.refresher().RefreshAttributes(target, get_attributes);
     // The call during which the kernel ignores the replies may wait for the changing client.
+    if (outcome == kIgnored) StartRefreshAfterCall(node);
     if (outcome != kFailed) co_return outcome == kCached;
     if (!mount_.file_nodes.IsOpen(node.inode()) || !mount_.file_nodes.CheckNotEvicted(node))
       co_return false;
     if (std::exchange(target.should_search_all_processes, true))
       co_await mount_.runtime.Sleep(kRefreshRetryInterval);
   }
+}
+
+void KernelCacheUpdater::StartRefreshAfterCall(KernelNode node) {
+  if (lock_probes_.Contains(node.id)) return;
+  deferred_refreshes_.Spawn([this, node, probe = lock_probes_.Begin(node.id)]() mutable -> Task<> {
+    KernelSizes& kernel_sizes = mount_.kernel_sizes;
+    const bool has_call_ended = co_await kernel_sizes.refresher().ProbeInodeLock(
+        node, kernel_sizes.ListOpeningThreads(node));
+    probe.reset();
+    if (has_call_ended && mount_.file_nodes.IsOpen(node.inode())) co_await RefreshOpenFile(node);
+  });
 }
 
 }  // namespace epochfs::fuse

@@ -6,6 +6,7 @@
 #include "client/client_types.h"
 #include "fuse/kernel_node.h"
 #include "fuse/page_gate.h"
+#include "runtime/pending_operations.h"
 #include "runtime/sync.h"
 
 namespace epochfs::fuse {
@@ -40,6 +41,8 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   // has not, and the file is closed or being resized. See AttributeRefresher for
   // `get_attributes`.
   Task<bool> RefreshOpenFile(KernelNode node, KnownAttributesGetter get_attributes = nullptr);
+  // The same in the background, once the call that holds the inode lock has ended.
+  void StartRefreshAfterCall(KernelNode node);
 
  private:
   Task<> WaitForPageReads(InodeId inode) override;
@@ -51,6 +54,8 @@ class KernelCacheUpdater final : private KernelCacheObserver {
 
   MountState& mount_;
   std::multimap<InodeId, PageRead> page_reads_;
+  PendingOperations lock_probes_;  // The keys are node ids.
+  TaskScope deferred_refreshes_;
 };
 
 }  // namespace epochfs::fuse

@@ -19,19 +19,10 @@ constexpr Duration kMaxThreadPollInterval = 50ms;
 constexpr Duration kMinPageReadLockDuration = 50ms;
 // For a refresh whose getattr may wait for the page of the calling read.
 constexpr Duration kPageReadRefreshTimeout = 1s;
-// A thread applies its reply long before it has used this much CPU time.
-constexpr Duration kMaxReplyCpuTime = 10ms;
-// A starved thread has usually applied its reply long ago, and must not cause an eviction.
-constexpr Duration kStarvedThreadTimeout = 5s;
 
 bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 }  // namespace
-
-bool KernelSizes::OpenNode::MayHavePendingChangeReply() const {
-  const pid_t thread_id = sizes.changing_thread.value_or(0);
-  return thread_id != 0 && !is_changing_thread_busy && !IsBlockedOrExited(thread_id);
-}
 
 // Removes the sizes from before another client's writes. Without a writer, no append has taken one.
 Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size,
@@ -40,12 +31,11 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
   state.opening_threads[file] = thread_id;
   if (!IsWritable(open_flags)) co_return;
   // The reply to a copy discards the target's pages with their stores.
-  if ((open_flags & O_ACCMODE) == O_RDWR && state.sizes.changing_thread != thread_id)
+  const std::shared_ptr<ChangeReply>& reply = state.sizes.change_reply;
+  if ((open_flags & O_ACCMODE) == O_RDWR && !(reply && reply->IsFromThread(thread_id)))
     co_await WaitForChangingThread(node);
-  const std::optional<pid_t> changing_thread = state.sizes.changing_thread;
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
-      (!changing_thread || (changing_thread == thread_id && thread_id != 0) ||
-       IsSleepingOrExited(*changing_thread))) {
+      (!reply || reply->IsFromThread(thread_id) || reply->IsCertainlyApplied())) {
     // The kernel drops the pages after the reply.
     const uint64_t min_size = co_await EnforceMinSize(node, size, /*should_drop_pages=*/false);
     if (state.writer_count == 0 && !state.HasPendingNotification()) {
@@ -80,11 +70,18 @@ void KernelSizes::RecordRestoredSize(KernelNode node) {
   state.sizes.may_have_evicted_size = state.is_evicted;
 }
 
-void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id) {
+void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock) {
   OpenNode& state = AcquireNode(node);
-  state.sizes.changing_thread = thread_id;
-  state.is_changing_thread_busy = false;
+  state.sizes.change_reply = std::make_shared<ChangeReply>(thread_id, holds_inode_lock);
+  // A later probe could queue behind a call that waits for a page read.
+  if (thread_id == 0 && state.has_read_pages) StartLockProbe(node, state.sizes.change_reply);
   ReleaseNode(node);
+}
+
+void KernelSizes::RecordLockAcquisition(KernelNode node) {
+  OpenNode* state = FindNode(node);
+  if (state != nullptr && state->sizes.change_reply)
+    std::exchange(state->sizes.change_reply, nullptr)->RecordLockAcquisition();
 }
 
 void KernelSizes::BeginTruncation(KernelNode node) {
@@ -103,9 +100,9 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
   // The pending reply would lower the size again, which discards the stores beyond it.
-  const bool overtakes_change = state.writer_count > 0 &&
-                                state.sizes.possible.HasValueBelow(size) &&
-                                state.MayHavePendingChangeReply();
+  const bool overtakes_change =
+      state.writer_count > 0 && state.sizes.possible.HasValueBelow(size) &&
+      state.sizes.change_reply && state.sizes.change_reply->MayBePending();
   if (HasPaddingBelow(node, size) || state.is_evicted || overtakes_change)
     session_.InvalidateAttributes(node);
   if (size < state.raised_size) ++state.decrease_count;
@@ -141,7 +138,6 @@ Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, uint64_t end_offse
 void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
   OpenNode& state = open_nodes_.at(node.id);
   state.sizes.last = std::max(state.sizes.last, end_offset);
-  state.sizes.changing_thread.reset();
   RecordMinSize(node, end_offset);
 }
 
@@ -277,24 +273,24 @@ Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t last_offset
   co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/true);
 }
 
-Task<> KernelSizes::WaitForChangingThread(KernelNode node) {
+Task<> KernelSizes::WaitForChangingThread(KernelNode node, ChangeReply::Stage stage) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
   co_await state.delayed_replies.WaitForEnd(0, state.operation_count);
-  if (!state.MayHavePendingChangeReply()) co_return;
-  const pid_t thread_id = state.sizes.changing_thread.value_or(0);
-  const TimePoint deadline = runtime_.GetDeadline(kStarvedThreadTimeout);
-  const Duration start_cpu_time = ReadCpuTime(thread_id);
-  for (Duration delay = kMinThreadPollInterval;
-       runtime_.GetTime() < deadline && start_cpu_time != Duration::max() &&
-       ReadCpuTime(thread_id) - start_cpu_time < kMaxReplyCpuTime;
-       delay = std::min(2 * delay, kMaxThreadPollInterval)) {
-    co_await runtime_.Sleep(delay);
-    if (is_stopped_ || state.sizes.changing_thread != thread_id ||
-        !state.MayHavePendingChangeReply())
-      co_return;
-  }
-  state.is_changing_thread_busy = true;
+  if (const std::shared_ptr<ChangeReply> reply = state.sizes.change_reply)
+    co_await reply->WaitForStage(runtime_, stage, [&] { StartLockProbe(node, reply); });
+}
+
+void KernelSizes::StartLockProbe(KernelNode node, const std::shared_ptr<ChangeReply>& reply) {
+  if (!reply->TryBeginProbe()) return;
+  notifications_.Spawn([this, node, reply]() -> Task<> {
+    const std::vector<pid_t> thread_ids = ListOpeningThreads(node);  // Only of a regular file.
+    if (!thread_ids.empty() && co_await refresher_.ProbeInodeLock(node, thread_ids)) {
+      reply->RecordLockAcquisition();
+    } else {
+      reply->RecordProbeFailure();
+    }
+  });
 }
 
 Task<> KernelSizes::EnsureSize(KernelNode node, uint64_t size) {

@@ -10,6 +10,7 @@
 #include "base/generational_map.h"
 #include "client/client.h"
 #include "fuse/attribute_refresher.h"
+#include "fuse/change_reply.h"
 #include "fuse/kernel_session.h"
 #include "fuse/size_set.h"
 #include "protocol/limits.h"
@@ -46,8 +47,10 @@ class KernelSizes {
   // If the first returns true for a reopened node, refresh its size and then call the second.
   Task<bool> MayHaveEvictedSize(KernelNode node);
   void RecordRestoredSize(KernelNode node);
-  // Call for a setattr, a link, a create or a copy, whose reply the kernel never ignores.
-  void RecordChangingThread(KernelNode node, pid_t thread_id);
+  // See ChangeReply. Call directly before or after a reply that the kernel still waits for.
+  void RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock = true);
+  // Call at the arrival of a request that holds the inode lock.
+  void RecordLockAcquisition(KernelNode node);
   // Enclose the change of a setattr request that sets the size. The node need not be open.
   void BeginTruncation(KernelNode node);
   Task<> EndTruncation(KernelNode node);
@@ -100,9 +103,9 @@ class KernelSizes {
   Task<Status> PreparePageRead(KernelNode node, uint64_t offset, uint64_t length);
   // The same before the reply to a direct read which shows that a byte may be at `last_offset`.
   Task<Status> PrepareReadReply(KernelNode node, uint64_t last_offset);
-  // Waits until the thread of RecordChangingThread has applied its reply. It needs only CPU time
-  // for that.
-  Task<> WaitForChangingThread(KernelNode node);
+  // Waits until the thread of RecordChangingThread has applied its reply up to `stage`.
+  Task<> WaitForChangingThread(KernelNode node,
+                               ChangeReply::Stage stage = ChangeReply::Stage::kAttributesStored);
   // Raises the cached size of an open node if it may be below the file's current `size`, and
   // keeps earlier notifications from raising it further afterwards. Waits for no page.
   Task<> EnsureSize(KernelNode node, uint64_t size);
@@ -116,15 +119,14 @@ class KernelSizes {
   struct ReportedSizes {
     uint64_t last = 0;
     SizeSet possible;
-    std::optional<pid_t> changing_thread;  // It may not have applied its reply yet.
-    bool may_have_evicted_size = false;    // `possible` omits kEvictedSize.
+    std::shared_ptr<ChangeReply> change_reply;  // The last one, if it may be pending.
+    bool may_have_evicted_size = false;         // `possible` omits kEvictedSize.
   };
   struct OpenNode {
     // A pending notification can restore its size at any later time, so none may be removed.
     bool HasPendingNotification() const {
       return notifications_sent && !notifications_sent->is_set();
     }
-    bool MayHavePendingChangeReply() const;
 
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
@@ -136,7 +138,6 @@ class KernelSizes {
     uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.
     uint64_t decrease_count = 0;  // Of the replies with a size below raised_size.
     std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
-    bool is_changing_thread_busy = false;   // It has run long enough to apply its reply.
     bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
     std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
     std::list<uint64_t> delayed_raises;  // The sizes of the notifications that wait for a drop.
@@ -152,6 +153,7 @@ class KernelSizes {
   OpenNode& AcquireNode(KernelNode node);
   void ReleaseNode(KernelNode node);
   OpenNode* FindNode(KernelNode node);
+  void StartLockProbe(KernelNode node, const std::shared_ptr<ChangeReply>& reply);
   Task<Status> FollowCurrentSize(KernelNode node, bool should_drop_pages);
   // Returns `size` if the cached size is now certainly at least that, and otherwise 0.
   Task<uint64_t> EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages);

@@ -427,6 +427,23 @@ Task<> PageCache::DropOutdatedPages(InodeId inode) {
     co_await StartRelease(inode, /*ends_grant=*/false);
 }
 
+Task<PendingOperations::Guard> PageCache::RetainGrantForHole(InodeId inode, FileHandle handle,
+                                                             uint64_t offset, uint64_t length) {
+  const bool has_partial_page = (offset | length) % getpagesize() != 0;
+  while (!client_.HasPageGrant(inode)) {
+    if (!has_partial_page || !co_await client_.AcquirePageGrant(handle)) co_return nullptr;
+  }
+  co_return retained_grants_.Begin(ToInteger(inode));
+}
+
+Task<bool> PageCache::MayHaveStoresAfterEnd(InodeId inode) {
+  const FilePointer file = FindFile(inode);
+  if (!file || !client_.HasPageGrant(inode)) co_return false;
+  const auto attributes = co_await client_.GetAttributes(inode);
+  co_return !attributes || (attributes->size() % getpagesize() != 0 &&
+                            file->gate.MayHavePage(GetPageRange(attributes->size(), 1)));
+}
+
 Task<Status> PageCache::PrepareReadReply(InodeId inode) {
   const FilePointer file = FindFile(inode);
   if (file && file->NeedsGrant()) {
@@ -501,12 +518,18 @@ PageCache::FilePointer PageCache::FindFile(InodeId inode) const {
   return entry == files_.end() ? nullptr : entry->second->shared_from_this();
 }
 
+Task<> PageCache::WaitForZeroedPages(KernelNode node) {
+  co_await retained_grants_.WaitForEnd(ToInteger(node.inode()), ToInteger(node.inode()));
+  co_await kernel_sizes_.WaitForChangingThread(node, ChangeReply::Stage::kPagesZeroed);
+}
+
 Task<> PageCache::StartRelease(InodeId inode, bool ends_grant) {
   const auto released = std::make_shared<Event>();
   tasks_.Spawn([file = FindFile(inode), released, ends_grant]() -> Task<> {
     const absl::Cleanup notify_client = [&] { released->Set(); };  // Also at the unmount.
     if (!file) co_return;
-    co_await (ends_grant ? file->gate.ReleasePages() : file->gate.DropOutdatedPages());
+    co_await (ends_grant ? file->gate.ReleasePagesAfter(file->cache.WaitForZeroedPages(file->node))
+                         : file->gate.DropOutdatedPages());
     // Otherwise a pending reply could zero another client's write in a reloaded page.
     co_await file->cache.kernel_sizes_.WaitForChangingThread(file->node);
   });

@@ -77,6 +77,13 @@ class PageCache {
   // Hold the result until the reply to a truncation or a hole punch. When its thread next runs, the
   // kernel zeroes the new range in the cached pages.
   PendingOperations::Guard BeginZeroing(InodeId inode) { return zeroings_.Begin(ToInteger(inode)); }
+  // The kernel zeroes a hole's partial pages in place, even if they have meanwhile been loaded with
+  // another client's later write. So this acquires the page grant for such a hole, if space
+  // permits. Any grant then lasts until the result is destroyed and the reply has been applied.
+  Task<PendingOperations::Guard> RetainGrantForHole(InodeId inode, FileHandle handle,
+                                                    uint64_t offset, uint64_t length);
+  // Returns whether the kernel may have a page with stores between the file's end and that page's.
+  Task<bool> MayHaveStoresAfterEnd(InodeId inode);
   // Call before the reply to a direct read, so that no page is older than its data, and no change
   // that it shows zeroes a later store.
   Task<Status> PrepareReadReply(InodeId inode);
@@ -92,6 +99,7 @@ class PageCache {
   FilePointer FindFile(InodeId inode) const;
   Task<Status> CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id);
   Task<> StartRelease(InodeId inode, bool ends_grant = true);
+  Task<> WaitForZeroedPages(KernelNode node);
   void StartTrim();
   Task<> TrimWatch();
   Task<> ScanForActiveReads();
@@ -115,6 +123,7 @@ class PageCache {
   // The releases in progress of evicted files that were open with O_RDWR.
   absl::flat_hash_map<InodeId, std::shared_ptr<Event>> evicted_releases_;
   PendingOperations zeroings_;
+  PendingOperations retained_grants_;
   TaskScope tasks_;
 };
 

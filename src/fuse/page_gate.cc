@@ -59,7 +59,8 @@ Task<Status> PageGate::AdmitAccess(PageRange range) {
       continue;
     }
     const bool may_block_eviction =
-        stall_count_ != initial_stall_count && boost::icl::intersects(evicted_pages_, range);
+        stall_count_ != initial_stall_count &&
+        (postponed_release_count_ > 0 || boost::icl::intersects(evicted_pages_, range));
     if (change_count_ + release_count_ + drop_count_ == 0 ||
         (may_block_eviction && running_change_count_ == 0)) {
       cached_pages_ += range;
@@ -101,6 +102,17 @@ Task<> PageGate::ReleasePages() {
   co_await DropOutdatedPages();
   --release_count_;
   changed_.NotifyAll();
+}
+
+Task<> PageGate::ReleasePagesAfter(Task<> precondition) {
+  ++release_count_;
+  ++postponed_release_count_;
+  changed_.NotifyAll();
+  Duration stall_delay = kMinStallDelay;
+  co_await RunUntil(std::move(precondition), AdmitBlockingReads(stall_delay));
+  --postponed_release_count_;
+  --release_count_;
+  co_await ReleasePages();
 }
 
 Task<> PageGate::DropOutdatedPages(PageSet pages) {

@@ -44,6 +44,10 @@ class PageGate {
   PageGate(Runtime& runtime, Backend& backend) : runtime_(runtime), backend_(backend) {}
 
   bool has_pages() const { return !cached_pages_.empty(); }
+  bool MayHavePage(PageRange range) const {
+    return boost::icl::intersects(cached_pages_, range) ||
+           boost::icl::intersects(evicted_pages_, range);
+  }
 
   // Call at the arrival of a read into the page cache. The data must be read after this.
   Task<Status> AdmitRead(PageRange range);
@@ -59,6 +63,8 @@ class PageGate {
   void EndChange();
   // Evicts all pages. The grant that is ending must last until then, but already count as missing.
   Task<> ReleasePages();
+  // The same after `precondition`, which can block on any page whose read is held.
+  Task<> ReleasePagesAfter(Task<> precondition);
   // Evicts `pages` for another reason than the end of a grant, so reads still need one.
   Task<> DropOutdatedPages(PageSet pages = PageSet(GetPageRange(0)));
 
@@ -80,7 +86,8 @@ class PageGate {
   uint32_t change_count_ = 0;
   uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
   uint32_t release_count_ = 0;
-  uint32_t drop_count_ = 0;  // Includes the releases.
+  uint32_t postponed_release_count_ = 0;  // Those that wait for their precondition.
+  uint32_t drop_count_ = 0;               // Includes the releases.
   uint64_t stall_count_ = 0;
   TimePoint last_read_time_;
   Duration release_delay_{};  // After that time. Proportional to the duration of the last release.

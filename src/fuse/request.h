@@ -30,6 +30,7 @@ class Request {
   const std::shared_ptr<ThreadRecord>& shared_thread() const { return thread_; }
   pid_t thread_id() const { return thread_->thread_id(); }
   bool is_answered() const { return handle_ == nullptr; }
+  bool is_mutation() const { return is_mutation_; }
   // These two tell what must wait for the handler if a fatal signal ends the call early.
   void MarkAsMutation() { is_mutation_ = true; }
   template <typename Argument>

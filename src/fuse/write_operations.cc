@@ -79,6 +79,7 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
   const int flags = file_info->flags;
   Bytes data = request.mount().dispatcher.ShareRequestData({buffer, size});
   if (file_info->writepage == 0) {
+    request.mount().kernel_sizes.RecordLockAcquisition(node);
     Status status;
     for (const bool may_be_lazy : {true, false}) {
       status = co_await WriteFromCaller(request, node, file, flags, offset, data, may_be_lazy);
@@ -109,6 +110,7 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
   const FileHandle source{source_info->fh};
   const FileHandle target{target_info->fh};
   request.thread().applied_copy.reset();
+  request.mount().kernel_sizes.RecordLockAcquisition(target_node);
   CO_RETURN_IF_ERROR(request.client().GetInodeId(target));
   CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
   CO_RETURN_IF_ERROR(co_await request.mount().page_cache.MergeLateStores(source_node.inode(),
@@ -133,8 +135,14 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
     if (!data.empty()) request.thread().applied_copy = {target, target_offset, data};
     co_return status;
   }
+  if (request.is_answered()) co_return {};
   ReplyWithWrittenSize(request, target_node, target_offset, data.size());
   request.mount().kernel_sizes.RecordChangingThread(target_node, request.thread_id());
+  // The reply raises the cached size even after another client's truncation.
+  if (data.empty()) co_return {};
+  const auto attributes = co_await request.client().GetAttributes(target_node.inode());
+  if (attributes && attributes->size() < target_offset + data.size())
+    request.mount().kernel_cache_updater.StartRefreshAfterCall(target_node);
   co_return {};
 }
 
@@ -145,16 +153,19 @@ Task<Status> PunchHole(Request& request, KernelNode node, int mode, uint64_t off
     co_return MakeError(ErrorCode::kUnsupported, "unsupported fallocate mode={:#x}", mode);
   }
   const FileHandle file{file_info->fh};
+  request.mount().kernel_sizes.RecordLockAcquisition(node);
+  const auto grant =
+      co_await request.mount().page_cache.RetainGrantForHole(node.inode(), file, offset, length);
   CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
                       co_await request.mount().page_cache.BeginChange(file, offset, length));
   const auto zeroing = request.mount().page_cache.BeginZeroing(node.inode());
-  request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
   pb::AttributeChanges changes;
   changes.set_hole_offset(offset);
   changes.set_hole_length(length);
   CO_RETURN_IF_ERROR(
       co_await request.client().SetAttributes(request.caller(), node.inode(), changes, file));
-  request.Reply(fuse_reply_err, 0);
+  if (request.Reply(fuse_reply_err, 0))
+    request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
   co_return {};
 }
 

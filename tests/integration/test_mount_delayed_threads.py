@@ -1,47 +1,59 @@
 """The kernel applies a reply, and starts its timeouts, only when the calling thread runs."""
 
+import mmap
 import os
 import signal
-import statistics
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from threading import Event, get_native_id
 
 import pytest
 
 from harness import Cluster, Mount, wait_until
+from harness.delayed_replies import (
+    delay_reply,
+    read_thread_state,
+    requires_reply_delays,
+    run_beside_delayed_reply,
+)
 from harness.kernel import requires_shared_mappings
-from harness.system_calls import punch_hole
+from harness.system_calls import get_cached_size, punch_hole
 from test_mount_eviction import start_mapper
 
-pytestmark = pytest.mark.skipif(
-    len(os.sched_getaffinity(0)) < 2
-    or subprocess.run(["chrt", "--fifo", "1", "true"], capture_output=True).returncode != 0,
-    reason="needs two cores and SCHED_FIFO",
-)
+pytestmark = requires_reply_delays
 
 LEASE_DURATION_S = 0.3
-REQUEST_DURATION_S = 0.05  # A slower request makes a test weaker, but does not fail it.
-# The alarm ends the loop if the test is killed.
-BUSY_LOOP = "import signal\nsignal.alarm(5)\nprint(flush=True)\nwhile True: pass"
-DELAYED_BUSY_LOOP = f"import sys\nsys.stdin.read()\n{BUSY_LOOP}"
+# For a call that a correct mount may delay until the reply is applied.
+BLOCKED_CALL_DURATION_S = 1
+STARVATION_DURATION_S = 6.5
 zeroes_a_later_store = pytest.mark.xfail(reason="no request orders the store", strict=False)
 
 
 @contextmanager
-def occupy_core(core: int) -> Iterator[None]:
-    command = ["taskset", "-c", str(core), "chrt", "--fifo", "1", sys.executable, "-c", BUSY_LOOP]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        try:
-            assert process.stdout and process.stdout.readline()
-            yield
-        finally:
-            process.kill()
+def pause_mount(mount: Mount) -> Iterator[None]:
+    mount.pause()
+    try:
+        yield
+    finally:
+        mount.resume()
+
+
+@contextmanager
+def pause_metadata_servers(cluster: Cluster) -> Iterator[None]:
+    with ExitStack() as stack:
+        for node in cluster.list_nodes("metadata"):
+            assert node.pid
+            stack.callback(os.kill, node.pid, signal.SIGCONT)
+            os.kill(node.pid, signal.SIGSTOP)
+            tasks = Path(f"/proc/{node.pid}/task")
+            wait_until(
+                lambda: all(read_thread_state(int(name)) == "T" for name in os.listdir(tasks)),
+                "the server has stopped",
+            )
+        yield
 
 
 def open_path(name: str, dir_fd: int) -> int:
@@ -57,11 +69,6 @@ def stat_and_open_path(name: str, dir_fd: int) -> int:
     return open_path(name, dir_fd)
 
 
-def look_up_and_open_parent(name: str, dir_fd: int) -> int:
-    os.access(name, os.F_OK, dir_fd=dir_fd)
-    return open_path(".", dir_fd)
-
-
 def run_with_delayed_lookup(
     mount: Mount,
     path: Path,
@@ -73,41 +80,28 @@ def run_with_delayed_lookup(
 
     That thread then calls `check` with the descriptor of `path` from `open_file`.
     """
-    core = max(os.sched_getaffinity(0))
-    is_changed = Event()
 
     def open_and_check() -> None:
-        os.sched_setaffinity(0, {core})
         descriptor = open_file(path.name, dir_fd=parent)
         try:
-            is_changed.wait()
             check(descriptor)
         finally:
             os.close(descriptor)
 
-    with ExitStack() as descriptors, ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+    with ExitStack() as descriptors:
         parent = os.open(path.parent, os.O_PATH)
         descriptors.callback(os.close, parent)
-        stack.callback(is_changed.set)
         time.sleep(LEASE_DURATION_S)
         os.fstat(parent)  # With an attribute timeout, the first request would be the lookup.
-        mount.pause()
-        try:
-            result = executor.submit(open_and_check)
-            time.sleep(REQUEST_DURATION_S)
-            stack.enter_context(occupy_core(core))
-        finally:
-            mount.resume()
-        time.sleep(REQUEST_DURATION_S)
-        change()
-        is_changed.set()
+        with delay_reply(open_and_check, "fuse_", pause_mount(mount)) as result:
+            change()
     result.result()
 
 
 @pytest.mark.parametrize("should_check_during_delay", [False, True])
 @pytest.mark.parametrize("renaming_mount_index", [0, 1])
 def test_delayed_lookup_does_not_restore_a_renamed_directory(
-    shared_mounts: tuple[Mount, Mount],
+    shared_cluster: Cluster,
     mounted_directories: tuple[Path, Path],
     renaming_mount_index: int,
     should_check_during_delay: bool,
@@ -126,12 +120,9 @@ def test_delayed_lookup_does_not_restore_a_renamed_directory(
 
     first, second = mounted_directories
     (second / "old").mkdir()
-    run_with_delayed_lookup(
-        shared_mounts[1],
-        second / "old",
-        rename_directory,
-        lambda _: check_names(),
-        look_up_and_open_parent,
+    (first / "old").chmod(0o700)  # The kernel keeps its entry, whose revalidation needs the shard.
+    run_with_delayed_lookup_reply(
+        shared_cluster, second / "old", rename_directory, lambda _: check_names(), "revalidate"
     )
     assert os.listdir(first / "new") == []
 
@@ -159,43 +150,26 @@ def test_delayed_lookup_does_not_restore_a_mode(
 
 
 def run_with_delayed_lookup_reply(
-    cluster: Cluster, path: Path, change: Callable[[], object], check: Callable[[int], None]
+    cluster: Cluster,
+    path: Path,
+    change: Callable[[], object],
+    check: Callable[[int], None],
+    kernel_function: str = "fuse_lookup",
 ) -> None:
     """Like run_with_delayed_lookup, but the delayed reply is that of the lookup of `path`.
 
     The mount must not have cached `path`. It answers the parent's getattr from its cache, so only
     the lookup waits for the paused metadata servers.
     """
-    core = max(os.sched_getaffinity(0))
-    server_ids = [node.pid for node in cluster.list_nodes("metadata") if node.pid]
-
-    def signal_servers(signal_number: int) -> None:
-        for process_id in server_ids:
-            os.kill(process_id, signal_number)
-
-    def has_reply() -> bool:
-        thread_state = Path(f"/proc/self/task/{thread_id}/stat").read_text().rpartition(") ")[2][0]
-        return thread_state == "R" or opening.done()
-
     with ExitStack() as descriptors, ThreadPoolExecutor(1) as executor:
-        thread_id = executor.submit(get_native_id).result()
-        os.sched_setaffinity(thread_id, {core})
         parent = os.open(path.parent, os.O_PATH)
         descriptors.callback(os.close, parent)
         time.sleep(LEASE_DURATION_S)
         os.fstat(parent)
-        with ExitStack() as stack:
-            try:
-                signal_servers(signal.SIGSTOP)
-                opening = executor.submit(open_path, path.name, parent)
-                time.sleep(REQUEST_DURATION_S)
-                stack.enter_context(occupy_core(core))
-            finally:
-                signal_servers(signal.SIGCONT)
-            wait_until(has_reply, "the lookup is answered")
-            change()
-        if isinstance(opening.exception(), FileNotFoundError):
-            pytest.skip("the lookup started after the change")
+        blocker = pause_metadata_servers(cluster)
+        with delay_reply(lambda: open_path(path.name, parent), kernel_function, blocker) as opening:
+            changing = run_beside_delayed_reply(executor, change)
+        changing.result()
         descriptors.callback(os.close, opening.result())
         check(opening.result())
 
@@ -251,6 +225,9 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
         ("ftruncate", "read_and_store", True),
         ("fallocate", "read_and_store", False),
         ("fallocate", "remote_write", True),
+        ("fallocate", "remote_write", False),
+        ("fchown", "store_during_starvation", False),
+        ("aligned_ftruncate", "store", True),
         pytest.param("ftruncate", "store", True, marks=zeroes_a_later_store),
         pytest.param("fallocate", "store", False, marks=zeroes_a_later_store),
     ],
@@ -258,62 +235,133 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
 def test_delayed_reply_discards_no_store(
     cluster: Cluster, call: str, change: str, has_page: bool
 ) -> None:
-    def run_call() -> None:
-        calls: dict[str, Callable[[], object]] = {
-            "fchown": lambda: os.fchown(file.fileno(), -1, os.getegid()),
-            "copy_file_range": lambda: os.copy_file_range(source.fileno(), file.fileno(), 1, 0, 0),
-            "ftruncate": lambda: os.ftruncate(file.fileno(), 200),
-            "pwrite": lambda: os.pwrite(file.fileno(), b"x", 200),
-            "fallocate": lambda: punch_hole(file.fileno(), 2, 6),
-        }
-        os.sched_setaffinity(0, {core})
-        calls[call]()
+    calls: dict[str, tuple[str, Callable[[], object]]] = {
+        "fchown": ("setattr", lambda: os.fchown(file.fileno(), -1, os.getegid())),
+        "copy_file_range": (
+            "copy_file_range", lambda: os.copy_file_range(source.fileno(), file.fileno(), 1, 0, 0)
+        ),
+        "ftruncate": ("setattr", lambda: os.ftruncate(file.fileno(), 200)),
+        "aligned_ftruncate": ("setattr", lambda: os.ftruncate(file.fileno(), offset + 1)),
+        "pwrite": ("direct_io", lambda: os.pwrite(file.fileno(), b"x", 200)),
+        "fallocate": ("fallocate", lambda: punch_hole(file.fileno(), 2, 6)),
+    }
+
+    def write_remotely() -> None:
+        with open(path, "r+b") as remote_file:
+            os.pwrite(remote_file.fileno(), b"\1", offset)
 
     def store_byte() -> None:
-        time.sleep(REQUEST_DURATION_S)
         if call == "fchown":
             os.truncate(path, offset + 1)
         if change == "read_and_store":
             assert run_statement("os.pread(descriptor, 1, 0)")
-        if change != "remote_write":
-            assert run_statement(f"mapping[{offset}] = 1")
-        else:
-            with open(path, "r+b") as remote_file:
-                os.pwrite(remote_file.fileno(), b"\1", offset)
-            assert run_statement("mapping[0] = 1")
+        assert run_statement(f"mapping[{0 if change == 'remote_write' else offset}] = 1")
 
     first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
-    core = statistics.median_low(os.sched_getaffinity(0))  # The last one can be the disk's.
-    offset = {"fchown": 100_000, "ftruncate": 100, "pwrite": 100}.get(call, 5)
+    offsets = {"fchown": 100_000, "aligned_ftruncate": 100_000, "ftruncate": 100, "pwrite": 100}
+    offset = offsets.get(call, 5)
+    kernel_function, run_call = calls[call]
+    timeout_s = STARVATION_DURATION_S if "starvation" in change else BLOCKED_CALL_DURATION_S
     (first / "source").write_bytes(b"c")
     path.write_bytes(bytes(offset + 1))
     with (
-        # A later child's close of `file` would wait for the call.
-        subprocess.Popen([sys.executable, "-c", DELAYED_BUSY_LOOP], stdin=subprocess.PIPE) as loop,
         start_mapper(first / "file", 0) as run_statement,
         open(first / "source", "rb") as source,
         open(os.open(first / "file", os.O_WRONLY), "wb") as file,
-        open(paused / "file", "rb"),
-        ThreadPoolExecutor(1) as caller,
-        ThreadPoolExecutor(1) as executor,
+        open(paused / "file", "rb"),  # The reply waits for the update of its kernel.
+        ThreadPoolExecutor() as executor,
     ):
-        assert loop.stdin is not None and run_statement("mapping = mmap.mmap(descriptor, 0)")
-        file.truncate(10)
+        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        file.truncate(mmap.PAGESIZE if call == "aligned_ftruncate" else 10)
         assert not has_page or run_statement("mapping[0]")
-        old_ctime_ns = path.stat().st_ctime_ns
-        paused.pause()  # The reply waits for the update of its kernel.
-        try:
-            result = caller.submit(run_call)
-            wait_until(lambda: path.stat().st_ctime_ns != old_ctime_ns, "the call is visible")
-            os.sched_setaffinity(loop.pid, {core})
-            os.sched_setscheduler(loop.pid, os.SCHED_FIFO, os.sched_param(1))
-            loop.stdin.close()
-            time.sleep(REQUEST_DURATION_S)
-        finally:
-            paused.resume()
-        store = executor.submit(store_byte)
-        wait([store], timeout=1)
-        loop.kill()
-        assert (result.exception(), store.exception()) == (None, None)
+        # A hole punch under a page grant waits for no other mount.
+        is_granted_punch = call == "fallocate" and has_page
+        blocker = pause_metadata_servers(cluster) if is_granted_punch else pause_mount(paused)
+        with delay_reply(run_call, kernel_function, blocker) as result:
+            results = [result]
+            for step in [write_remotely, store_byte] if change == "remote_write" else [store_byte]:
+                results.append(executor.submit(step))
+                wait(results[-1:], timeout_s)
+        for result in results:
+            result.result()
         assert run_statement("mapping.flush()")
     assert path.read_bytes()[offset] == 1
+
+
+def test_thread_that_starves_after_its_change_delays_no_other_client(cluster: Cluster) -> None:
+    def change_mode_and_block() -> None:
+        os.fchmod(file.fileno(), 0o600)
+        os.statvfs(paused.path)
+
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+    with open(first / "file", "wb") as file:
+        with delay_reply(change_mode_and_block, "fuse_statfs", pause_mount(paused)) as result:
+            os.truncate(second / "file", 100)
+            assert not result.done()
+        assert get_cached_size(file.fileno()) == 100
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [
+        BLOCKED_CALL_DURATION_S,
+        pytest.param(
+            STARVATION_DURATION_S,
+            marks=pytest.mark.xfail(reason="the wait for the inode lock times out", strict=False),
+        ),
+    ],
+)
+def test_delayed_reply_outside_the_pid_namespace_restores_no_old_size(
+    cluster: Cluster, delay_s: float
+) -> None:
+    """The kernel would discard the stores beyond that size."""
+    first = cluster.mount(command_prefix=("unshare", "--pid", "--kill-child"))
+    path, paused = cluster.mount() / "file", cluster.mount()
+    path.write_bytes(b"old")
+    with (
+        open(os.open(first / "file", os.O_WRONLY), "wb") as file,
+        open(paused / "file", "rb"),
+        ThreadPoolExecutor() as executor,
+    ):
+        with delay_reply(lambda: os.fchown(file.fileno(), -1, 0), "setattr", pause_mount(paused)):
+            extension = executor.submit(os.truncate, path, 100_000)
+            wait([extension], delay_s)
+        extension.result()
+        assert get_cached_size(file.fileno()) == 100_000
+
+
+def get_cached_uid(descriptor: int) -> int:
+    path = f"/proc/{os.getpid()}/fd/{descriptor}"
+    return int(subprocess.check_output(["stat", "-L", "--cached=always", "--format=%u", path]))
+
+
+@pytest.mark.parametrize("size, uid", [(5, 0), (100, 1234)])
+def test_change_during_an_extending_copy_reaches_its_kernel(
+    cluster: Cluster, size: int, uid: int
+) -> None:
+    first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
+    observed_path = cluster.mount() / "file"
+    (first / "source").write_bytes(bytes(100))
+    with (
+        open(first / "source", "rb") as source,
+        open(first / "file", "wb") as file,
+        open(paused / "file", "rb"),
+        ThreadPoolExecutor() as executor,
+    ):
+        file.truncate(1)  # Revokes the read grant of `paused`.
+        with pause_mount(paused):
+            copy = executor.submit(os.copy_file_range, source.fileno(), file.fileno(), 100)
+            wait_until(lambda: observed_path.stat().st_size == 100, "the copy is visible")
+            change = executor.submit(
+                lambda: os.chown(path, uid, -1) if uid else os.truncate(path, size)
+            )
+            wait_until(
+                lambda: (observed_path.stat().st_size, observed_path.stat().st_uid) == (size, uid),
+                "the change is visible",
+            )
+            wait([change], BLOCKED_CALL_DURATION_S)
+        assert (copy.result(), change.exception()) == (100, None)
+        wait_until(
+            lambda: (get_cached_size(file.fileno()), get_cached_uid(file.fileno())) == (size, uid),
+            "the kernel has the change",
+        )

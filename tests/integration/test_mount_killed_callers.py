@@ -14,14 +14,17 @@ from subprocess import PIPE
 import pytest
 
 from harness import Cluster, wait_until
+from harness.kernel import is_in_request, requires_kernel_stacks
 from harness.system_calls import get_cached_size
 from test_mount_locks import FLOCK_STRUCT, LockFunction, each_lock_function, open_lock_file
 from test_mount_open_files import read_with_sendfile
 
+pytestmark = requires_kernel_stacks
+
 
 @contextmanager
 def start_caller(
-    directory: Path, setup_code: str, call_code: str
+    directory: Path, setup_code: str, call_code: str, is_killable: bool = True
 ) -> Iterator[Callable[[], subprocess.Popen[bytes]]]:
     """Yield a function that starts `call_code` on `descriptor`, and kills its process meanwhile."""
     script = (
@@ -33,15 +36,24 @@ def start_caller(
         f"{call_code}\n"
         "input()\n"
     )
+    kernel_function = "fuse_do_setattr" if "truncate" in call_code else "fuse_direct_io"
     command = [sys.executable, "-c", script]
     with subprocess.Popen(command, cwd=directory, stdin=PIPE, stdout=PIPE, bufsize=0) as caller:
 
         def kill_during_call() -> subprocess.Popen[bytes]:
             assert caller.stdin is not None
             caller.stdin.write(b"\n")
+            wait_until(lambda: is_in_request(caller.pid, kernel_function), "the request is sent")
+            with pytest.raises(OSError):  # The mount receives its requests in order.
+                os.getxattr(directory, "system.unsupported")
             time.sleep(0.3)
+            assert is_in_request(caller.pid, kernel_function), "the call ended before the signal"
             caller.kill()
             time.sleep(0.5)
+            wait_until(
+                lambda: is_in_request(caller.pid, kernel_function) != is_killable,
+                f"the call has {is_killable=}",
+            )
             return caller
 
         assert caller.stdout is not None and caller.stdout.readline()
@@ -145,7 +157,9 @@ def test_truncation_of_a_killed_caller_reaches_its_kernel(
     with (
         open(first / "data", "r+b", buffering=0) as file,
         open(paused / "data", "rb"),
-        start_caller(first.path, "", "os.ftruncate(descriptor, 1)") as kill_during_call,
+        start_caller(
+            first.path, "", "os.ftruncate(descriptor, 1)", is_killable=not has_pages
+        ) as kill_during_call,
     ):
         if has_pages:
             assert read_with_sendfile(file.fileno(), 3, 0) == b"old"
@@ -176,7 +190,7 @@ def test_append_of_a_killed_caller_reaches_its_kernel(cluster: Cluster) -> None:
             kill_during_call()
         finally:
             paused.resume()
-        time.sleep(0.3)  # On an overloaded machine, the signal can precede the write.
+        wait_until(lambda: (paused / "data").stat().st_size == 4, "the write is visible")
         wait_until(
             lambda: get_cached_size(file.fileno()) == (paused / "data").stat().st_size,
             "the kernel has the file's size",

@@ -8,11 +8,13 @@ from harness.kernel import requires_shared_mappings
 
 ROUND_COUNT = 200
 ROUND_SCRIPT = """
-import mmap, os, random, sys, time
+import mmap, os, random, signal, sys, time
+ROUND_TIMEOUT_S = 60
 def start_worker(path, flags, function):
     if (process_id := os.fork()):
         return process_id
     try:
+        signal.alarm(ROUND_TIMEOUT_S)
         function(os.open(path, flags))
         os._exit(0)
     finally:
@@ -31,6 +33,7 @@ def store_byte(descriptor):
     mapping[9000] = 1
     mapping.flush()
 for index in range(int(sys.argv[3])):
+    signal.alarm(ROUND_TIMEOUT_S)
     local, remote = (f"{directory}/{index}" for directory in sys.argv[1:3])
     with open(local, "wb") as file:
         file.write(bytes(80000))

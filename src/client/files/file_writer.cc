@@ -40,8 +40,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file, const C
 // Under a page grant, other mounts have no pages. Dropping them could also deadlock: it waits for
 // their page reads, those for the grant's release, and that for the end of a truncation.
 Task<Status> FileWriter::RefreshMounts(InodeId inode_id, bool has_content_change) {
-  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  const bool has_page_grant = stream && stream->is_page_grant_started();
+  const bool has_page_grant = ExcludesOtherPages(inode_id);
   return SendMountRefresh(inode_id, /*should_drop_pages=*/has_content_change && !has_page_grant,
                           /*should_send_attributes=*/true);
 }
@@ -165,6 +164,11 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
 bool FileWriter::HasPageGrant(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
   return stream && stream->AcceptsPages();
+}
+
+bool FileWriter::ExcludesOtherPages(InodeId inode_id) const {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  return stream && stream->is_page_grant_started();
 }
 
 void FileWriter::RecordPageRead(InodeId inode_id, uint64_t length) {

@@ -32,6 +32,8 @@ class FileWriter {
   Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
                                 const PageReleaseHandler& release_pages);
   bool HasPageGrant(InodeId inode_id) const;
+  // Returns whether a page grant, even one that is ending, keeps other mounts from having pages.
+  bool ExcludesOtherPages(InodeId inode_id) const;
   void RecordPageRead(InodeId inode_id, uint64_t length);
   void InvalidateHoleCount(InodeId inode_id);  // See FileStream.
   Task<Status> WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset, Bytes data);

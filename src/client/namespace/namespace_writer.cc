@@ -100,13 +100,15 @@ Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const Entry
 Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesRequest request) {
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
   const bool has_content_change = HasContentChange(request.changes());
-  const bool is_cached_by_kernels =
-      has_content_change || request.changes().has_uid() || request.changes().has_gid();
+  const bool has_size_or_owner =
+      request.changes().has_size() || request.changes().has_uid() || request.changes().has_gid();
   const uint64_t shared_change_count = inode->shared_change_count;
   const bool is_change_of_open_file = IsChangeOfOpenFile(request);
   if (is_change_of_open_file) co_await file_writer_.FinishPreviousClose(inode->id);
   auto attributes = co_await CommitAndSendAttributes(inode, std::move(request));
   if (is_change_of_open_file) file_writer_.RecordChange(*inode);
+  const bool is_cached_by_kernels =
+      has_size_or_owner || (has_content_change && !file_writer_.ExcludesOtherPages(inode->id));
   if (!attributes || !is_cached_by_kernels || inode->shared_change_count == shared_change_count)
     co_return attributes;
   CO_RETURN_IF_ERROR(co_await file_writer_.RefreshMounts(inode->id, has_content_change));

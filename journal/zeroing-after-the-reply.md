@@ -1,0 +1,38 @@
+# A hole punch zeroed another client's write, and an extension zeroed stores
+
+**Found by** an independent test of the clients, by a model; `late-replies-discard-stores.md` fixed the other cases.
+
+**Which outcomes are wrong.** A store or write that overlaps a hole punch may be ordered before it, so zeros alone are legal. They are wrong
+if someone saw the hole, or the new size, before the store or write began.
+
+**Cause.** After the reply, `fuse_file_fallocate` and `fuse_do_setattr` call `truncate_pagecache_range`. It drops the whole pages of the range with their stores,
+and zeroes the partial ones in place. A partial page could meanwhile have been loaded with another client's later write, and its next writeback stored the zeros.
+
+**Fix.**
+
+- A hole with a partial page is punched under a page grant, which keeps other clients from reading or writing. Its release waits until the kernel has zeroed
+  the pages, and meanwhile answers the page reads on which that could block. Such a punch sends no `RefreshMounts`, because no other mount has pages.
+  Otherwise a dead mount would delay the release, and so cause a second eviction.
+- Under a page grant too, an extension raises the cached size before its reply, which then zeroes nothing. The exception is a loaded partial last page, whose
+  stores after the old end must become zeros.
+
+**Tests.** `test_delayed_reply_discards_no_store[fallocate-remote_write-False]` and `[aligned_ftruncate-store-True]` failed before.
+
+**Cost.** An unaligned hole punch opens a page stream, and takes the file from other mounts' mappings. If a full pool or a quota refuses that stream, it proceeds without one.
+
+## What remains
+
+Both cases are stores on the calling mount, and both are expected failures of that test.
+
+**A store to the hole.** In Linux 7.3, `fuse_file_fallocate` blocks page faults only for DAX (`block_faults`), and no request follows its zeroing. So a fault can
+get its page between the reply and the zeroing, and the mount has three choices for that read:
+
+- Answer it. The store then races with the zeroing, and `fuse_page_mkwrite` sends no request.
+- Hold it. The page stays locked, so the zeroing waits for it, and the same race follows the answer.
+- Fail it. That sends `SIGBUS` to programs that only load from the hole, or whose store is legally ordered first.
+
+Only an error reply skips the zeroing. Refusing to punch mapped files would break correct programs.
+
+**A store after a loaded partial last page's old end,** by a process that learned the new size through another client. The mount cannot tell whether that page has
+stores to zero: `FUSE_NOTIFY_RETRIEVE` and `sendfile` end at the cached size, and a fault in its own mapping could deadlock on its `mmap_lock`. It cannot drop the page,
+because `fuse_set_nowrite` holds back the writeback until the reply. `FUSE_NOTIFY_STORE` could write the zeros, but raises the size first.

@@ -1,0 +1,97 @@
+"""Keeps a thread from running between a mount's reply and the kernel's use of that reply."""
+
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager, suppress
+from pathlib import Path
+from threading import get_native_id
+from typing import TypeVar
+
+import pytest
+
+from harness.kernel import is_in_request
+from harness.waiting import wait_until
+
+T = TypeVar("T")
+
+# The alarm ends the loop if the test is killed.
+BUSY_LOOP = "import signal\ninput()\nsignal.alarm(60)\nprint(flush=True)\nwhile True: pass"
+
+requires_reply_delays = pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < 2
+    or subprocess.run(
+        ["chrt", "--fifo", "2", "cat", "/proc/self/stack"], capture_output=True
+    ).returncode != 0,
+    reason="needs two cores, SCHED_FIFO and kernel stacks",
+)
+
+
+def read_thread_state(thread_id: int) -> str:
+    return Path(f"/proc/{thread_id}/stat").read_text().rpartition(") ")[2][0]
+
+
+@contextmanager
+def reserve_core() -> Iterator[int]:
+    """Another test's busy loop on the same core would prolong the delay."""
+
+    def try_reserve_core() -> list[int]:
+        for core in sorted(os.sched_getaffinity(0))[-2::-1]:  # The last one can be the disk's.
+            with suppress(OSError):
+                reservation.bind(f"\0epochfs-test-core-{core}")
+                return [core]
+        return []
+
+    with socket.socket(socket.AF_UNIX) as reservation:
+        yield wait_until(try_reserve_core, "a core is free")[0]
+
+
+@contextmanager
+def delay_reply(
+    call: Callable[[], T], kernel_function: str, blocker: AbstractContextManager[object]
+) -> Iterator[Future[T]]:
+    """Run the body after the reply to the request that `call` sends from `kernel_function`.
+
+    `blocker` must delay that reply. The thread of `call` gets no CPU time until the body has ended.
+    """
+
+    def set_priority(thread_id: int, priority: int) -> None:
+        os.sched_setaffinity(thread_id, {core})
+        os.sched_setscheduler(thread_id, os.SCHED_FIFO, os.sched_param(priority))
+
+    command = [sys.executable, "-c", BUSY_LOOP]
+    with (
+        reserve_core() as core,
+        # A later child's close of an inherited descriptor could wait for the call.
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as loop,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        assert loop.stdin is not None and loop.stdout is not None
+        thread_id = executor.submit(get_native_id).result()
+        try:
+            with blocker:
+                result = executor.submit(call)
+                wait_until(lambda: is_in_request(thread_id, kernel_function), "the request is sent")
+                set_priority(thread_id, 1)  # An ordinary thread would get 5% of the core.
+                set_priority(loop.pid, 2)
+                loop.stdin.write(b"\n")
+                assert loop.stdout.readline()
+            wait_until(
+                lambda: result.done() or read_thread_state(thread_id) == "R", "the reply is sent"
+            )
+            yield result
+            assert loop.poll() is None, "the body outlasted the busy loop"
+            assert not result.done(), f"the reply to {kernel_function} was not delayed"
+        finally:
+            loop.kill()
+
+
+def run_beside_delayed_reply(executor: ThreadPoolExecutor, call: Callable[[], T]) -> Future[T]:
+    """Return once `call` has ended or waits for a lock. `executor` must have one thread."""
+    thread_id = executor.submit(get_native_id).result()
+    result = executor.submit(call)
+    wait_until(lambda: result.done() or read_thread_state(thread_id) == "D", "the call is blocked")
+    return result
