@@ -11,4 +11,7 @@
 **Cost.** A direct read of a contended file whose pages were read takes one more query.
 
 **What remains.** Until the change returns, a mount's cache can be older than what another client has seen (`test_copy_is_not_older_than_another_clients_read`).
-The kernel answers at the end of a file without a request, so no protocol can hold those reads during a commit.
+`filemap_splice_read` and `fuse_direct_IO` end at the cached size, and a load from a mapped page needs no kernel at all, so none of them sends a request that a mount could hold.
+
+An update of the kernels before the commit would be needed too: drop the pages, raise the size, and hold page reads until the commit. It was not built. The offset of a shared
+append is known only at its commit; any getattr or short read lowers the size again; and a held read locks its page, so the drop for a second writer would wait for the first.

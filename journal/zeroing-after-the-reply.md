@@ -20,6 +20,16 @@ and zeroes the partial ones in place. A partial page could meanwhile have been l
 
 **Cost.** An unaligned hole punch opens a page stream, and takes the file from other mounts' mappings. If a full pool or a quota refuses that stream, it proceeds without one.
 
+## A shrinking truncation did the same
+
+A search for the same mistake found it in plain use. One mount truncated a mapped file to 1,000 bytes, and another client that saw this wrote at offset 3,500.
+That write became zero in 14 of 104 rounds. The truncating thread was blocked on a page read, which the mount took for the end of its call, so it raised the size.
+The read then brought the write, and the thread zeroed it.
+
+A truncation that may lower the cached size now acquires the page grant before its reply, and reports the size under that grant. A grant that is ending serves too:
+its release repeats the wait and the eviction. The same script then lost 0 of 179, and `test_truncation_that_waits_for_a_page_read_zeroes_no_remote_write` failed before.
+It costs a page stream if the file is open with `O_RDWR`, and has loaded pages or gets an unaligned size.
+
 ## What remains
 
 Both cases are stores on the calling mount, and both are expected failures of that test.

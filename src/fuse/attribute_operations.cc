@@ -183,8 +183,13 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   kernel_sizes.BeginTruncation(node);
   const bool may_have_stores_after_end =
       co_await request.mount().page_cache.MayHaveStoresAfterEnd(node.inode());
-  const auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
-                                         : TruncateByPath(request, node.inode(), changes));
+  auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
+                                   : TruncateByPath(request, node.inode(), changes));
+  PageCache::Guard grant;
+  if (attributes && !request.is_answered())
+    grant = co_await request.mount().page_cache.RetainGrantForTruncation(node.inode(),
+                                                                         attributes->size());
+  if (grant) attributes = co_await request.client().GetAttributes(node.inode());
   abandonment.reset();
   request.SetAbandonmentHandler([] { return false; });  // The rest waits for no server.
   co_await kernel_sizes.EndTruncation(node);

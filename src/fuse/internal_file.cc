@@ -106,6 +106,9 @@ bool InterceptOpen(fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file_i
     return true;
   }
   file_info->fh = kInternalHandle;
+  // Any other open waits for the parallel writes, which can wait for the page being read.
+  file_info->direct_io =
+      GetMountState(handle).page_cache.kernel_features().splices_cached_pages ? 1 : 0;
   file_info->keep_cache = 1;
   file_info->noflush = 1;
   fuse_reply_open(handle, file_info);

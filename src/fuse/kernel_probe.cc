@@ -5,6 +5,8 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -46,7 +48,8 @@ fuse_lowlevel_ops MakeProbeOperations() {
     file_info->direct_io = 1;
     fuse_reply_open(request, file_info);
   };
-  operations.read = [](fuse_req_t request, fuse_ino_t, size_t, off_t, fuse_file_info*) {
+  operations.read = [](fuse_req_t request, fuse_ino_t, size_t, off_t, fuse_file_info* file_info) {
+    GetProbeState(request).features.splices_cached_pages = file_info->lock_owner == 0;
     fuse_reply_buf(request, "x", 1);
   };
   operations.poll = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file_info,
@@ -84,6 +87,8 @@ Status TestFile(const std::string& path, KernelFeatures& features) {
   features.supports_size_raise = cached.stx_size == kRaisedFileSize;
   features.io_uring.advances_offset = TestPositionAdvance(path, 0);
   features.io_uring.advances_direct_offset = TestPositionAdvance(path, O_DIRECT);
+  const FileDescriptor target(memfd_create("epochfs-probe", MFD_CLOEXEC));
+  std::ignore = sendfile(target.get(), file.get(), /*offset=*/nullptr, /*count=*/1);
   return {};
 }
 

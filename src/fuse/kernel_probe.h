@@ -10,6 +10,7 @@ struct KernelFeatures {
   bool supports_size_raise = false;           // KernelSession::RaiseSize has its effect.
   bool supports_shared_mappings = false;      // Otherwise mmap with MAP_SHARED gives ENODEV.
   bool drops_pages_during_writeback = false;  // It writes back copies.
+  bool splices_cached_pages = false;          // Even from a direct_io file.
   IoUringBehavior io_uring;                   // The default if this process may not use io_uring.
 };
 

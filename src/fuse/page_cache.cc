@@ -72,6 +72,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   bool IsGrantMissing() const override {
     return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
+  bool HasGrant() const override { return cache.client_.HasPageGrant(inode); }
   Task<Status> AcquireGrant() override {
     if (cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
     co_return co_await cache.client_.AcquirePageGrant(GetMappableHandle());
@@ -91,6 +92,9 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   Task<> WaitForInodeLock() override {
     if (!mappable_handles.empty())
       co_await cache.dropper_.WaitForInodeLock(node);  // Otherwise no writeback can be deferred.
+  }
+  Task<> WaitForZeroedPages() override {
+    return cache.kernel_sizes_.WaitForChangingThread(node, ChangeReply::Stage::kPagesZeroed);
   }
   Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(node); }
 
@@ -427,13 +431,28 @@ Task<> PageCache::DropOutdatedPages(InodeId inode) {
     co_await StartRelease(inode, /*ends_grant=*/false);
 }
 
-Task<PendingOperations::Guard> PageCache::RetainGrantForHole(InodeId inode, FileHandle handle,
-                                                             uint64_t offset, uint64_t length) {
+Task<PageCache::Guard> PageCache::RetainGrantForHole(InodeId inode, FileHandle handle,
+                                                     uint64_t offset, uint64_t length) {
   const bool has_partial_page = (offset | length) % getpagesize() != 0;
-  while (!client_.HasPageGrant(inode)) {
-    if (!has_partial_page || !co_await client_.AcquirePageGrant(handle)) co_return nullptr;
-  }
-  co_return retained_grants_.Begin(ToInteger(inode));
+  return RetainGrant(FindFile(inode), has_partial_page ? handle : FileHandle{});
+}
+
+Task<PageCache::Guard> PageCache::RetainGrantForTruncation(InodeId inode, uint64_t size) {
+  const FilePointer file = FindFile(inode);
+  const bool needs_grant = file && kernel_sizes_.MayExceedSize(file->node, size) &&
+                           (file->has_read_pages || size % getpagesize() != 0);
+  return RetainGrant(file, needs_grant ? file->GetMappableHandle() : FileHandle{});
+}
+
+Task<PageCache::Guard> PageCache::RetainGrant(FilePointer file, FileHandle handle) {
+  if (!file) co_return nullptr;
+  std::function<Task<Status>()> acquire_grant;
+  if (handle != FileHandle{})
+    acquire_grant = [=, this] { return client_.AcquirePageGrant(handle); };
+  PendingOperations::Guard retention = co_await file->gate.RetainGrant(std::move(acquire_grant));
+  if (!retention) co_return nullptr;
+  co_return std::make_shared<std::pair<FilePointer, PendingOperations::Guard>>(
+      file, std::move(retention));
 }
 
 Task<bool> PageCache::MayHaveStoresAfterEnd(InodeId inode) {
@@ -518,18 +537,12 @@ PageCache::FilePointer PageCache::FindFile(InodeId inode) const {
   return entry == files_.end() ? nullptr : entry->second->shared_from_this();
 }
 
-Task<> PageCache::WaitForZeroedPages(KernelNode node) {
-  co_await retained_grants_.WaitForEnd(ToInteger(node.inode()), ToInteger(node.inode()));
-  co_await kernel_sizes_.WaitForChangingThread(node, ChangeReply::Stage::kPagesZeroed);
-}
-
 Task<> PageCache::StartRelease(InodeId inode, bool ends_grant) {
   const auto released = std::make_shared<Event>();
   tasks_.Spawn([file = FindFile(inode), released, ends_grant]() -> Task<> {
     const absl::Cleanup notify_client = [&] { released->Set(); };  // Also at the unmount.
     if (!file) co_return;
-    co_await (ends_grant ? file->gate.ReleasePagesAfter(file->cache.WaitForZeroedPages(file->node))
-                         : file->gate.DropOutdatedPages());
+    co_await (ends_grant ? file->gate.ReleasePages() : file->gate.DropOutdatedPages());
     // Otherwise a pending reply could zero another client's write in a reloaded page.
     co_await file->cache.kernel_sizes_.WaitForChangingThread(file->node);
   });

@@ -31,6 +31,7 @@ class PageCache {
   ~PageCache();
 
   void set_kernel_features(const KernelFeatures& features) { features_ = features; }
+  const KernelFeatures& kernel_features() const { return features_; }
 
   // Call after the client's open. Delays one with O_RDWR until the processes that lost stores to
   // `inode` at an eviction have been signalled, so that no new mapping is taken for one of theirs.
@@ -77,11 +78,11 @@ class PageCache {
   // Hold the result until the reply to a truncation or a hole punch. When its thread next runs, the
   // kernel zeroes the new range in the cached pages.
   PendingOperations::Guard BeginZeroing(InodeId inode) { return zeroings_.Begin(ToInteger(inode)); }
-  // The kernel zeroes a hole's partial pages in place, even if they have meanwhile been loaded with
-  // another client's later write. So this acquires the page grant for such a hole, if space
-  // permits. Any grant then lasts until the result is destroyed and the reply has been applied.
-  Task<PendingOperations::Guard> RetainGrantForHole(InodeId inode, FileHandle handle,
-                                                    uint64_t offset, uint64_t length);
+  // The kernel zeroes a partial page in place, even if it has meanwhile been loaded with another
+  // client's later write. So these acquire the page grant if needed. See PageGate::RetainGrant.
+  Task<Guard> RetainGrantForHole(InodeId inode, FileHandle handle, uint64_t offset,
+                                 uint64_t length);
+  Task<Guard> RetainGrantForTruncation(InodeId inode, uint64_t size);
   // Returns whether the kernel may have a page with stores between the file's end and that page's.
   Task<bool> MayHaveStoresAfterEnd(InodeId inode);
   // Call before the reply to a direct read, so that no page is older than its data, and no change
@@ -99,7 +100,8 @@ class PageCache {
   FilePointer FindFile(InodeId inode) const;
   Task<Status> CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id);
   Task<> StartRelease(InodeId inode, bool ends_grant = true);
-  Task<> WaitForZeroedPages(KernelNode node);
+  // Acquires no grant if `handle` is 0.
+  Task<Guard> RetainGrant(FilePointer file, FileHandle handle);
   void StartTrim();
   Task<> TrimWatch();
   Task<> ScanForActiveReads();
@@ -123,7 +125,6 @@ class PageCache {
   // The releases in progress of evicted files that were open with O_RDWR.
   absl::flat_hash_map<InodeId, std::shared_ptr<Event>> evicted_releases_;
   PendingOperations zeroings_;
-  PendingOperations retained_grants_;
   TaskScope tasks_;
 };
 

@@ -99,20 +99,31 @@ void PageGate::EndChange() {
 
 Task<> PageGate::ReleasePages() {
   ++release_count_;
-  co_await DropOutdatedPages();
+  changed_.NotifyAll();
+  for (std::optional<uint64_t> count; std::exchange(count, retention_count_) != retention_count_;) {
+    Duration stall_delay = kMinStallDelay;
+    ++postponed_release_count_;  // The zeroing can block on any page whose read is held.
+    co_await RunUntil(WaitForRetentions(), AdmitBlockingReads(stall_delay));
+    --postponed_release_count_;
+    co_await DropOutdatedPages();
+  }
   --release_count_;
   changed_.NotifyAll();
 }
 
-Task<> PageGate::ReleasePagesAfter(Task<> precondition) {
-  ++release_count_;
-  ++postponed_release_count_;
-  changed_.NotifyAll();
-  Duration stall_delay = kMinStallDelay;
-  co_await RunUntil(std::move(precondition), AdmitBlockingReads(stall_delay));
-  --postponed_release_count_;
-  --release_count_;
-  co_await ReleasePages();
+Task<PendingOperations::Guard> PageGate::RetainGrant(std::function<Task<Status>()> acquire_grant) {
+  while (release_count_ == 0 && !backend_.HasGrant()) {
+    if (!acquire_grant) co_return nullptr;
+    // During a truncation, the release of the old grant would wait for the caller's reply.
+    const auto status = co_await RunUntil(acquire_grant(), WaitForRelease());
+    if (status && !*status) co_return nullptr;
+  }
+  co_return retentions_.Begin(++retention_count_);
+}
+
+Task<> PageGate::WaitForRetentions() {
+  co_await retentions_.WaitForEnd(0, retention_count_);
+  co_await backend_.WaitForZeroedPages();
 }
 
 Task<> PageGate::DropOutdatedPages(PageSet pages) {

@@ -2,9 +2,11 @@
 
 #include <boost/icl/interval_set.hpp>
 #include <cstdint>
+#include <functional>
 #include <list>
 
 #include "base/result.h"
+#include "runtime/pending_operations.h"
 #include "runtime/runtime.h"
 
 namespace epochfs::fuse {
@@ -31,12 +33,15 @@ class PageGate {
     virtual ~Backend() = default;
     // Returns whether a new page could be changed by a store, but no page grant would cover it.
     virtual bool IsGrantMissing() const = 0;
+    virtual bool HasGrant() const = 0;
     // May be cancelled.
     virtual Task<Status> AcquireGrant() = 0;
     // Waits until the kernel has dropped `pages`, after queueing a writeback for each dirty one.
     virtual Task<> DropPages(PageSet pages) = 0;
     // Waits until the kernel's inode lock has been free. May be cancelled.
     virtual Task<> WaitForInodeLock() = 0;
+    // Waits until the last truncation or hole punch has applied its reply to the pages.
+    virtual Task<> WaitForZeroedPages() = 0;
     // Waits until the handler of each writeback that the kernel has queued has started.
     virtual Task<> ReceiveQueuedRequests() = 0;
   };
@@ -63,8 +68,9 @@ class PageGate {
   void EndChange();
   // Evicts all pages. The grant that is ending must last until then, but already count as missing.
   Task<> ReleasePages();
-  // The same after `precondition`, which can block on any page whose read is held.
-  Task<> ReleasePagesAfter(Task<> precondition);
+  // Keeps a grant, even one that is ending, until the result is destroyed and the kernel has zeroed
+  // its pages. Without a grant, calls `acquire_grant`, and returns null if that is null or fails.
+  Task<PendingOperations::Guard> RetainGrant(std::function<Task<Status>()> acquire_grant);
   // Evicts `pages` for another reason than the end of a grant, so reads still need one.
   Task<> DropOutdatedPages(PageSet pages = PageSet(GetPageRange(0)));
 
@@ -76,6 +82,7 @@ class PageGate {
   Task<> WaitForBlockedLockHolder();
   Task<> WaitForWritebacks();
   Task<> WaitForRelease();
+  Task<> WaitForRetentions();
 
   Runtime& runtime_;
   Backend& backend_;
@@ -86,8 +93,10 @@ class PageGate {
   uint32_t change_count_ = 0;
   uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
   uint32_t release_count_ = 0;
-  uint32_t postponed_release_count_ = 0;  // Those that wait for their precondition.
-  uint32_t drop_count_ = 0;               // Includes the releases.
+  uint32_t postponed_release_count_ = 0;  // Those in WaitForRetentions.
+  uint64_t retention_count_ = 0;          // The last key of retentions_.
+  PendingOperations retentions_;
+  uint32_t drop_count_ = 0;  // Includes the releases.
   uint64_t stall_count_ = 0;
   TimePoint last_read_time_;
   Duration release_delay_{};  // After that time. Proportional to the duration of the last release.

@@ -55,24 +55,3 @@ mmap.mmap(file.fileno(), 0)[0]
 """
     command = [sys.executable, "-c", script]
     subprocess.run(command, cwd=mounted_directories[0], check=True, timeout=30)
-
-
-@pytest.mark.xfail(reason="the mount's own open waits for parallel writes", strict=False)
-def test_sendfile_does_not_stall_beside_writes(mounted_directories: Directories) -> None:
-    """See journal/side-effects-of-the-internal-open.md."""
-
-    def run_calls(is_writer: bool) -> None:
-        while (start_time := time.monotonic()) < deadline:
-            with open(path, "r+b") as file, open(os.devnull, "wb") as sink:
-                if is_writer:
-                    os.pwrite(file.fileno(), b"x", 0)
-                else:
-                    os.sendfile(sink.fileno(), file.fileno(), 0, 1)
-            assert time.monotonic() - start_time < 2.5
-
-    with ThreadPoolExecutor(4) as executor:
-        for index in range(50):
-            path = mounted_directories[0] / str(index)
-            path.write_bytes(bytes(30_000))
-            deadline = time.monotonic() + 0.02
-            list(executor.map(run_calls, [True, True, True, False]))

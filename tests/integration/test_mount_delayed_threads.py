@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from threading import Timer
 
 import pytest
 
@@ -42,9 +43,9 @@ def pause_mount(mount: Mount) -> Iterator[None]:
 
 
 @contextmanager
-def pause_metadata_servers(cluster: Cluster) -> Iterator[None]:
+def pause_servers(cluster: Cluster, role: str) -> Iterator[None]:
     with ExitStack() as stack:
-        for node in cluster.list_nodes("metadata"):
+        for node in cluster.list_nodes(role):
             assert node.pid
             stack.callback(os.kill, node.pid, signal.SIGCONT)
             os.kill(node.pid, signal.SIGSTOP)
@@ -166,7 +167,7 @@ def run_with_delayed_lookup_reply(
         descriptors.callback(os.close, parent)
         time.sleep(LEASE_DURATION_S)
         os.fstat(parent)
-        blocker = pause_metadata_servers(cluster)
+        blocker = pause_servers(cluster, "metadata")
         with delay_reply(lambda: open_path(path.name, parent), kernel_function, blocker) as opening:
             changing = run_beside_delayed_reply(executor, change)
         changing.result()
@@ -276,7 +277,7 @@ def test_delayed_reply_discards_no_store(
         assert not has_page or run_statement("mapping[0]")
         # A hole punch under a page grant waits for no other mount.
         is_granted_punch = call == "fallocate" and has_page
-        blocker = pause_metadata_servers(cluster) if is_granted_punch else pause_mount(paused)
+        blocker = pause_servers(cluster, "metadata") if is_granted_punch else pause_mount(paused)
         with delay_reply(run_call, kernel_function, blocker) as result:
             results = [result]
             for step in [write_remotely, store_byte] if change == "remote_write" else [store_byte]:
@@ -365,3 +366,28 @@ def test_change_during_an_extending_copy_reaches_its_kernel(
             lambda: (get_cached_size(file.fileno()), get_cached_uid(file.fileno())) == (size, uid),
             "the kernel has the change",
         )
+
+
+@requires_shared_mappings
+def test_truncation_that_waits_for_a_page_read_zeroes_no_remote_write(cluster: Cluster) -> None:
+    first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
+    path.write_bytes(bytes(100))
+    with (
+        start_mapper(first / "file", 0) as run_statement,
+        open(os.open(first / "file", os.O_WRONLY), "wb") as file,
+        open(os.open(path, os.O_WRONLY), "wb") as remote_file,
+        open(paused / "file", "rb"),
+        ThreadPoolExecutor() as executor,
+    ):
+        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        file.truncate(50)
+        with ExitStack() as stack:
+            with delay_reply(lambda: file.truncate(10), "setattr", pause_mount(paused)):
+                write = executor.submit(os.pwrite, remote_file.fileno(), b"\1", 20)
+                wait([write], BLOCKED_CALL_DURATION_S)
+                stack.enter_context(pause_servers(cluster, "storage"))
+                store = executor.submit(run_statement, "mapping[0] = 1")
+                wait([store], BLOCKED_CALL_DURATION_S)
+                Timer(BLOCKED_CALL_DURATION_S, stack.close).start()
+        assert write.result() and store.result() and run_statement("mapping.flush()")
+    assert path.read_bytes() == b"\1" + bytes(19) + b"\1"

@@ -5,14 +5,14 @@ import os
 import random
 import sqlite3
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import closing
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, wait_until
-from harness.kernel import requires_shared_mappings
+from harness import Cluster, Mount, wait_until
+from harness.kernel import requires_kernel_stacks, requires_shared_mappings
 
 pytestmark = requires_shared_mappings
 
@@ -159,3 +159,30 @@ def test_sqlite_wal_keeps_the_rows_of_two_clients(mounted_directories: Directori
         assert connection.execute("PRAGMA integrity_check").fetchone() == ("ok",)
         (row_count,) = connection.execute("SELECT count(*) FROM samples").fetchone()
     assert row_count == len(paths) * INSERT_COUNT
+
+
+@requires_kernel_stacks
+def test_sendfile_does_not_stall_beside_writes(
+    shared_mounts: tuple[Mount, Mount], mounted_directories: Directories
+) -> None:
+    """See journal/side-effects-of-the-internal-open.md."""
+
+    def run_calls(is_writer: bool) -> None:
+        while time.monotonic() < deadline:
+            with open(path, "r+b") as file, open(os.devnull, "wb") as sink:
+                if is_writer:
+                    os.pwrite(file.fileno(), b"x", 0)
+                else:
+                    os.sendfile(sink.fileno(), file.fileno(), 0, 1)
+
+    with ThreadPoolExecutor(4) as executor:
+        for index in range(50):
+            path = mounted_directories[0] / str(index)
+            path.write_bytes(bytes(30_000))
+            deadline = time.monotonic() + 0.02
+            results = [executor.submit(run_calls, is_writer) for is_writer in [True] * 3 + [False]]
+            while wait(results, timeout=1).not_done:  # An overloaded machine is no failure.
+                for task in Path(f"/proc/{shared_mounts[0].process.pid}/task").iterdir():
+                    with suppress(OSError):
+                        assert "cached_io_open" not in (task / "stack").read_text()
+            assert not any(result.exception() for result in results)

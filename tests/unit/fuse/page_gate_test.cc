@@ -49,6 +49,8 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
   TaskScope tasks_;
 
  private:
+  bool HasGrant() const override { return has_grant_; }
+  Task<> WaitForZeroedPages() override { co_return; }
   bool IsGrantMissing() const override { return !has_grant_; }
   Task<Status> AcquireGrant() override {
     co_await Sleep(1ms);
