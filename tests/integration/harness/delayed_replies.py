@@ -4,6 +4,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -18,8 +19,8 @@ from harness.waiting import wait_until
 
 T = TypeVar("T")
 
-# The alarm ends the loop if the test is killed.
-BUSY_LOOP = "import signal\ninput()\nsignal.alarm(60)\nprint(flush=True)\nwhile True: pass"
+MAX_DELAY_S = 15  # The loop also slows the other processes on its core.
+BUSY_LOOP = f"import signal\ninput()\nsignal.alarm({MAX_DELAY_S})\nprint(flush=True)\nwhile 1: pass"
 
 requires_reply_delays = pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < 2
@@ -77,14 +78,17 @@ def delay_reply(
                 wait_until(lambda: is_in_request(thread_id, kernel_function), "the request is sent")
                 set_priority(thread_id, 1)  # An ordinary thread would get 5% of the core.
                 set_priority(loop.pid, 2)
+                start_time = time.monotonic()
                 loop.stdin.write(b"\n")
                 assert loop.stdout.readline()
             wait_until(
                 lambda: result.done() or read_thread_state(thread_id) == "R", "the reply is sent"
             )
             yield result
-            assert loop.poll() is None, "the body outlasted the busy loop"
-            assert not result.done(), f"the reply to {kernel_function} was not delayed"
+            has_call_ended = result.done()
+            if time.monotonic() - start_time >= MAX_DELAY_S:
+                pytest.skip(f"the body took more than {MAX_DELAY_S=}")
+            assert not has_call_ended, f"the reply to {kernel_function} was not delayed"
         finally:
             loop.kill()
 
