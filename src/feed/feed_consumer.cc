@@ -66,14 +66,21 @@ Task<Status> FeedConsumer::FetchBlocks(const pb::ReadFeedResponse& response) {
                         "the storage nodes that archive record={} of shard={} are unavailable",
                         next_record_, shard_id_);
   }
-  for (const Result<Bytes>& result : *results) {
-    if (HasErrorCode(result, ErrorCode::kNotFound)) {
-      co_return MakeError(ErrorCode::kOutOfRange, "record={} of shard={} is not retained: {}",
-                          next_record_, shard_id_, result.error().message);
-    }
-    CO_RETURN_IF_ERROR(result);
+  const auto missing_count =
+      std::ranges::find_if_not(
+          *results,
+          [](const Result<Bytes>& result) { return HasErrorCode(result, ErrorCode::kNotFound); }) -
+      results->begin();
+  if (missing_count > 0) {
+    co_return MakeError(ErrorCode::kOutOfRange,
+                        "record={0} of shard={1} is not retained: {2}; to skip lost records: "
+                        "`epochfs feed ack {3} --shard {1} --through {4}`",
+                        next_record_, shard_id_, results->front().error().message, name_,
+                        response.blocks(static_cast<int>(missing_count) - 1).last_record());
   }
-  for (int index = 0; index < response.blocks_size(); ++index) {
+  // The blocks before a lost one are delivered first.
+  if (!results->empty()) CO_RETURN_IF_ERROR(results->front());
+  for (int index = 0; index < response.blocks_size() && (*results)[index]; ++index) {
     fetched_blocks_.emplace_back(response.blocks(index), *std::move((*results)[index]));
   }
   co_return Status{};

@@ -1,6 +1,7 @@
 """The feed after `node accept-loss` has discarded records that consumers had read."""
 
 import os
+import re
 import signal
 import sys
 from contextlib import ExitStack
@@ -12,6 +13,8 @@ import pytest
 
 from epochfs import Client, Feed, FeedReader
 from harness import Cluster
+from stored_cluster import CLUSTER_OPTIONS, force_checkpoint_and_feed_archive
+from test_accepted_metadata_loss import lose_disks_and_accept
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, roll_back_storage, write_files
 from test_feed_paths import get_lag
 
@@ -44,6 +47,25 @@ def test_no_feed_record_number_is_reused_after_an_accepted_loss(cluster: Cluster
         lost_numbers = {record["record"] for record in cluster.read_feed("reader")}
     write_files(cluster)
     assert lost_numbers.isdisjoint(record["record"] for record in cluster.read_feed("reader"))
+
+
+def test_error_names_the_command_that_skips_a_lost_archive(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*CLUSTER_OPTIONS)
+    cluster.run("feed", "register", "reader")
+    with Client(cluster.config_path) as client:
+        force_checkpoint_and_feed_archive(cluster, client)
+    names = cluster.list_node_names("storage")
+    cluster.kill_nodes(*names)
+    lose_disks_and_accept(cluster, names)
+    commands: list[str] = []
+    arguments = "feed", "read", "reader", "--type", "rollback"
+    while (result := cluster.run(*arguments, check=False)).returncode != 0:
+        advice = re.search(r"`epochfs (feed ack .*)`", result.stderr)
+        assert advice and advice[1] not in commands, result.stderr
+        commands.append(advice[1])
+        cluster.run(*advice[1].split())
+    assert commands and "rollback" in result.stdout
 
 
 def test_cursor_of_a_lost_record_skips_no_new_record(cluster: Cluster) -> None:
