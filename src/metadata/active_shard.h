@@ -17,7 +17,8 @@
 
 namespace epochfs {
 
-// The file system's services on one activation of a shard. Each member uses only earlier ones.
+// The file system's services on one activation of a shard. Each member uses only earlier ones,
+// except in callbacks.
 class ActiveShard : public ShardServices {
  public:
   explicit ActiveShard(const ShardContext& shard) : shard_(shard) {}
@@ -38,7 +39,9 @@ class ActiveShard : public ShardServices {
   SessionTable sessions_{shard_, capabilities_};
   RequestExecutor executor_{shard_, sessions_, capabilities_};
 
-  DeletionQueue deletions_{shard_};
+  DeletionQueue deletions_{shard_, inodes_, [this](const pb::StoredInode& inode) {
+                             compactor_.ScheduleIfFragmented(inode);
+                           }};
   AllowanceTable allowances_{shard_};
   StreamTable streams_{shard_, capabilities_, deletions_, allowances_};
   OrphanTable orphans_{shard_, inodes_, capabilities_, deletions_};

@@ -41,6 +41,7 @@ Status ContentEditor::SetSize(uint64_t size) {
   if (size == 0 && content_.extent_partition() != 0) {
     pb::StoredDeletion deletion;
     deletion.set_extent_partition(content_.extent_partition());
+    deletion.set_truncated_inode(attributes_.inode());
     deletions_.EnqueueDeletion(transaction_, deletion);
     content_.clear_extent_partition();
     content_.clear_removed_range();

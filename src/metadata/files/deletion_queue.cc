@@ -57,7 +57,8 @@ Result<DeletionQueue::Batch> DeletionQueue::ReadBatch(Transaction& transaction) 
         batch.row_ids.push_back(DecodeKey(key));
         batch.merged.mutable_segments()->MergeFrom(deletion.segments());
         if (deletion.extent_partition() != 0) {
-          batch.extent_partitions.push_back(deletion.extent_partition());
+          batch.extent_partitions.emplace_back(deletion.extent_partition(),
+                                               InodeId{deletion.truncated_inode()});
         }
         batch.is_full =
             batch.merged.segments().size() + batch.extent_partitions.size() >= kMaxSegmentBatchSize;
@@ -85,8 +86,8 @@ Task<Status> DeletionQueue::ProcessBatch() {
   }
   const Status status = co_await DeleteFromStorage(std::move(segments));
   if (status) kDeletedCount.Increment(batch.merged.segments_size());
-  for (const uint64_t extent_partition : batch.extent_partitions) {
-    CO_RETURN_IF_ERROR(co_await DeleteExtentPartition(extent_partition));
+  for (const auto& [extent_partition, inode_id] : batch.extent_partitions) {
+    CO_RETURN_IF_ERROR(co_await DeleteExtentPartition(extent_partition, inode_id));
   }
 
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
@@ -114,7 +115,8 @@ Task<Status> DeletionQueue::DeleteFromStorage(std::vector<SegmentLocation> segme
   co_return Status{};
 }
 
-Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition) {
+Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition,
+                                                  InodeId truncated_inode_id) {
   pb::FileContent content;
   content.set_extent_partition(extent_partition);
   std::vector<pb::Extent> extents;
@@ -128,11 +130,27 @@ Task<Status> DeletionQueue::DeleteExtentPartition(uint64_t extent_partition) {
       SegmentLedger ledger(transaction, content);
       for (const pb::Extent& extent : extents) RETURN_IF_ERROR(ledger.RemoveReference(extent));
       for (const pb::Extent& extent : extents) DeleteExtent(transaction, content, extent);
+      if (truncated_inode_id != InodeId{}) {
+        ASSIGN_OR_RETURN(const uint64_t garbage_bytes, ledger.SumGarbageBytes(extents));
+        RETURN_IF_ERROR(AddGarbage(transaction, truncated_inode_id, garbage_bytes));
+      }
       EnqueueDeletion(transaction, ledger.FlushChanges());
       return {};
     }));
   } while (extents.size() == kExtentsPerTransaction);
   co_return Status{};
+}
+
+// Several transactions may count one segment. The compactor's survey corrects that.
+Status DeletionQueue::AddGarbage(Transaction& transaction, InodeId inode_id,
+                                 uint64_t garbage_bytes) {
+  if (garbage_bytes == 0) return {};
+  ASSIGN_OR_RETURN(auto inode, inodes_.Find(transaction, inode_id, LockMode::kNone));
+  if (!inode || inode->attributes().allocated_bytes() == 0) return {};
+  inode->mutable_content()->set_shadowed_bytes(inode->content().shadowed_bytes() + garbage_bytes);
+  InodeTable::StoreSameVersion(transaction, *inode);
+  on_garbage_(*inode);
+  return {};
 }
 
 }  // namespace epochfs

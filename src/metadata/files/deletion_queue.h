@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/inode_table.h"
 #include "proto/stored_file.pb.h"
 #include "shard/shard_context.h"
 
@@ -8,7 +9,11 @@ namespace epochfs {
 // The journaled queue of unreferenced segments and extent partitions, which it deletes in batches.
 class DeletionQueue {
  public:
-  explicit DeletionQueue(const ShardContext& shard) : shard_(shard) {}
+  using GarbageHandler = std::function<void(const pb::StoredInode&)>;
+
+  // `on_garbage` receives each truncated file whose shadowed_bytes a deletion has raised.
+  DeletionQueue(const ShardContext& shard, InodeTable& inodes, GarbageHandler on_garbage)
+      : shard_(shard), inodes_(inodes), on_garbage_(std::move(on_garbage)) {}
 
   // Ignores an empty `deletion`.
   void EnqueueDeletion(Transaction& transaction, const pb::StoredDeletion& deletion);
@@ -21,17 +26,20 @@ class DeletionQueue {
 
   struct Batch {
     std::vector<uint64_t> row_ids;
-    pb::StoredDeletion merged;  // The segments of all rows.
-    std::vector<uint64_t> extent_partitions;
+    pb::StoredDeletion merged;                                    // The segments of all rows.
+    std::vector<std::pair<uint64_t, InodeId>> extent_partitions;  // With truncated_inode.
     bool is_full = false;
   };
 
   Result<Batch> ReadBatch(Transaction& transaction) const;
   Task<Status> ProcessBatch();
   Task<Status> DeleteFromStorage(std::vector<SegmentLocation> segments) const;
-  Task<Status> DeleteExtentPartition(uint64_t extent_partition);
+  Task<Status> DeleteExtentPartition(uint64_t extent_partition, InodeId truncated_inode_id);
+  Status AddGarbage(Transaction& transaction, InodeId inode_id, uint64_t garbage_bytes);
 
   const ShardContext& shard_;
+  InodeTable& inodes_;
+  GarbageHandler on_garbage_;
   // Skipping the processed rows keeps a scan from reading their tombstones.
   uint64_t next_row_id_ = 0;
   bool may_have_rows_ = true;

@@ -45,6 +45,20 @@ bool HasGarbage(const pb::StoredInode& inode, bool is_pool_full) {
          IsWorthCopying(garbage_bytes, inode.attributes().allocated_bytes(), is_pool_full);
 }
 
+// Earlier releases did not count the garbage that a truncation left in the segments of later
+// writes.
+Status RecountGarbage(Transaction& transaction, pb::StoredInode& inode) {
+  const auto& inline_extents = inode.content().inline_extents();
+  if (inline_extents.empty()) return {};
+  const std::vector extents(inline_extents.begin(), inline_extents.end());
+  ASSIGN_OR_RETURN(const uint64_t garbage_bytes,
+                   SegmentLedger(transaction, *inode.mutable_content()).SumGarbageBytes(extents));
+  if (garbage_bytes < inode.content().shadowed_bytes() + kMinFullPoolShadowedBytes) return {};
+  inode.mutable_content()->set_shadowed_bytes(garbage_bytes);
+  InodeTable::StoreSameVersion(transaction, inode);
+  return {};
+}
+
 void AddToRuns(std::vector<std::vector<pb::Extent>>& runs, const pb::Extent& extent) {
   if (runs.empty() || GetEndOffset(runs.back().back()) != extent.offset()) runs.emplace_back();
   runs.back().push_back(extent);
@@ -131,9 +145,12 @@ Task<Status> FileCompactor::ScanInodes() {
     CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
       Status status;
       for (const uint64_t inode_id : page) {  // Continues after kRetry, to load all at once.
-        const auto inode = inodes_.Find(transaction, InodeId{inode_id}, LockMode::kNone);
+        auto inode = inodes_.Find(transaction, InodeId{inode_id}, LockMode::kNone);
         if (!inode) status = std::unexpected(inode.error());
-        if (inode && *inode) ScheduleIfFragmented(**inode);
+        if (!inode || !*inode) continue;
+        if (Status recount = RecountGarbage(transaction, **inode); !recount)
+          status = std::move(recount);
+        ScheduleIfFragmented(**inode);
       }
       return status;
     }));

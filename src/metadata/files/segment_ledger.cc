@@ -1,5 +1,7 @@
 #include "metadata/files/segment_ledger.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "shard/keys.h"
@@ -108,6 +110,17 @@ Result<pb::SegmentUsage*> SegmentLedger::GetUsage(SegmentId segment_id) {
     return MakeError(ErrorCode::kCorrupt, "segment_id={} has no usage record", segment_id);
   }
   return usage;
+}
+
+Result<uint64_t> SegmentLedger::SumGarbageBytes(std::span<const pb::Extent> extents) {
+  absl::flat_hash_set<uint64_t> segment_ids;
+  uint64_t garbage_bytes = 0;
+  for (const pb::Extent& extent : extents) {
+    if (!segment_ids.insert(extent.segment_id()).second) continue;
+    ASSIGN_OR_RETURN(const pb::SegmentUsage* usage, GetUsage(SegmentId{extent.segment_id()}));
+    garbage_bytes += GetGarbageBytes(*usage);
+  }
+  return garbage_bytes;
 }
 
 pb::StoredDeletion SegmentLedger::FlushChanges() {

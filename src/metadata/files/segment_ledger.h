@@ -4,6 +4,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <span>
+
 #include "proto/stored_file.pb.h"
 #include "shard/shard_store.h"
 
@@ -38,6 +40,8 @@ class SegmentLedger {
   Result<pb::SegmentUsage*> FindUsage(SegmentId segment_id);
   // The same, but fails with kCorrupt instead.
   Result<pb::SegmentUsage*> GetUsage(SegmentId segment_id);
+  // Counts each segment of `extents` once.
+  Result<uint64_t> SumGarbageBytes(std::span<const pb::Extent> extents);
 
   // Writes the rows, and returns the segments that must be deleted from storage.
   [[nodiscard]] pb::StoredDeletion FlushChanges();

@@ -74,6 +74,7 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
   }
   shard_.runtime.ReachTracePoint("eviction.stream_recovered");
 
+  co_await inodes_.locks().ApplyDecisions(InodeId{stream.inode()});
   // Only the active instance of the shard can journal this, so exactly one result takes effect.
   co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(stream, StreamTable::LoadStream(transaction, stream_id));

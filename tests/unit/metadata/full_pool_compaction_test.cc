@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include "feed/feed_consumer.h"
 #include "support/client_files.h"
 #include "support/simulated_cluster.h"
@@ -65,6 +67,25 @@ TEST_F(FullPoolCompactionTest, UsesTheRepairReserveOnlyIfThePoolStaysFull) {
   simulator.RunFor(16s);
   EXPECT_EQ(GetPoolInfo(PoolId::kMetadata).last_full_epoch(), 0U);
   ExpectSpaceReclaimed(9 * kMiB / 2);
+}
+
+// The close precedes the deletion of the truncated extents, whose segment has the new byte too.
+TEST_F(FullPoolCompactionTest, FreesGarbageOfATruncationBeforeALastWrite) {
+  ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                       simulator.Run(OpenFileHandle(client, "/file", O_CREAT | O_WRONLY)));
+  for (uint64_t index = 20; index-- > 0;) {
+    const Bytes data = Bytes::FromString(std::string(128 * kKiB, 'x'));
+    ASSERT_OK(simulator.Run(client.Write(file, index * data.size(), data)));
+  }
+  pb::AttributeChanges changes;
+  changes.set_size(0);
+  ASSERT_OK(simulator.Run(client.SetAttributes(GetSuperuser(), *client.GetInodeId(file), changes)));
+  ASSERT_OK(simulator.Run(client.Write(file, 0, Bytes::Copy("y"))));
+  ASSERT_OK(client.Close(file));
+  simulator.RunFor(5min);
+  const auto status = simulator.Run(cluster.client().Call(kGetClusterStatus, {})).value();
+  EXPECT_LT(status.pool_used_bytes(ToInteger(PoolId::kData)), 128 * kKiB);
+  EXPECT_EQ(simulator.Run(ReadFile(client, "/file")), "y");
 }
 
 TEST_F(FullPoolCompactionTest, FreesGarbageWhileTheFeedPoolIsFull) {
