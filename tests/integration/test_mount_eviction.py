@@ -44,12 +44,10 @@ SLOW_SCAN_MAPPING_COUNT = 30_000  # Prolongs the mount's scan of /proc.
 @contextmanager
 def start_mapper(path: Path, expected_exit_code: int) -> Iterator[Callable[[str], bool]]:
     """Yields a function that runs a statement, and returns whether the process has survived it."""
-    environment = {name: "handle_sigbus=0" for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")}
     with subprocess.Popen(
         [sys.executable, "-c", MAPPER_SCRIPT, str(path)],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
-        env=os.environ | environment,
     ) as process:
 
         def run_statement(statement: str) -> bool:

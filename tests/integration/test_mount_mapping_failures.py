@@ -48,9 +48,8 @@ mmap.mmap(descriptor, 0)
 def run_mapper(path: Path, expected_exit_code: int) -> Iterator[None]:
     """Runs the block after a process has stored to `path`, and before it unmaps the file."""
     command = [sys.executable, "-c", MAPPER_SCRIPT, str(path)]
-    environment = {name: "handle_sigbus=0" for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")}
     with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=os.environ | environment
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as process:
         assert process.stdout is not None
         process.stdout.readline()
