@@ -13,10 +13,5 @@ cannot be paired if all callers have one id.
 other renames between directories. [Exact paths](feed-paths-and-clocks.md) need each shard's clock, and the mount cannot release that
 mutex before it replies. `test_known_issues_waits.py` shows it.
 
-**`fchmod` of an open directory gives its new owner `EPERM`** until the next `stat`. `setattr_prepare` checks the cached owner before
-any request, and no notification sets it. The mount cannot take that check over, because ACL support forces `default_permissions`.
-The revocation of its grant precedes the change, so a refresh from there cannot end before the other client's `chown` returns.
-An exact fix must register each open directory at its shard, as for files; a dead mount would then block `chown`.
-
 **In a map outage, a dead client keeps older unlinked files in their quota.** Only the files that are newer than the end of its lease
 [are deleted](unlink-beside-a-dead-client.md).

@@ -12,4 +12,7 @@ while it has a directory of that shard open, and once it has seen a FIFO there. 
 
 **Cost.** Each such `chown` takes a round trip to all of the shard's mounts, and waits about 12 s for a dead one.
 
-**What remains.** A directory or FIFO that stays open through an eviction is not updated until its mount next calls that shard.
+**After an eviction,** the mount had missed changes, and had no session until it next called that shard. It now reads the attributes of each
+open directory and cached FIFO once it has rejoined (`test_owner_of_an_open_directory_or_fifo_is_updated_after_an_eviction`, which failed before).
+
+**What remains.** The owner is old until then. `setattr_prepare` checks it without a request, so an absent mount cannot intervene.

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <utility>
+#include <vector>
 
 namespace epochfs {
 
@@ -35,6 +36,15 @@ class GenerationalMap {
       previous_generation_.erase(key);
     }
     return value;
+  }
+
+  // A key can appear twice.
+  std::vector<Key> ListKeys() const {
+    std::vector<Key> keys;
+    for (const auto* generation : {&current_generation_, &previous_generation_}) {
+      for (const auto& [key, value] : *generation) keys.push_back(key);
+    }
+    return keys;
   }
 
  private:

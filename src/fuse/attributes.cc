@@ -75,7 +75,10 @@ void ReportedAttributes::Record(const pb::Attributes& attributes) {
   const auto ids = GetOwnerIds(attributes);
   const Owner owner = owners_.Find(inode).value_or(Owner{.ids = ids});
   owners_.Store(inode, {.ids = ids, .is_confirmed = owner.is_confirmed && owner.ids == ids});
-  if (S_ISFIFO(attributes.mode())) fifo_shards_.insert(GetShard(inode));
+  if (S_ISFIFO(attributes.mode())) {
+    fifo_shards_.insert(GetShard(inode));
+    fifos_.Store(inode, true);
+  }
   if (GetSetIdBits(attributes.mode()) != 0) {
     set_id_inodes_.insert(inode);
   } else {

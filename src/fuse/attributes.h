@@ -26,6 +26,7 @@ class ReportedAttributes {
   std::optional<pb::Attributes> Find(InodeId inode) const { return attributes_.Find(inode); }
   bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
   bool HasFifo(ShardId shard_id) const { return fifo_shards_.contains(shard_id); }
+  std::vector<InodeId> ListRecentFifos() const { return fifos_.ListKeys(); }
   // Increases with each Record.
   uint64_t sequence() const { return sequence_; }
   // Returns whether the inode's names were recorded by `sequence`, and are still the same in
@@ -63,6 +64,7 @@ class ReportedAttributes {
   GenerationalMap<InodeId, Names, 14'000> names_;
   GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;
   GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;
+  GenerationalMap<InodeId, bool, 14'000> fifos_;
   absl::flat_hash_set<InodeId> set_id_inodes_;
   absl::flat_hash_set<ShardId> fifo_shards_;
 };

@@ -97,6 +97,22 @@ Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {
   }
 }
 
+void KernelCacheUpdater::RecordEviction() {
+  absl::flat_hash_set<InodeId> inodes;
+  for (const auto& [handle, node] : mount_.open_directories) inodes.insert(node.inode());
+  for (const InodeId fifo : mount_.reported_attributes.ListRecentFifos()) {
+    if (mount_.session.InvalidateAttributes(ToInteger(fifo))) inodes.insert(fifo);
+  }
+  for (const InodeId inode : inodes) {
+    owner_updates_.Spawn([this, inode]() -> Task<> {
+      const auto attributes =
+          co_await mount_.client.GetAttributes(inode, Freshness::kDirectoryPermissions);
+      if (attributes && mount_.reported_attributes.MayHaveOtherOwner(*attributes))
+        co_await UpdateOwner(*attributes);
+    });
+  }
+}
+
 // The kernel reports no open of a FIFO.
 bool KernelCacheUpdater::MayHaveOpenDirectoryOrFifo(ShardId shard_id) const {
   return mount_.reported_attributes.HasFifo(shard_id) ||

@@ -35,6 +35,9 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   KernelCacheUpdater(const KernelCacheUpdater&) = delete;
   ~KernelCacheUpdater() override;
 
+  // Shards report a new owner only within a session. So once the client has rejoined, this opens
+  // those sessions, and updates the owners of the open directories and FIFOs.
+  void RecordEviction();
   // Hold the result until the reply to a read into the page cache.
   std::shared_ptr<PageRead> BeginPageRead(InodeId inode, PageRange range);
   // Makes the kernel cache the current size and owner, however long that takes. Returns false if it
@@ -56,6 +59,7 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   std::multimap<InodeId, PageRead> page_reads_;
   PendingOperations lock_probes_;  // The keys are node ids.
   TaskScope deferred_refreshes_;
+  TaskScope owner_updates_;
 };
 
 }  // namespace epochfs::fuse

@@ -35,6 +35,7 @@ struct MountState {
     client.SetEvictionHandler([this] {
       for (const KernelNode node : file_nodes.RecordEviction()) kernel_sizes.SetEvicted(node, true);
       page_cache.RecordEviction();
+      kernel_cache_updater.RecordEviction();
     });
   }
   MountState(const MountState&) = delete;

@@ -208,6 +208,35 @@ for user_id in range({USER_ID}, {USER_ID} + 2):
         subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT_S)
 
 
+@requires_root
+@each_refresh_method
+def test_owner_of_an_open_directory_or_fifo_is_updated_after_an_eviction(
+    cluster: Cluster, command_prefix: tuple[str, ...]
+) -> None:
+    def try_fchmod(descriptor: int) -> bool:
+        script = f"import os; os.seteuid({USER_ID}); os.fchmod({descriptor}, 0o755)"
+        return subprocess.call([sys.executable, "-c", script], pass_fds=[descriptor]) == 0
+
+    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    os.mkdir(first / "directory")
+    os.mkfifo(first / "fifo")
+    names = "directory", "fifo"
+    with ExitStack() as stack:
+        descriptors = [os.open(second / name, os.O_RDONLY | os.O_NONBLOCK) for name in names]
+        for descriptor in descriptors:
+            stack.callback(os.close, descriptor)
+        wait_until(lambda: cluster.list_instance_ids(second.path), "the client is listed")
+        instance_ids = cluster.list_instance_ids(second.path)
+        second.pause()
+        try:
+            cluster.run("client", "evict", *instance_ids)
+            for name in names:
+                os.chown(first / name, USER_ID, -1)
+        finally:
+            second.resume()
+        wait_until(lambda: all(map(try_fchmod, descriptors)), "the kernel has the new owners")
+
+
 def test_write_of_a_library_client_waits_for_a_paused_reader(cluster: Cluster) -> None:
     mount = cluster.mount()
     with epochfs.Client(cluster.config_path) as client, ThreadPoolExecutor(1) as executor:
