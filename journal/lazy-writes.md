@@ -22,6 +22,13 @@ chunks of 4 MiB while it is sent. No format changes, because recovery already dr
 Another client's `stat` waits for the whole write, as for any write in flight: 13 s for 2 GiB on a loaded machine. Lazy writes that
 stall after their first chunk, 16 or more at once, still delay other lazy writes.
 
+## The attempt for io_uring failed
+
+A prototype chose among the entries of the caller's submission queues by the rule for AIO. A 12 MiB write under an 8 MiB quota then gave `EDQUOT`
+without effect. But a worker runs the write after its submission, when the program may have reused that entry, while completed entries stay.
+With such an entry of 4 MiB in a second ring, a 4 KiB write from the same buffer overwrote 4 MiB in 5 of 5 runs. Nothing links a request to its
+entry, and an exact short count is the lesser fault, so it was left out. `test_known_issues_space.py` has this case and the next.
+
 ## Without ptrace access, no fix exists
 
 `fuse_direct_io` sends a request only after the previous reply, and ends with `return res > 0 ? res : err`. `fuse_write_in` has no

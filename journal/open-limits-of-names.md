@@ -2,7 +2,8 @@
 
 `test_known_issues_names.py` shows each. No fix was built for any of them.
 
-**`F_GETLK` gives a process id for an OFD lock.** The kernel looks up the id in a reply, so no reply yields -1.
+**`F_GETLK` gives a process id for an OFD lock.** `convert_fuse_file_lock` passes the id in a reply through `find_pid_ns`
+and `pid_nr_ns`, which gives 0 for an unknown one. So no reply yields -1.
 
 **Calls that the mount cannot identify.** Without ptrace access, or outside its PID namespace, the mount sees only the requests. Those are
 the same for `chmod` and for `open` followed by `fchmod` [of a FIFO](attributes-of-a-removed-fifo.md), and for a

@@ -15,6 +15,11 @@ The barrier now starts after that correction.
 of them runs, for about 2 ms of that thread's CPU time. Path walks through the directory wait meanwhile, for at most 1 s.
 
 **Limits.** The order is not certain if replies are threaded or requests are queued, as on an overloaded mount, or
-for callers outside the mount's PID namespace. An `ENOENT` before the move still detaches the entry's submounts.
+for callers outside the mount's PID namespace.
+
+**Submounts remain open.** An `ENOENT` before the move detaches them: `fuse_dentry_revalidate` invalidates an entry after any error but `ENOMEM`
+and `EINTR`, which the caller would get. An attempt started a directory's barrier before its rename was sent. With seven pollers on an overloaded
+machine, it lost 2 of 62 submounts, and the code without it lost none, so it was left out. The cause of those two was not determined.
+`test_lookup_of_the_old_name_keeps_the_submounts` is the expected failure, but has not failed yet.
 
 **Test.** `test_lookup_of_the_old_name_keeps_a_renamed_entry_attached`.

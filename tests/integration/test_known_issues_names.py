@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import subprocess
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -15,6 +16,7 @@ from test_known_issues_kernel_caches import Directories, run_race
 from test_link_counts import check_link_beside_an_unlink
 from test_mount_locks import FLOCK_STRUCT, open_lock_file
 from test_mount_lookups import check_attribute_changes, check_rename_between_links
+from test_mount_moved_directories import rename_beside_lookups
 from test_mount_rename_race import check_rename_noreplace_without_a_source
 
 
@@ -133,3 +135,17 @@ def test_unlink_of_an_old_file_frees_quota_beside_a_dead_client_in_a_map_outage(
     dead_mount.kill()
     (mount / "file").unlink()  # This waits for the lease.
     (mount / "file").write_bytes(bytes(600_000))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting requires root")
+@pytest.mark.xfail(reason="ENOENT invalidates the entry", raises=AssertionError, strict=False)
+def test_lookup_of_the_old_name_keeps_the_submounts(mounted_directories: Directories) -> None:
+    source, target = (mounted_directories[0] / name / "child" for name in ("old", "new"))
+    source.mkdir(parents=True)
+    if subprocess.call(["mount", "-t", "tmpfs", "tmpfs", source]) != 0:
+        pytest.skip("cannot mount a tmpfs")
+    try:
+        rename_beside_lookups(source.parent, target.parent)
+        assert target.is_mount()
+    finally:
+        subprocess.call(["umount", "--quiet", source, target])

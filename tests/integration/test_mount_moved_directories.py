@@ -159,24 +159,29 @@ def test_directory_can_be_renamed_after_a_rename_to_itself(
     assert (remote / "moved").is_dir()
 
 
+def rename_beside_lookups(source: Path, target: Path) -> None:
+    def poll_source() -> None:
+        deadline = time.monotonic() + DEFAULT_TIMEOUT_S
+        while os.access(source, os.F_OK) and time.monotonic() < deadline:
+            started.set()
+
+    started = threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        poller = executor.submit(poll_source)
+        assert started.wait(DEFAULT_TIMEOUT_S)
+        source.rename(target)
+        poller.result()
+
+
 @pytest.mark.parametrize("is_replacing", [False, True], ids=["new", "replacing"])
 @pytest.mark.parametrize("create_entry", [Path.mkdir, Path.touch])
 def test_lookup_of_the_old_name_keeps_a_renamed_entry_attached(
     mounted_directories: Directories, create_entry: Callable[[Path], None], is_replacing: bool
 ) -> None:
-    def poll_name(path: Path, started: threading.Event) -> None:
-        deadline = time.monotonic() + DEFAULT_TIMEOUT_S
-        while os.access(path, os.F_OK) and time.monotonic() < deadline:
-            started.set()
-
     paths = [mounted_directories[0] / str(index) for index in range(20)]
     for path in paths if is_replacing else paths[:1]:
         create_entry(path)
-    with open_directory(paths[0]) as descriptor, ThreadPoolExecutor(1) as executor:
+    with open_directory(paths[0]) as descriptor:
         for source, target in itertools.pairwise(paths):
-            started = threading.Event()
-            poller = executor.submit(poll_name, source, started)
-            assert started.wait(DEFAULT_TIMEOUT_S)
-            source.rename(target)
-            poller.result()
+            rename_beside_lookups(source, target)
             assert get_kernel_path(descriptor) == target
