@@ -30,6 +30,9 @@ A truncation that may lower the cached size now acquires the page grant before i
 its release repeats the wait and the eviction. The same script then lost 0 of 179, and `test_truncation_that_waits_for_a_page_read_zeroes_no_remote_write` failed before.
 It costs a page stream if the file is open with `O_RDWR`, and has loaded pages or gets an unaligned size.
 
+The first version repeated the release without a limit. Two mounts that truncated and stored continuously then waited up to 9.8 s instead of 2.8 s, and one was evicted.
+It now repeats once, so a further truncation during that second pass can still zero another client's write.
+
 ## What remains
 
 Both cases are stores on the calling mount, and both are expected failures of that test.

@@ -15,6 +15,8 @@ constexpr Duration kMaxStallDelay = 100ms;
 constexpr Duration kMaxReleaseDelay = 200ms;
 // If a call that defers writebacks gets no CPU time for so long, they fail after the release.
 constexpr Duration kInodeLockTimeout = 500ms;
+// Continuous truncations would otherwise prolong a release until the client's eviction.
+constexpr int kMaxReleasePassCount = 2;
 
 }  // namespace
 
@@ -100,12 +102,14 @@ void PageGate::EndChange() {
 Task<> PageGate::ReleasePages() {
   ++release_count_;
   changed_.NotifyAll();
-  for (std::optional<uint64_t> count; std::exchange(count, retention_count_) != retention_count_;) {
+  for (int pass_index = 0; pass_index < kMaxReleasePassCount; ++pass_index) {
+    const uint64_t retention_count = retention_count_;
     Duration stall_delay = kMinStallDelay;
     ++postponed_release_count_;  // The zeroing can block on any page whose read is held.
     co_await RunUntil(WaitForRetentions(), AdmitBlockingReads(stall_delay));
     --postponed_release_count_;
     co_await DropOutdatedPages();
+    if (retention_count_ == retention_count) break;
   }
   --release_count_;
   changed_.NotifyAll();

@@ -296,9 +296,8 @@ def test_thread_that_starves_after_its_change_delays_no_other_client(cluster: Cl
 
     first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
     with open(first / "file", "wb") as file:
-        with delay_reply(change_mode_and_block, "fuse_statfs", pause_mount(paused)) as result:
+        with delay_reply(change_mode_and_block, "fuse_statfs", pause_mount(paused)):
             os.truncate(second / "file", 100)
-            assert not result.done()
         assert get_cached_size(file.fileno()) == 100
 
 

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import statistics
 import subprocess
 import sys
 import time
@@ -19,7 +20,7 @@ from harness.waiting import wait_until
 
 T = TypeVar("T")
 
-MAX_DELAY_S = 15  # The loop also slows the other processes on its core.
+MAX_DELAY_S = 8  # The loop can stall other processes, and must not cause their eviction.
 BUSY_LOOP = f"import signal\ninput()\nsignal.alarm({MAX_DELAY_S})\nprint(flush=True)\nwhile 1: pass"
 
 requires_reply_delays = pytest.mark.skipif(
@@ -37,17 +38,17 @@ def read_thread_state(thread_id: int) -> str:
 
 @contextmanager
 def reserve_core() -> Iterator[int]:
-    """Another test's busy loop on the same core would prolong the delay."""
+    """Allow one busy loop at a time: overlapping ones can stall the kernel's per-CPU work."""
 
-    def try_reserve_core() -> list[int]:
-        for core in sorted(os.sched_getaffinity(0))[-2::-1]:  # The last one can be the disk's.
-            with suppress(OSError):
-                reservation.bind(f"\0epochfs-test-core-{core}")
-                return [core]
-        return []
+    def try_reserve_core() -> bool:
+        with suppress(OSError):
+            reservation.bind("\0epochfs-test-busy-loop")
+            return True
+        return False
 
     with socket.socket(socket.AF_UNIX) as reservation:
-        yield wait_until(try_reserve_core, "a core is free")[0]
+        wait_until(try_reserve_core, "no other busy loop runs")
+        yield statistics.median_low(os.sched_getaffinity(0))  # The last one can be the disk's.
 
 
 @contextmanager
