@@ -23,7 +23,7 @@ space class would take the reserve of checkpoints.
 
 ## Garbage takes space until it is compacted
 
-Segments are immutable, so overwritten, hedged and resent bytes count until their file is closed and compacted. See
+Segments are immutable, so overwritten, hedged and resent bytes count until their file is compacted ([open files](garbage-of-open-files.md)). See
 [compaction-and-full-pools.md](compaction-and-full-pools.md).
 
 ## A long map outage stops changes

@@ -41,7 +41,7 @@ def test_many_files_of_a_dead_writer_are_readable_with_full_nodes_and_one_down(
     check_files_of_dead_writer(unstarted_cluster, file_count=20, size=2 * MIB)
 
 
-@pytest.mark.xfail(reason="a file with an open stream is not compacted", strict=True)
+@pytest.mark.xfail(reason="an open file is compacted only on a full pool", strict=True)
 def test_overwritten_bytes_of_an_open_file_cause_no_enospc(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")

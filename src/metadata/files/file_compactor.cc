@@ -165,6 +165,13 @@ Task<> FileCompactor::ThrottleSince(TimePoint start_time) {
 }
 
 Task<> FileCompactor::CompactFile(InodeId inode_id) {
+  // On a full pool, writes fail anyway. The end of a stream schedules the file again.
+  if (auto* writers = capabilities_.FindHolders(MakeStreamKey(inode_id));
+      writers != nullptr && IsPoolFull()) {
+    for (auto& [instance_id, grant] : *writers) {
+      if (!grant.is_page_stream) CapabilityTable::RevokeGrant(grant);
+    }
+  }
   const Status merge_status = co_await MergeExtents(inode_id);
   if (!merge_status) co_await AbandonCompaction(inode_id, merge_status.error());
   // A merge that ran out of space has left garbage in the old segments.

@@ -226,8 +226,9 @@ Task<Result<pb::CommitStreamResponse>> FileService::CommitStream(
     if (request.is_append()) response.set_append_offset(inode.attributes().size());
     RETURN_IF_ERROR(
         streams_.CommitStream(transaction, request, pb::FeedRecord::CLOSED, stream, inode));
-    if (request.should_close()) {
+    if (request.should_close() || shard_.map().pool(PoolId::kData).is_full())
       compactor_.ScheduleIfFragmented(inode);
+    if (request.should_close()) {
       transaction.OnCommit([this, &context, &request] {
         capabilities_.ReportRelease(context.session.grants, InodeId{request.inode()},
                                     Epoch{request.header().epoch()});

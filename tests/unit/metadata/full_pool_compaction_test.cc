@@ -88,6 +88,21 @@ TEST_F(FullPoolCompactionTest, FreesGarbageOfATruncationBeforeALastWrite) {
   EXPECT_EQ(simulator.Run(ReadFile(client, "/file")), "y");
 }
 
+TEST_F(FullPoolCompactionTest, FreesGarbageOfAnOpenFile) {
+  constexpr uint64_t kWriteCount = 20;
+  ASSERT_OK(simulator.Run(WriteFile(client, "/open", "")));
+  ASSERT_OK_AND_ASSIGN(const FileHandle file,
+                       simulator.Run(OpenFileHandle(client, "/open", O_WRONLY)));
+  const Bytes data = Bytes::Copy(std::string(kMiB, 'x'));
+  for (uint64_t offset = 0; offset < kWriteCount; ++offset)
+    ASSERT_OK(simulator.Run(client.Write(file, offset, data)));
+  ASSERT_NO_FATAL_FAILURE(FillDataPool(kMiB));
+  ASSERT_NO_FATAL_FAILURE(ExpectSpaceReclaimed(kMiB));
+  simulator.RunFor(30s);
+  ASSERT_OK(simulator.Run(client.Write(file, kWriteCount, data)));
+  EXPECT_TRUE(simulator.Run(ReadFile(client, "/open")) == std::string(kMiB + kWriteCount, 'x'));
+}
+
 TEST_F(FullPoolCompactionTest, FreesGarbageWhileTheFeedPoolIsFull) {
   ConnectionPool pool{simulator.driver(), SimulatedCluster::GetKeyring(Role::kConsumer)};
   ASSERT_OK_AND_ASSIGN(const auto feed,
