@@ -84,3 +84,18 @@ def test_write_fits_beside_an_uncommitted_overwrite(cluster: Cluster, event: str
         assert new_path.write_bytes(data) == len(data)
     finally:
         os.closerange(descriptor, descriptor + 1)  # Ignores the dead mount's error.
+
+
+def check_write_fits_after_mapped_overwrite(cluster: Cluster, statement: str) -> None:
+    mount, data = cluster.mount(), bytes(600_000)
+    (mount / "mapped").write_bytes(data)
+    cluster.run("quota", "set", "/", "--bytes", 1_700_000)
+    with start_mapper(mount / "mapped", 0) as run_statement:
+        assert run_statement("mapping = mmap.mmap(descriptor, 0); data = mapping[:]")
+        assert run_statement(statement)
+        assert (mount / "new").write_bytes(data) == len(data)
+
+
+@requires_shared_mappings
+def test_writeback_without_holes_keeps_no_reservation(cluster: Cluster) -> None:
+    check_write_fits_after_mapped_overwrite(cluster, "mapping[:] = data; mapping.flush()")
