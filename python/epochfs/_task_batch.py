@@ -1,5 +1,6 @@
 """Concurrency for the per-file steps of a bulk operation, each of which waits for a commit."""
 
+import contextlib
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -26,7 +27,14 @@ class TaskBatch:
             not used_paths.isdisjoint(paths) for _, used_paths in self._pending
         ):
             self._wait_for_oldest_task()
-        self._pending.append((self._pool.submit(function), set(paths)))
+        try:
+            self._pending.append((self._pool.submit(function), set(paths)))
+            return
+        except RuntimeError as error:  # Pools accept no task once the main thread has ended.
+            if not str(error).startswith("cannot schedule new futures"):
+                raise
+        with contextlib.suppress(*self._ignored_errors):
+            function()
 
     def _wait_for_oldest_task(self) -> None:
         error = self._pending[0][0].exception()

@@ -21,6 +21,7 @@ from ._library import (
     encode_string,
 )
 from ._text_file import TextFile
+from ._worker_exit import register_worker_exit_handler
 from .file import RawFile
 
 _FLAGS_BY_MODE = {
@@ -63,22 +64,29 @@ def _run_interruptibly(function: Callable[[], None]) -> None:
         raise errors[0]
 
 
+def _list_files(files: weakref.WeakValueDictionary[int, Any]) -> list[Any]:
+    """Unlike iteration, `valuerefs` is safe while another thread adds to `files`."""
+    return [file for reference in files.valuerefs() if (file := reference()) is not None]
+
+
 class Client(HandleOwner):
     """A thread-safe client. Paths are relative to the file system's root, and no umask applies."""
 
     def __init__(self, config_path: PathArgument | None = None) -> None:
         """Connect to the cluster of `config_path`, which defaults to $EPOCHFS_CONFIG."""
         self._handle = connect_handle("connect", "disconnect", config_path)
-        self._open_files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
-        self._raw_files: weakref.WeakSet[RawFile] = weakref.WeakSet()
+        self._open_files = weakref.WeakValueDictionary[int, IO[Any]]()
+        self._raw_files = weakref.WeakValueDictionary[int, RawFile]()
         self._close_lock = threading.RLock()
         self._is_closing = False
         # Without a disconnect, other clients would wait for this one's lease to expire.
         atexit.register(self._close_at_exit)
+        self._unregister_worker_exit_handler = register_worker_exit_handler(self._close_at_exit)
 
     def close(self) -> None:
         """Close the open files and their wrappers, wait for calls in progress, and disconnect."""
         atexit.unregister(self._close_at_exit)
+        self._unregister_worker_exit_handler()
         self._close_files(should_disconnect=True)
 
     def _close_files(self, should_disconnect: bool) -> None:
@@ -89,8 +97,9 @@ class Client(HandleOwner):
             self._is_closing = True
             if should_disconnect:
                 stack.callback(super().close)
-            raw_files = [file for file in self._raw_files if file.writable() and not file.closed]
-            files: list[Any] = list(self._open_files) if should_disconnect else raw_files
+            raw_files = _list_files(self._raw_files)
+            raw_files = [file for file in raw_files if file.writable() and not file.closed]
+            files: list[Any] = _list_files(self._open_files) if should_disconnect else raw_files
             for file in files:
                 stack.callback(file.close)
             for wrapper in reversed(list_file_wrappers(raw_files)):
@@ -131,7 +140,7 @@ class Client(HandleOwner):
         file: IO[Any] = buffered_file
         if "b" not in mode:
             file = TextFile(buffered_file, encoding, errors, newline)
-        self._open_files.add(file)
+        self._open_files[id(file)] = file
         return file
 
     def open_raw(self, path: PathArgument, flags: int, mode: int = 0o644) -> RawFile:
@@ -140,7 +149,7 @@ class Client(HandleOwner):
         check_range("mode", mode, 2**32)
         with _add_path_to_error(path):
             file = RawFile(self._handle, path, flags, mode)
-        self._raw_files.add(file)
+        self._raw_files[id(file)] = file
         return file
 
     def stat(self, path: PathArgument, *, follow_symlinks: bool = True) -> Attributes:

@@ -8,7 +8,7 @@ import os
 import threading
 from typing import TYPE_CHECKING
 
-from ._library import Attributes, Handle, PathArgument, check_range, encode_string, is_call_error
+from ._library import Attributes, Handle, PathArgument, check_range, encode_string
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -85,20 +85,19 @@ class RawFile(io.RawIOBase):
 
     def write(self, buffer: "ReadableBuffer") -> int:
         data = _convert_to_bytes(buffer)
-        with self._position_lock:
-            try:
-                if data and self._flags & os.O_APPEND:
-                    self._position = self.append(data)
-                else:
-                    self.pwrite(data, self._position)
-                self._position += len(data)
+        results: list[int] = []
+        try:
+            with self._position_lock:
+                offset = _APPEND_OFFSET if data and self._flags & os.O_APPEND else self._position
+                offset = self._call_function("write", data, len(data), offset, results=results)
+                self._position = offset + len(data)
                 return len(data)
-            except BaseException as error:
-                # A signal handler's exception leaves the outcome unknown. A buffered file would
-                # repeat the write at its close, which waits again and duplicates an append.
-                if not is_call_error(error):
-                    self.close()
-                raise
+        except BaseException:
+            # After a signal handler's exception, the write may have taken effect. A buffered file
+            # would repeat it at its close, which waits again and duplicates an append.
+            if not results or results[0] >= 0 or results[0] == -errno.EINTR:
+                self.close()
+            raise
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         with self._position_lock:
@@ -134,7 +133,9 @@ class RawFile(io.RawIOBase):
         array = (ctypes.c_char * 0).from_buffer(buffer)
         return self._call_function("read", array, length, check_range("offset", offset))
 
-    def _call_function(self, name: str, *arguments: object) -> int:
+    def _call_function(
+        self, name: str, *arguments: object, results: list[int] | None = None
+    ) -> int:
         if self.closed:
             raise ValueError(f"{name} on the closed file {self.name!r}")
-        return self._client.call_function(name, self._open_results[0], *arguments)
+        return self._client.call_function(name, self._open_results[0], *arguments, results=results)

@@ -3,13 +3,25 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <cstring>
 
+#include "base/log.h"
 #include "epochfs/epochfs.h"
+#include "runtime/system/fork_lock.h"
 
 namespace epochfs::c_api {
 namespace {
 
 constexpr auto kInterruptCheckInterval = 100ms;
+
+// Unlike a thread_local string, this message still exists in exit handlers.
+pthread_key_t error_message_key;
+
+[[gnu::constructor]] void InitializeLibrary() {
+  EnableForkLock();
+  CHECK(pthread_key_create(&error_message_key, std::free) == 0);
+}
 
 struct InterruptCheck {
   epochfs_interrupt_check function = nullptr;
@@ -31,25 +43,27 @@ bool WaitUnlessInterrupted(const std::future<Status>& future) {
   return true;
 }
 
-std::string& GetThreadErrorMessage() {
-  thread_local std::string message;
-  return message;
-}
-
 }  // namespace
 
-extern "C" const char* epochfs_get_error_message() { return GetThreadErrorMessage().c_str(); }
+extern "C" const char* epochfs_get_error_message() {
+  const void* message = pthread_getspecific(error_message_key);
+  return message != nullptr ? static_cast<const char*>(message) : "";
+}
 
 extern "C" void epochfs_set_interrupt_check(epochfs_interrupt_check check, void* context) {
   GetThreadInterruptCheck() = {.function = check, .context = context};
 }
 
 int ReportError(const Error& error) {
-  GetThreadErrorMessage() = error.message;
+  void* previous_message = pthread_getspecific(error_message_key);
+  CHECK(pthread_setspecific(error_message_key, strdup(error.message.c_str())) == 0);
+  std::free(previous_message);  // NOLINT(*-no-malloc)
   return -ToErrno(error.code);
 }
 
 CallExecutor::CallExecutor() {
+  // pthread_create frees a reused stack's thread-local storage, which a child could free again.
+  const ForkLockScope fork_lock(/*should_lock=*/true);
   // The library's threads inherit a full mask, so signals go to the application's threads.
   sigset_t all_signals;
   sigset_t previous_signals;

@@ -6,6 +6,7 @@
 #include "epochfs/epochfs.h"
 #include "feed/feed_json.h"
 #include "feed/feed_reader.h"
+#include "runtime/system/fork_lock.h"
 
 struct epochfs_feed {
   epochfs::c_api::CallExecutor executor;
@@ -133,8 +134,11 @@ int epochfs_feed_read_batch(epochfs_feed_reader* reader, uint32_t timeout_ms,
   }
   std::string lines;
   lines.reserve(batch->records.size() * kTypicalLineSize);
-  for (const pb::FeedRecord* record : batch->records)
-    AppendRecordJson(batch->shard_id, *record, lines);
+  {
+    const ForkLockScope fork_lock(/*should_lock=*/true);  // Protobuf loads enum names lazily.
+    for (const pb::FeedRecord* record : batch->records)
+      AppendRecordJson(batch->shard_id, *record, lines);
+  }
   if (!lines.empty())
     visit_records({.data = lines.data(), .length = lines.size(), .context = context});
   return static_cast<int>(batch->records.size());

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "c_api/client_handle.h"
+#include "runtime/system/fork_lock.h"
 
 namespace epochfs::c_api {
 namespace {
@@ -27,9 +28,15 @@ Bytes CopyBuffer(const void* data, size_t length) {
 
 Task<Result<uint64_t>> WriteBytes(epochfs_client* client, int64_t file, Bytes data,
                                   uint64_t offset) {
-  return client->core->Write(ToHandle(file),
-                             offset == EPOCHFS_APPEND ? std::nullopt : std::optional(offset),
-                             std::move(data));
+  const bool is_append = offset == EPOCHFS_APPEND;
+  if (is_append && data.empty()) {
+    CO_RETURN_IF_ERROR(client->core->CheckAccessMode(ToHandle(file), W_OK));
+    CO_ASSIGN_OR_RETURN(const InodeId inode, client->core->GetInodeId(ToHandle(file)));
+    CO_ASSIGN_OR_RETURN(const auto attributes, co_await client->core->GetAttributes(inode));
+    co_return attributes.size();
+  }
+  co_return co_await client->core->Write(
+      ToHandle(file), is_append ? std::nullopt : std::optional(offset), std::move(data));
 }
 
 Result<pb::FileLock::Type> ConvertLockType(int type) {
@@ -69,6 +76,11 @@ Task<Status> SetLock(epochfs_client* client, int64_t file, int type, uint64_t of
       if (conflict) co_return status;
     }
   }
+}
+
+void RunCompletion(epochfs_completion completion, void* context, const Result<uint64_t>& result) {
+  const ForkLockScope fork_lock(/*should_lock=*/false);  // It may wait for a thread that forks.
+  completion(context, ToReturnValue(result));
 }
 
 }  // namespace
@@ -146,15 +158,15 @@ int64_t epochfs_write(epochfs_client* client, int64_t file, const void* data, si
 void epochfs_read_async(epochfs_client* client, int64_t file, void* buffer, size_t length,
                         uint64_t offset, epochfs_completion completion, void* context) {
   client->executor.Start([=]() -> Task<> {
-    completion(context,
-               ToReturnValue(co_await ReadIntoBuffer(client, file, buffer, length, offset)));
+    RunCompletion(completion, context,
+                  co_await ReadIntoBuffer(client, file, buffer, length, offset));
   });
 }
 
 void epochfs_write_async(epochfs_client* client, int64_t file, const void* data, size_t length,
                          uint64_t offset, epochfs_completion completion, void* context) {
   client->executor.Start([=, bytes = CopyBuffer(data, length)]() -> Task<> {
-    completion(context, ToReturnValue(co_await WriteBytes(client, file, bytes, offset)));
+    RunCompletion(completion, context, co_await WriteBytes(client, file, bytes, offset));
   });
 }
 

@@ -151,10 +151,12 @@ Task<Status> RunRead(SystemRuntime& runtime, FeedClient& client, const FeedArgum
 }
 
 Task<Status> RunIndex(SystemRuntime& runtime, FeedClient& client, const FeedArguments& arguments) {
-  return RunUntilTerminationSignal(runtime,
-                                   RunIndexer(runtime, client,
-                                              {arguments.consumer_name, arguments.database_path,
-                                               arguments.should_exit_when_current}));
+  Task<Status> task = RunIndexer(
+      runtime, client,
+      {arguments.consumer_name, arguments.database_path, arguments.should_exit_when_current});
+  if (!arguments.should_exit_when_current)
+    task = RunUntilTerminationSignal(runtime, std::move(task));
+  return task;
 }
 
 void AddAdminFlag(Command command, FeedArguments& arguments) {

@@ -61,9 +61,8 @@ Task<Result<ClientInstance::OpenResult>> ClientInstance::Create(pb::CreateReques
   file->set_write_token(response.write_token());
   // The stream keeps the file from deletion until another grant does.
   const FileWriter::UsedStream stream =
-      response.has_stream()
-          ? file_writer_.AddStream(created.inode, response.stream(), created.reply.stamp)
-          : FileWriter::UsedStream();
+      response.has_stream() ? file_writer_.AddStream(*file, response.stream(), created.reply.stamp)
+                            : FileWriter::UsedStream();
   if (!created.inode->attributes_grant)
     CO_RETURN_IF_ERROR(co_await OpenAtShard(*file, /*access_mask=*/0));
   pb::Attributes attributes = co_await namespace_reader_.WaitUntilUsable(*created.inode);

@@ -1,6 +1,11 @@
+// Uses OpenSSL's low-level functions, for the reason in hmac.cc.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
 #include "rpc/frame_signer.h"
 
-#include <openssl/evp.h>
+#include <openssl/aes.h>
+#include <openssl/crypto.h>
+#include <openssl/modes.h>
 
 #include <array>
 #include <cstring>
@@ -13,16 +18,28 @@ namespace {
 
 constexpr size_t kGcmNonceSize = 12;
 
-}  // namespace
-
-void FrameSigner::ContextDeleter::operator()(EVP_CIPHER_CTX* context) const {
-  EVP_CIPHER_CTX_free(context);
+void EncryptBlock(const unsigned char* input, unsigned char* output, const void* key) {
+  AES_encrypt(input, output, static_cast<const AES_KEY*>(key));
 }
 
-FrameSigner::FrameSigner(std::string_view key) : context_(EVP_CIPHER_CTX_new()) {
+}  // namespace
+
+struct FrameSigner::Context {
+  AES_KEY key{};
+  GCM128_CONTEXT* gcm = nullptr;  // Refers to `key`.
+};
+
+void FrameSigner::ContextDeleter::operator()(Context* context) const {
+  CRYPTO_gcm128_release(context->gcm);
+  OPENSSL_cleanse(&context->key, sizeof(context->key));
+  delete context;
+}
+
+FrameSigner::FrameSigner(std::string_view key) : context_(new Context) {
   CHECK(key.size() == kSignatureSize, "key_size={}", key.size());
-  CHECK(EVP_EncryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, GetOctets(key), nullptr) ==
-        1);
+  CHECK(AES_set_encrypt_key(GetOctets(key), 8 * kSignatureSize, &context_->key) == 0);
+  context_->gcm = CRYPTO_gcm128_new(&context_->key, EncryptBlock);
+  CHECK(context_->gcm != nullptr);
 }
 
 std::string FrameSigner::SignNextFrame(std::string_view header, std::string_view message,
@@ -30,21 +47,16 @@ std::string FrameSigner::SignNextFrame(std::string_view header, std::string_view
   std::array<unsigned char, kGcmNonceSize> nonce{};
   std::memcpy(nonce.data(), &frame_index_, sizeof(frame_index_));
   ++frame_index_;
-  CHECK(EVP_EncryptInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data()) == 1);
-  int output_size = 0;
-  // Without an output buffer, GCM authenticates its input and encrypts nothing.
+  CRYPTO_gcm128_setiv(context_->gcm, nonce.data(), nonce.size());
   const auto authenticate = [&](std::string_view data) {
-    if (data.empty()) return;
-    CHECK(EVP_EncryptUpdate(context_.get(), nullptr, &output_size, GetOctets(data),
-                            static_cast<int>(data.size())) == 1);
+    CHECK(CRYPTO_gcm128_aad(context_->gcm, GetOctets(data), data.size()) == 0);
   };
   authenticate(header);
   authenticate(message);
   for (const Bytes& bytes : payload) authenticate(bytes.view());
-  CHECK(EVP_EncryptFinal_ex(context_.get(), nullptr, &output_size) == 1);
   std::string signature(kSignatureSize, '\0');
-  CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_GCM_GET_TAG, kSignatureSize,
-                            signature.data()) == 1);
+  CRYPTO_gcm128_tag(context_->gcm, reinterpret_cast<unsigned char*>(signature.data()),
+                    signature.size());
   return signature;
 }
 

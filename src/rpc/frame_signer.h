@@ -7,8 +7,6 @@
 
 #include "base/bytes.h"
 
-struct evp_cipher_ctx_st;
-
 namespace epochfs {
 
 // Signs the frames of one direction of one connection with AES-128-GMAC. The nonce is the frame's
@@ -23,11 +21,12 @@ class FrameSigner {
                             const BytesList& payload);
 
  private:
+  struct Context;
   struct ContextDeleter {
-    void operator()(evp_cipher_ctx_st* context) const;
+    void operator()(Context* context) const;
   };
 
-  std::unique_ptr<evp_cipher_ctx_st, ContextDeleter> context_;
+  std::unique_ptr<Context, ContextDeleter> context_;
   uint64_t frame_index_ = 0;
 };
 

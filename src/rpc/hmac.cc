@@ -1,49 +1,58 @@
+// Uses OpenSSL's low-level functions. The EVP interface has process-wide state, which its exit
+// handler frees under the library's threads, and whose locks a forked child can inherit.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
 #include "rpc/hmac.h"
 
-#include <openssl/core_names.h>
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <array>
-
-#include "base/log.h"
 
 namespace epochfs {
 namespace {
 
-EVP_MAC_CTX* CreateContext(std::string_view key) {
-  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
-  CHECK(algorithm != nullptr);
-  EVP_MAC_CTX* context = EVP_MAC_CTX_new(algorithm);
-  EVP_MAC_free(algorithm);
-  std::string digest_name = "SHA256";
-  const std::array parameters = {
-      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
-      OSSL_PARAM_construct_end()};
-  CHECK(EVP_MAC_init(context, GetOctets(key), key.size(), parameters.data()) == 1);
-  return context;
+constexpr char kInnerPadding = 0x36;
+constexpr char kOuterPadding = 0x5c;
+
+using Digest = std::array<char, SHA256_DIGEST_LENGTH>;
+
+Digest ComputeDigest(std::string_view prefix, std::initializer_list<std::string_view> parts) {
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, prefix.data(), prefix.size());
+  for (const std::string_view part : parts) SHA256_Update(&context, part.data(), part.size());
+  Digest digest{};
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context);
+  return digest;
+}
+
+// One of the two passes of RFC 2104.
+Digest ComputeKeyedDigest(std::string_view key, char padding,
+                          std::initializer_list<std::string_view> parts) {
+  std::array<char, SHA256_CBLOCK> block{};
+  if (key.size() > block.size()) {
+    std::string_view(ComputeDigest(key, {})).copy(block.data(), block.size());
+  } else {
+    key.copy(block.data(), block.size());
+  }
+  for (char& byte : block) byte = static_cast<char>(byte ^ padding);
+  return ComputeDigest(std::string_view(block), parts);
 }
 
 }  // namespace
 
-void Hmac::ContextDeleter::operator()(EVP_MAC_CTX* context) const { EVP_MAC_CTX_free(context); }
+std::string Hmac::Sign(std::initializer_list<std::string_view> parts) const {
+  const Digest inner = ComputeKeyedDigest(key_, kInnerPadding, parts);
+  const Digest outer = ComputeKeyedDigest(key_, kOuterPadding, {std::string_view(inner)});
+  return {outer.data(), kSignatureSize};
+}
+
+void Hmac::ContextDeleter::operator()(evp_mac_ctx_st* /*context*/) const {}
 
 Hmac& Hmac::operator=(Hmac other) noexcept {
   key_ = std::move(other.key_);
-  context_.reset();
   return *this;
-}
-
-std::string Hmac::Sign(std::initializer_list<std::string_view> parts) const {
-  if (!context_) context_.reset(CreateContext(key_));
-  CHECK(EVP_MAC_init(context_.get(), nullptr, 0, nullptr) == 1);  // Keeps the key schedule.
-  for (const std::string_view part : parts) {
-    CHECK(EVP_MAC_update(context_.get(), GetOctets(part), part.size()) == 1);
-  }
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest;
-  size_t digest_size = 0;
-  CHECK(EVP_MAC_final(context_.get(), digest.data(), &digest_size, digest.size()) == 1);
-  return {digest.begin(), digest.begin() + kSignatureSize};
 }
 
 bool AreSignaturesEqual(std::string_view left, std::string_view right) {

@@ -1,6 +1,6 @@
 #include "runtime/system_runtime.h"
 
-#include <openssl/rand.h>
+#include <sys/random.h>
 #include <sys/resource.h>
 
 #include <random>
@@ -8,6 +8,7 @@
 #include "runtime/system/audit_trace.h"
 #include "runtime/system/busy_waiter.h"
 #include "runtime/system/crash_point.h"
+#include "runtime/system/fork_lock.h"
 #include "runtime/system/local_disk.h"
 #include "runtime/system/poller.h"
 #include "runtime/system/tcp_network.h"
@@ -42,6 +43,7 @@ bool IsBusyPollEnabled() {
 class LinuxRuntime final : public SystemRuntime {
  public:
   void Run(Task<> task) override {
+    const ForkLockScope fork_lock(/*should_lock=*/true);
     TaskScope scope;
     scope.Spawn(std::move(task));
     for (auto deadline = RunUntilIdle(); !scope.empty(); deadline = RunUntilIdle()) {
@@ -72,7 +74,11 @@ class LinuxRuntime final : public SystemRuntime {
 
   std::string GetSecureRandomBytes(size_t size) override {
     std::string bytes(size, '\0');
-    CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(size)) == 1);
+    for (size_t offset = 0; offset < size;) {
+      const ssize_t byte_count = getrandom(bytes.data() + offset, size - offset, 0);
+      CHECK(byte_count > 0 || errno == EINTR, "getrandom failed with errno={}", errno);
+      if (byte_count > 0) offset += byte_count;
+    }
     return bytes;
   }
 

@@ -144,3 +144,19 @@ def test_creation_and_truncation_report_an_eviction(cluster: Cluster) -> None:
         with suppress(OSError):
             os.close(descriptor)
     assert closes == [("/created", "evicted", 0), ("/truncated", "evicted", 0)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+def test_write_records_name_each_user_of_one_mount(cluster: Cluster) -> None:
+    cluster.run("feed", "register", "closes")
+    path = cluster.mount() / "file"
+    with path.open("ab", buffering=0) as file:
+        path.chmod(0o666)
+        file.write(b"1")
+        subprocess.run(["sh", "-c", 'printf 2 >>"$0"', path], user=1002, check=True)
+        file.write(b"3")
+    wait_until(lambda: list_closes(cluster) != [], "the close arrives")
+    assert list_closes(cluster) == [("/file", "closed", 3)]
+    records = cluster.read_feed("closes", "--type", "write")
+    writes = {(record["attributes"]["size"], record["uid"]) for record in records}
+    assert writes == {(1, 0), (2, 1002), (3, 0)}

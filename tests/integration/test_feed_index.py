@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import sqlite3
 import stat
 import threading
@@ -181,3 +182,15 @@ def test_index_refuses_a_database_whose_next_record_is_lost(
     assert "record=1 of shard=0 was acknowledged but is not in database" in result.stderr
     assert read_index(backup_path) == expected_rows
     assert cluster.read_feed("restored") == records
+
+
+def test_terminated_indexer_does_not_claim_to_be_current(cluster: Cluster, tmp_path: Path) -> None:
+    names = cluster.list_node_names("metadata")
+    cluster.pause_nodes(*names)
+    database_path = tmp_path / "index"
+    indexer = cluster.spawn("feed", "index", "new", "--until-current", "--database", database_path)
+    wait_until(database_path.exists, "the indexer has started")
+    wait_until(lambda: query_rows(database_path, "SELECT 1 FROM sqlite_master"), "tables exist")
+    indexer.terminate()
+    assert indexer.wait() == -signal.SIGTERM
+    cluster.resume_nodes(*names)

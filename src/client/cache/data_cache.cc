@@ -21,7 +21,8 @@ constexpr uint64_t kMaxUnreadCapacityBytes = 256 * kMiB;
 
 void AppendZeros(BytesList& list, uint64_t length) {
   if (length == 0) return;
-  static const Bytes kZeros = Bytes::FromString(std::string(kMaxBlockSize, '\0'));
+  // Never destroyed, because the event loop may run during exit.
+  static const Bytes& kZeros = *new Bytes(Bytes::FromString(std::string(kMaxBlockSize, '\0')));
   for (; length > 0; length -= list.back().size()) list.push_back(kZeros.Slice(0, length));
 }
 

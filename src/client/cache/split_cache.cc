@@ -18,7 +18,8 @@ void SplitCache::StoreSplits(InodeId partition, const DirectorySplits& splits) {
 }
 
 const DirectorySplits& SplitCache::GetSplits(InodeId partition) const {
-  static const DirectorySplits kNoSplits;
+  // Never destroyed, because the event loop may run during exit.
+  static const DirectorySplits& kNoSplits = *new DirectorySplits;
   const auto found = splits_.find(partition);
   return found == splits_.end() ? kNoSplits : found->second;
 }

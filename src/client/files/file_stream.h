@@ -26,6 +26,9 @@ class FileStream final : private SegmentAllocator {
              const PageReleaseHandler* release_pages);
 
   StreamId id() const { return id_; }
+  // The user whom the feed names for this stream's writes.
+  uint32_t uid() const { return uid_; }
+  void set_uid(uint32_t uid) { uid_ = uid; }
   bool is_page_stream() const { return release_pages_ != nullptr; }
   bool is_page_grant_started() const { return is_page_grant_started_; }
   // Also false once the loaded pages could fill more holes than the stream has reserved.
@@ -109,6 +112,7 @@ class FileStream final : private SegmentAllocator {
   uint64_t page_read_bytes_ = 0;          // Includes the writes that may have filled holes.
   uint64_t hole_bytes_ = GetHoleBytes();  // Those at the start, and those that writes have added.
   uint64_t fillable_bytes_ = UINT64_MAX;  // The part of hole_bytes_ that is filled or reserved.
+  uint32_t uid_ = 0;
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
   bool is_page_grant_started_ = false;

@@ -245,7 +245,12 @@ Task<Status> FileWriter::RemovePrivileges(const OpenFile& file, const Credential
 
 Task<Result<FileWriter::UsedStream>> FileWriter::AcquireStream(const OpenFile& file) {
   if (const std::shared_ptr<FileStream> stream = FindStream(file.inode().id)) {
-    if (!stream->is_closing()) co_return UsedStream{.stream = stream, .use = stream->AcquireUse()};
+    // A stream has one uid. A page stream stays open: its writebacks need the caller's write_mutex.
+    if (stream->uid() != file.opener().uid() && !stream->is_page_stream()) {
+      CloseStream(file.inode().id);
+    } else if (!stream->is_closing()) {
+      co_return UsedStream{.stream = stream, .use = stream->AcquireUse()};
+    }
     co_await stream->WaitUntilClosed();
   }
   co_return co_await OpenStream(file, /*release_pages=*/nullptr);
@@ -263,16 +268,17 @@ Task<Result<FileWriter::UsedStream>> FileWriter::OpenStream(
   mutation.DeclareChangedInode(inode);
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await mutation.Send(metadata_methods::kOpenStream, request));
-  co_return AddStream(inode, reply.message.stream(), reply.stamp, release_pages);
+  co_return AddStream(file, reply.message.stream(), reply.stamp, release_pages);
 }
 
-FileWriter::UsedStream FileWriter::AddStream(InodeReference inode, const pb::StreamGrant& grant,
+FileWriter::UsedStream FileWriter::AddStream(const OpenFile& file, const pb::StreamGrant& grant,
                                              CallStamp stamp,
                                              const PageReleaseHandler* release_pages) {
-  const InodeId inode_id = inode->id;
+  const InodeId inode_id = file.inode().id;
   ShardSession& session = sessions_.GetSession(inode_id);
-  const auto stream = std::make_shared<FileStream>(context_, session, cache_, std::move(inode),
-                                                   grant, release_pages);
+  const auto stream =
+      std::make_shared<FileStream>(context_, session, cache_, &file.inode(), grant, release_pages);
+  stream->set_uid(file.opener().uid());
   streams_[inode_id] = stream;
   unclosed_files_.erase(inode_id);
   UsedStream used{.stream = stream, .use = stream->AcquireUse()};

@@ -38,7 +38,7 @@ class FileWriter {
   void InvalidateHoleCount(InodeId inode_id);  // See FileStream.
   Task<Status> WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t offset, Bytes data);
   // Takes over the stream in a reply. If it is already revoked, it closes after this one use.
-  UsedStream AddStream(InodeReference inode, const pb::StreamGrant& grant, CallStamp stamp,
+  UsedStream AddStream(const OpenFile& file, const pb::StreamGrant& grant, CallStamp stamp,
                        const PageReleaseHandler* release_pages = nullptr);
   // Call after a change that has increased the file's shared_change_count, without its write_mutex
   // or a use of its stream. Waits until the other mounts' kernels have the change.

@@ -8,11 +8,21 @@
 #include <span>
 
 #include "base/log.h"
+#include "runtime/system/fork_lock.h"
 
 namespace epochfs {
 namespace {
 
 constexpr size_t kMaxEventCount = 1024;
+
+int WaitForEvents(int epoll, std::array<epoll_event, kMaxEventCount>& events, bool should_block) {
+  const ForkLockScope fork_lock(/*should_lock=*/false);
+  int count = epoll_wait(epoll, events.data(), kMaxEventCount, should_block ? -1 : 0);
+  // A process that resumes after SIGSTOP must see its input before its timeouts expire.
+  if (count < 0 && errno == EINTR) count = epoll_wait(epoll, events.data(), kMaxEventCount, 0);
+  CHECK(count >= 0, "epoll_wait failed with errno={}", errno);
+  return count;
+}
 
 }  // namespace
 
@@ -64,11 +74,7 @@ void Poller::AddWakeupSource(const FileDescriptor& descriptor) {
 bool Poller::Poll(TimePoint now, TimePoint deadline) {
   const bool should_block = deadline > now && PrepareToBlock(now, deadline);
   std::array<epoll_event, kMaxEventCount> events;  // NOLINT(*-pro-type-member-init)
-  int count = epoll_wait(epoll_.get(), events.data(), events.size(), should_block ? -1 : 0);
-  // A process that resumes after SIGSTOP must see its input before its timeouts expire.
-  if (count < 0 && errno == EINTR)
-    count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  CHECK(count >= 0, "epoll_wait failed with errno={}", errno);
+  const int count = WaitForEvents(epoll_.get(), events, should_block);
   for (const epoll_event& event : std::span(events).first(count)) {
     if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) watcher->NotifyWaiters(event.events);
   }

@@ -1,6 +1,8 @@
 #include "rpc/frame.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
 
 #include "base/checksum.h"
 #include "rpc/keyring.h"
@@ -142,6 +144,33 @@ TEST(HmacTest, MatchesTheStandardTestVectorOnEveryUse) {
   for (int use = 0; use < 2; ++use) {
     EXPECT_EQ(absl::BytesToHexString(hmac.Sign({"what do ya ", "want for nothing?"})),
               "5bdcc146bf60754e6a042426089575c7");
+  }
+}
+
+TEST(HmacTest, MatchesOpenSslForEveryKeySize) {
+  for (std::string key = "k"; key.size() < 200; key += static_cast<char>(key.size())) {
+    std::string expected(EVP_MAX_MD_SIZE, '\0');
+    HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), GetOctets("message"), 7,
+         reinterpret_cast<unsigned char*>(expected.data()), nullptr);
+    EXPECT_EQ(Hmac(key).Sign({"mes", "", "sage"}), expected.substr(0, kSignatureSize));
+  }
+}
+
+TEST(FrameSignerTest, MatchesTheEvpInterfaceOfOpenSsl) {
+  const std::string key = "0123456789abcdef";
+  FrameSigner signer(key);
+  for (std::array<unsigned char, 12> nonce{}; nonce[0] < 200; ++nonce[0]) {
+    const std::string payload(7UL * nonce[0], 'p');
+    const std::string frame = "header" + payload;
+    std::string expected(kSignatureSize, '\0');
+    int size = 0;
+    EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
+    EVP_EncryptInit_ex(context, EVP_aes_128_gcm(), nullptr, GetOctets(key), nonce.data());
+    EVP_EncryptUpdate(context, nullptr, &size, GetOctets(frame), static_cast<int>(frame.size()));
+    EVP_EncryptFinal_ex(context, nullptr, &size);
+    EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kSignatureSize, expected.data());
+    EVP_CIPHER_CTX_free(context);
+    EXPECT_EQ(signer.SignNextFrame("header", "", {Bytes::Copy(payload)}), expected);
   }
 }
 

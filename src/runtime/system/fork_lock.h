@@ -1,0 +1,25 @@
+// Keeps fork(2) from copying a process-wide lock that another thread holds: those of the logger,
+// the metrics, protobuf, the time zone and static initialization. Threads share this lock while
+// they may take those, and fork takes it exclusively.
+#pragma once
+
+namespace epochfs {
+
+// Registers the fork handlers. Call it once, before any thread has a ForkLockScope. Without it,
+// scopes have no effect.
+void EnableForkLock();
+
+// Sets whether the calling thread shares the lock, and restores the previous state at its end.
+// A thread must not wait for another thread or run the application's code while it does.
+class ForkLockScope {
+ public:
+  explicit ForkLockScope(bool should_lock);
+  ForkLockScope(const ForkLockScope&) = delete;
+  ForkLockScope& operator=(const ForkLockScope&) = delete;
+  ~ForkLockScope();
+
+ private:
+  bool was_locked_;
+};
+
+}  // namespace epochfs

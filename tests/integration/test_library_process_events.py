@@ -1,0 +1,147 @@
+"""The libraries at a process's exit, fork and signals."""
+
+import errno
+import os
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from epochfs import Client
+from epochfs.file import RawFile
+from harness import BUILD_DIRECTORY, Cluster, wait_until
+from harness.program import REPOSITORY_DIRECTORY
+from test_libraries import build_c_program, run_c_program
+
+LATE_CALL_PROGRAM = """
+import atexit, sys, threading
+from epochfs.fsspec_adapter import EpochFileSystem
+file_system = EpochFileSystem(sys.argv[1])
+file_system.pipe_file("/removed", b"")
+atexit.register(file_system.rm, "/removed")
+def upload_file():
+    threading.main_thread().join()
+    file_system.put(sys.argv[1], "/uploaded")
+threading.Thread(target=upload_file).start()
+"""
+WORKER_PROGRAM = """
+import epochfs, multiprocessing, sys, threading
+files = []
+def write_file(client):
+    threading.main_thread().join()
+    files.append(client.open("/worker", "w"))
+    files[0].write("text")
+def run_worker():
+    client = epochfs.Client(sys.argv[1])
+    print(client.get_instance_id())
+    threading.Thread(target=write_file, args=[client]).start()
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
+
+
+@pytest.fixture
+def client(shared_cluster: Cluster) -> Iterator[Client]:
+    with Client(shared_cluster.config_path) as client:
+        yield client
+
+
+def run_python(source: str, cluster: Cluster) -> bytes:
+    command = [sys.executable, "-c", source, str(cluster.config_path)]
+    return subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY / "python", timeout=120)
+
+
+def test_c_library_works_after_exit_handlers(shared_cluster: Cluster, tmp_path: Path) -> None:
+    run_c_program("tests/integration/calls_during_exit.c", shared_cluster, tmp_path)
+
+
+def test_library_imports_no_openssl_function_with_process_wide_state() -> None:
+    command = ["nm", "--dynamic", "--undefined-only", str(BUILD_DIRECTORY / "lib/libepochfs.so")]
+    symbols = subprocess.check_output(command, text=True).split()
+    assert [name for name in symbols if name.startswith(("EVP_", "RAND_", "SSL_", "HMAC"))] == []
+
+
+def test_forked_child_inherits_no_held_lock(cluster: Cluster, tmp_path: Path) -> None:
+    if "SANITIZERS:STRING=thread" in (BUILD_DIRECTORY / "CMakeCache.txt").read_text():
+        pytest.skip("ThreadSanitizer starts no thread after a multi-threaded fork")
+    cluster.stop_all()
+    program = build_c_program("tests/integration/fork_during_logging.c", tmp_path)
+    environment = os.environ | {"EPOCHFS_LOG_LEVEL": "debug"}
+    subprocess.run([program, cluster.config_path], env=environment, check=True, timeout=60)
+
+
+def test_bulk_calls_work_after_the_main_thread(shared_cluster: Cluster, client: Client) -> None:
+    run_python(LATE_CALL_PROGRAM, shared_cluster)
+    assert {"uploaded", "removed"} & set(client.listdir("/")) == {"uploaded"}
+
+
+def test_multiprocessing_worker_disconnects(shared_cluster: Cluster, client: Client) -> None:
+    instance_id = int(run_python(WORKER_PROGRAM, shared_cluster))
+    with client.open("/worker") as file:
+        assert file.read() == "text"
+    evictions = shared_cluster.get_status()["recent_evictions"]
+    assert instance_id not in [eviction["instance_id"] for eviction in evictions]
+
+
+def test_handler_error_with_errno_does_not_repeat_an_append(cluster: Cluster) -> None:
+    names = cluster.list_node_names("storage")
+
+    def raise_timeout(*arguments: object) -> None:
+        cluster.resume_nodes(*names)
+        raise TimeoutError(errno.ETIMEDOUT, "timeout")
+
+    def interrupt_call(client: Client) -> None:
+        wait_until(lambda: not client._handle.is_idle(), "the flush has started")
+        os.kill(os.getpid(), signal.SIGUSR1)
+
+    previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
+    try:
+        with Client(cluster.config_path) as client:
+            with pytest.raises(TimeoutError), client.open("/log", "ab") as file:
+                file.write(b"1")
+                file.flush()
+                file.write(b"2")
+                cluster.pause_nodes(*names)
+                threading.Thread(target=interrupt_call, args=[client]).start()
+                file.flush()
+            with client.open("/log", "rb") as file:
+                assert file.read() in (b"1", b"12")
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+
+
+def test_exception_at_the_lock_release_does_not_repeat_an_append(client: Client) -> None:
+    class InterruptedLock(threading.Semaphore):
+        def __exit__(self, *exception: object) -> None:
+            file.raw._position_lock = threading.RLock()
+            raise TimeoutError
+
+    file: Any = client.open("/released", "ab")
+    file.raw._position_lock = InterruptedLock()
+    with pytest.raises(TimeoutError), file:
+        file.write(b"1")
+        file.flush()
+    assert client.stat("/released").size == 1
+
+
+def test_close_flushes_beside_an_open(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    file = client.open("/flushed", "wb")
+    file.write(b"text")
+    other_files = []
+
+    def open_other_file(raw_file: RawFile) -> bool:
+        other_files.append(client.open_raw("/flushed", os.O_RDONLY))
+        return True
+
+    monkeypatch.setattr(RawFile, "writable", open_other_file)
+    client.close()
+    assert file.closed
+
+
+def test_empty_append_returns_the_size(client: Client) -> None:
+    with client.open_raw("/appended", os.O_WRONLY | os.O_CREAT) as file:
+        assert [file.append(data) for data in (b"", b"text", b"")] == [0, 0, 4]
