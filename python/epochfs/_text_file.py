@@ -2,6 +2,7 @@
 
 import functools
 import io
+import os
 import threading
 from collections.abc import Callable
 from typing import IO, Any
@@ -10,6 +11,10 @@ from typing import IO, Any
 def _add_locking(method: Callable[..., Any]) -> Any:
     @functools.wraps(method)
     def call_with_lock(file: "TextFile", *arguments: object) -> Any:
+        if file._process_id != os.getpid():  # The lock's holder may not exist in this process.
+            if not file._lock.acquire(blocking=False):
+                raise ValueError(f"the file belongs to process {file._process_id}: open it again")
+            file._lock.release()
         with file._lock:
             return method(file, *arguments)
 
@@ -23,6 +28,7 @@ class TextFile(io.TextIOWrapper):
         self, buffer: IO[bytes], encoding: str, errors: str | None, newline: str | None
     ) -> None:
         self._lock = threading.RLock()  # These methods call each other.
+        self._process_id = os.getpid()
         super().__init__(buffer, encoding, errors, newline)
 
     # Iteration, `readlines` and `writelines` call these methods.

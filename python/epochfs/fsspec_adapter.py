@@ -25,13 +25,15 @@ _PATH_ERRNOS = errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ELOOP, errno.ENA
 
 
 @contextlib.contextmanager
-def _suppress_path_errors() -> Iterator[None]:
+def _suppress_path_errors(client: Client) -> Iterator[None]:
     """Suppress only errors about the path, since another one does not show that it is missing."""
     try:
         yield
     except OSError as error:
         if error.errno not in _PATH_ERRNOS:
             raise
+        if error.errno == errno.EACCES:
+            client.stat("/")  # Needs no permission, so it raises only if the key is revoked.
 
 
 class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has no type hints.
@@ -76,11 +78,11 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         listing_errors: list[OSError] = []
         yield from super().walk(path, *arguments, **options | {"listing_errors": listing_errors})
         for error in listing_errors:
-            with _suppress_path_errors():
+            with _suppress_path_errors(self.client):
                 raise error
 
     def _find_type(self, path: str) -> str | None:
-        with _suppress_path_errors():
+        with _suppress_path_errors(self.client):
             if "\0" not in self._strip_protocol(path):
                 return str(self.info(path)["type"])
         return None
@@ -98,7 +100,7 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         is_link = stat.S_ISLNK(attributes.mode)
         if is_link:
             # In a listing, a link to a directory stays a link, so `walk` does not follow it.
-            with _suppress_path_errors():
+            with _suppress_path_errors(self.client):
                 if stat.S_ISREG((target := self.client.stat(path)).mode):
                     attributes = target
         type_names = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}

@@ -14,6 +14,7 @@ import pytest
 
 from epochfs import Client
 from epochfs.file import RawFile
+from epochfs.fsspec_adapter import EpochFileSystem
 from harness import BUILD_DIRECTORY, Cluster, wait_until
 from harness.program import REPOSITORY_DIRECTORY
 from test_libraries import build_c_program, run_c_program
@@ -28,6 +29,24 @@ def upload_file():
     threading.main_thread().join()
     file_system.put(sys.argv[1], "/uploaded")
 threading.Thread(target=upload_file).start()
+"""
+INHERITED_FILE_PROGRAM = """
+import epochfs, logging, os, signal, sys, threading
+file = epochfs.Client(sys.argv[1]).open("/inherited", "w")
+logging.basicConfig(stream=file)
+is_writing, has_forked = threading.Event(), threading.Event()
+def write_after_fork(data):
+    is_writing.set()
+    has_forked.wait()
+    return len(data)
+file.buffer.raw.write = write_after_fork
+threading.Thread(target=logging.error, args=["text"]).start()
+is_writing.wait()
+if os.fork() == 0:
+    signal.alarm(15)
+    sys.exit()
+has_forked.set()
+assert os.wait()[1] == 0
 """
 WORKER_PROGRAM = """
 import epochfs, multiprocessing, sys, threading
@@ -145,3 +164,25 @@ def test_close_flushes_beside_an_open(client: Client, monkeypatch: pytest.Monkey
 def test_empty_append_returns_the_size(client: Client) -> None:
     with client.open_raw("/appended", os.O_WRONLY | os.O_CREAT) as file:
         assert [file.append(data) for data in (b"", b"text", b"")] == [0, 0, 4]
+
+
+def test_child_exits_beside_a_write_to_an_inherited_text_file(shared_cluster: Cluster) -> None:
+    run_python(INHERITED_FILE_PROGRAM, shared_cluster)
+
+
+def test_fsspec_does_not_hide_files_after_a_key_revocation(cluster: Cluster) -> None:
+    file_system = EpochFileSystem(str(cluster.create_key("revoked")))
+    with file_system.client:
+        file_system.pipe_file("/file", b"")
+        cluster.run("key", "revoke", "revoked")
+        with pytest.raises(PermissionError):
+            wait_until(lambda: is_missing(file_system, "/file"), "the revocation takes effect")
+
+
+def is_missing(file_system: EpochFileSystem, path: str) -> bool:
+    try:
+        return not file_system.exists(path)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return False
