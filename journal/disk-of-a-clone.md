@@ -13,10 +13,17 @@ start as the node's latest.
 Rejected: refusing every disk that fails the disk check would discard the old disks that `accept-loss` needs. Random segment ids
 would cover every case, but need new formats for inodes, journals and the index.
 
-**Limits.** The map keeps eight starts for each node, and a restore clears them, because the cluster's own
-disks would look like a clone's. A clone of running machines has no start of its own. In those cases only the
-[comparison](replica-comparison-ignores-content.md) finds the disk. A clone's disk can still halt the map service like
-a rollback of etcd, by a higher epoch and boot count, or by its copy of the map while the node counts as up.
+**Later fixes.** The first version had three gaps. An independent test of it, by a model, showed the last one.
+
+| Gap | Fix | Test |
+| --- | --- | --- |
+| A start before the eight that the map kept was accepted | The map keeps 32, and an older one is refused | `test_disk_of_an_old_clone_is_refused` |
+| A restore cleared the starts | It keeps them, and marks only the boot counts up to the node's next start as unknown | `test_disk_of_a_clone_is_refused_after_a_restore` |
+| The disk's epoch or its copy of the map halted the map service | The disk lists its node's starts too. A map whose last start it lacks has not merely lost commits | `test_disk_of_a_clone_with_more_starts_causes_no_halt` |
+
+**Limits.** A clone of running machines has no start of its own, and after a restore a clone's later start looks like a lost one. Then only the
+[comparison](replica-comparison-ignores-content.md) finds the disk. If the node has not started since the clone was made, the clone's disk
+is exactly what a rollback of etcd leaves, so it halts the map service. So does a metadata server's disk with a higher epoch.
 
 **False refusals.** A review by another model found two, and each has a test in `test_cluster_identity.py`:
 
@@ -26,6 +33,6 @@ a rollback of etcd, by a higher epoch and boot count, or by its copy of the map 
 An own disk still needs `adopt-disk` if the map has lost its last start, by a restore or `node remove`, and the node
 has since started with another disk.
 
-**Test.** `test_disk_of_a_clone_serves_no_read`. `test_disk_of_an_old_clone_is_refused` is an expected failure.
+**Test.** `test_disk_of_a_clone_serves_no_read`. `test_disk_of_a_clone_is_refused_at_the_first_start_after_a_restore` is an expected failure.
 
-**Cost.** Up to 104 bytes for each node in the map, and 9 for each read request. An old copy of a disk serves no read until its node has the map.
+**Cost.** Up to 416 bytes for each node in the map, and 9 for each read request. An own disk that has missed 32 starts must be erased or adopted. An old copy of a disk serves no read until its node has the map.

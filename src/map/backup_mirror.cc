@@ -46,6 +46,11 @@ Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(
     is_lineage_loaded_ = true;
   }
   if (lineage_ && !IncludesLineage(lineage, *lineage_)) {
+    if (is_foreign_start_ && is_foreign_start_(request.node_start())) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "the disk is of a clone: it lacks start_id={:016x}",
+                          request.node_start().start_id());
+    }
     co_return MakeError(ErrorCode::kStale,
                         "a storage node holds commit_number={}, but etcd has its commits only up "
                         "to commit_number={}",

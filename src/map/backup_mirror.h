@@ -13,13 +13,16 @@ namespace epochfs {
 // etcd disk loses nothing. The leader writes to the mirrors of five nodes.
 class BackupMirror {
  public:
-  // The mirror accepts only records of the history that `cluster_id_file` names.
+  // The mirror accepts only records of the history that `cluster_id_file` names. It reports no
+  // rollback to a leader whose `node_start` satisfies `is_foreign_start`, which may be null.
   BackupMirror(Runtime& runtime, const std::string& data_directory,
-               const ClusterIdFile& cluster_id_file, std::function<pb::MirrorDisk()> describe_disk)
+               const ClusterIdFile& cluster_id_file, std::function<pb::MirrorDisk()> describe_disk,
+               std::function<bool(const pb::NodeStart&)> is_foreign_start = {})
       : runtime_(runtime),
         directory_(data_directory + "/map-backup"),
         cluster_id_file_(cluster_id_file),
-        describe_disk_(std::move(describe_disk)) {}
+        describe_disk_(std::move(describe_disk)),
+        is_foreign_start_(std::move(is_foreign_start)) {}
 
   // Moves the records of a history that the node leaves to a directory with a random suffix.
   Task<Status> MoveAside();
@@ -44,6 +47,7 @@ class BackupMirror {
   std::string directory_;
   const ClusterIdFile& cluster_id_file_;
   std::function<pb::MirrorDisk()> describe_disk_;
+  std::function<bool(const pb::NodeStart&)> is_foreign_start_;
   bool is_lineage_loaded_ = false;
   std::optional<pb::Lineage> lineage_;  // That of the newest file.
   Semaphore write_mutex_{1};

@@ -17,6 +17,13 @@ uint32_t ComputeChecksum(pb::DiskIdentity identity) {
   return ComputeCrc32c(identity.SerializeAsString());
 }
 
+bool MayContainStart(const NodeStarts& starts, const pb::NodeStart& start) {
+  const auto next =
+      std::ranges::upper_bound(starts, start.boot_count(), {}, &pb::NodeStart::boot_count);
+  return starts.empty() || (next != starts.begin() && std::prev(next)->start_id() == 0) ||
+         std::ranges::count(starts, start.start_id(), &pb::NodeStart::start_id) > 0;
+}
+
 }  // namespace
 
 Task<Status> DiskIdentity::Load(const std::string& node_name) {
@@ -51,14 +58,20 @@ Task<Result<bool>> DiskIdentity::CheckDisk(uint64_t disk_id, const pb::NodeInfo*
 }
 
 bool DiskIdentity::HasUnlistedStart(const pb::NodeInfo& node) const {
-  return content_.has_start() && !node.starts().empty() &&
-         start().boot_count() >= node.starts(0).boot_count() &&
-         std::ranges::count(node.starts(), start().start_id(), &pb::NodeStart::start_id) == 0;
+  return content_.has_start() && !MayContainStart(node.starts(), start());
 }
 
-Task<Status> DiskIdentity::RecordStart(uint64_t disk_id, uint64_t start_id, Epoch epoch) {
+bool DiskIdentity::IsForeignStart(const pb::NodeStart& map_start) const {
+  return map_start.start_id() != 0 && !MayContainStart(content_.starts(), map_start) &&
+         map_start.boot_count() >= content_.starts(0).boot_count();
+}
+
+Task<Status> DiskIdentity::RecordStart(uint64_t disk_id, uint64_t start_id,
+                                       NodeStarts earlier_starts, Epoch epoch) {
   content_.mutable_start()->set_boot_count(boot_count());
   content_.mutable_start()->set_start_id(start_id);
+  *content_.mutable_starts() = std::move(earlier_starts);
+  *content_.add_starts() = start();
   content_.set_disk_id(disk_id);
   return RecordEpoch(epoch);
 }

@@ -10,6 +10,8 @@
 
 namespace epochfs {
 
+using NodeStarts = google::protobuf::RepeatedPtrField<pb::NodeStart>;
+
 // The file by which a node detects that its disk is empty, an old copy, or another node's.
 class DiskIdentity {
  public:
@@ -23,14 +25,21 @@ class DiskIdentity {
   bool IsCurrent(const pb::NodeInfo& node) const {
     return content_.disk_id() == node.disk_id() && boot_count() >= node.boot_count();
   }
-  // Returns whether `node` lacks the disk's last start, although it lists the starts of that time.
+  // Returns whether `node` lacks the disk's last start, and no restore explains that.
   bool HasUnlistedStart(const pb::NodeInfo& node) const;
-  void ClearStart() { content_.clear_start(); }
+  // Returns whether `map_start` is neither the disk's last start nor an earlier one of its node. If
+  // etcd has only lost commits, its map has no such start.
+  bool IsForeignStart(const pb::NodeStart& map_start) const;
+  void ClearStart() {
+    content_.clear_start();
+    content_.clear_starts();
+  }
   // The disk check. Returns whether the store `disk_id` is the one that `node` last started with,
   // and durably increments the boot count. `node` is null for a new node. A failed check keeps
   // failing until RecordStart, so a crash cannot hide it from the map service.
   Task<Result<bool>> CheckDisk(uint64_t disk_id, const pb::NodeInfo* node);
-  Task<Status> RecordStart(uint64_t disk_id, uint64_t start_id, Epoch epoch);
+  Task<Status> RecordStart(uint64_t disk_id, uint64_t start_id, NodeStarts earlier_starts,
+                           Epoch epoch);
   Task<Status> RecordEpoch(Epoch epoch);
 
   uint64_t disk_id() const { return content_.disk_id(); }

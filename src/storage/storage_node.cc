@@ -117,16 +117,18 @@ class NodeInstance {
     if (node == nullptr || !HasHistoryOfMap() || !disk_identity_.HasUnlistedStart(*node))
       co_return {};
     const bool may_map_be_outdated = follower_.epoch() < disk_identity_.epoch() &&
-                                     node->boot_count() < disk_identity_.start().boot_count();
+                                     node->boot_count() < disk_identity_.start().boot_count() &&
+                                     !disk_identity_.IsForeignStart(*node->starts().rbegin());
     if (co_await runtime_.disk().ReadFile(GetAdoptionMarkerPath())) {
       disk_identity_.ClearStart();
     } else if (!may_map_be_outdated) {
-      co_return MakeError(ErrorCode::kInvalidArgument,
-                          "data_directory={} was used by another cluster, a clone of this one: the "
-                          "map lacks its start_id={:016x}; use another disk, or create the file {} "
-                          "if its records are this cluster's",
-                          server_options_.data_directory, disk_identity_.start().start_id(),
-                          GetAdoptionMarkerPath());
+      co_return MakeError(
+          ErrorCode::kInvalidArgument,
+          "data_directory={} is very old or was used by another cluster, a clone of this one: the "
+          "map lacks its start_id={:016x}; use another disk, or create the file {} "
+          "if its records are this cluster's",
+          server_options_.data_directory, disk_identity_.start().start_id(),
+          GetAdoptionMarkerPath());
     }
     co_return {};
   }
@@ -178,6 +180,7 @@ class NodeInstance {
     CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
     service_.MarkDiskAdopted();
     const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
+    const NodeStarts earlier_starts = node == nullptr ? NodeStarts() : node->starts();
     const bool is_reindexed = is_index_rebuild && !store_.may_have_lost_records() &&
                               node != nullptr && disk_identity_.IsCurrent(*node);
     CO_ASSIGN_OR_RETURN(const bool is_disk_intact,
@@ -194,8 +197,8 @@ class NodeInstance {
     } while (!registration && IsTransientError(registration.error().code));
     CO_RETURN_IF_ERROR(registration);
     runtime_.ReachTracePoint("storage.start_committed");
-    CO_RETURN_IF_ERROR(
-        co_await disk_identity_.RecordStart(store_.disk_id(), start_id_, registration->epoch));
+    CO_RETURN_IF_ERROR(co_await disk_identity_.RecordStart(store_.disk_id(), start_id_,
+                                                           earlier_starts, registration->epoch));
     co_await follower_.WaitForEpoch(registration->epoch);
     // A restore may have replaced the map since the first call.
     if (!HasHistoryOfMap()) CO_RETURN_IF_ERROR(co_await AdoptDisk());
@@ -309,8 +312,11 @@ class NodeInstance {
   MapServiceClient map_client_{connections_, server_options_.map_addresses};
   MapFollower follower_{rpc_, {.source_addresses = server_options_.map_addresses}};
   MapRelay relay_{runtime_, follower_.history()};
-  BackupMirror backup_mirror_{runtime_, server_options_.data_directory, cluster_id_file_,
-                              [this] { return DescribeDisk(); }};
+  BackupMirror backup_mirror_{
+      runtime_, server_options_.data_directory, cluster_id_file_, [this] { return DescribeDisk(); },
+      [this](const pb::NodeStart& start) {
+        return start.start_id() != start_id_ && disk_identity_.IsForeignStart(start);
+      }};
   NodeEpoch node_epoch_{follower_};
   HeartbeatSender heartbeats_{map_client_, [this] { return BuildHeartbeat(); }};
 

@@ -157,7 +157,7 @@ def test_restore_recovers_from_a_start_without_etcd_data_and_disks(cluster: Clus
     check_files(cluster)
 
 
-def start_after_a_clone(cluster: Cluster) -> Path:
+def start_after_a_clone(cluster: Cluster, clone_restart_count: int = 0) -> Path:
     """Write files in two copies of a cluster. Return the other copy's directory of nodes."""
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
     cluster.stop_all()
@@ -165,6 +165,13 @@ def start_after_a_clone(cluster: Cluster) -> Path:
     base_directory = shutil.copytree(node_directory, cluster.directory / "base-nodes")
     cluster.start_all()
     write_files(cluster, "old")
+    for _ in range(clone_restart_count):
+        for size in range(1, 21):  # The disks record a higher epoch than the other copy reaches.
+            cluster.run("pool", "set-quota", "data", f"{size}GiB")
+        cluster.kill_nodes("storage-0")
+        wait_until(lambda: has_problem(cluster, "node_down"), "the node is down")
+        cluster.start_nodes("storage-0")
+        cluster.run("status", "--wait")
     cluster.stop_all()
     clone_directory = node_directory.rename(cluster.directory / "clone-nodes")
     base_directory.rename(node_directory)
@@ -198,13 +205,52 @@ def test_disk_of_a_clone_serves_no_read(unstarted_cluster: Cluster) -> None:
         for index in range(FILE_COUNT):
             with client.open(f"/{index}") as file:
                 assert file.read() == f"own-{index:02}"
-        # The clone's copies of the map would halt the service, as after a rollback of etcd.
         cluster.kill_nodes("storage-0", "storage-1")
         cluster.erase_nodes("storage-0", "storage-1")
         cluster.start_nodes(*map_names, "storage-0", "storage-1")
     cluster.run("status", "--wait")
     assert not is_disk_accepted(cluster, clone_directory)
     wait_for_refusal(cluster, "storage-0")
+
+
+def test_disk_of_an_old_clone_is_refused(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster)
+    for _ in range(8):
+        cluster.restart_nodes("storage-0")
+        cluster.run("status", "--wait")
+    assert not is_disk_accepted(cluster, clone_directory)
+
+
+def restore_map(cluster: Cluster, stopped_names: list[str]) -> None:
+    erase_etcd(cluster)
+    cluster.start_nodes(*(name for name in cluster.list_node_names() if name not in stopped_names))
+    wait_until(
+        lambda: cluster.run("map", "restore", check=False).returncode == 0, "the map is restored"
+    )
+
+
+def test_disk_of_a_clone_is_refused_after_a_restore(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster)
+    restore_map(cluster, stopped_names=[])
+    restart_all(cluster)
+    assert not is_disk_accepted(cluster, clone_directory)
+
+
+def test_disk_of_a_clone_with_more_starts_causes_no_halt(unstarted_cluster: Cluster) -> None:
+    """The disk has a higher epoch, and its node counts as up when a map leader writes its copy."""
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster, clone_restart_count=2)
+    map_names = cluster.list_node_names("map")
+    cluster.kill_nodes(*map_names)
+    start_with_disk(cluster, "storage-0", clone_directory)
+    cluster.start_nodes(*map_names)
+    wait_for_refusal(cluster, "storage-0")
+    cluster.erase_nodes("storage-0")
+    cluster.start_nodes("storage-0")
+    cluster.run("status", "--wait")
+    check_files(cluster)
 
 
 def test_own_disks_are_accepted_after_a_restore_without_their_last_start(
@@ -443,3 +489,25 @@ def test_metadata_disk_of_a_clone_serves_no_names(unstarted_cluster: Cluster) ->
     with Client(cluster.config_path) as client:
         prefixes = Counter(name.partition("-")[0] for name in client.listdir("/"))
     assert prefixes == {"local": 300, "new": 200}
+
+
+def test_own_replica_is_salvaged_after_a_restore_without_its_takeover(
+    unstarted_cluster: Cluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    backup_path = cluster.directory / "map.backup"
+    cluster.run("map", "backup", backup_path)
+    cluster.restart_nodes("metadata-0")
+    with Client(cluster.config_path) as client:
+        client.mkdir("/directory")
+    map_names, storage_names = cluster.list_node_names("map"), cluster.list_node_names("storage")
+    cluster.kill_nodes(*map_names, *storage_names)
+    call_etcd(cluster, "deleterange", ETCD_KEY_RANGE)
+    for name in storage_names:
+        shutil.rmtree(cluster.get_node(name).data_directory / "map-backup")
+    cluster.start_nodes(*map_names)
+    cluster.run("map", "restore", backup_path, "--force")
+    cluster.start_all()
+    with Client(cluster.config_path) as client:
+        assert "directory" in client.listdir("/")

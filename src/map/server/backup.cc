@@ -117,7 +117,8 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, int6
   if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
   for (pb::NodeInfo& node : *delta.mutable_nodes()) {
     node.set_is_up(false);
-    node.clear_starts();  // A start does not wait for the mirrors, so the last may be missing.
+    // A start does not wait for the mirrors, so the last ones may be missing.
+    node.add_starts()->set_boot_count(node.boot_count() + 1);
   }
   for (pb::MetadataServerInfo& server : *delta.mutable_metadata_servers()) server.set_is_up(false);
   for (pb::ShardAssignment& shard : *delta.mutable_shards()) {

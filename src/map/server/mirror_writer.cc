@@ -25,7 +25,8 @@ void MirrorWriter::ListCandidates(const ClusterMap& map) {
   for (const auto& [node_id, node] : map.nodes()) {
     if (!node.is_up()) continue;
     (domains.insert(node.failure_domain()).second ? candidates_ : others)
-        .emplace_back(InstanceId{node.instance_id()}, node.name(), node.address());
+        .emplace_back(InstanceId{node.instance_id()}, node.name(), node.address(),
+                      node.starts().empty() ? pb::NodeStart() : *node.starts().rbegin());
   }
   std::ranges::move(others, std::back_inserter(candidates_));
 }
@@ -167,8 +168,9 @@ Task<> MirrorWriter::RunSender(Candidate candidate, Target& target) {
       co_await records_changed_.Wait();
       continue;
     }
-    const auto response =
-        co_await rpc_.Call(kPutBackupRecords, candidate.address, missing.ToMessage());
+    pb::BackupRecords request = missing.ToMessage();
+    *request.mutable_node_start() = candidate.start;
+    const auto response = co_await rpc_.Call(kPutBackupRecords, candidate.address, request);
     target.put_status = response ? Status() : std::unexpected(response.error());
     if (!response && response.error().code != ErrorCode::kStale) RecordFailure(candidate);
     put_finished_.NotifyAll();

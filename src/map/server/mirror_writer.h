@@ -38,6 +38,7 @@ class MirrorWriter {
     InstanceId instance_id;
     std::string name;
     Address address;
+    pb::NodeStart start;
   };
 
   struct Target {

@@ -6,12 +6,12 @@
 namespace epochfs {
 namespace {
 
-constexpr int kMaxStartCount = 8;  // Of each node in the map.
+constexpr int kMaxStartCount = 32;  // Of each node in the map.
 
 void RecordStart(const pb::StartStorageNodeRequest& request, pb::NodeInfo& node) {
   auto& starts = *node.mutable_starts();
   if (!starts.empty() && starts.rbegin()->start_id() == request.start_id()) return;  // A retry.
-  if (starts.size() >= kMaxStartCount) starts.erase(starts.begin());
+  while (starts.size() >= kMaxStartCount) starts.erase(starts.begin());
   pb::NodeStart& start = *starts.Add();
   start.set_boot_count(request.boot_count());
   start.set_start_id(request.start_id());
