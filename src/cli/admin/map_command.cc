@@ -42,8 +42,11 @@ Task<Status> RunRestore(SystemRuntime& runtime, const MapArguments& arguments) {
     }
   }
   CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(arguments.config_path));
-  for (const Address& address : config.GetAddresses(NodeRole::kStorage))
-    request.add_storage_addresses(address);
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != NodeRole::kStorage) continue;
+    request.add_storage_names(node.name);
+    request.add_storage_addresses(node.address);
+  }
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await connection.map_service().Call(kRestoreState, request,
                                                              kRestoreTimeout, kRestoreTimeout / 2));

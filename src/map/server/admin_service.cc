@@ -136,7 +136,12 @@ Task<Result<pb::AddShardsResponse>> AdminService::AddShards(const CallContext& /
       editor.AddShard();
       editor.EditShard(shard_id).set_creation_epoch(editor.next_epoch());
       editor.EditShard(shard_id).set_creation_request_id(request.request_id());
-      committer_.EditManifest(shard_id);
+      // A restore may have discarded a shard with this id, whose manifest etcd or a mirror still
+      // has. That restore has raised the epoch above the manifest's change_count.
+      pb::ShardManifest& manifest = committer_.EditManifest(shard_id);
+      const uint64_t change_count = std::max(manifest.change_count(), editor.next_epoch());
+      manifest.Clear();
+      manifest.set_change_count(change_count);
     }
     rpc_.runtime().ReachTracePoint("shard_addition.requested");
   }

@@ -52,21 +52,29 @@ Task<> QueryMirrors(RpcClient rpc, std::vector<Address> addresses,
 
 // A record was acknowledged by three nodes, so two may be silent. An answer from an empty, old or
 // damaged disk, or from another node at the same address, says nothing about the node's records.
-Status CheckEnoughAnswers(const ClusterMap& map, std::span<const pb::BackupRecords> mirrors) {
-  std::vector<std::string_view> silent_names;
+// `map` may be outdated, so a configured node counts even if `map` lacks it or has it as lost.
+Status CheckEnoughAnswers(const pb::RestoreRequest& request, const ClusterMap& map,
+                          std::span<const pb::BackupRecords> mirrors) {
+  absl::btree_set<std::string> silent_names(request.storage_names().begin(),
+                                            request.storage_names().end());
   for (const auto& [node_id, node] : map.nodes()) {
     const bool has_answered = std::ranges::any_of(mirrors, [&](const pb::BackupRecords& mirror) {
       const pb::MirrorDisk& disk = mirror.disk();
       return disk.node_name() == node.name() && disk.disk_id() == node.disk_id() &&
              disk.boot_count() >= node.boot_count();
     });
-    if (!node.is_lost() && !has_answered) silent_names.emplace_back(node.name());
+    if (has_answered) {
+      silent_names.erase(node.name());
+    } else if (!node.is_lost()) {
+      silent_names.insert(node.name());
+    }
   }
   if (silent_names.size() < kReplicaCount) return {};
   return MakeError(
       ErrorCode::kBusy,
       "the storage nodes {} supplied no current copy of the map, so the newest state may "
-      "be missing; start those that are stopped, with their latest disks. If their "
+      "be missing; start those that are stopped, with their latest disks, and delete retired ones "
+      "from epochfs.toml. If their "
       "disks were full, damaged or lost, pass --force to accept the loss of data",
       fmt::join(silent_names, ", "));
 }
@@ -174,7 +182,7 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
       if (queried.insert(node.address()).second) addresses.push_back(node.address());
     }
   } while (!addresses.empty());
-  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(state.map, mirrors));
+  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(request, state.map, mirrors));
   CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
   CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(),
