@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <numeric>
 #include <vector>
@@ -106,14 +107,17 @@ uint64_t UsageTracker::EstimateReplicaBytes(GroupId group_id, const ReportedGrou
   const auto is_up_to_date = [&](NodeId node_id) {
     return group->HasTrustedMember(node_id) && map_->FindNode(node_id)->is_up();
   };
-  uint64_t total_bytes = 0;
+  std::array<uint64_t, kReplicaCount> member_bytes{};
+  size_t report_count = 0;
   uint64_t max_bytes = 0;
   for (const auto& [node_id, size_bytes] : reported.node_bytes) {
-    if (is_up_to_date(node_id)) total_bytes += size_bytes;
+    if (is_up_to_date(node_id)) member_bytes[report_count++] = size_bytes;
     max_bytes = std::max(max_bytes, size_bytes);
   }
   const uint64_t member_count = std::ranges::count_if(group->node_ids, is_up_to_date);
-  return member_count == 0 ? kReplicaCount * max_bytes : kReplicaCount * total_bytes / member_count;
+  // The lower median ignores a member that still has the segments deleted during its outage.
+  std::ranges::sort(member_bytes, std::greater());
+  return kReplicaCount * (member_count == 0 ? max_bytes : member_bytes[member_count / 2]);
 }
 
 const pb::StorageReport& UsageTracker::GetReport(NodeId node_id) const {
@@ -192,6 +196,11 @@ uint64_t UsageTracker::GetBytesBelowQuota(const pb::PoolInfo& pool) const {
 
 // True if full nodes, and not failed ones, are why fewer than three failure domains have space.
 bool UsageTracker::AreNodesExhausted(const ClusterMap& map, PoolId pool_id) const {
+  const auto has_data_space = [](const pb::NodeInfo& node) {
+    return node.membership() == pb::NodeInfo::IN && !node.is_lost() && !node.is_full();
+  };
+  if (pool_id == PoolId::kData && CountFailureDomains(map, has_data_space) >= kReplicaCount)
+    return false;
   const auto is_in_service = [](const pb::NodeInfo& node) {
     return node.is_up() && node.membership() == pb::NodeInfo::IN;
   };

@@ -16,8 +16,9 @@ namespace {
 
 constexpr Duration kEpochPersistInterval = 30s;
 
+// The label keeps a file with a damaged separator from parsing as one number.
 std::string FormatEpochFile(uint64_t epoch) {
-  return fmt::format("{} {:08x}\n", epoch, ComputeCrc32c(std::to_string(epoch)));
+  return fmt::format("{} crc32c={:08x}\n", epoch, ComputeCrc32c(std::to_string(epoch)));
 }
 
 // Releases before 0.2.0 wrote no checksum.
