@@ -12,3 +12,6 @@ to their lists. The address is in the error's text because an RPC error has no o
 that it knows.
 
 **Test.** `test_map_server_addition.py` fails without the fix. **Cost:** none.
+
+**Still open:** a process whose known map servers have all moved. A leader could announce itself to the nodes in its map. That was not built:
+a clone of the cluster has the same keys and node addresses in its map, so its leader would attract the original's nodes.
