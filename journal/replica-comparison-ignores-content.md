@@ -19,3 +19,6 @@ the only right copy after an erased member has copied from the foreign disk.
 **Tests.** `test_periodic_comparison_finds_different_content` and `RepairTest.StatusWarnsWhileReplicasHaveDifferentContent`.
 
 **Cost.** A scrub reads each replica twice, sends one request for each segment, and also runs after each restart.
+
+**An error of the test.** `test_fsck_finds_replicas_with_different_content` failed in 2 of 28 runs. It needs a segment with the same id and random group
+in both copies, which 20 files lack with a probability of about 7%. It now writes 100.

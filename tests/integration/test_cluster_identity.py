@@ -305,7 +305,8 @@ def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) 
     node_directory = cluster.directory / "nodes"
     base_directory = shutil.copytree(node_directory, cluster.directory / "base-nodes")
     cluster.start_all()
-    for index in range(FILE_COUNT):  # Each session takes an id, so the files get odd and even ones.
+    file_count = 100  # One file in eight gets the same segment id and group in both copies.
+    for index in range(file_count):  # Each session takes an id, so the files get odd and even ones.
         write_files(cluster, "old", range(index, index + 1))
     cluster.stop_all()
     old_directory = node_directory.rename(cluster.directory / "old-nodes")
@@ -317,7 +318,7 @@ def test_fsck_finds_replicas_with_different_content(unstarted_cluster: Cluster) 
         lambda: cluster.run("map", "restore", check=False).returncode == 0, "the map is restored"
     )
     restart_all(cluster)
-    write_files(cluster)
+    write_files(cluster, indexes=range(file_count))
     (old_directory / "storage-0/adopt-disk").touch()
     start_with_disk(cluster, "storage-0", old_directory)
     cluster.run("status", "--wait")
