@@ -18,9 +18,18 @@ chunks of 4 MiB while it is sent. No format changes, because recovery already dr
 
 **Tests.** `test_mount_large_writes.py`, whose full pool and stall cases failed before, and `lazy_write_test.cc`.
 
-**Cost.** Up to 256 MiB more memory; one write of 2 GiB peaked at 58 MiB resident. Each AIO write of 256 bytes or more reads its whole batch.
+**Cost.** Up to 256 MiB more memory; one write of 2 GiB peaked at 58 MiB resident. Each AIO write of 768 KiB or more reads its whole batch.
 Another client's `stat` waits for the whole write, as for any write in flight: 13 s for 2 GiB on a loaded machine. Lazy writes that
 stall after their first chunk, 16 or more at once, still delay other lazy writes.
+
+## Two faults of this fix
+
+An independent test of it, by a model, found both.
+
+- **Batches of small AIO writes took quadratic time:** 14 s instead of 0.25 s for 1,024 appends, because each read its whole batch. An atomic AIO write
+  now has at most 32 buffers, so a request below 768 KiB needs no inspection. `test_small_aio_writes_do_not_inspect_their_batch` counts the mount's reads.
+- **A lazy write applied in part beside page faults on its file.** A fault took a new page grant before the write had its stream. New grants now wait
+  for the write (`test_uncopied_write_beyond_a_quota_has_no_effect_beside_page_faults`, which failed before).
 
 ## The attempt for io_uring failed
 

@@ -15,6 +15,8 @@ namespace {
 
 // Another thread of the caller can hold its address space lock while it waits for this write.
 constexpr Duration kMemoryReadTimeout = 5s;
+// With more, even a small request could be split, and each would have to read its whole batch.
+constexpr uint64_t kMaxAioBufferCount = 32;
 
 bool HasOneBuffer(const SystemCall& call) {
   return call.number == SYS_write || call.number == SYS_pwrite64;
@@ -44,6 +46,8 @@ std::vector<BufferList> ListAioWrites(pid_t thread_id, InodeId inode, const Syst
   std::vector<BufferList> writes;
   for (const iocb& write : ReadAioRequests(thread_id, call)) {
     const bool is_vector = write.aio_lio_opcode == IOCB_CMD_PWRITEV;
+    // Its first request may have had no inspection, so `transfer` may continue it.
+    if (is_vector && write.aio_nbytes > kMaxAioBufferCount) return {};
     const bool may_append =
         (transfer.open_flags & O_APPEND) != 0 || (write.aio_rw_flags & RWF_APPEND) != 0;
     if ((!is_vector && write.aio_lio_opcode != IOCB_CMD_PWRITE) ||
@@ -52,8 +56,7 @@ std::vector<BufferList> ListAioWrites(pid_t thread_id, InodeId inode, const Syst
       continue;
     }
     writes.push_back(is_vector
-                         ? ReadProcessArray<iovec>(thread_id, write.aio_buf,
-                                                   std::min<uint64_t>(write.aio_nbytes, IOV_MAX))
+                         ? ReadProcessArray<iovec>(thread_id, write.aio_buf, write.aio_nbytes)
                          : BufferList{{std::bit_cast<void*>(write.aio_buf), write.aio_nbytes}});
   }
   return writes;
@@ -80,7 +83,7 @@ std::optional<BufferList> FindAioBuffers(pid_t thread_id, std::vector<BufferList
 }  // namespace
 
 uint64_t GetMaxBufferCount(const SystemCall& call) {
-  if (call.type == SystemCall::Type::kAio) return IOV_MAX;
+  if (call.type == SystemCall::Type::kAio) return kMaxAioBufferCount;
   if (call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2)
     return std::min<uint64_t>(static_cast<uint32_t>(call.arguments[2]), IOV_MAX);
   return HasOneBuffer(call) ? 1 : 0;

@@ -14,7 +14,7 @@ namespace epochfs::fuse {
 
 using BufferList = std::vector<iovec>;
 
-// Returns the most buffers that one write of `call` can have: 0 if it writes none of its caller.
+// Returns the most buffers of an atomic write in `call`: 0 if it writes none of its caller.
 uint64_t GetMaxBufferCount(const SystemCall& call);
 uint64_t GetBufferListSize(const BufferList& buffers);
 

@@ -160,6 +160,31 @@ def test_uncopied_write_applies_once_and_keeps_stores(cluster: Cluster) -> None:
     assert hash((second / "file").read_bytes()) == hash(b"new" + data)
 
 
+def test_uncopied_write_beyond_a_quota_has_no_effect_beside_page_faults(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    script = """
+import mmap
+mapping = mmap.mmap(0, 1)
+print(mapping[0], flush=True)
+while True:
+    mapping[0] = 1
+"""
+    first, second = mounted_directories
+    shared_cluster.run("quota", "set", first.name, "--bytes", 8 * MIB)
+    with open(first / "file", "w+b", buffering=0) as file:
+        file.write(b"x")
+        command = [sys.executable, "-c", script]
+        with subprocess.Popen(command, stdin=file, stdout=subprocess.PIPE) as mapper:
+            try:
+                assert mapper.stdout and mapper.stdout.readline()
+                with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
+                    file.write(bytes(UNCOPIED_SIZE))
+            finally:
+                mapper.kill()
+    assert (second / "file").stat().st_size == 1
+
+
 def test_count_of_an_uncopied_write_is_exact_before_an_unreadable_page(
     mounted_directories: Directories,
 ) -> None:
@@ -182,6 +207,21 @@ def test_aio_batch_with_equal_prefixes_applies_each_write_once(
         counts = run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), list(zip(buffers, offsets)), flags)
     assert counts == list(map(len, buffers))
     assert hash((second / "file").read_bytes()) == hash(b"".join(buffers))
+
+
+def test_small_aio_writes_do_not_inspect_their_batch(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    io_path = Path(f"/proc/{mount.process.pid}/io")
+    if not io_path.exists():
+        pytest.skip("the kernel has no I/O accounting")
+
+    def get_read_count() -> int:
+        return int(io_path.read_text().split("syscr:")[1].split()[0])
+
+    with open(mount / "file", "ab") as file:
+        initial_count = get_read_count()
+        run_aio_batch(IOCB_CMD_PWRITE, file.fileno(), [(bytearray(4096), 0)] * 256, flags=0)
+        assert get_read_count() - initial_count < 256 * 256
 
 
 def test_stalled_large_writes_delay_no_other_file(cluster: Cluster) -> None:

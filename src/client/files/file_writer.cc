@@ -82,7 +82,12 @@ Task<bool> FileWriter::TryClosePageStream(InodeId inode_id) {
 Task<Result<uint64_t>> FileWriter::WriteWithinQuota(const OpenFile& file, const Credentials& writer,
                                                     std::optional<uint64_t> offset, WriteData data,
                                                     WriteCondition condition) {
-  if (data.is_lazy()) co_await TryClosePageStream(file.inode().id);
+  PendingOperations::Guard lazy_write;
+  if (data.is_lazy()) {
+    lazy_write = lazy_writes_.Begin(ToInteger(file.inode().id));
+    co_await file.inode().write_mutex.Acquire();  // Waits for a page stream that is being opened.
+    co_await TryClosePageStream(file.inode().id);
+  }
   const Result<uint64_t> result = co_await TryWrite(file, writer, offset, data, condition);
   if (!HasErrorCode(result, ErrorCode::kQuotaExceeded)) co_return result;
   // The end of a page grant frees the quota that is reserved for loaded holes without a store.
@@ -135,6 +140,11 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
     Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
     if (HasPageGrant(inode_id)) co_return {};
     const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+    if (!stream && lazy_writes_.Contains(ToInteger(inode_id))) {
+      permit.reset();
+      co_await lazy_writes_.WaitForEnd(ToInteger(inode_id), ToInteger(inode_id));
+      continue;
+    }
     if (!stream) {
       const uint64_t shared_change_count = file->inode().shared_change_count;
       CO_ASSIGN_OR_RETURN(const UsedStream used, co_await OpenStream(*file, &release_pages));

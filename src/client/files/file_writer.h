@@ -100,6 +100,7 @@ class FileWriter {
   absl::btree_map<InodeId, std::shared_ptr<FileStream>> streams_;
   absl::btree_set<InodeId> unclosed_files_;  // Open for writing, and their stream is closed.
   PendingOperations close_reports_;          // The CloseFile requests. The keys are inode ids.
+  PendingOperations lazy_writes_;            // Each prevents a new page grant on its inode.
   TaskScope closing_streams_;
 };
 

@@ -69,7 +69,7 @@ def check_aio_result(result: int) -> int:
 def get_aio_context(thread_id: int) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
     """Return libaio and the context of `thread_id`, which lasts until the process exits."""
     libaio, context = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p()
-    check_aio_result(libaio.io_setup(64, ctypes.byref(context)))
+    check_aio_result(libaio.io_setup(256, ctypes.byref(context)))
     return libaio, context
 
 
