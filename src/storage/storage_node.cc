@@ -181,6 +181,7 @@ class NodeInstance {
     service_.MarkDiskAdopted();
     const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
     const NodeStarts earlier_starts = node == nullptr ? NodeStarts() : node->starts();
+    if (node == nullptr) disk_identity_.ClearStart();  // The map will not list a removed node's.
     const bool is_reindexed = is_index_rebuild && !store_.may_have_lost_records() &&
                               node != nullptr && disk_identity_.IsCurrent(*node);
     CO_ASSIGN_OR_RETURN(const bool is_disk_intact,

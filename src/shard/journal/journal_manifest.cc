@@ -68,7 +68,9 @@ Task<Result<PreviousWriter>> JournalManifest::TakeOver(Salvage salvage) {
       continue;
     }
     recovery_start_time_.reset();
-    AddTakeover(FindTakeover(body.image().takeovers(), UINT64_MAX).sequence() + 1);
+    // A salvaged replica's takeover may be earlier or later than the manifest's last one.
+    AddTakeover(1 + std::max(FindTakeover(body.image().takeovers(), UINT64_MAX).sequence(),
+                             FindTakeover(takeovers_, UINT64_MAX).sequence()));
     writer_.runtime().ReachTracePoint("shard.journal_recovered");
     co_await Commit(checkpoint_, begin_offset_);
     writer_.runtime().ReachTracePoint("shard.takeover_committed");
