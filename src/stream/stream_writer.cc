@@ -1,12 +1,14 @@
 #include "stream/stream_writer.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <list>
 
 #include "base/checksum.h"
 #include "base/metrics.h"
+#include "map/accepted_loss.h"
 #include "map/cluster_map.h"
 #include "runtime/for_each.h"
 #include "stream/segment_appender.h"
@@ -81,6 +83,7 @@ class StreamWriter::Impl {
     write.sequence = ++last_sequence_;
     write.mtime_ns = mtime_ns;
     write.extents.resize((data.size() + kMaxRecordSize - 1) / kMaxRecordSize);
+    pending->group_versions.resize(write.extents.size());
     pending->remaining_part_count = write.extents.size();
     pending_writes_.emplace_hint(pending_writes_.end(), write.sequence, pending);
     if (!data.is_lazy()) EnqueueParts(write, offset, /*start=*/0, data.bytes(), space_class);
@@ -166,7 +169,8 @@ class StreamWriter::Impl {
 
  private:
   struct PendingWrite {
-    StreamWrite write;  // With one extent for each part.
+    StreamWrite write;                                // With one extent for each part.
+    absl::InlinedVector<uint64_t, 1> group_versions;  // One for each extent.
     size_t remaining_part_count = 0;
     Condition finished;
   };
@@ -259,7 +263,7 @@ class StreamWriter::Impl {
 
   Status RunStep() {
     for (OpenSegment& segment : segments_) CollectDurableRecords(segment.appender);
-    AcknowledgeWrites();
+    RETURN_IF_ERROR(AcknowledgeWrites());
     for (OpenSegment& segment : segments_) {
       SegmentAppender& appender = segment.appender;
       if (!appender.has_pending_records()) continue;
@@ -293,6 +297,7 @@ class StreamWriter::Impl {
       extent.set_segment_id(appender.grant().segment_id());
       extent.set_group_id(appender.grant().group_id());
       extent.set_segment_offset(record.segment_offset);
+      pending.group_versions[record.header.part_index()] = appender.grant().group_version();
       --pending.remaining_part_count;
       if (pending.write.extents.size() > kMaxInFlightBytes / kMaxRecordSize)
         progress_deadline_ = storage_.runtime().GetDeadline(kProgressTimeout);
@@ -301,13 +306,27 @@ class StreamWriter::Impl {
     }
   }
 
-  void AcknowledgeWrites() {
+  // A record or commit whose writer_epoch follows a loss tells recovery that no later acknowledged
+  // write is lost. But a later write can have become durable earlier, in the lost group.
+  Status CheckNotLost(const PendingWrite& pending) const {
+    for (size_t index = 0; index < pending.group_versions.size(); ++index) {
+      const uint32_t group_id = pending.write.extents[index].group_id();
+      if (!MayHaveLostFileData(storage_.map(), group_id, pending.group_versions[index])) continue;
+      return MakeError(ErrorCode::kIo, "a loss in group_id={} was accepted during the write",
+                       group_id);
+    }
+    return {};
+  }
+
+  Status AcknowledgeWrites() {
     while (!pending_writes_.empty() && pending_writes_.begin()->second->remaining_part_count == 0) {
+      RETURN_IF_ERROR(CheckNotLost(*pending_writes_.begin()->second));
       ++acknowledged_sequence_;
       duplicated_bytes_ = 0;
       pending_writes_.begin()->second->finished.NotifyAll();
       pending_writes_.erase(pending_writes_.begin());
     }
+    return {};
   }
 
   Duration GetResendTimeout(const OpenSegment& segment) const {

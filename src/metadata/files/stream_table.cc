@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "map/accepted_loss.h"
 #include "map/segment_grant.h"
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/unclosed_files.h"
@@ -168,14 +169,9 @@ Result<pb::StoredStream> StreamTable::LoadStream(Transaction& transaction, Strea
 
 bool StreamTable::MayHaveLostWrites(const pb::StoredStream& stream, const ClusterMap& map) {
   if (stream.capability() != pb::CAPABILITY_EXCLUSIVE_WRITE) return false;
-  for (const pb::AcceptedLoss& loss : map.pool(PoolId::kData).accepted_losses()) {
-    for (const pb::SegmentGrant& segment : stream.segments()) {
-      if (segment.group_id() == loss.group_id() && segment.group_version() < loss.group_version()) {
-        return true;
-      }
-    }
-  }
-  return false;
+  return std::ranges::any_of(stream.segments(), [&](const pb::SegmentGrant& segment) {
+    return MayHaveLostFileData(map, segment.group_id(), segment.group_version());
+  });
 }
 
 Status StreamTable::CheckSpace() const {

@@ -1,6 +1,7 @@
 // What a dead writer's file reads as after `node accept-loss`.
 #include "client_fixture.h"
 #include "map/map_methods.h"
+#include "stream/stream_writer.h"
 
 namespace epochfs {
 namespace {
@@ -99,6 +100,35 @@ TEST_F(AcceptedLossTest, WriteBetweenTwoLostWritesIsUnreadable) {
   std::erase(lost_nodes, other_nodes_.front());
   EraseAndAcceptLoss(lost_nodes);
   EXPECT_EQ(Read(0, 5).value_or("error"), "error");
+}
+
+// The second write is durable on other_nodes_, but waits for the first, which ends its segment.
+TEST_F(AcceptedLossTest, WriteThatIsLostBeforeItsAcknowledgementFails) {
+  const std::string block(kMiB, 'b');
+  for (uint64_t size = kMiB; size < StreamWriterOptions().segment_size; size += kMiB)
+    ASSERT_OK(Write(first_, file_, kFileSize, block));
+  SimulatedProcess& process = cluster_.GetClientProcess(first_);
+  simulator_.network().Partition(process, *written_nodes_.front());
+  std::optional<Result<uint64_t>> first_result;
+  std::optional<Result<uint64_t>> second_result;
+  process.Spawn([&]() -> Task<> {
+    first_result = co_await first_.Write(file_, 2 * kMiB, Bytes::FromString(block));
+  });
+  process.Spawn([&]() -> Task<> {
+    second_result = co_await first_.Write(file_, 0, Bytes::FromString("newer"));
+  });
+  simulator_.RunFor(100ms);
+  simulator_.network().Isolate(process);
+  EraseAndAcceptLoss(other_nodes_);
+  ASSERT_FALSE(first_result);
+  simulator_.network().Heal();
+  simulator_.network().Partition(process, *written_nodes_.front());
+  while (!second_result) simulator_.RunFor(1ms);
+  cluster_.CrashClient(first_);
+  EXPECT_OK(first_result.value());
+  EXPECT_EQ(Read(2 * kMiB, 1), "b");
+  EXPECT_EQ(Read(0, 5), *second_result ? "newer" : kMarker.substr(0, 5));
+  EXPECT_TRUE(HasErrorCode(*second_result, ErrorCode::kIo));
 }
 
 TEST_F(AcceptedLossTest, ScatteredWritesMakeOnlyTheirOwnBytesReadable) {
