@@ -150,6 +150,22 @@ def test_accepted_loss_of_a_write_gives_no_zeros(unstarted_cluster: Cluster) -> 
             assert path.read_bytes() == file.pread(8, 0) == b"\0OS\0kept"
 
 
+def test_accepting_a_file_with_a_lost_record_fails(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--metadata-servers", 1, "--storage-nodes", 3)
+    with Client(cluster.config_path) as client, client.open("/log", "wb") as file:
+        file.write(b"lost")
+    names = cluster.list_node_names("storage")
+    cluster.kill_nodes(*names)
+    lose_disks_and_accept(cluster, names)
+    result = cluster.run("fsck", "--accept-loss", "/log", check=False)
+    assert result.returncode != 0
+    assert "still unreadable at offset=0 length=4" in result.stderr
+    with Client(cluster.config_path) as client, client.open_raw("/log", os.O_WRONLY) as raw_file:
+        raw_file.pwrite(b"kept", 0)
+    cluster.run("fsck", "--accept-loss", "/log")
+
+
 def test_accepted_loss_of_a_last_write_gives_no_older_bytes(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all("--storage-nodes", 3)

@@ -1,4 +1,6 @@
 // `epochfs fsck`
+#include <fcntl.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/size.h"
@@ -67,6 +69,25 @@ void PrintReport(const FsckReport& report, uint64_t rollback_count, bool is_json
   }
 }
 
+// Fails if `file` refers to a lost record, which no acceptance makes readable.
+Task<Status> ReadAllExtents(Client& client, FileHandle file, const std::string& path) {
+  constexpr uint64_t kReadSize = 8 * kMiB;
+  CO_ASSIGN_OR_RETURN(const auto extents, co_await client.ListExtents(file));
+  for (const pb::Extent& extent : extents) {
+    for (uint64_t position = 0; position < extent.length(); position += kReadSize) {
+      const uint64_t offset = extent.offset() + position;
+      const uint64_t length = std::min(kReadSize, extent.length() - position);
+      const auto data = co_await client.Read(file, offset, length);
+      if (data) continue;
+      co_return MakeError(ErrorCode::kIo,
+                          "{:?} is still unreadable at offset={} length={}: {}; restore the file, "
+                          "or overwrite its lost records",
+                          path, offset, length, data.error().message);
+    }
+  }
+  co_return {};
+}
+
 Task<Status> AcceptLostWrites(AdminConnection& connection, Client& client,
                               const FsckArguments& arguments) {
   const Credentials root;
@@ -84,7 +105,12 @@ Task<Status> AcceptLostWrites(AdminConnection& connection, Client& client,
   const RpcClient rpc = connection.rpc();
   CO_RETURN_IF_ERROR(co_await CallShard(rpc, client.map_follower(), shard_id, kAcceptLostWrites,
                                         request, {.timeout = kAcceptanceTimeout}));
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened_file,
+                      co_await client.Open(root, InodeId{file->inode()}, O_RDONLY));
+  const Status status =
+      co_await ReadAllExtents(client, opened_file.handle, arguments.accepted_path);
+  CO_RETURN_IF_ERROR(client.Close(opened_file.handle));
+  co_return status;
 }
 
 Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments) {
