@@ -98,6 +98,8 @@ class Transaction {
   pb::Caller& caller() { return caller_; }
   // States, before its admission, that the body deletes file data although it has no UNLINK record.
   virtual void DeclareDataRemoval() = 0;
+  // The same, if the record may be larger than the data and the file keeps most of its bytes.
+  virtual void DeclareSmallDataRemoval() = 0;
   // Journals that the feed no longer needs the journal for the records through `last_record`.
   virtual void ReleaseFeedRecords(uint64_t last_record) = 0;
   // Delays the outcome until every earlier transaction is acknowledged. A body calls it if it reads

@@ -66,7 +66,15 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   if (is_resized) RETURN_IF_ERROR(editor.SetSize(changes.size()));
   RETURN_IF_ERROR(editor.PunchHole(changes.hole_offset(), changes.hole_length()));
   editor.FlushChanges();
-  if (attributes.allocated_bytes() < old_allocated_bytes) transaction.DeclareDataRemoval();
+  if (attributes.allocated_bytes() < old_allocated_bytes) {
+    constexpr uint64_t kMinRemovalBytes = 4 * kKiB;  // Far above the size of its feed record.
+    const uint64_t removed_bytes = old_allocated_bytes - attributes.allocated_bytes();
+    if (removed_bytes >= std::min(kMinRemovalBytes, attributes.allocated_bytes())) {
+      transaction.DeclareDataRemoval();
+    } else {
+      transaction.DeclareSmallDataRemoval();
+    }
+  }
   compactor_.ScheduleIfFragmented(inode);
   return {};
 }

@@ -29,19 +29,21 @@ Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
     return state.is_journal_at_limit && state.is_compaction_overdue ? Admission::kWaitForCheckpoint
                                                                     : Admission::kAdmit;
   }
-  if (kind == ChangeKind::kRepeatable) {
-    if (state.is_metadata_pool_full) {
-      return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
-    }
-    if (state.is_feed_pool_full || (state.is_feed_at_limit && state.is_archive_refused)) {
-      return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
-    }
-    if (state.is_feed_at_limit) return Admission::kWaitForArchive;
+  const bool is_repeatable = kind == ChangeKind::kRepeatable;
+  if (is_repeatable && state.is_metadata_pool_full) {
+    return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
   }
+  const bool needs_archive =
+      state.is_feed_at_limit && (is_repeatable || kind == ChangeKind::kSmallDataRemoval);
+  if ((is_repeatable && state.is_feed_pool_full) || (needs_archive && state.is_archive_refused)) {
+    return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
+  }
+  if (needs_archive) return Admission::kWaitForArchive;
   if (!state.is_journal_at_limit) return Admission::kAdmit;
   if (!state.is_checkpoint_refused) return Admission::kWaitForCheckpoint;
   // The rest of the journal's reserve is for reads, and for what makes the checkpoint fit.
-  if (kind == ChangeKind::kDataRemoval) return Admission::kAdmit;
+  if (kind == ChangeKind::kDataRemoval || kind == ChangeKind::kSmallDataRemoval)
+    return Admission::kAdmit;
   return MakeError(ErrorCode::kNoSpace, "the metadata pool has no space for a checkpoint");
 }
 

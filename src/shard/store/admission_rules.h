@@ -22,6 +22,8 @@ enum class ChangeKind : uint8_t {
   // Starts a copy that frees file data, and has no record. It can fail and be repeated, so the
   // journal limit applies.
   kReclamation,
+  // Deletes a few bytes of a file, so only the file's byte count bounds these.
+  kSmallDataRemoval,
 };
 
 ChangeKind ClassifyChange(const pb::FeedRecord& record);

@@ -120,8 +120,7 @@ Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
       state_.counters.allocated_id_count() > kMaxIdCount && IsCreation(record)) {
     return MakeError(ErrorCode::kNoSpace, "the shard has used its {} ids", kMaxIdCount);
   }
-  RETURN_IF_ERROR(
-      ReserveSpace(is_data_removal_ ? ChangeKind::kDataRemoval : ClassifyChange(record)));
+  RETURN_IF_ERROR(ReserveSpace(declared_kind_.value_or(ClassifyChange(record))));
   if (!record.has_caller()) *record.mutable_caller() = caller();
   state_.feed.AddRecord(record);
   has_writes_ = true;

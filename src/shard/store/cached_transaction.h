@@ -59,11 +59,12 @@ class CachedTransaction final : private Transaction {
   uint64_t GetFirstUnissuedId() override;
   Status AddFeedRecord(pb::FeedRecord record) override;
   Status ReserveSpace() override {
-    return ReserveSpace(is_data_removal_ ? ChangeKind::kDataRemoval : ChangeKind::kRepeatable);
+    return ReserveSpace(declared_kind_.value_or(ChangeKind::kRepeatable));
   }
   Status ReserveOverwriteSpace() override { return ReserveSpace(ChangeKind::kOverwrite); }
   Status ReserveReclamationSpace() override { return ReserveSpace(ChangeKind::kReclamation); }
-  void DeclareDataRemoval() override { is_data_removal_ = true; }
+  void DeclareDataRemoval() override { declared_kind_ = ChangeKind::kDataRemoval; }
+  void DeclareSmallDataRemoval() override { declared_kind_ = ChangeKind::kSmallDataRemoval; }
   void ReleaseFeedRecords(uint64_t last_record) override;
   Result<std::optional<std::string_view>> Peek(Partition partition, std::string_view key) override;
   void AddPeekBarrier() override {
@@ -84,7 +85,7 @@ class CachedTransaction final : private Transaction {
   size_t initial_batch_size_;
   FeedJournal::Savepoint feed_savepoint_;
   bool has_writes_ = false;
-  bool is_data_removal_ = false;
+  std::optional<ChangeKind> declared_kind_;
   std::optional<SpaceState> space_state_;  // Excludes this run, which must not wait for itself.
   absl::InlinedVector<std::move_only_function<void()>, 8> effects_;
   TransactionOutcome outcome_;

@@ -83,6 +83,7 @@ class MapTransaction final : public Transaction {
   Status ReserveOverwriteSpace() override { return {}; }
   Status ReserveReclamationSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
+  void DeclareSmallDataRemoval() override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }
   void DependOnEarlierWrites() override { abort(); }
   void DeferWrites() override {}

@@ -241,6 +241,38 @@ TEST_F(StoppedConsumerTest, RenameThatIsRefusedAfterItsPreparationNeverApplies) 
   for (const std::string& path : renamed_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
 }
 
+// Each truncation frees one byte, and adds a record.
+TEST_F(StoppedConsumerTest, SmallTruncationsDoNotExhaustTheReserve) {
+  FillDataPool();
+  RenameUntilRefused();
+  uint64_t truncation_count = 0;
+  TaskScope truncators;
+  for (size_t index = 0; index < 32; ++index) {
+    truncators.Spawn([&, index]() -> Task<> {
+      const pb::Attributes file = (co_await StatPath(client, data_paths[index])).value();
+      pb::AttributeChanges changes;
+      for (uint64_t size = file.size(); size-- > 0; ++truncation_count) {
+        changes.set_size(size);
+        const auto result =
+            co_await client.SetAttributes(GetSuperuser(), InodeId{file.inode()}, changes);
+        if (HasErrorCode(result, ErrorCode::kNoSpace)) break;
+        CO_ASSERT_OK(result);
+      }
+      changes.set_size(changes.size() / 2);
+      EXPECT_OK(co_await client.SetAttributes(GetSuperuser(), InodeId{file.inode()}, changes));
+    });
+  }
+  for (uint64_t old_count = UINT64_MAX;
+       std::exchange(old_count, truncation_count) != truncation_count;) {
+    simulator.RunFor(1min);
+  }
+  ASSERT_TRUE(truncators.empty()) << "the shard stopped at truncation_count=" << truncation_count;
+  RestartMetadataServers();
+  ExpectReadFromNewClient();
+  for (const std::string& path : data_paths) ASSERT_OK(simulator.Run(UnlinkPath(client, path)));
+  ExpectWritesAfterDeregistration();
+}
+
 TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
   pb::SetPoolQuotaRequest quota;
   quota.set_pool_id(ToInteger(PoolId::kFeed));
