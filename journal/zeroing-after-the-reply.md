@@ -32,6 +32,8 @@ It costs a page stream if the file is open with `O_RDWR`, and has loaded pages o
 
 The first version repeated the release without a limit. Two mounts that truncated and stored continuously then waited up to 9.8 s instead of 2.8 s, and one was evicted.
 It now repeats once, so a further truncation during that second pass can still zero another client's write.
+An independent test of these fixes, by a model, found the same eviction with truncations beside `sendfile`. With the limit, its longest call took 2.1 s.
+Hole punches have no such gap: see `continuous-hole-punches.md`.
 
 ## What remains
 

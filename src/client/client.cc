@@ -264,6 +264,12 @@ bool Client::HasPageGrant(InodeId inode) const {
          supervisor_->instance().file_writer().HasPageGrant(inode);
 }
 
+void Client::StartPageGrantRelease(InodeId inode) {
+  if (!supervisor_->IsInstanceUsable()) return;
+  FileWriter& writer = supervisor_->instance().file_writer();
+  if (writer.ExcludesOtherPages(inode)) writer.CloseStream(inode);
+}
+
 void Client::RecordPageRead(InodeId inode, uint64_t length) {
   if (supervisor_->IsInstanceUsable())
     supervisor_->instance().file_writer().RecordPageRead(inode, length);

@@ -131,6 +131,8 @@ class Client {
   Task<Status> AcquirePageGrant(FileHandle file);
   // Returns whether the grant covers further pages. It may end at any suspension.
   bool HasPageGrant(InodeId inode) const;
+  // Starts to end the grant, if there is one, as a revocation does.
+  void StartPageGrantRelease(InodeId inode);
   // Counts loaded pages against the file's quota, which can end HasPageGrant.
   void RecordPageRead(InodeId inode, uint64_t length);
   // Writes changed pages, up to the file's size, also on a pool that has filled since the grant.

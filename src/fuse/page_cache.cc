@@ -434,25 +434,34 @@ Task<> PageCache::DropOutdatedPages(InodeId inode) {
 Task<PageCache::Guard> PageCache::RetainGrantForHole(InodeId inode, FileHandle handle,
                                                      uint64_t offset, uint64_t length) {
   const bool has_partial_page = (offset | length) % getpagesize() != 0;
-  return RetainGrant(FindFile(inode), has_partial_page ? handle : FileHandle{});
+  return RetainGrant(FindFile(inode), has_partial_page ? handle : FileHandle{},
+                     /*is_truncation=*/false);
 }
 
 Task<PageCache::Guard> PageCache::RetainGrantForTruncation(InodeId inode, uint64_t size) {
   const FilePointer file = FindFile(inode);
   const bool needs_grant = file && kernel_sizes_.MayExceedSize(file->node, size) &&
                            (file->has_read_pages || size % getpagesize() != 0);
-  return RetainGrant(file, needs_grant ? file->GetMappableHandle() : FileHandle{});
+  return RetainGrant(file, needs_grant ? file->GetMappableHandle() : FileHandle{},
+                     /*is_truncation=*/true);
 }
 
-Task<PageCache::Guard> PageCache::RetainGrant(FilePointer file, FileHandle handle) {
+Task<PageCache::Guard> PageCache::RetainGrant(FilePointer file, FileHandle handle,
+                                              bool is_truncation) {
   if (!file) co_return nullptr;
   std::function<Task<Status>()> acquire_grant;
   if (handle != FileHandle{})
     acquire_grant = [=, this] { return client_.AcquirePageGrant(handle); };
-  PendingOperations::Guard retention = co_await file->gate.RetainGrant(std::move(acquire_grant));
+  // A truncation defers the writebacks for which a release waits.
+  const bool should_await_release = acquire_grant && !is_truncation;
+  PendingOperations::Guard retention =
+      co_await file->gate.RetainGrant(std::move(acquire_grant), should_await_release);
   if (!retention) co_return nullptr;
-  co_return std::make_shared<std::pair<FilePointer, PendingOperations::Guard>>(
-      file, std::move(retention));
+  co_return Guard(file.get(), [this, file, retention = std::move(retention)](void*) mutable {
+    retention.reset();
+    // The grant reserves quota for stores, which need a loaded page of a file with O_RDWR.
+    if (!file->has_read_pages || !file->NeedsGrant()) client_.StartPageGrantRelease(file->inode);
+  });
 }
 
 Task<bool> PageCache::MayHaveStoresAfterEnd(InodeId inode) {

@@ -100,8 +100,8 @@ class PageCache {
   FilePointer FindFile(InodeId inode) const;
   Task<Status> CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id);
   Task<> StartRelease(InodeId inode, bool ends_grant = true);
-  // Acquires no grant if `handle` is 0.
-  Task<Guard> RetainGrant(FilePointer file, FileHandle handle);
+  // Acquires no grant if `handle` is 0. The guard's end releases a grant that no mapping needs.
+  Task<Guard> RetainGrant(FilePointer file, FileHandle handle, bool is_truncation);
   void StartTrim();
   Task<> TrimWatch();
   Task<> ScanForActiveReads();

@@ -115,12 +115,15 @@ Task<> PageGate::ReleasePages() {
   changed_.NotifyAll();
 }
 
-Task<PendingOperations::Guard> PageGate::RetainGrant(std::function<Task<Status>()> acquire_grant) {
+Task<PendingOperations::Guard> PageGate::RetainGrant(std::function<Task<Status>()> acquire_grant,
+                                                     bool should_await_release) {
+  if (should_await_release) co_await WaitForReleaseEnd();
   while (release_count_ == 0 && !backend_.HasGrant()) {
     if (!acquire_grant) co_return nullptr;
     // During a truncation, the release of the old grant would wait for the caller's reply.
     const auto status = co_await RunUntil(acquire_grant(), WaitForRelease());
     if (status && !*status) co_return nullptr;
+    if (should_await_release) co_await WaitForReleaseEnd();
   }
   co_return retentions_.Begin(++retention_count_);
 }
@@ -153,7 +156,7 @@ Task<> PageGate::EvictPages(const PageSet& pages) {
     cached_pages_ -= evicted_pages_;
     co_await RunUntil(backend_.DropPages(evicted_pages_), AdmitBlockingReads(stall_delay));
     // Linux 6.12 defers writebacks in parts of fsync, close and other calls, under the inode lock.
-    if (change_count_ == 0) {
+    if (!HasBlockedLockHolder()) {
       co_await WaitForWritebacks();  // The holder waits for these, however long they take.
       co_await RunUntil(backend_.WaitForInodeLock(), WaitForBlockedLockHolder());
     }
@@ -174,7 +177,7 @@ Task<> PageGate::AdmitBlockingReads(Duration& delay) {
 // request.
 Task<> PageGate::WaitForBlockedLockHolder() {
   const TimePoint deadline = runtime_.GetDeadline(kInodeLockTimeout);
-  while (change_count_ == 0 && runtime_.GetTime() < deadline)
+  while (!HasBlockedLockHolder() && runtime_.GetTime() < deadline)
     co_await runtime_.WaitUntil(changed_, deadline);
 }
 
@@ -191,6 +194,13 @@ Task<> PageGate::WaitForWritebacks() {
 
 Task<> PageGate::WaitForRelease() {
   while (release_count_ == 0) co_await changed_.Wait();
+}
+
+Task<> PageGate::WaitForReleaseEnd() {
+  ++waiting_retention_count_;
+  const absl::Cleanup end_wait = [this] { --waiting_retention_count_; };
+  changed_.NotifyAll();
+  while (release_count_ > 0) co_await changed_.Wait();
 }
 
 }  // namespace epochfs::fuse

@@ -70,18 +70,23 @@ class PageGate {
   Task<> ReleasePages();
   // Keeps a grant, even one that is ending, until the result is destroyed and the kernel has zeroed
   // its pages. Without a grant, calls `acquire_grant`, and returns null if that is null or fails.
-  Task<PendingOperations::Guard> RetainGrant(std::function<Task<Status>()> acquire_grant);
+  // The last pass of a release ignores the result. `should_await_release` avoids that by acquiring
+  // the next grant. Its caller must hold the inode lock, and must not defer writebacks.
+  Task<PendingOperations::Guard> RetainGrant(std::function<Task<Status>()> acquire_grant,
+                                             bool should_await_release);
   // Evicts `pages` for another reason than the end of a grant, so reads still need one.
   Task<> DropOutdatedPages(PageSet pages = PageSet(GetPageRange(0)));
 
  private:
   Task<Status> AdmitAccess(PageRange range);
+  bool HasBlockedLockHolder() const { return change_count_ + waiting_retention_count_ > 0; }
   bool HasWriteback(const PageSet& pages) const;
   Task<> EvictPages(const PageSet& pages);
   Task<> AdmitBlockingReads(Duration& delay);
   Task<> WaitForBlockedLockHolder();
   Task<> WaitForWritebacks();
   Task<> WaitForRelease();
+  Task<> WaitForReleaseEnd();
   Task<> WaitForRetentions();
 
   Runtime& runtime_;
@@ -94,6 +99,7 @@ class PageGate {
   uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
   uint32_t release_count_ = 0;
   uint32_t postponed_release_count_ = 0;  // Those in WaitForRetentions.
+  uint32_t waiting_retention_count_ = 0;  // Those in WaitForReleaseEnd.
   uint64_t retention_count_ = 0;          // The last key of retentions_.
   PendingOperations retentions_;
   uint32_t drop_count_ = 0;  // Includes the releases.

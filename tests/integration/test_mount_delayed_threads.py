@@ -273,6 +273,7 @@ def test_delayed_reply_discards_no_store(
         ThreadPoolExecutor() as executor,
     ):
         assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        assert not has_page or run_statement("mapping[0]")  # The truncation then keeps its grant.
         file.truncate(mmap.PAGESIZE if call == "aligned_ftruncate" else 10)
         assert not has_page or run_statement("mapping[0]")
         # A hole punch under a page grant waits for no other mount.
@@ -339,6 +340,16 @@ def get_cached_uid(descriptor: int) -> int:
 def test_change_during_an_extending_copy_reaches_its_kernel(
     cluster: Cluster, size: int, uid: int
 ) -> None:
+    change_during_copy(cluster, size, uid)
+
+
+def change_during_copy(cluster: Cluster, size: int, uid: int) -> int:
+    """Wait until the kernel has `size` and `uid`. Return the cached size at the copy's return."""
+
+    def copy_and_get_cached_size() -> int:
+        assert os.copy_file_range(source.fileno(), file.fileno(), 100) == 100
+        return get_cached_size(file.fileno())
+
     first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
     observed_path = cluster.mount() / "file"
     (first / "source").write_bytes(bytes(100))
@@ -350,7 +361,7 @@ def test_change_during_an_extending_copy_reaches_its_kernel(
     ):
         file.truncate(1)  # Revokes the read grant of `paused`.
         with pause_mount(paused):
-            copy = executor.submit(os.copy_file_range, source.fileno(), file.fileno(), 100)
+            copy = executor.submit(copy_and_get_cached_size)
             wait_until(lambda: observed_path.stat().st_size == 100, "the copy is visible")
             change = executor.submit(
                 lambda: os.chown(path, uid, -1) if uid else os.truncate(path, size)
@@ -360,11 +371,13 @@ def test_change_during_an_extending_copy_reaches_its_kernel(
                 "the change is visible",
             )
             wait([change], BLOCKED_CALL_DURATION_S)
-        assert (copy.result(), change.exception()) == (100, None)
+        cached_size = copy.result()
+        change.result()
         wait_until(
             lambda: (get_cached_size(file.fileno()), get_cached_uid(file.fileno())) == (size, uid),
             "the kernel has the change",
         )
+    return cached_size
 
 
 @requires_shared_mappings

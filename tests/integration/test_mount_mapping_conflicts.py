@@ -13,6 +13,9 @@ import pytest
 
 from harness import Cluster, Mount, wait_until
 from harness.kernel import requires_kernel_stacks, requires_shared_mappings
+from harness.system_calls import punch_hole
+from test_mount_eviction import start_mapper
+from test_mount_open_files import repeat_calls
 
 pytestmark = requires_shared_mappings
 
@@ -186,3 +189,28 @@ def test_sendfile_does_not_stall_beside_writes(
                     with suppress(OSError):
                         assert "cached_io_open" not in (task / "stack").read_text()
             assert not any(result.exception() for result in results)
+
+
+def test_continuous_hole_punches_zero_no_remote_write(cluster: Cluster) -> None:
+    def punch_next_byte() -> None:
+        punch_hole(file.fileno(), next(offsets, mmap.PAGESIZE), 1)
+
+    path, remote_path = cluster.mount() / "file", cluster.mount() / "file"
+    path.write_bytes(b"o" * mmap.PAGESIZE)
+    offsets, written_offsets = iter(range(1, mmap.PAGESIZE)), []
+    with (
+        start_mapper(path, 0) as run_statement,
+        open(path, "r+b") as file,
+        open(remote_path, "r+b") as remote_file,
+    ):
+        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        deadline = time.monotonic() + 3
+        store_loop = "for _ in range(100_000): mapping[0] = 1"
+        with repeat_calls(punch_next_byte, lambda: run_statement(store_loop)):
+            while time.monotonic() < deadline:
+                if (offset := os.pread(remote_file.fileno(), mmap.PAGESIZE, 0).rfind(0)) > 0:
+                    os.pwrite(remote_file.fileno(), b"w", offset)
+                    written_offsets.append(offset)
+    content = remote_path.read_bytes()
+    stored_offsets = [offset for offset, byte in enumerate(content) if byte == ord("w")]
+    assert stored_offsets == sorted(written_offsets)

@@ -8,9 +8,10 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
-from test_mount_eviction import start_mapper
+from harness.system_calls import punch_hole
+from test_mount_eviction import get_errno, start_mapper
 from test_mount_permissions import Directories
 from test_quotas import MIB, expect_errno
 
@@ -99,3 +100,22 @@ def check_write_fits_after_mapped_overwrite(cluster: Cluster, statement: str) ->
 @requires_shared_mappings
 def test_writeback_without_holes_keeps_no_reservation(cluster: Cluster) -> None:
     check_write_fits_after_mapped_overwrite(cluster, "mapping[:] = data; mapping.flush()")
+
+
+@pytest.mark.parametrize("call", ["ftruncate", "fallocate"])
+def test_zeroing_of_an_unmapped_file_keeps_no_reservation(cluster: Cluster, call: str) -> None:
+    """Each call takes a page grant, which reserves 512 KiB of the file's holes."""
+    mount = cluster.mount()
+    cluster.run("quota", "set", "/", "--bytes", "8MiB")
+    with ExitStack() as stack:
+        for index in range(10):
+            file = stack.enter_context(open(mount / str(index), "w+b"))
+            file.truncate(10 * MIB)
+            if call == "ftruncate":
+                file.truncate(9_000_000)
+            else:
+                punch_hole(file.fileno(), 512, 512)
+        wait_until(
+            lambda: get_errno(lambda: (mount / "new").write_bytes(bytes(7 * MIB))) is None,
+            "the page grants have ended",
+        )
