@@ -121,6 +121,31 @@ TEST_F(PageGateTest, ReleaseEndsAlthoughAHeldReadLocksOneOfItsPages) {
   });
 }
 
+TEST_F(PageGateTest, ReleaseEndsBesideContinuousRetentions) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
+    tasks_.Spawn(ReleaseGrant());
+    PendingOperations::Guard retention;
+    for (int index = 0; index < 10; ++index) {
+      retention = co_await gate_.RetainGrant(nullptr, /*should_await_release=*/false);
+      co_await Sleep(10ms);
+    }
+    EXPECT_TRUE(is_released_);
+  });
+}
+
+TEST_F(PageGateTest, ReleaseDoesNotWaitForTheInodeLockOfAWaitingRetention) {
+  simulator_.Run([&]() -> Task<> {
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
+    is_inode_locked_ = true;
+    tasks_.Spawn(ReleaseGrant());
+    const TimePoint deadline = simulator_.driver().GetDeadline(100ms);
+    EXPECT_FALSE(co_await gate_.RetainGrant(nullptr, /*should_await_release=*/true));
+    EXPECT_TRUE(is_released_);
+    EXPECT_LT(simulator_.driver().GetTime(), deadline);
+  });
+}
+
 TEST_F(PageGateTest, ReadOfANewPageWaitsForTheNextGrant) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
