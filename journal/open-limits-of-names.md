@@ -14,5 +14,5 @@ cannot be paired if all callers have one id.
 other renames between directories. [Exact paths](feed-paths-and-clocks.md) need each shard's clock, and the mount cannot release that
 mutex before it replies. `test_known_issues_waits.py` shows it.
 
-**In a map outage, a dead client keeps older unlinked files in their quota.** Only the files that are newer than the end of its lease
-[are deleted](unlink-beside-a-dead-client.md).
+**In a map outage, a dead client keeps the unlinked files that it had cached in their quota.**
+It [may have them open](unlink-beside-a-dead-client.md). `test_known_issues_quotas.py` shows it.

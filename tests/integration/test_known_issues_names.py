@@ -123,20 +123,6 @@ def test_rename_noreplace_without_a_source_outside_the_pid_namespace(
     check_rename_noreplace_without_a_source(directory, mount / directory.name)
 
 
-@pytest.mark.xfail(reason="the dead client may have any file open", raises=OSError, strict=False)
-def test_unlink_of_an_old_file_frees_quota_beside_a_dead_client_in_a_map_outage(
-    cluster: Cluster,
-) -> None:
-    mount, dead_mount = cluster.mount(), cluster.mount()
-    cluster.run("quota", "set", "/", "--bytes", "1MiB")
-    (mount / "file").write_bytes(bytes(600_000))
-    os.listdir(dead_mount.path)
-    cluster.kill_nodes(*cluster.list_node_names("map"))
-    dead_mount.kill()
-    (mount / "file").unlink()  # This waits for the lease.
-    (mount / "file").write_bytes(bytes(600_000))
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting requires root")
 @pytest.mark.xfail(reason="ENOENT invalidates the entry", raises=AssertionError, strict=False)
 def test_lookup_of_the_old_name_keeps_the_submounts(mounted_directories: Directories) -> None:

@@ -1,5 +1,9 @@
 """Open limits of quotas. See journal/unlink-beside-a-dead-client.md."""
 
+import os
+from collections.abc import Callable
+from pathlib import Path
+
 import pytest
 
 from harness import Cluster
@@ -8,11 +12,14 @@ from test_quota_waits import check_write_fits_after_mapped_overwrite
 
 
 @pytest.mark.xfail(reason="a client opens a cached file without a request", raises=OSError)
-def test_file_that_a_dead_client_cached_frees_quota_in_a_map_outage(cluster: Cluster) -> None:
+@pytest.mark.parametrize("fill_cache, name", [(os.stat, "old"), (os.listdir, ".")])
+def test_file_that_a_dead_client_cached_frees_quota_in_a_map_outage(
+    cluster: Cluster, fill_cache: Callable[[Path], object], name: str
+) -> None:
     mount, dead_mount, data = cluster.mount(), cluster.mount(), bytes(600_000)
     (mount / "old").write_bytes(data)
     cluster.run("quota", "set", "/", "--bytes", "1MiB")
-    (dead_mount / "old").stat()
+    fill_cache(dead_mount / name)
     cluster.kill_nodes(*cluster.list_node_names("map"))
     dead_mount.kill()
     (mount / "old").unlink()

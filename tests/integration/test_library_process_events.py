@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from epochfs import Client
 from epochfs.file import RawFile
 from epochfs.fsspec_adapter import EpochFileSystem
 from harness import BUILD_DIRECTORY, Cluster, wait_until
+from harness.delayed_replies import wait_until_stopped
 from harness.program import REPOSITORY_DIRECTORY
 from test_libraries import build_c_program, run_c_program
 
@@ -114,9 +116,11 @@ def test_handler_error_with_errno_does_not_repeat_an_append(cluster: Cluster) ->
         raise TimeoutError(errno.ETIMEDOUT, "timeout")
 
     def interrupt_call(client: Client) -> None:
-        wait_until(lambda: not client._handle.is_idle(), "the flush has started")
-        os.kill(os.getpid(), signal.SIGUSR1)
+        wait_until(lambda: stop.is_set() or not client._handle.is_idle(), "the flush has started")
+        if not stop.is_set():
+            os.kill(os.getpid(), signal.SIGUSR1)
 
+    stop = threading.Event()
     previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
     try:
         with Client(cluster.config_path) as client:
@@ -125,8 +129,15 @@ def test_handler_error_with_errno_does_not_repeat_an_append(cluster: Cluster) ->
                 file.flush()
                 file.write(b"2")
                 cluster.pause_nodes(*names)
-                threading.Thread(target=interrupt_call, args=[client]).start()
-                file.flush()
+                for node in cluster.list_nodes("storage"):
+                    assert node.pid
+                    wait_until_stopped(node.pid)
+                with ExitStack() as stack:
+                    thread = threading.Thread(target=interrupt_call, args=[client])
+                    thread.start()
+                    stack.callback(thread.join)
+                    stack.callback(stop.set)
+                    file.flush()
             with client.open("/log", "rb") as file:
                 assert file.read() in (b"1", b"12")
     finally:
@@ -147,7 +158,9 @@ def test_exception_at_the_lock_release_does_not_repeat_an_append(client: Client)
     assert client.stat("/released").size == 1
 
 
-def test_close_flushes_beside_an_open(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_close_flushes_beside_an_open(
+    shared_cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
     file = client.open("/flushed", "wb")
     file.write(b"text")
     other_files = []
@@ -158,7 +171,10 @@ def test_close_flushes_beside_an_open(client: Client, monkeypatch: pytest.Monkey
 
     monkeypatch.setattr(RawFile, "writable", open_other_file)
     client.close()
+    monkeypatch.undo()
     assert file.closed
+    with Client(shared_cluster.config_path) as reader, reader.open("/flushed", "rb") as file:
+        assert file.read() == b"text"
 
 
 def test_empty_append_returns_the_size(client: Client) -> None:

@@ -16,9 +16,9 @@ import pytest
 from harness import Cluster, Mount, wait_until
 from harness.delayed_replies import (
     delay_reply,
-    read_thread_state,
     requires_reply_delays,
     run_beside_delayed_reply,
+    wait_until_stopped,
 )
 from harness.kernel import requires_shared_mappings
 from harness.system_calls import get_cached_size, punch_hole
@@ -30,6 +30,7 @@ LEASE_DURATION_S = 0.3
 # For a call that a correct mount may delay until the reply is applied.
 BLOCKED_CALL_DURATION_S = 1
 STARVATION_DURATION_S = 6.5
+MAX_UNDELAYED_CALL_DURATION_S = 4
 zeroes_a_later_store = pytest.mark.xfail(reason="no request orders the store", strict=False)
 
 
@@ -49,11 +50,7 @@ def pause_servers(cluster: Cluster, role: str) -> Iterator[None]:
             assert node.pid
             stack.callback(os.kill, node.pid, signal.SIGCONT)
             os.kill(node.pid, signal.SIGSTOP)
-            tasks = Path(f"/proc/{node.pid}/task")
-            wait_until(
-                lambda: all(read_thread_state(int(name)) == "T" for name in os.listdir(tasks)),
-                "the server has stopped",
-            )
+            wait_until_stopped(node.pid)
         yield
 
 
@@ -295,11 +292,19 @@ def test_thread_that_starves_after_its_change_delays_no_other_client(cluster: Cl
         os.fchmod(file.fileno(), 0o600)
         os.statvfs(paused.path)
 
+    def measure_truncation(size: int) -> float:
+        with delay_reply(change_mode_and_block, "fuse_statfs", pause_mount(paused)):
+            start_time = time.monotonic()
+            os.truncate(second / "file", size)
+            duration_s = time.monotonic() - start_time
+        assert get_cached_size(file.fileno()) == size
+        return duration_s
+
     first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
     with open(first / "file", "wb") as file:
-        with delay_reply(change_mode_and_block, "fuse_statfs", pause_mount(paused)):
-            os.truncate(second / "file", 100)
-        assert get_cached_size(file.fileno()) == 100
+        # Overload can delay some truncations. A wait for the starved thread delays all of them.
+        durations_s = map(measure_truncation, range(100, 110))
+        assert any(duration_s < MAX_UNDELAYED_CALL_DURATION_S for duration_s in durations_s)
 
 
 @pytest.mark.parametrize(

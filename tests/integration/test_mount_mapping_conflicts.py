@@ -14,6 +14,7 @@ import pytest
 from harness import Cluster, Mount, wait_until
 from harness.kernel import requires_kernel_stacks, requires_shared_mappings
 from harness.system_calls import punch_hole
+from harness.waiting import DEFAULT_TIMEOUT_S
 from test_mount_eviction import start_mapper
 from test_mount_open_files import repeat_calls
 
@@ -185,6 +186,7 @@ def test_sendfile_does_not_stall_beside_writes(
             deadline = time.monotonic() + 0.02
             results = [executor.submit(run_calls, is_writer) for is_writer in [True] * 3 + [False]]
             while wait(results, timeout=1).not_done:  # An overloaded machine is no failure.
+                assert time.monotonic() < deadline + DEFAULT_TIMEOUT_S
                 for task in Path(f"/proc/{shared_mounts[0].process.pid}/task").iterdir():
                     with suppress(OSError):
                         assert "cached_io_open" not in (task / "stack").read_text()

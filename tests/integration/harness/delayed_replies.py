@@ -1,6 +1,7 @@
 """Keeps a thread from running between a mount's reply and the kernel's use of that reply."""
 
 import os
+import re
 import socket
 import statistics
 import subprocess
@@ -22,6 +23,7 @@ T = TypeVar("T")
 
 MAX_DELAY_S = 8  # The loop can stall other processes, and must not cause their eviction.
 BUSY_LOOP = f"import signal\ninput()\nsignal.alarm({MAX_DELAY_S})\nprint(flush=True)\nwhile 1: pass"
+NAME_LOCK_FUNCTIONS = re.compile("d_alloc_parallel|lock_rename|start_renaming|filename_create")
 
 requires_reply_delays = pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < 2
@@ -34,6 +36,14 @@ requires_reply_delays = pytest.mark.skipif(
 
 def read_thread_state(thread_id: int) -> str:
     return Path(f"/proc/{thread_id}/stat").read_text().rpartition(") ")[2][0]
+
+
+def wait_until_stopped(pid: int) -> None:
+    tasks = Path(f"/proc/{pid}/task")
+    wait_until(
+        lambda: all(read_thread_state(int(name)) == "T" for name in os.listdir(tasks)),
+        f"all threads of {pid=} have stopped",
+    )
 
 
 @contextmanager
@@ -57,7 +67,8 @@ def delay_reply(
 ) -> Iterator[Future[T]]:
     """Run the body after the reply to the request that `call` sends from `kernel_function`.
 
-    `blocker` must delay that reply. The thread of `call` gets no CPU time until the body has ended.
+    `blocker` must delay that reply. The thread of `call` gets no CPU time until the body has ended
+    or MAX_DELAY_S has elapsed.
     """
 
     def set_priority(thread_id: int, priority: int) -> None:
@@ -86,17 +97,20 @@ def delay_reply(
                 lambda: result.done() or read_thread_state(thread_id) == "R", "the reply is sent"
             )
             yield result
-            has_call_ended = result.done()
-            if time.monotonic() - start_time >= MAX_DELAY_S:
-                pytest.skip(f"the body took more than {MAX_DELAY_S=}")
-            assert not has_call_ended, f"the reply to {kernel_function} was not delayed"
+            has_ended_early = result.done() and time.monotonic() - start_time < MAX_DELAY_S
+            assert not has_ended_early, f"the reply to {kernel_function} was not delayed"
         finally:
             loop.kill()
 
 
 def run_beside_delayed_reply(executor: ThreadPoolExecutor, call: Callable[[], T]) -> Future[T]:
-    """Return once `call` has ended or waits for a lock. `executor` must have one thread."""
+    """Return once `call` has ended or waits for a name's lock. `executor` must have one thread."""
+
+    def is_blocked() -> bool:
+        top_frame = Path(f"/proc/{thread_id}/stack").read_text().partition("\n")[0]
+        return bool(NAME_LOCK_FUNCTIONS.search(top_frame)) and read_thread_state(thread_id) == "D"
+
     thread_id = executor.submit(get_native_id).result()
     result = executor.submit(call)
-    wait_until(lambda: result.done() or read_thread_state(thread_id) == "D", "the call is blocked")
+    wait_until(lambda: result.done() or is_blocked(), "the call is blocked")
     return result
