@@ -44,3 +44,20 @@ The same method, with steal time below 2%:
 
 Only stream writes changed much since df265b9. Their runs vary widely, and the cause was not isolated. The candidates are the
 storage nodes' bound on pending appends and the [atomic split writes](split-writes.md).
+
+## At 5a77f55
+
+The same method. The second run of 7726553 had 10% steal time in the main job, and the others at most 3.5%.
+
+| Through 8 mounts, per second | 7726553 | 5a77f55 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Main job, saturated, files | 2,813; 1,963; 2,462 | 987; 1,174; 1,160 | 0.47 |
+| Its CPU time per file, ms | 4.1; 6.0; 4.3 | 17.6; 16.5; 16.7 | 3.9 |
+| Creates in private directories | 15,733; 14,858; 15,348 | 7,660; 7,627; 7,954 | 0.50 |
+| Small reads | 52,027; 46,272; 53,542 | 32,573; 30,703; 32,244 | 0.62 |
+| Creates in a shared directory | 3,444; 2,368; 3,141 | 1,494; 1,665; 1,640 | 0.52 |
+| Appends | 2,683; 2,583; 2,490 | 1,392; 1,585; 1,598 | 0.61 |
+| Stream writes, MiB | 372; 350; 374 | 447; 355; 379 | 1.02 |
+| Stream reads, MiB | 3,114; 3,290; 3,378 | 2,897; 3,539; 3,325 | 1.01 |
+
+The ratios of the main job and of stream writes rose mainly because 7726553 was slower in these runs. The rates are about those of d6abb15.

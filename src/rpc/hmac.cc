@@ -48,13 +48,6 @@ std::string Hmac::Sign(std::initializer_list<std::string_view> parts) const {
   return {outer.data(), kSignatureSize};
 }
 
-void Hmac::ContextDeleter::operator()(evp_mac_ctx_st* /*context*/) const {}
-
-Hmac& Hmac::operator=(Hmac other) noexcept {
-  key_ = std::move(other.key_);
-  return *this;
-}
-
 bool AreSignaturesEqual(std::string_view left, std::string_view right) {
   return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
