@@ -13,6 +13,7 @@ class _ExitThread(threading.Thread):
     """Finalizers run before the non-daemon threads end, which may still use a client."""
 
     def run(self) -> None:
+        threading.main_thread().join()
         while threads := [
             thread
             for thread in threading.enumerate()
@@ -33,4 +34,7 @@ def register_worker_exit_handler(handler: Callable[[], None]) -> Callable[[], No
     ):
         return lambda: None
     thread = _ExitThread(target=handler, daemon=False)
+    if multiprocessing.util.is_exiting():  # A new finalizer would not run.
+        thread.start()
+        return lambda: None
     return multiprocessing.util.Finalize(None, thread.start, exitpriority=_EXIT_PRIORITY).cancel

@@ -63,6 +63,18 @@ def run_worker():
     threading.Thread(target=write_file, args=[client]).start()
 multiprocessing.get_context("fork").Process(target=run_worker).start()
 """
+LATE_WORKER_PROGRAM = """
+import epochfs, multiprocessing, sys, threading
+files = []
+def write_file():
+    threading.main_thread().join()
+    epochfs.Client(sys.argv[1]).close()
+    files.append(epochfs.Client(sys.argv[1]).open("/late-worker", "w"))
+    files[0].write("text")
+multiprocessing.get_context("fork").Process(
+    target=lambda: threading.Thread(target=write_file).start()
+).start()
+"""
 
 
 @pytest.fixture
@@ -106,6 +118,14 @@ def test_multiprocessing_worker_disconnects(shared_cluster: Cluster, client: Cli
         assert file.read() == "text"
     evictions = shared_cluster.get_status()["recent_evictions"]
     assert instance_id not in [eviction["instance_id"] for eviction in evictions]
+
+
+def test_client_that_connects_after_a_worker_has_returned_flushes(
+    shared_cluster: Cluster, client: Client
+) -> None:
+    run_python(LATE_WORKER_PROGRAM, shared_cluster)
+    with client.open("/late-worker") as file:
+        assert file.read() == "text"
 
 
 def test_handler_error_with_errno_does_not_repeat_an_append(cluster: Cluster) -> None:
