@@ -66,10 +66,13 @@ def check_aio_result(result: int) -> int:
 
 
 @functools.cache
-def get_aio_context(thread_id: int) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
-    """Return libaio and the context of `thread_id`, which lasts until the process exits."""
+def get_aio_context(thread_id: int, event_count: int = 64) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
+    """Return libaio and the context of `thread_id`, which lasts until the process exits.
+
+    `event_count` counts toward fs.aio-max-nr, which all processes of the machine share.
+    """
     libaio, context = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p()
-    check_aio_result(libaio.io_setup(256, ctypes.byref(context)))
+    check_aio_result(libaio.io_setup(event_count, ctypes.byref(context)))
     return libaio, context
 
 
@@ -81,7 +84,7 @@ def run_aio_batch(
     opcode: int, descriptor: int, transfers: Sequence[tuple[Buffer, int]], flags: int
 ) -> list[int]:
     """Submit each buffer and offset, and wait for the counts. An EINTR result is not retried."""
-    libaio, context = get_aio_context(threading.get_native_id())
+    libaio, context = get_aio_context(threading.get_native_id(), max(len(transfers), 8))
     requests = (ctypes.c_char_p * len(transfers))(*(
         IOCB_STRUCT.pack(flags, opcode, descriptor, get_address(data), len(data), offset)
         for data, offset in transfers
