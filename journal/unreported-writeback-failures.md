@@ -23,7 +23,8 @@ signal no longer waits for the process's `munmap` or exit.
 **Cause.** `/proc` shows the same inode for old and new mappings. So the first fix ignored the search if the file was open with `O_RDWR` at its end.
 
 **Fix.** After an eviction, an open with `O_RDWR` of such a file waits until the old pages are dropped and the search has ended. No new mapping
-exists before then. The wait ends after 10 s, in case a blocked read holds an old page, and the old rule then applies. A search takes at most 4 s.
+exists before then. The wait ends after 10 s, in case a blocked read holds an old page, and the old rule then applies. A search took at most 4 s,
+until `slow-scan-for-mappers.md`.
 
 **Test.** `test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus`. **Cost.** That wait, once per eviction.
 

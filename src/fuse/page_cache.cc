@@ -17,7 +17,9 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 // An outage must not keep the mount from stopping.
 constexpr Duration kStopTimeout = 10s;
-// Exceeds the timeout of a scan of /proc. A blocked read of an evicted node must not block opens.
+// Writebacks wait for a scan of /proc, and a revocation for those. The scan continues afterwards.
+constexpr Duration kMappingScanTimeout = 4s;
+// A blocked scan, or a blocked read of an evicted node, must not block opens.
 constexpr Duration kEvictedReleaseTimeout = 10s;
 constexpr Duration kBulkWritebackInterval = 50ms;
 constexpr Duration kMinThreadPollInterval = 10us;
@@ -53,6 +55,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   File(const File&) = delete;
   ~File() override {
     if (IsCurrent()) cache.files_.erase(inode);
+    if (evicted_entry) cache.evicted_files_.erase(*evicted_entry);
   }
 
   // Is false after an eviction. The watch and the page grant then belong to another object.
@@ -141,17 +144,47 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   // A process can store to pages that another has loaded, such as its parent.
   Task<Status> SignalFailedWriteback(uint64_t offset, Status status) {
     std::ignore = SignalFailure(offset, status);
-    const Semaphore::Permit permit = co_await signal_mutex.Acquire();
-    if (std::exchange(has_failed_writeback, true)) co_return status;
-    const std::vector<pid_t> process_ids = co_await cache.dropper_.FindMappingProcesses(inode);
-    // /proc does not tell the mappings of an evicted node from those of the current one. See
-    // PrepareOpen, which normally keeps the latter from existing until this scan has ended.
-    const FilePointer current_file = cache.FindFile(inode);
-    if (mappable_handles.empty() || (!IsCurrent() && current_file && current_file->NeedsGrant()))
-      co_return status;
-    for (const pid_t process_id : process_ids)
-      cache.processes_.RecordPageRead(GetMappableHandle(), process_id);
-    co_return SignalFailure(offset, status);
+    if (!std::exchange(has_failed_writeback, true)) {
+      scan_deadline = cache.runtime_.GetDeadline(kMappingScanTimeout);
+      cache.tasks_.Spawn([file = shared_from_this()] { return file->SignalMappingProcesses(); });
+    }
+    if (const Duration timeout = scan_deadline - cache.runtime_.GetTime(); timeout > 0s) {
+      co_await RunUntil(cache.mapping_scans_.WaitForEnd(ToInteger(inode), ToInteger(inode)),
+                        cache.runtime_.Sleep(timeout));
+    }
+    co_return status;
+  }
+
+  Task<> SignalMappingProcesses() {
+    const PendingOperations::Guard scan = cache.mapping_scans_.Begin(ToInteger(inode));
+    co_await cache.dropper_.FindMappingProcesses(inode, [this](pid_t process_id) {
+      if (possible_mappers && !possible_mappers->contains(process_id)) return;
+      kill(process_id, SIGBUS);
+      if (!mappable_handles.empty())  // For the later failures, which start no scan.
+        cache.processes_.RecordPageRead(GetMappableHandle(), process_id);
+    });
+  }
+
+  // /proc does not tell the mappings of an evicted node from those of the current one. So call this
+  // before the thread's process, or a later child, can map the latter.
+  Task<> PrepareNewMapping(pid_t thread_id) {
+    if (!possible_mappers) {
+      const auto wait_for_signals = [this]() -> Task<> {
+        co_await cache.evicted_releases_.WaitForEnd(ToInteger(inode), ToInteger(inode));
+        co_await cache.mapping_scans_.WaitForEnd(ToInteger(inode), ToInteger(inode));
+      };
+      co_await RunUntil(wait_for_signals(), cache.runtime_.Sleep(kEvictedReleaseTimeout));
+    }
+    if (has_failed_writeback && !cache.mapping_scans_.Contains(ToInteger(inode))) co_return;
+    if (!possible_mappers) {
+      const std::vector<pid_t> process_ids = co_await cache.dropper_.ListProcesses();
+      if (!possible_mappers) possible_mappers.emplace(process_ids.begin(), process_ids.end());
+    }
+    const pid_t process_id = ReadProcessId(thread_id);
+    if (possible_mappers->contains(process_id) &&
+        !co_await cache.dropper_.MayHaveWritableMapping(thread_id, inode)) {
+      possible_mappers->erase(process_id);
+    }
   }
 
   void SchedulePoll() {
@@ -201,7 +234,10 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   bool has_read_pages = false;
   bool has_logged_loss = false;
   bool has_failed_writeback = false;  // Since the last successful one.
-  Semaphore signal_mutex{1};
+  TimePoint scan_deadline;
+  std::optional<std::multimap<InodeId, File*>::iterator> evicted_entry;
+  // The processes that may have mapped an evicted node. All may have until PrepareNewMapping.
+  std::optional<absl::flat_hash_set<pid_t>> possible_mappers;
   std::optional<ContentVersion> page_version;  // No cached page is older.
   Timer poll_timer;
 };
@@ -222,10 +258,14 @@ PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
 
 PageCache::~PageCache() { client_.SetPageReleaseHandler(nullptr); }
 
-Task<> PageCache::PrepareOpen(InodeId inode, int open_flags) {
-  const auto entry = evicted_releases_.find(inode);
-  if (entry == evicted_releases_.end() || (open_flags & O_ACCMODE) != O_RDWR) co_return;
-  co_await RunUntil(WaitForEvent(entry->second), runtime_.Sleep(kEvictedReleaseTimeout));
+Task<> PageCache::PrepareOpen(InodeId inode, int open_flags, pid_t thread_id) {
+  if ((open_flags & O_ACCMODE) != O_RDWR || !evicted_files_.contains(inode)) co_return;
+  std::vector<FilePointer> files;
+  for (auto [entry, end] = evicted_files_.equal_range(inode); entry != end; ++entry)
+    files.push_back(entry->second->shared_from_this());
+  TaskScope preparations;
+  for (const FilePointer& file : files) preparations.Spawn(file->PrepareNewMapping(thread_id));
+  co_await preparations.Join();
 }
 
 void PageCache::RecordOpen(KernelNode node, FileHandle handle, int open_flags) {
@@ -270,15 +310,12 @@ void PageCache::RecordEviction() {
   }
   files_.clear();
   for (const FilePointer& file : files) {
-    const auto released = std::make_shared<Event>();
-    if (!file->mappable_handles.empty()) evicted_releases_[file->inode] = released;
-    tasks_.Spawn([this, file, released]() -> Task<> {
+    if (!file->mappable_handles.empty())
+      file->evicted_entry = evicted_files_.emplace(file->inode, file.get());
+    tasks_.Spawn([this, file]() -> Task<> {
+      PendingOperations::Guard release;
+      if (file->evicted_entry) release = evicted_releases_.Begin(ToInteger(file->inode));
       co_await file->gate.ReleasePages();
-      const Semaphore::Permit permit = co_await file->signal_mutex.Acquire();
-      const auto entry = evicted_releases_.find(file->inode);
-      if (entry != evicted_releases_.end() && entry->second == released)
-        evicted_releases_.erase(entry);
-      released->Set();
     });
   }
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 
 #include "client/client.h"
@@ -34,8 +35,9 @@ class PageCache {
   const KernelFeatures& kernel_features() const { return features_; }
 
   // Call after the client's open. Delays one with O_RDWR until the processes that lost stores to
-  // `inode` at an eviction have been signalled, so that no new mapping is taken for one of theirs.
-  Task<> PrepareOpen(InodeId inode, int open_flags);
+  // `inode` at an eviction have been signalled, or for at most 10 s. No later mapping of the
+  // thread's process is taken for one of theirs.
+  Task<> PrepareOpen(InodeId inode, int open_flags, pid_t thread_id);
   // RecordOpen precedes its reply. Unless the file's pages are under a page grant, that reply must
   // drop them.
   void RecordOpen(KernelNode node, FileHandle handle, int open_flags);
@@ -121,9 +123,12 @@ class PageCache {
   bool is_stopped_ = false;
   // A file exists while it is open or an operation uses it. This omits the evicted ones.
   absl::flat_hash_map<InodeId, File*> files_;
+  // The evicted files that had pages and were open with O_RDWR.
+  std::multimap<InodeId, File*> evicted_files_;
   absl::flat_hash_map<FileHandle, FilePointer> open_files_;
-  // The releases in progress of evicted files that were open with O_RDWR.
-  absl::flat_hash_map<InodeId, std::shared_ptr<Event>> evicted_releases_;
+  // The releases of evicted_files_, and the searches after failed writebacks. The keys are inodes.
+  PendingOperations evicted_releases_;
+  PendingOperations mapping_scans_;
   PendingOperations zeroings_;
   TaskScope tasks_;
 };

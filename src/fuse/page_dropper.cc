@@ -16,8 +16,9 @@ constexpr Duration kWorkerCheckInterval = 20ms;
 constexpr Duration kReferenceTimeout = 2s;
 // Reading a process's mappings can wait for the page fault that caused the request.
 constexpr Duration kMappingReadTimeout = 5s;
-// Writebacks can wait for a scan, and a revocation for those.
-constexpr Duration kScanTimeout = 4s;
+// A search for mappings gets another worker at this interval, in case the others are blocked.
+constexpr Duration kScanWorkerInterval = 500ms;
+constexpr int kMaxScanWorkerCount = 8;
 // Afterwards, the watch must keep every page, which can end in SIGBUS.
 constexpr Duration kActiveReadScanTimeout = 30s;
 
@@ -26,6 +27,29 @@ bool IsWaitingForPage(pid_t thread_id) {
       ReadTextFile(fmt::format("/proc/self/task/{}/wchan", thread_id)).value_or("");
   return function.starts_with("folio_") || function.starts_with("fuse_");
 }
+
+// Thread-safe.
+class MappingScan {
+ public:
+  MappingScan(dev_t device, InodeId inode, std::vector<pid_t> process_ids)
+      : device_(device), inode_(inode), process_ids_(std::move(process_ids)) {}
+
+  // Returns another process with a writable mapping of the inode, or nullopt if none is left.
+  std::optional<pid_t> FindNextProcess() {
+    for (size_t index = next_index_++; index < process_ids_.size(); index = next_index_++) {
+      const auto mappings = ReadWritableMappings(process_ids_[index], device_);
+      if (std::ranges::count(mappings, ToInteger(inode_), &SharedMapping::inode_number) != 0)
+        return process_ids_[index];
+    }
+    return std::nullopt;
+  }
+
+ private:
+  const dev_t device_;
+  const InodeId inode_;
+  const std::vector<pid_t> process_ids_;
+  std::atomic<size_t> next_index_ = 0;
+};
 
 }  // namespace
 
@@ -77,17 +101,30 @@ Task<std::optional<PagesByInode>> PageDropper::ScanForActiveReads(
   co_return std::move(*buffers);
 }
 
-Task<std::vector<pid_t>> PageDropper::FindMappingProcesses(InodeId inode) {
+Task<std::vector<pid_t>> PageDropper::ListProcesses() {
   const auto process_ids = std::make_shared<std::vector<pid_t>>();
-  const auto find_processes = [device = device_, inode, process_ids] {
-    for (const pid_t process_id : ListProcessIds()) {
-      const std::vector<SharedMapping> mappings = ReadWritableMappings(process_id, device);
-      if (std::ranges::count(mappings, ToInteger(inode), &SharedMapping::inode_number) != 0)
-        process_ids->push_back(process_id);
+  co_await RunCall([process_ids] { *process_ids = ListProcessIds(); });
+  co_return std::move(*process_ids);
+}
+
+Task<> PageDropper::FindMappingProcesses(InodeId inode, std::function<void(pid_t)> handle_process) {
+  const auto scan = std::make_shared<MappingScan>(device_, inode, co_await ListProcesses());
+  const auto run_worker = [&]() -> Task<> {
+    while (true) {
+      const auto process_id = std::make_shared<std::optional<pid_t>>();
+      const std::shared_ptr<Event> ended =
+          StartCall(scan_workers_, [scan, process_id] { *process_id = scan->FindNextProcess(); });
+      co_await ended->Wait();
+      if (!*process_id) co_return;
+      handle_process(**process_id);
     }
   };
-  if (!co_await RunUntil(RunCall(find_processes), runtime_.Sleep(kScanTimeout))) co_return {};
-  co_return std::move(*process_ids);
+  TaskScope workers;
+  for (int worker_count = 0; worker_count < kMaxScanWorkerCount; ++worker_count) {
+    workers.Spawn(run_worker());
+    if (co_await RunUntil(workers.Join(), runtime_.Sleep(kScanWorkerInterval))) co_return;
+  }
+  co_await workers.Join();
 }
 
 Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {

@@ -45,8 +45,10 @@ class PageDropper {
 
   // See FindActiveReadBuffers. Returns nullopt after a timeout.
   Task<std::optional<PagesByInode>> ScanForActiveReads(absl::flat_hash_set<pid_t> known_processes);
-  // Returns the processes with a writable mapping of `inode`, or none after a timeout.
-  Task<std::vector<pid_t>> FindMappingProcesses(InodeId inode);
+  Task<std::vector<pid_t>> ListProcesses();
+  // Calls `handle_process` for each process with a writable mapping of `inode`, as soon as it is
+  // found. There is no timeout, but a process whose mappings are locked does not block the others.
+  Task<> FindMappingProcesses(InodeId inode, std::function<void(pid_t)> handle_process);
 
   // See PageGate::Backend.
   Task<> DropPages(KernelNode node, PageSet pages);
@@ -79,6 +81,8 @@ class PageDropper {
   WorkerPool workers_{runtime_, /*max_thread_count=*/64};
   // Those in turn can all be blocked on writebacks that wait for ReferencePages.
   WorkerPool reference_workers_{runtime_, /*max_thread_count=*/256};
+  // For FindMappingProcesses, which can block on any process.
+  WorkerPool scan_workers_{runtime_, /*max_thread_count=*/64};
   Semaphore writeback_permits_{8};
   TaskScope calls_;
 };

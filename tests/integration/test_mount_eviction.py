@@ -17,6 +17,7 @@ import pytest
 from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
 from harness.mount import Mount
+from harness.waiting import DEFAULT_TIMEOUT_S
 
 FILE_SIZE = mmap.PAGESIZE
 # Runs each line of its input.
@@ -38,6 +39,9 @@ with contextlib.suppress(OSError):
         time.sleep(0.002)
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
 """
+# A child loads the page, and its exit keeps it. A second mmap would drop it.
+STORE_WITHOUT_LOAD = "os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1"
+WAIT_FOR_SIGNAL = f"import time; time.sleep({DEFAULT_TIMEOUT_S})"
 SLOW_SCAN_MAPPING_COUNT = 30_000  # Prolongs the mount's scan of /proc.
 
 
@@ -61,20 +65,36 @@ def start_mapper(path: Path, expected_exit_code: int) -> Iterator[Callable[[str]
     assert process.returncode == expected_exit_code
 
 
-def evict_mount(cluster: Cluster, mount: Mount) -> None:
+def evict_mount(
+    cluster: Cluster, mount: Mount, run_during_pause: Callable[[], object] | None = None
+) -> None:
+    """With `run_during_pause`, `mount` is stopped from before the eviction until that has run."""
     wait_until(lambda: cluster.list_instance_ids(mount.path), "the client is listed")
     instance_ids = cluster.list_instance_ids(mount.path)
-    cluster.run("client", "evict", *instance_ids)
+    with ExitStack() as stack:
+        if run_during_pause:
+            mount.pause()
+            stack.callback(mount.resume)
+        cluster.run("client", "evict", *instance_ids)
+        if run_during_pause:
+            run_during_pause()
     wait_until(
         lambda: set(cluster.list_instance_ids(mount.path)) - set(instance_ids),
         "the client has rejoined",
     )
 
 
-def skip_if_store_was_written_back(cluster: Cluster, name: str) -> None:
-    """A writeback can precede a slow eviction, which then has no lost store to signal."""
-    if (cluster.mount() / name).read_bytes()[0] == 1:
-        pytest.skip("the store was written back before the eviction")
+def evict_mount_with_store(cluster: Cluster, mount: Mount, remote_path: Path) -> None:
+    """Evict `mount`, and skip the test if it has written the store to the first byte back before.
+
+    `mount` is stopped during the eviction and the read, so a later writeback causes no skip.
+    """
+
+    def skip_if_store_was_written_back() -> None:
+        if remote_path.read_bytes()[0] == 1:
+            pytest.skip("the store was written back before the eviction")
+
+    evict_mount(cluster, mount, skip_if_store_was_written_back)
 
 
 def get_errno(function: Callable[[], object]) -> int | None:
@@ -117,20 +137,19 @@ def test_mapping_an_evicted_descriptor_keeps_new_stores(cluster: Cluster) -> Non
 
 @requires_shared_mappings
 def test_eviction_signals_a_process_that_stored_to_pages_of_another(cluster: Cluster) -> None:
-    mount = cluster.mount()
+    mount, remote_path = cluster.mount(), cluster.mount() / "file"
     (mount / "file").write_bytes(bytes(FILE_SIZE))
     with start_mapper(mount / "file", -signal.SIGBUS) as run_writer:
         assert run_writer("mapping = mmap.mmap(descriptor, 0)")
-        # The child's exit keeps the page. A second mmap would drop it.
-        assert run_writer("os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1")
-        evict_mount(cluster, mount)
-        if run_writer("import time; time.sleep(20)"):
-            skip_if_store_was_written_back(cluster, "file")
+        assert run_writer(STORE_WITHOUT_LOAD)
+        evict_mount_with_store(cluster, mount, remote_path)
+        assert not run_writer(WAIT_FOR_SIGNAL)
+    assert remote_path.read_bytes()[0] == 0
 
 
 @requires_shared_mappings
 def test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus(cluster: Cluster) -> None:
-    mount = cluster.mount()
+    mount, remote_mount = cluster.mount(), cluster.mount()
     with ThreadPoolExecutor() as executor, ExitStack() as stack:
         for _ in range(SLOW_SCAN_MAPPING_COUNT):
             stack.enter_context(mmap.mmap(-1, mmap.PAGESIZE))
@@ -139,13 +158,52 @@ def test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus(cluster: Clu
             path.write_bytes(bytes(FILE_SIZE))
             with start_mapper(path, -signal.SIGBUS) as run_old, start_mapper(path, 0) as run_new:
                 assert run_old("mapping = mmap.mmap(descriptor, 0)")
-                assert run_old("os.waitpid(os.fork() or os._exit(mapping[0]), 0); mapping[0] = 1")
+                assert run_old(STORE_WITHOUT_LOAD)
                 reopening = executor.submit(run_new, f"exec({REOPEN_SCRIPT!r})")
-                evict_mount(cluster, mount)
+                evict_mount_with_store(cluster, mount, remote_mount / path.name)
                 assert reopening.result()
-                if run_old("import time; time.sleep(20)"):
-                    skip_if_store_was_written_back(cluster, path.name)
-                assert run_new("mapping[0] = 2; mapping.flush()")
+                assert not run_old(WAIT_FOR_SIGNAL)
+                assert run_new("assert mapping[0] == 0; mapping[0] = 2; mapping.flush()")
+
+
+@requires_shared_mappings
+def test_blocked_scan_signals_only_the_old_mappers(cluster: Cluster, tmp_path: Path) -> None:
+    """The scan of /proc outlasts the failed writeback, and the delay of a new open."""
+
+    def block_next_scan(run_statement: Callable[[str], bool], name: str) -> Path:
+        """Return the path whose removal lets the mount read the mappings of that process."""
+        assert run_statement(f"os.symlink({name!r}, f'{tmp_path}/{{os.getpid()}}')")
+        (tmp_path / name).touch()
+        return tmp_path / name
+
+    library_path = tmp_path / "blocked_mapping_reads.so"
+    source_path = Path(__file__).with_name("blocked_mapping_reads.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    environment = {"LD_PRELOAD": str(library_path), "BLOCKED_PROCESS_DIRECTORY": str(tmp_path)}
+    mount, remote_path = cluster.mount(environment=environment), cluster.mount() / "file"
+    path = mount / "file"
+    path.write_bytes(bytes(FILE_SIZE))
+    with (
+        start_mapper(path, 0) as run_unrelated,
+        start_mapper(path, 0) as run_new,
+        start_mapper(path, -signal.SIGBUS) as run_old,
+    ):
+        block_next_scan(run_unrelated, "unrelated")
+        new_marker, old_marker = block_next_scan(run_new, "new"), block_next_scan(run_old, "old")
+        assert run_old("mapping = mmap.mmap(descriptor, 0)")
+        assert run_old(STORE_WITHOUT_LOAD)
+        evict_mount_with_store(cluster, mount, remote_path)
+        wait_until(
+            lambda: not any(entry.is_symlink() for entry in tmp_path.iterdir()),
+            "the scan has reached each process",
+        )
+        assert run_new("mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); mapping[1] = 2")
+        new_marker.unlink()
+        assert run_new("import time; time.sleep(1)")
+        old_marker.unlink()
+        assert not run_old(WAIT_FOR_SIGNAL)
+        assert run_new("mapping.flush()")
+    assert remote_path.read_bytes()[:2] == b"\0\2"
 
 
 @pytest.mark.parametrize("is_unlinked", [False, True])
