@@ -12,11 +12,20 @@ of the journal and the feed follow, counted all nodes. So the journal used up it
 
 **Test.** `FullFlagTest.MetadataPoolOnSsdsHasNoSpaceOnOtherNodes`. **Cost.** Earlier checkpoints if the SSD nodes are very small.
 
-## Open: a returning SSD node
+## A returning SSD node
 
 **Found by** an independent test of that fix, by a model. While one of five SSD nodes was out, the namespace grew on the hard disks beyond
 the SSDs' capacity. When the node returned, the pool switched back and checkpoints failed. In one run, `mkdir` still gave `ENOSPC` 100 s
 after everything was deleted.
 
-No fix was built. A fallback to hard disks needs a state in the map with hysteresis, because each switch retires the other class's groups.
-`test_returning_ssd_node_leaves_space_for_checkpoints` is an expected failure for the failing checkpoints.
+**Cause.** The choice of nodes depended only on the count of SSD domains. Adding small SSD nodes to a cluster of hard disks had the same effect.
+
+**Fix.** The leader sets `exceeds_ssd_space` on the metadata pool while its groups outside the SSDs hold more than half of the SSDs' free space.
+The metadata and feed pools then use all nodes. The flag clears at a sixth: each switch retires the other class's groups, and the upload of
+a checkpoint takes twice its size from that space before its source is deleted. The rule needs no history, so it also ends an existing outage.
+
+A pool that is entirely on SSDs still gives `ENOSPC` when they are full. It can then be emptied, because they have its checkpoint reserve.
+
+**Tests.** `test_device_classes.py` fails without the fix. `SsdSpaceTest` covers both directions.
+
+**Cost.** One field in the map, which earlier releases ignore. Journals can stay on hard disks while the SSD nodes are nearly full.

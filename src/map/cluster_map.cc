@@ -45,9 +45,11 @@ std::vector<const pb::NodeInfo*> ClusterMap::ListPoolNodes(PoolId pool_id) const
   std::vector<const pb::NodeInfo*> ssd_nodes;
   absl::flat_hash_set<std::string_view> ssd_domains;
   absl::flat_hash_set<std::string_view> writable_domains;
+  const bool prefers_ssds =
+      pool_id != PoolId::kData && !pool(PoolId::kMetadata).exceeds_ssd_space();
   for (const auto& [node_id, node] : nodes_) {
     all_nodes.push_back(&node);
-    if (pool_id == PoolId::kData || node.device_class() != "ssd") continue;
+    if (!prefers_ssds || !IsSsdNode(node)) continue;
     ssd_nodes.push_back(&node);
     if (node.membership() != pb::NodeInfo::IN) continue;
     ssd_domains.insert(node.failure_domain());

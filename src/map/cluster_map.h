@@ -80,7 +80,8 @@ class ClusterMap {
 
   const pb::PoolInfo& pool(PoolId pool_id) const { return pools_[ToInteger(pool_id)]; }
   // Returns the nodes, in any state, whose device class the pool uses. The metadata and feed pools
-  // use only SSDs if those span five failure domains, of which three are up.
+  // use only SSDs if those span five failure domains, of which three are up, and unless the
+  // metadata pool has exceeds_ssd_space.
   std::vector<const pb::NodeInfo*> ListPoolNodes(PoolId pool_id) const;
   // The logical bytes that those nodes can hold, or the pool's quota if that is less. O(nodes).
   uint64_t ComputePoolCapacity(PoolId pool_id) const;
@@ -159,6 +160,8 @@ class ClusterMap {
   InstanceSet blocklist_;
   Keys keys_;
 };
+
+inline bool IsSsdNode(const pb::NodeInfo& node) { return node.device_class() == "ssd"; }
 
 inline bool IsNodeWritable(const pb::NodeInfo& node, PoolId pool_id) {
   return node.is_up() && (!node.is_full() || pool_id != PoolId::kData);

@@ -27,7 +27,8 @@ void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& re
 void StorageController::Reconcile() {
   UpdateLiveness();
   const Duration now = detector_.observed_time();
-  if (placed_edit_count_ != editor_.topology_edit_count()) {
+  const bool have_pool_nodes_changed = usage_.UpdateSsdSpaceFlag(editor_);
+  if (have_pool_nodes_changed || placed_edit_count_ != editor_.topology_edit_count()) {
     placed_edit_count_ = editor_.topology_edit_count();
     next_rebalancing_time_ = now + kRebalancingDelay;
     usage_.RecountGroups();

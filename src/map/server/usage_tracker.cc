@@ -19,6 +19,11 @@ constexpr uint64_t kHysteresisDivisor = 20;
 constexpr uint64_t kUnreportedSpaceDivisor = 4;
 constexpr uint64_t kMinReportThreshold = 256 * kKiB;
 constexpr uint64_t kMaxReportThreshold = 16 * kMiB;
+// The SSD nodes need these multiples of the metadata that is on other nodes. A node charges each
+// byte twice, and the source of a checkpoint is deleted only after its upload. The ratio of the two
+// factors keeps that upload from setting exceeds_ssd_space again.
+constexpr uint64_t kSsdSpaceFactorToStay = 2;
+constexpr uint64_t kSsdSpaceFactorToReturn = 6;
 
 // Returns the logical bytes that fit if each replica needs another failure domain. The k largest
 // domains hold at most k replicas of a byte, so the other domains must hold the rest.
@@ -187,6 +192,37 @@ void UsageTracker::UpdateFullFlags(MapEditor& editor) const {
 void UsageTracker::SetQuota(MapEditor& editor, PoolId pool_id, uint64_t quota_bytes) const {
   editor.EditPool(pool_id).set_quota_bytes(quota_bytes);
   UpdateFullFlag(editor, pool_id, 0);
+}
+
+bool UsageTracker::UpdateSsdSpaceFlag(MapEditor& editor) const {
+  const ClusterMap& map = editor.map();
+  absl::flat_hash_map<std::string_view, uint64_t> domain_bytes;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (IsSsdNode(node) && node.membership() == pb::NodeInfo::IN)
+      domain_bytes[node.failure_domain()] += GetReport(node_id).available_bytes();
+  }
+  if (domain_bytes.empty() || !HasAllReports(map)) return false;
+  const bool was_exceeded = map.pool(PoolId::kMetadata).exceeds_ssd_space();
+  const uint64_t required_bytes = GetMetadataBytesOutsideSsds() *
+                                  (was_exceeded ? kSsdSpaceFactorToReturn : kSsdSpaceFactorToStay);
+  const uint64_t available_bytes = GetReplicatedCapacity(domain_bytes);
+  const bool is_exceeded = required_bytes > available_bytes;
+  if (is_exceeded == was_exceeded) return false;
+  LOG(kInfo, "the metadata pool {} the SSD nodes: required_bytes={} available_bytes={}",
+      is_exceeded ? "does not fit on" : "fits on", required_bytes, available_bytes);
+  editor.EditPool(PoolId::kMetadata).set_exceeds_ssd_space(is_exceeded);
+  return true;
+}
+
+uint64_t UsageTracker::GetMetadataBytesOutsideSsds() const {
+  const auto is_ssd = [&](NodeId node_id) { return IsSsdNode(*map_->FindNode(node_id)); };
+  uint64_t replica_bytes = 0;
+  for (const ReplicaGroup& group : map_->groups(PoolId::kMetadata)) {
+    const auto reported = groups_.find(group.group_id);
+    if (reported != groups_.end() && !std::ranges::all_of(group.node_ids, is_ssd))
+      replica_bytes += EstimateReplicaBytes(group.group_id, reported->second);
+  }
+  return replica_bytes / kReplicaCount;
 }
 
 uint64_t UsageTracker::GetBytesBelowQuota(const pb::PoolInfo& pool) const {

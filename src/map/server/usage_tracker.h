@@ -38,6 +38,8 @@ class UsageTracker {
   void UpdateFullFlags(MapEditor& editor) const;
   // Changes the quota and recomputes the flag without hysteresis.
   void SetQuota(MapEditor& editor, PoolId pool_id, uint64_t quota_bytes) const;
+  // Sets or clears exceeds_ssd_space of the metadata pool. Returns whether the flag has changed.
+  bool UpdateSsdSpaceFlag(MapEditor& editor) const;
 
  private:
   struct ReportedGroup {
@@ -52,6 +54,8 @@ class UsageTracker {
   void RecountGroup(GroupId group_id, ReportedGroup& reported);
   // Returns the size of three replicas, from the members that are up to date.
   uint64_t EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const;
+  // Returns the logical bytes of the metadata groups that have a member without an SSD.
+  uint64_t GetMetadataBytesOutsideSsds() const;
   uint64_t GetBytesBelowQuota(const pb::PoolInfo& pool) const;
   bool AreNodesExhausted(const ClusterMap& map, PoolId pool_id) const;
   void UpdateFullFlag(MapEditor& editor, PoolId pool_id, uint64_t margin_bytes) const;

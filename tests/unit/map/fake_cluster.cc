@@ -30,6 +30,10 @@ pb::HeartbeatRequest BuildHeartbeat(const FakeServer& server, const ClusterMap& 
       storage.add_group_ids(ToInteger(group_id));
       storage.add_group_bytes(server.group_bytes);
     }
+    if (server.metadata_group_bytes > 0 && GetPool(group_id) == PoolId::kMetadata) {
+      storage.add_group_ids(ToInteger(group_id));
+      storage.add_group_bytes(server.metadata_group_bytes);
+    }
     if (!group.HasTrustedMember(server.node_id)) {
       if (server.can_catch_up) AddGroupVersion(group, *storage.add_caught_up_groups());
     } else if (group.is_retired && server.are_retired_groups_empty) {

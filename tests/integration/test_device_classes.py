@@ -1,4 +1,4 @@
-"""An open limit of device classes. See journal/full-ssd-nodes.md."""
+"""Metadata that exceeds the SSD nodes. See journal/full-ssd-nodes.md."""
 
 import os
 import re
@@ -15,7 +15,6 @@ LINK_COUNT = 12_000  # Their targets exceed the capacity of the SSD nodes.
 
 
 @pytest.mark.long_scenario
-@pytest.mark.xfail(reason="the pool returns to SSDs that are too small", strict=False)
 def test_returning_ssd_node_leaves_space_for_checkpoints(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all("--metadata-servers", 1, "--storage-nodes", 8, "--storage-quota", "16MiB")
@@ -37,3 +36,10 @@ def test_returning_ssd_node_leaves_space_for_checkpoints(unstarted_cluster: Clus
         wait_until(
             lambda: has_problem(cluster, "checkpoint_failed"), "a checkpoint fails", timeout_s=30
         )
+    cluster.restart_nodes("metadata-0")  # The next checkpoint uploads the whole shard.
+    with Client(cluster.config_path) as client, ThreadPoolExecutor(16) as executor:
+        client.mkdir("/before")
+        list(executor.map(client.unlink, (f"/{index}" for index in range(LINK_COUNT))))
+        client.mkdir("/after")
+        assert sorted(client.listdir("/")) == ["after", "before"]
+    assert not has_problem(cluster, "checkpoint_failed")
