@@ -13,8 +13,7 @@ callback, and a `pthread_atfork` handler takes it exclusively.
 With a first version, one of 1,000 children aborted with a double free. The inferred cause is a fork during glibc's
 `pthread_create`, which frees a reused stack's thread-local storage, so the creation of a loop's thread shares the lock too.
 
-**Not covered.** `getaddrinfo` runs outside that lock, because a DNS timeout would stall the fork and, behind it,
-every lease renewal. Its locks are the C library's.
+Host name lookups use [a second lock](fork-during-a-lookup.md).
 
 **Tests.** `test_forked_child_inherits_no_held_lock` (the logger's mutex; hung before) and
 `test_library_imports_no_openssl_function_with_process_wide_state`.

@@ -107,6 +107,14 @@ def test_forked_child_inherits_no_held_lock(cluster: Cluster, tmp_path: Path) ->
     subprocess.run([program, cluster.config_path], env=environment, check=True, timeout=60)
 
 
+def test_forked_child_inherits_no_resolver_lock(shared_cluster: Cluster, tmp_path: Path) -> None:
+    host = shared_cluster.get_node("map-0").address.partition(":")[0]
+    config_path = shared_cluster.config_path.with_name("host-names.toml")
+    config_path.write_text(shared_cluster.config_path.read_text().replace(host, "localhost"))
+    program = build_c_program("tests/integration/fork_during_lookup.c", tmp_path)
+    subprocess.run([program, config_path], check=True, timeout=120)
+
+
 def test_bulk_calls_work_after_the_main_thread(shared_cluster: Cluster, client: Client) -> None:
     run_python(LATE_CALL_PROGRAM, shared_cluster)
     assert {"uploaded", "removed"} & set(client.listdir("/")) == {"uploaded"}

@@ -2,12 +2,16 @@
 
 #include <pthread.h>
 
+#include <thread>
+
 namespace epochfs {
 namespace {
 
 bool is_enabled = false;
 // Prefers the writer, because busy event loops would otherwise starve a fork.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+// Shared by RunExcludingFork. Fork takes it first, so the event loops run while it waits.
+pthread_rwlock_t blocking_call_lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 thread_local bool is_locked = false;
 
 // Returns the previous state.
@@ -22,14 +26,27 @@ bool SetLocked(bool should_lock) {
   return !should_lock;
 }
 
+template <pthread_rwlock_t& kLock>
+void RegisterForkHandlers() {
+  // The child cannot unlock, because its thread id differs from the owner's.
+  pthread_atfork([] { pthread_rwlock_wrlock(&kLock); }, [] { pthread_rwlock_unlock(&kLock); },
+                 [] { kLock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; });
+}
+
 }  // namespace
 
 void EnableForkLock() {
   is_enabled = true;
-  // The child cannot unlock, because its thread id differs from the owner's.
-  pthread_atfork([] { pthread_rwlock_wrlock(&fork_lock); },
-                 [] { pthread_rwlock_unlock(&fork_lock); },
-                 [] { fork_lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; });
+  // Fork takes the locks in the reverse order of their registration.
+  RegisterForkHandlers<fork_lock>();
+  RegisterForkHandlers<blocking_call_lock>();
+}
+
+void RunExcludingFork(const std::function<void()>& function) {
+  pthread_rwlock_rdlock(&blocking_call_lock);
+  // The destructors of its thread-local state may take locks too, as the resolver's do.
+  std::thread(function).join();
+  pthread_rwlock_unlock(&blocking_call_lock);
 }
 
 ForkLockScope::ForkLockScope(bool should_lock) : was_locked_(SetLocked(should_lock)) {}

@@ -3,6 +3,8 @@
 // they may take those, and fork takes it exclusively.
 #pragma once
 
+#include <functional>
+
 namespace epochfs {
 
 // Registers the fork handlers. Call it once, before any thread has a ForkLockScope. Without it,
@@ -21,5 +23,9 @@ class ForkLockScope {
  private:
   bool was_locked_;
 };
+
+// Runs `function`, which may block for long, while no fork proceeds. A waiting fork delays other
+// such functions, but no thread with a ForkLockScope. The caller must not have one that locks.
+void RunExcludingFork(const std::function<void()>& function);
 
 }  // namespace epochfs

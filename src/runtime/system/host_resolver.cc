@@ -4,6 +4,7 @@
 #include <netdb.h>
 
 #include "runtime/compute_on_worker.h"
+#include "runtime/system/fork_lock.h"
 
 namespace epochfs {
 namespace {
@@ -11,6 +12,13 @@ namespace {
 constexpr size_t kMaxConcurrentLookupCount = 64;
 // Once a lookup is this old, callers use the host's previous address.
 constexpr Duration kRefreshTimeout = 100ms;
+
+// A child that inherits the lock of glibc's resolver hangs in its first lookup.
+Result<in_addr> LookUpHostExcludingFork(const std::string& host) {
+  Result<in_addr> address;
+  RunExcludingFork([&] { address = LookUpHost(host); });
+  return address;
+}
 
 }  // namespace
 
@@ -41,7 +49,8 @@ Task<Result<in_addr>> HostResolver::ResolveHost(std::string host) {
 
 Task<> HostResolver::RunLookup(std::string host, HostState& state) {
   state.lookup_start_time = runtime_.GetTime();
-  Result<in_addr> address = co_await ComputeOnWorker(workers_, std::bind_front(LookUpHost, host));
+  Result<in_addr> address =
+      co_await ComputeOnWorker(workers_, std::bind_front(LookUpHostExcludingFork, host));
   if (address || !state.address || !state.address->has_value()) state.address = std::move(address);
   state.lookup_start_time.reset();
   state.lookup_ended.NotifyAll();
