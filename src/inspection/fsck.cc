@@ -13,8 +13,6 @@
 namespace epochfs {
 namespace {
 
-constexpr size_t kShardConcurrency = 32;
-constexpr size_t kInodeConcurrency = 16;
 constexpr size_t kSegmentConcurrency = 4;
 
 // The totals over the pages of one inode.
@@ -80,8 +78,6 @@ class Checker {
   Task<Status> CheckAllShards();
 
  private:
-  // Checks the inodes before `end_inode` on its shard. The bound ends the scan of a growing shard.
-  Task<Status> CheckShard(InodeId end_inode);
   // Fails with kStale if the inode is deleted meanwhile.
   Task<Status> CheckInode(InodeId inode_id);
   Task<Status> VerifyReplicas(InodeSummary& summary);
@@ -93,38 +89,16 @@ class Checker {
 };
 
 Task<Status> Checker::CheckAllShards() {
-  std::vector<InodeId> end_inodes;
-  int64_t scan_start_ns = INT64_MAX;
-  for (uint32_t index = 0; index < source_.GetShardCount(); ++index) {
-    CO_ASSIGN_OR_RETURN(const auto listing, co_await source_.ListInodes(ShardId{index}, 0));
-    scan_start_ns = std::min(scan_start_ns, listing.clock_ns());
-    end_inodes.push_back(InodeId{listing.end_inode()});
-  }
   if (HasErrorCode(co_await source_.DumpInode(kRootInodeId, 0), ErrorCode::kStale)) {
     report_.AddProblem("the root directory is missing");
   }
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      end_inodes, kShardConcurrency, [&](InodeId end_inode) { return CheckShard(end_inode); }));
+  CO_ASSIGN_OR_RETURN(
+      const int64_t scan_start_ns,
+      co_await VisitInodes(source_, [&](InodeId inode_id) { return CheckInode(inode_id); }));
   CO_ASSIGN_OR_RETURN(const auto partitions, co_await source_.ListUnreachablePartitions());
   for (const InodeId partition : partitions)
     report_.AddProblem("partition={} is unreachable", partition);
   co_return co_await links_.ReportMismatches(source_, scan_start_ns, report_);
-}
-
-Task<Status> Checker::CheckShard(InodeId end_inode) {
-  const auto check_inode = [&](uint64_t inode) -> Task<Status> {
-    const Status status = co_await CheckInode(InodeId{inode});
-    co_return HasErrorCode(status, ErrorCode::kStale) ? Status() : status;
-  };
-  for (uint64_t begin_inode = 0; InodeId{begin_inode} < end_inode;) {
-    CO_ASSIGN_OR_RETURN(const auto listing,
-                        co_await source_.ListInodes(GetShard(end_inode), begin_inode));
-    if (listing.inodes().empty()) break;
-    CO_RETURN_IF_ERROR(
-        co_await ForEachConcurrently(listing.inodes(), kInodeConcurrency, check_inode));
-    begin_inode = *listing.inodes().rbegin() + 1;
-  }
-  co_return {};
 }
 
 Task<Status> Checker::CheckInode(InodeId inode_id) {

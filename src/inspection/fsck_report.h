@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
+
+#include "base/ids.h"
 
 namespace epochfs {
 
@@ -29,6 +32,8 @@ struct FsckReport {
   uint64_t pending_replica_count = 0;
   uint64_t problem_count = 0;
   std::vector<std::string> problems;
+  // The inodes, existing or not, with a problem of their names. See link_repairer.h.
+  std::set<InodeId> mislinked_inodes;
 };
 
 }  // namespace epochfs

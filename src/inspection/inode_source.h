@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/inspection.pb.h"
@@ -24,6 +26,12 @@ class InodeSource {
     co_return co_await DumpInode(InodeId{split.partition()}, cursor);
   }
 };
+
+using InodeVisitor = std::function<Task<Status>(InodeId)>;
+
+// Awaits `visit` for each inode that exists throughout the call, and ignores its kStale. Returns a
+// time that is below the ctime of every later change.
+Task<Result<int64_t>> VisitInodes(InodeSource& source, InodeVisitor visit);
 
 // Reads from a running cluster. `map_follower` must have a map.
 class ClusterInodeSource : public InodeSource {

@@ -22,6 +22,7 @@ Task<Status> ReportDanglingEntry(InodeSource& source, InodeId directory, uint64_
   if (entry != page->entries().end()) {
     report.AddProblem("name={:?} in directory={} refers to the missing inode={}", entry->name(),
                       directory, inode_id);
+    report.mislinked_inodes.insert(inode_id);
   }
   co_return {};
 }
@@ -35,6 +36,7 @@ Task<Status> ReportCycle(InodeSource& source, const std::vector<InodeId>& cycle,
     if (dump->attributes().ctime_ns() >= scan_start_ns) co_return {};
   }
   report.AddProblem("directory={} is its own ancestor", cycle.front());
+  report.mislinked_inodes.insert(cycle.begin(), cycle.end());
   co_return {};
 }
 
@@ -73,7 +75,10 @@ Task<Status> LinkChecker::ReportMismatches(InodeSource& source, int64_t scan_sta
     CO_RETURN_IF_ERROR(dump);
     if (dump->attributes().ctime_ns() >= scan_start_ns) {
       ++report.changed_inode_count;
-    } else if (mismatch.of_inode) {
+      co_return {};
+    }
+    report.mislinked_inodes.insert(inode_id);
+    if (mismatch.of_inode) {
       report.AddProblem("inode={} has {}, but its entries have {}", inode_id,
                         mismatch.of_inode->ToString(), mismatch.of_entries.ToString());
     } else {

@@ -14,5 +14,9 @@ inline constexpr Method<pb::DumpInodeRequest, pb::InodeDump> kDumpInode{
     {381, "DumpInode", kInspectionRoles}};
 inline constexpr Method<pb::AcceptLostWritesRequest, pb::AcceptLostWritesResponse>
     kAcceptLostWrites{{382, "AcceptLostWrites", Role::kAdmin}};
+inline constexpr Method<pb::RepairLinksRequest, pb::RepairLinksResponse> kRepairInode{
+    {383, "RepairInode", Role::kAdmin}};
+inline constexpr Method<pb::RepairLinksRequest, pb::RepairLinksResponse> kRemoveInvalidName{
+    {384, "RemoveInvalidName", Role::kAdmin}};
 
 }  // namespace epochfs

@@ -133,7 +133,8 @@ TEST_F(AuthorizationTest, OnlyAnAdministratorCallsAdminMethods) {
         caller->CallMapService(kAddShards), caller->CallMapService(kChangeNode),
         caller->CallMapService(kRestoreState), caller->CallMapService(kGetBackupRecords),
         caller->CallMapService(kGetClusterStatus), caller->CallNode(kQuerySegment, node_id_),
-        caller->CallNode(kVerifySegments, node_id_), caller->CallRootShard(kAcceptLostWrites));
+        caller->CallNode(kVerifySegments, node_id_), caller->CallRootShard(kAcceptLostWrites),
+        caller->CallRootShard(kRepairInode), caller->CallRootShard(kRemoveInvalidName));
   }
   ExpectRoleIsRefused(client_.CallRootShard(kDumpInode));
   EXPECT_OK(admin_.CallMapService(kGetClusterStatus));

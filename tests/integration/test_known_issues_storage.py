@@ -13,7 +13,7 @@ import pytest
 from epochfs import Client
 from harness import Cluster, wait_until
 from stored_cluster import ARCHIVE_DIRECTORY, install_stored_state
-from test_accepted_metadata_loss import lose_disks_and_accept, spread_journals
+from test_accepted_metadata_loss import lose_disks_and_accept
 from test_cluster_identity import (
     MINIMAL_CLUSTER_OPTIONS,
     restore_map,
@@ -45,16 +45,6 @@ def test_damaged_deleted_record_passes_the_disk_check(unstarted_cluster: Cluster
     cluster.start_nodes("storage-0")
     cluster.run("status", "--wait")
     assert "outdated or damaged" not in (cluster.log_directory / "storage-0.log").read_text()
-
-
-@pytest.mark.xfail(reason="fsck repairs no metadata", raises=AssertionError, strict=False)
-def test_rollback_of_one_shard_leaves_a_consistent_namespace(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all("--metadata-servers", 3, "--storage-nodes", 4)
-    spread_journals(cluster)
-    cluster.stop_all()
-    lose_disks_and_accept(cluster, list(NODE_NAMES))
-    cluster.run("fsck")
 
 
 @pytest.mark.xfail(reason="a group cannot be split", raises=TimeoutError, strict=False)

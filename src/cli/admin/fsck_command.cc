@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "client/paths.h"
 #include "inspection/fsck.h"
+#include "inspection/link_repairer.h"
 #include "map/map_follower.h"
 #include "map/shard_call.h"
 #include "protocol/inspection_methods.h"
@@ -22,6 +23,7 @@ constexpr Duration kAcceptanceTimeout = 60s;  // Covers the eviction of a writer
 struct FsckArguments {
   std::string config_path;
   std::string accepted_path;
+  bool should_repair = false;
   bool is_json = false;
 };
 
@@ -58,6 +60,10 @@ void PrintReport(const FsckReport& report, uint64_t rollback_count, bool is_json
         "rollback_count={}: the last metadata changes before each `node accept-loss` or incomplete "
         "`map restore` may be lost, which leaves no trace to check\n",
         rollback_count);
+  }
+  if (!report.mislinked_inodes.empty()) {
+    fmt::print("{} inodes disagree with their names; see `epochfs fsck --repair`\n",
+               report.mislinked_inodes.size());
   }
   if (report.pending_replica_count > 0) {
     fmt::print("{} replicas are still being copied; `epochfs status --wait` waits for them\n",
@@ -113,6 +119,18 @@ Task<Status> AcceptLostWrites(AdminConnection& connection, Client& client,
   co_return status;
 }
 
+struct RepairArguments {
+  ClusterInodeSource& source;
+  const std::set<InodeId>& inode_ids;
+};
+
+Task<Status> RepairNames(AdminConnection& connection, Client& client,
+                         const RepairArguments& arguments) {
+  const auto print_line = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+  const RpcClient rpc = connection.rpc();
+  co_return co_await RepairLinks(arguments.source, rpc, client, arguments.inode_ids, print_line);
+}
+
 Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments) {
   if (!arguments.accepted_path.empty())
     co_return co_await RunWithClient<FsckArguments, AcceptLostWrites>(connection, arguments);
@@ -125,6 +143,12 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
   TaskScope progress;
   progress.Spawn(PrintProgress(rpc.runtime(), report));
   CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower.map(), report));
+  if (arguments.should_repair && !report.mislinked_inodes.empty()) {
+    const RepairArguments repair{source, report.mislinked_inodes};
+    CO_RETURN_IF_ERROR((co_await RunWithClient<RepairArguments, RepairNames>(connection, repair)));
+    report = {};
+    CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower.map(), report));
+  }
   PrintReport(report, follower.map().rollback_count(), arguments.is_json);
   if (report.problem_count == 0) co_return {};
   co_return MakeError(ErrorCode::kCorrupt, "found {} problems; the first: {}", report.problem_count,
@@ -138,6 +162,9 @@ void AddFsckCommand(Command root) {
       "fsck", "Check the namespace, link counts, extents, replicas and checksums", "epochfs fsck");
   FsckArguments& arguments = SetAdminHandler(fsck, RunFsck);
   fsck.AddJsonFlag(&arguments.is_json);
+  fsck.AddFlag("--repair", &arguments.should_repair,
+               "Remove names without inodes, link inodes without names into /lost+found, correct "
+               "link counts and parents, and check again");
   fsck.AddOption("--accept-loss", &arguments.accepted_path,
                  "Instead of checking, make this file readable although it may lack writes");
 }

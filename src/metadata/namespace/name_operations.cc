@@ -103,15 +103,17 @@ Status CheckQuotaOfRename(OperationPlan& plan, const ResolvedName& source,
   return CountUnassignedRename(plan.transaction());
 }
 
-// Returns the entry's inode if `caller` may remove the entry.
-Result<pb::StoredInode> ReadForRemoval(OperationPlan& plan, const pb::Credentials& caller,
-                                       const ResolvedName& entry, bool is_directory_expected) {
+// Returns the entry's inode if `caller` may remove the entry, or nullopt if a rollback has lost it.
+Result<std::optional<pb::StoredInode>> ReadForRemoval(OperationPlan& plan,
+                                                      const pb::Credentials& caller,
+                                                      const ResolvedName& entry,
+                                                      bool is_directory_expected) {
   const pb::Attributes& directory = entry.directory.attributes();
   RETURN_IF_ERROR(CheckExists(entry));
   RETURN_IF_ERROR(CheckAccess(caller, directory, W_OK));
-  ASSIGN_OR_RETURN(pb::StoredInode inode, plan.ReadInode(entry.inode_id()));
+  ASSIGN_OR_RETURN(auto inode, plan.FindInode(entry.inode_id()));
   if ((directory.mode() & S_ISVTX) != 0 && !HasOwnerRights(caller, directory)) {
-    RETURN_IF_ERROR(CheckOwnerRights(caller, inode.attributes()));
+    RETURN_IF_ERROR(CheckOwnerRights(caller, inode ? inode->attributes() : directory));
   }
   if (is_directory_expected && !entry.is_directory()) {
     return MakeNameError(ErrorCode::kNotDirectory, entry, "is not a directory");
@@ -235,9 +237,9 @@ Status PlanRemove(OperationPlan& plan, const pb::RemoveRequest& request) {
   ASSIGN_OR_RETURN(const auto entry, ResolveName(plan, caller, request.parent(), request.name()));
   ASSIGN_OR_RETURN(const auto inode, ReadForRemoval(plan, caller, entry, request.is_directory()));
   RETURN_IF_ERROR(CheckExpectedInode(entry, request.expected_inode()));
-  RETURN_IF_ERROR(PlanLinkDelta(plan, entry, inode, -1));
+  if (inode) RETURN_IF_ERROR(PlanLinkDelta(plan, entry, *inode, -1));
   // The record has no attributes to classify if the inode is on another shard.
-  if (inode.attributes().link_count() == 1 && inode.attributes().allocated_bytes() > 0) {
+  if (inode && inode->attributes().link_count() == 1 && inode->attributes().allocated_bytes() > 0) {
     plan.transaction().DeclareDataRemoval();
   }
   plan.ChangeEntry(entry.partition(), entry.name, {});
@@ -261,6 +263,7 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
   if (source.inode_id() == destination.inode_id()) return std::nullopt;
 
   ASSIGN_OR_RETURN(const auto moved, ReadForRemoval(plan, caller, source, source.is_directory()));
+  if (!moved) return MakeRemovedInodeError(source.inode_id());
   std::optional<pb::StoredInode> replaced;
   if (destination.exists()) {
     ASSIGN_OR_RETURN(replaced, ReadForRemoval(plan, caller, destination, source.is_directory()));
@@ -268,8 +271,8 @@ Result<std::optional<pb::EntryTarget>> PlanRename(OperationPlan& plan,
     RETURN_IF_ERROR(CheckMayAdd(caller, destination));
   }
   const bool is_parent_change = source.is_directory() && source.parent() != destination.parent();
-  if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved.attributes(), W_OK));
-  RETURN_IF_ERROR(CheckQuotaOfRename(plan, source, destination, moved));
+  if (is_parent_change) RETURN_IF_ERROR(CheckAccess(caller, moved->attributes(), W_OK));
+  RETURN_IF_ERROR(CheckQuotaOfRename(plan, source, destination, *moved));
   if (replaced) RETURN_IF_ERROR(PlanLinkDelta(plan, destination, *replaced, -1));
 
   pb::InodeStep& step =

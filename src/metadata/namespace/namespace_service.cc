@@ -43,6 +43,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   inspection.Add(kAcceptLostWrites, &InspectionService::AcceptLostWrites);
 
   LinkService::RegisterMethods(routes.Select(&NamespaceService::links_));
+  LinkRepairService::RegisterMethods(routes.Select(&NamespaceService::link_repair_));
 
   const auto participant = routes.Select(&NamespaceService::participant_);
   participant.Add(kFetchState, &Participant::FetchState);

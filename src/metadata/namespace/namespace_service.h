@@ -8,6 +8,7 @@
 #include "metadata/namespace/participant.h"
 #include "metadata/namespace/split_policy.h"
 #include "metadata/paths/link_backfill.h"
+#include "metadata/paths/link_repair_service.h"
 #include "metadata/paths/link_service.h"
 #include "metadata/quotas/allowance_table.h"
 #include "shard/shard_router.h"
@@ -59,6 +60,7 @@ class NamespaceService {
   SplitPolicy split_policy_{context_, inodes_, placement_, splitter_};
   LinkService links_{context_, inodes_};
   LinkBackfill link_backfill_{context_, inodes_, capabilities_, steps_, decisions_};
+  LinkRepairService link_repair_{context_, inodes_, capabilities_, steps_, decisions_};
 };
 
 }  // namespace epochfs

@@ -14,13 +14,20 @@ std::unexpected<Error> MakeRemovedInodeError(InodeId inode_id) {
 }
 
 Result<pb::StoredInode> OperationPlan::ReadInode(InodeId inode_id, std::string_view next_name) {
+  ASSIGN_OR_RETURN(auto inode, FindInode(inode_id, next_name));
+  if (!inode) return MakeRemovedInodeError(inode_id);
+  return *std::move(inode);
+}
+
+Result<std::optional<pb::StoredInode>> OperationPlan::FindInode(InodeId inode_id,
+                                                                std::string_view next_name) {
   const ShardId shard_id = GetShard(inode_id);
   ASSIGN_OR_RETURN(auto inode, shard_id == shard_id_
                                    ? inodes_.Find(transaction_, inode_id, LockMode::kShared)
                                    : remote_state_.FindInode(transaction_, inode_id, next_name));
   pb::InodeStep& step = *GetSteps(shard_id).add_inodes();
   step.set_inode(ToInteger(inode_id));
-  if (!inode) return MakeRemovedInodeError(inode_id);
+  if (!inode) return std::nullopt;
   const pb::Attributes& attributes = inode->attributes();
   step.set_expected_mode(attributes.mode());
   step.set_expected_uid(attributes.uid());
@@ -31,7 +38,7 @@ Result<pb::StoredInode> OperationPlan::ReadInode(InodeId inode_id, std::string_v
   step.set_expected_split_count(attributes.split_count());
   if (!inode->splits().empty())
     step.set_expected_moved_entry_count(inode->splits().rbegin()->moved_entry_count());
-  return *std::move(inode);
+  return inode;
 }
 
 Result<pb::EntryTarget> OperationPlan::ReadEntry(const pb::StoredInode& directory,

@@ -27,6 +27,9 @@ class OperationPlan {
 
   // Fails with kNotFound if the inode does not exist. `next_name` saves ReadEntry a round trip.
   Result<pb::StoredInode> ReadInode(InodeId inode_id, std::string_view next_name = {});
+  // The same, but returns nullopt, and the plan then requires that the inode does not exist.
+  Result<std::optional<pb::StoredInode>> FindInode(InodeId inode_id,
+                                                   std::string_view next_name = {});
   // `directory` is a result of ReadInode. Fails with kMoved if it has given `name` away.
   Result<pb::EntryTarget> ReadEntry(const pb::StoredInode& directory, std::string_view name);
   // Reads the other partitions of `directory`, and passes each with its split to `visitor`.

@@ -1,0 +1,23 @@
+# Names and inodes disagreed for ever after a rollback of some shards
+
+**Found by** an independent test of the operator's procedures, by a model.
+
+**Symptom.** After `node accept-loss` or a forced restore with fewer shards, a name without an inode gave `EIO`, and neither it nor its
+directory could be removed. An inode without a name kept its data unreachable. `fsck` only listed both.
+
+**Cause.** A rollback keeps some shards' parts of an operation and loses the others. Every removal required the inode.
+
+**Fix.** `unlink`, `rmdir` and a replacing `rename` accept a missing inode, whose absence becomes a requirement of the transaction.
+`fsck --repair` collects the names of each inode that the check lists. The inode's shard then reads those and the inode's recorded names in
+one cross-shard transaction, and sets the link count, parent and recorded names from the entries, or links the inode into `/lost+found`.
+The scan only supplies candidates: a name that appears later is recorded in the inode, and a running operation holds locks.
+
+Rejected by reasoning:
+
+- Repair by the shards after each rollback. It would remove the lost names before the operator has seen them.
+- A placeholder inode, which would let `rm` on a mount pass the kernel's lookup. A lost file would read as an empty one.
+
+**Tests.** `test_fsck_repair.py`, and `LinkRepairTest`, which commits single shards' parts of operations.
+`RunningOperationsCauseNoRepair` repairs intact inodes 60 times beside renames, links and a server fault, and expects no change.
+
+**Cost.** None for other calls. A repair scans the inodes three times.
