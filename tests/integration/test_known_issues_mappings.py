@@ -13,7 +13,13 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
-from test_mount_eviction import start_mapper
+from test_mount_eviction import (
+    STORE_WITHOUT_LOAD,
+    block_next_scan,
+    evict_mount_with_store,
+    mount_with_blockable_scans,
+    start_mapper,
+)
 from test_mount_mapping_failures import PAGE_LOCK_SCRIPT, has_blocked_thread
 from test_mount_pinned_pages import (
     BUFFER_SLICE,
@@ -98,6 +104,20 @@ def test_exiting_process_notices_its_failed_writeback(cluster: Cluster) -> None:
         finally:
             first.resume()
     assert content == b"b" or process.returncode != 0
+
+
+@pytest.mark.xfail(reason="only the scan of /proc finds a process without a load", strict=False)
+def test_process_that_unmaps_before_the_scan_gets_sigbus(cluster: Cluster, tmp_path: Path) -> None:
+    mount, remote_path = mount_with_blockable_scans(cluster, tmp_path), cluster.mount() / "file"
+    (mount / "file").write_bytes(bytes(1))
+    with start_mapper(mount / "file", -signal.SIGBUS) as run_statement:
+        block_next_scan(run_statement, tmp_path / "marker")
+        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        assert run_statement(STORE_WITHOUT_LOAD)
+        evict_mount_with_store(cluster, mount, remote_path)
+        run_statement("mapping.close()")
+        (tmp_path / "marker").unlink()
+        assert not run_statement(f"import time; time.sleep({EXIT_TIMEOUT_S})")
 
 
 @pytest.mark.xfail(reason="FUSE does not tell a load from a store", strict=False)

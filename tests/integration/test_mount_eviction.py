@@ -97,6 +97,20 @@ def evict_mount_with_store(cluster: Cluster, mount: Mount, remote_path: Path) ->
     evict_mount(cluster, mount, skip_if_store_was_written_back)
 
 
+def mount_with_blockable_scans(cluster: Cluster, marker_directory: Path) -> Mount:
+    library_path = marker_directory / "blocked_mapping_reads.so"
+    source_path = Path(__file__).with_name("blocked_mapping_reads.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    variables = {"LD_PRELOAD": library_path, "BLOCKED_PROCESS_DIRECTORY": marker_directory}
+    return cluster.mount(environment={name: str(path) for name, path in variables.items()})
+
+
+def block_next_scan(run_statement: Callable[[str], bool], marker_path: Path) -> None:
+    """The mount's next read of that process's mappings waits until `marker_path` is removed."""
+    marker_path.touch()
+    assert run_statement(f"os.symlink('{marker_path}', f'{marker_path.parent}/{{os.getpid()}}')")
+
+
 def get_errno(function: Callable[[], object]) -> int | None:
     try:
         function()
@@ -169,18 +183,7 @@ def test_open_during_an_eviction_neither_suppresses_nor_gets_sigbus(cluster: Clu
 @requires_shared_mappings
 def test_blocked_scan_signals_only_the_old_mappers(cluster: Cluster, tmp_path: Path) -> None:
     """The scan of /proc outlasts the failed writeback, and the delay of a new open."""
-
-    def block_next_scan(run_statement: Callable[[str], bool], name: str) -> Path:
-        """Return the path whose removal lets the mount read the mappings of that process."""
-        assert run_statement(f"os.symlink({name!r}, f'{tmp_path}/{{os.getpid()}}')")
-        (tmp_path / name).touch()
-        return tmp_path / name
-
-    library_path = tmp_path / "blocked_mapping_reads.so"
-    source_path = Path(__file__).with_name("blocked_mapping_reads.c")
-    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-    environment = {"LD_PRELOAD": str(library_path), "BLOCKED_PROCESS_DIRECTORY": str(tmp_path)}
-    mount, remote_path = cluster.mount(environment=environment), cluster.mount() / "file"
+    mount, remote_path = mount_with_blockable_scans(cluster, tmp_path), cluster.mount() / "file"
     path = mount / "file"
     path.write_bytes(bytes(FILE_SIZE))
     with (
@@ -188,8 +191,9 @@ def test_blocked_scan_signals_only_the_old_mappers(cluster: Cluster, tmp_path: P
         start_mapper(path, 0) as run_new,
         start_mapper(path, -signal.SIGBUS) as run_old,
     ):
-        block_next_scan(run_unrelated, "unrelated")
-        new_marker, old_marker = block_next_scan(run_new, "new"), block_next_scan(run_old, "old")
+        block_next_scan(run_unrelated, tmp_path / "unrelated")
+        block_next_scan(run_new, new_marker := tmp_path / "new")
+        block_next_scan(run_old, old_marker := tmp_path / "old")
         assert run_old("mapping = mmap.mmap(descriptor, 0)")
         assert run_old(STORE_WITHOUT_LOAD)
         evict_mount_with_store(cluster, mount, remote_path)
