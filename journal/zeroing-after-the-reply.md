@@ -18,7 +18,7 @@ and zeroes the partial ones in place. A partial page could meanwhile have been l
 
 **Tests.** `test_delayed_reply_discards_no_store[fallocate-remote_write-False]` and `[aligned_ftruncate-store-True]` failed before.
 
-**Cost.** An unaligned hole punch opens a page stream, and takes the file from other mounts' mappings. If a full pool or a quota refuses that stream, it proceeds without one.
+**Cost.** An unaligned hole punch opens a page stream, and takes the file from other mounts' mappings. A quota refused that stream until `zeroing-at-a-quota.md`.
 
 ## A shrinking truncation did the same
 
@@ -39,7 +39,8 @@ Hole punches have no such gap: see `continuous-hole-punches.md`.
 
 Both cases are stores on the calling mount, and both are expected failures of that test.
 
-**A store to the hole.** In Linux 7.3, `fuse_file_fallocate` blocks page faults only for DAX (`block_faults`), and no request follows its zeroing. So a fault can
+**A store to the hole.** A store that merely overlaps the call may be ordered before it, so the test first loads a zero from the hole. No order explains
+that loss. In Linux 7.3, `fuse_file_fallocate` blocks page faults only for DAX (`block_faults`), and no request follows its zeroing. So a fault can
 get its page between the reply and the zeroing, and the mount has three choices for that read:
 
 - Answer it. The store then races with the zeroing, and `fuse_page_mkwrite` sends no request.

@@ -251,11 +251,28 @@ Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> of
       }));
 }
 
-Task<Status> Client::AcquirePageGrant(FileHandle file) {
+Task<Status> Client::AcquirePageGrant(FileHandle file, PageGrantPurpose purpose) {
+  return supervisor_->RunMutation(BindFile(
+      *supervisor_, file, [this, purpose](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_writer().AcquirePageGrant(
+            open_file, supervisor_->options().release_pages, purpose);
+      }));
+}
+
+bool Client::HasZeroingGrant(InodeId inode) const {
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().file_writer().HasZeroingGrant(inode);
+}
+
+bool Client::NeedsPageReservation(InodeId inode) const {
+  return supervisor_->IsInstanceUsable() &&
+         supervisor_->instance().file_writer().NeedsPageReservation(inode);
+}
+
+Task<Status> Client::ReserveForPageRead(FileHandle file) {
   return supervisor_->RunMutation(
-      BindFile(*supervisor_, file, [this](ClientInstance& instance, const FilePointer& open_file) {
-        return instance.file_writer().AcquirePageGrant(open_file,
-                                                       supervisor_->options().release_pages);
+      BindFile(*supervisor_, file, [](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_writer().ReserveForPageRead(open_file);
       }));
 }
 

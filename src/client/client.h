@@ -128,9 +128,15 @@ class Client {
 
   // A page grant lets the caller keep writable copies of a file's pages: a read or change by
   // another client first waits for the release handler. It is granted on a full pool too.
-  Task<Status> AcquirePageGrant(FileHandle file);
+  Task<Status> AcquirePageGrant(FileHandle file,
+                                PageGrantPurpose purpose = PageGrantPurpose::kStores);
   // Returns whether the grant covers further pages. It may end at any suspension.
   bool HasPageGrant(InodeId inode) const;
+  // Also true for a grant with kZeroing that covers no page, until its release starts.
+  bool HasZeroingGrant(InodeId inode) const;
+  // The release of such a grant may need a writable page. These two reserve quota for its stores.
+  bool NeedsPageReservation(InodeId inode) const;
+  Task<Status> ReserveForPageRead(FileHandle file);
   // Starts to end the grant, if there is one, as a revocation does.
   void StartPageGrantRelease(InodeId inode);
   // Counts loaded pages against the file's quota, which can end HasPageGrant.

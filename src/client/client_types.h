@@ -121,4 +121,9 @@ struct SpaceUsage {
   uint64_t available_bytes = 0;
 };
 
+enum class PageGrantPurpose : uint8_t {
+  kStores,   // Fails if the file's quota has no space for them.
+  kZeroing,  // Must exclude other clients while a kernel zeroes its pages, even at the quota.
+};
+
 }  // namespace epochfs

@@ -75,7 +75,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   bool IsGrantMissing() const override {
     return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
   }
-  bool HasGrant() const override { return cache.client_.HasPageGrant(inode); }
+  bool HasGrant() const override { return cache.client_.HasZeroingGrant(inode); }
   Task<Status> AcquireGrant() override {
     if (cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
     co_return co_await cache.client_.AcquirePageGrant(GetMappableHandle());
@@ -373,6 +373,8 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   if (file->NeedsGrant())
     CO_RETURN_IF_ERROR(co_await CheckStoresAllowed(*file, handle, thread.thread_id()));
   CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
+  if (file->NeedsGrant() && client_.NeedsPageReservation(file->inode))
+    CO_RETURN_IF_ERROR(co_await client_.ReserveForPageRead(file->GetMappableHandle()));
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   while (!file->watched_file.FindLateStores(range).dropped.empty())
     CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
@@ -488,7 +490,9 @@ Task<PageCache::Guard> PageCache::RetainGrant(FilePointer file, FileHandle handl
   if (!file) co_return nullptr;
   std::function<Task<Status>()> acquire_grant;
   if (handle != FileHandle{})
-    acquire_grant = [=, this] { return client_.AcquirePageGrant(handle); };
+    acquire_grant = [=, this] {
+      return client_.AcquirePageGrant(handle, PageGrantPurpose::kZeroing);
+    };
   // A truncation defers the writebacks for which a release waits.
   const bool should_await_release = acquire_grant && !is_truncation;
   PendingOperations::Guard retention =

@@ -31,6 +31,7 @@ LEASE_DURATION_S = 0.3
 BLOCKED_CALL_DURATION_S = 1
 STARVATION_DURATION_S = 6.5
 MAX_UNDELAYED_CALL_DURATION_S = 4
+SPARSE_FILE_SIZE = 1 << 20
 zeroes_a_later_store = pytest.mark.xfail(reason="no request orders the store", strict=False)
 
 
@@ -227,7 +228,7 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
         ("fchown", "store_during_starvation", False),
         ("aligned_ftruncate", "store", True),
         pytest.param("ftruncate", "store", True, marks=zeroes_a_later_store),
-        pytest.param("fallocate", "store", False, marks=zeroes_a_later_store),
+        pytest.param("fallocate", "load_and_store", False, marks=zeroes_a_later_store),
     ],
 )
 def test_delayed_reply_discards_no_store(
@@ -253,6 +254,8 @@ def test_delayed_reply_discards_no_store(
             os.truncate(path, offset + 1)
         if change == "read_and_store":
             assert run_statement("os.pread(descriptor, 1, 0)")
+        if change == "load_and_store":  # Otherwise the store could be ordered before the hole.
+            assert run_statement(f"assert mapping[{offset}] == 0")
         assert run_statement(f"mapping[{0 if change == 'remote_write' else offset}] = 1")
 
     first, path, paused = cluster.mount(), cluster.mount() / "file", cluster.mount()
@@ -261,7 +264,7 @@ def test_delayed_reply_discards_no_store(
     kernel_function, run_call = calls[call]
     timeout_s = STARVATION_DURATION_S if "starvation" in change else BLOCKED_CALL_DURATION_S
     (first / "source").write_bytes(b"c")
-    path.write_bytes(bytes(offset + 1))
+    path.write_bytes((b"o" if change == "load_and_store" else b"\0") * (offset + 1))
     with (
         start_mapper(first / "file", 0) as run_statement,
         open(first / "source", "rb") as source,
@@ -285,6 +288,33 @@ def test_delayed_reply_discards_no_store(
             result.result()
         assert run_statement("mapping.flush()")
     assert path.read_bytes()[offset] == 1
+
+
+@requires_shared_mappings
+def test_hole_punch_at_a_quota_zeroes_no_remote_write(cluster: Cluster) -> None:
+    """The quota has no space for the stores under the page grant of the hole punch."""
+    first, path = cluster.mount(), cluster.mount() / "file"
+    (first / "filler").write_bytes(bytes(SPARSE_FILE_SIZE))
+    (first / "file").write_bytes(bytes(10))
+    os.truncate(first / "file", SPARSE_FILE_SIZE)
+    cluster.run("quota", "set", "/", "--bytes", SPARSE_FILE_SIZE + 10)
+    with (
+        start_mapper(first / "file", 0) as run_statement,
+        open(os.open(first / "file", os.O_WRONLY), "wb") as file,
+        open(os.open(path, os.O_WRONLY), "wb") as remote_file,
+        ThreadPoolExecutor() as executor,
+    ):
+        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
+        blocker = pause_servers(cluster, "metadata")
+        with delay_reply(lambda: punch_hole(file.fileno(), 2, 6), "fallocate", blocker) as punch:
+            os.truncate(first / "filler", 0)
+            write = executor.submit(os.pwrite, remote_file.fileno(), b"\1", 5)
+            wait([write], BLOCKED_CALL_DURATION_S)
+            store = executor.submit(run_statement, "mapping[0] = 1")
+            wait([store], BLOCKED_CALL_DURATION_S)
+        punch.result()
+        assert write.result() and store.result() and run_statement("mapping.flush()")
+    assert path.read_bytes()[:6] == b"\1\0\0\0\0\1"
 
 
 def test_thread_that_starves_after_its_change_delays_no_other_client(cluster: Cluster) -> None:

@@ -12,6 +12,8 @@ import pytest
 from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
 from harness.quota import assert_usage_matches_walk, get_quota
+from harness.system_calls import punch_hole
+from test_mount_open_files import repeat_calls
 from test_mount_permissions import Directories
 
 pytestmark = requires_shared_mappings
@@ -108,3 +110,22 @@ def test_page_reads_of_a_writable_file_succeed_on_a_full_pool(unstarted_cluster:
             )
             command = [sys.executable, "-c", program, str(mount / "file")]
             assert subprocess.check_output(command) == content
+
+
+def test_hole_punches_admit_no_store_beyond_the_quota(
+    shared_cluster: Cluster, mounted_directories: Directories
+) -> None:
+    """Each hole punch takes a page grant without a reservation."""
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"a" * MIB)
+    os.truncate(first / "file", 32 * MIB)
+    shared_cluster.run("quota", "set", first.name, "--bytes", MIB)
+    program = QUOTA_SCRIPT_PREFIX + "mmap.mmap(descriptor, 0)[2 * MIB] = 1"
+    with (
+        open(second / "file", "r+b") as file,
+        repeat_calls(lambda: punch_hole(file.fileno(), MIB + 1, 1)),
+    ):
+        for _ in range(10):
+            command = ["prlimit", "--core=0", sys.executable, "-c", program]
+            assert subprocess.run(command, cwd=second).returncode == -signal.SIGBUS
+    assert (first / "file").read_bytes()[2 * MIB] == 0

@@ -132,7 +132,8 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credenti
 }
 
 Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
-                                          const PageReleaseHandler& release_pages) {
+                                          const PageReleaseHandler& release_pages,
+                                          PageGrantPurpose purpose) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   const InodeId inode_id = file->inode().id;
   Duration grace_period = kMinPageDropGracePeriod;
@@ -155,7 +156,7 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
         grace_period = std::min(2 * grace_period, kMaxPageDropGracePeriod);
         continue;
       }
-      const Status status = has_only_pages ? co_await used.stream->StartPageGrant()
+      const Status status = has_only_pages ? co_await used.stream->StartPageGrant(purpose)
                                            : std::unexpected(has_only_pages.error());
       if (!status) CloseStream(inode_id);
       co_return status;
@@ -174,6 +175,24 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
 bool FileWriter::HasPageGrant(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
   return stream && stream->AcceptsPages();
+}
+
+bool FileWriter::HasZeroingGrant(InodeId inode_id) const {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  return stream && stream->AllowsZeroing();
+}
+
+bool FileWriter::NeedsPageReservation(InodeId inode_id) const {
+  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
+  return stream && stream->needs_page_reservation() && !stream->is_closing();
+}
+
+Task<Status> FileWriter::ReserveForPageRead(std::shared_ptr<OpenFile> file) {
+  const Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
+  if (!NeedsPageReservation(file->inode().id)) co_return {};
+  const std::shared_ptr<FileStream> stream = FindStream(file->inode().id);
+  const FileStream::Use use = stream->AcquireUse();
+  co_return co_await stream->ReserveFirstPages();
 }
 
 bool FileWriter::ExcludesOtherPages(InodeId inode_id) const {
