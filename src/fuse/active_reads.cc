@@ -66,7 +66,8 @@ std::vector<iovec> ReadAioBuffers(pid_t thread_id, const SystemCall& call) {
       continue;
     const SystemCall read_call{
         .number = request.aio_lio_opcode == IOCB_CMD_PREAD ? uint64_t{SYS_read} : SYS_readv,
-        .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes}};
+        .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes},
+        .is_32_bit = call.is_32_bit};
     std::ranges::copy(ReadBufferList(thread_id, read_call), std::back_inserter(buffers));
   }
   return buffers;

@@ -19,6 +19,14 @@ namespace {
 
 constexpr int kMaxAttemptCount = 100;
 
+// Reads `count` pointers or sizes, which have the word size of the caller of `call`.
+std::vector<uint64_t> ReadWords(pid_t thread_id, const SystemCall& call, uint64_t address,
+                                size_t count) {
+  if (!call.is_32_bit) return ReadProcessArray<uint64_t>(thread_id, address, count);
+  const std::vector<uint32_t> words = ReadProcessArray<uint32_t>(thread_id, address, count);
+  return {words.begin(), words.end()};
+}
+
 // This copy pins the page too, so it counts only once the data can be read back.
 bool StoreInPage(pid_t thread_id, char* address, std::string_view data) {
   std::string stored_data(data.size(), '\0');
@@ -84,15 +92,25 @@ std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
     return {{.iov_base = address, .iov_len = call.arguments[2]}};
   }
   if (!IsReadCall(call)) return {};
-  return ReadProcessArray<iovec>(thread_id, call.arguments[1],
-                                 std::min<uint64_t>(call.arguments[2], IOV_MAX));
+  return ReadIoVectors(thread_id, call, call.arguments[1],
+                       std::min<uint64_t>(call.arguments[2], IOV_MAX));
+}
+
+std::vector<iovec> ReadIoVectors(pid_t thread_id, const SystemCall& call, uint64_t address,
+                                 size_t count) {
+  const std::vector<uint64_t> words = ReadWords(thread_id, call, address, 2 * count);
+  std::vector<iovec> buffers;
+  for (size_t index = 0; index < words.size(); index += 2)
+    buffers.push_back(
+        {.iov_base = std::bit_cast<void*>(words[index]), .iov_len = words[index + 1]});
+  return buffers;
 }
 
 std::vector<iocb> ReadAioRequests(pid_t thread_id, const SystemCall& call) {
   constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
   std::vector<iocb> requests;
-  for (const uint64_t address : ReadProcessArray<uint64_t>(
-           thread_id, call.arguments[2], std::min(call.arguments[1], kMaxAioRequestCount))) {
+  for (const uint64_t address : ReadWords(thread_id, call, call.arguments[2],
+                                          std::min(call.arguments[1], kMaxAioRequestCount))) {
     std::ranges::copy(ReadProcessArray<iocb>(thread_id, address, /*element_count=*/1),
                       std::back_inserter(requests));
   }

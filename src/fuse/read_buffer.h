@@ -16,6 +16,9 @@ bool IsReadCall(const SystemCall& call);
 std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call);
 // The same for the requests of a `call` of type kAio.
 std::vector<iocb> ReadAioRequests(pid_t thread_id, const SystemCall& call);
+// The same for the `count` buffers at `address` in the caller of `call`.
+std::vector<iovec> ReadIoVectors(pid_t thread_id, const SystemCall& call, uint64_t address,
+                                 size_t count);
 
 // Answers a read call by calling `reply`, which must send the `data` at `offset` of `inode` at
 // once.

@@ -19,8 +19,18 @@ uint64_t ReadMaxRequestPageCount() {
   return limit ? std::min(std::stoul(*limit), kDefaultRequestPageCount) : kDefaultRequestPageCount;
 }
 
-// The kernel shortens a call at RLIMIT_FSIZE.
-std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) {
+// Only a 32-bit program can open a file without O_LARGEFILE, which the 64-bit C library defines as
+// 0.
+uint64_t GetDescriptorSizeLimit([[maybe_unused]] int open_flags) {
+#ifdef __x86_64__
+  constexpr int kLargeFileOpenFlag = 0100000;
+  if ((open_flags & kLargeFileOpenFlag) == 0) return INT32_MAX;
+#endif
+  return UINT64_MAX;
+}
+
+// The kernel shortens a call at RLIMIT_FSIZE, and at the limit of its descriptor.
+std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id, int open_flags) {
   constexpr std::string_view kName = "Max file size";
   const auto limits = ReadTextFile(fmt::format("/proc/{}/limits", thread_id));
   if (!limits || !limits->contains(kName)) return std::nullopt;
@@ -28,7 +38,7 @@ std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) {
   uint64_t limit = 0;
   const bool is_limited =
       absl::SimpleAtoi(limits->substr(start, limits->find(' ', start) - start), &limit);
-  return is_limited ? limit : UINT64_MAX;
+  return std::min(is_limited ? limit : UINT64_MAX, GetDescriptorSizeLimit(open_flags));
 }
 
 }  // namespace
@@ -58,7 +68,7 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(Request& requ
   if (!buffers) co_return record_unknown_call();
   uint64_t size = GetBufferListSize(*buffers);
   if (size <= data.size()) co_return PreparedWrite{.data = data};
-  const std::optional<uint64_t> size_limit = ReadFileSizeLimit(thread_id);
+  const std::optional<uint64_t> size_limit = ReadFileSizeLimit(thread_id, transfer.open_flags);
   if (!size_limit) co_return record_unknown_call();
   // The kernel also shortens a call to the whole pages below INT_MAX.
   size = std::min({size, std::max(*size_limit, offset) - offset,

@@ -27,6 +27,28 @@ constexpr std::array kSynchronousCalls{
     SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_ftruncate};
 constexpr size_t kDescriptorArgumentCount = 3;
 
+#ifdef __x86_64__
+// The i386 numbers of the calls that write, with their 64-bit numbers. A 64-bit thread can have a
+// low stack too, but none of its calls with one of these numbers takes a descriptor.
+constexpr auto kWriteCallsOf32BitThreads = std::to_array<std::pair<uint64_t, uint64_t>>({
+    {4, SYS_write},
+    {146, SYS_writev},
+    {181, SYS_pwrite64},
+    {248, SYS_io_submit},
+    {334, SYS_pwritev},
+    {379, SYS_pwritev2},
+});
+#else
+constexpr std::array<std::pair<uint64_t, uint64_t>, 0> kWriteCallsOf32BitThreads{};
+#endif
+
+std::optional<uint64_t> Translate32BitWriteCall(uint64_t number) {
+  for (const auto& [number_32_bit, number_64_bit] : kWriteCallsOf32BitThreads) {
+    if (number == number_32_bit) return number_64_bit;
+  }
+  return std::nullopt;
+}
+
 uint64_t ParseField(const std::string& field) { return std::stoull(field, nullptr, 0); }
 
 }  // namespace
@@ -35,27 +57,33 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
   using enum SystemCall::Type;
   const std::vector<std::string> fields = absl::StrSplit(text, ' ');
   if (fields.size() != kFieldCount) return {};
-  const uint64_t number = ParseField(fields.front());
+  // A 32-bit thread, which has other call numbers, has a 32-bit stack pointer.
+  const bool may_be_32_bit = ParseField(fields[kStackPointerFieldIndex]) <= UINT32_MAX;
+  const std::optional<uint64_t> translated_number =
+      may_be_32_bit ? Translate32BitWriteCall(ParseField(fields.front())) : std::nullopt;
+  const uint64_t number = translated_number.value_or(ParseField(fields.front()));
+  const bool is_32_bit = translated_number.has_value();
   // A worker of io_uring has no instruction pointer, and the arguments of an unrelated call.
   if (number == SYS_io_uring_enter || ParseField(fields.back()) == 0) return {.type = kIoUring};
   decltype(SystemCall::arguments) arguments{};
   std::ranges::transform(std::span(fields).subspan(1, arguments.size()), arguments.begin(),
                          ParseField);
-  if (number == SYS_io_submit) return {.type = kAio, .arguments = arguments};
+  if (number == SYS_io_submit)
+    return {.type = kAio, .arguments = arguments, .is_32_bit = is_32_bit};
   const auto refers_to_inode = [&](const std::string& argument) {
     return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
   };
-  // A 32-bit thread, which has other call numbers, has a 32-bit stack pointer.
   SystemCall call;
   const bool is_synchronous =
       std::ranges::count(kSynchronousCalls, number) != 0 &&
       std::ranges::any_of(std::span(fields).subspan(1, kDescriptorArgumentCount), refers_to_inode);
-  if (!is_synchronous && ParseField(fields[kStackPointerFieldIndex]) <= UINT32_MAX) return call;
+  if (!is_synchronous && may_be_32_bit) return call;
   if (is_synchronous) call.type = kSynchronous;
   if (is_synchronous && number == SYS_pwritev2)
     call.write_flags = static_cast<int>(ParseField(fields[kFlagsFieldIndex]));
   call.number = number;
   call.arguments = arguments;
+  call.is_32_bit = is_32_bit;
   return call;
 }
 

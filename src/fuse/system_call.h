@@ -16,8 +16,8 @@ struct SystemCall {
     kSynchronous,
     kAio,
     kIoUring,
-    // This process has no ptrace access to the thread, the thread is 32-bit, or io_uring has
-    // interrupted it in an unrelated call.
+    // This process has no ptrace access to the thread, the thread is 32-bit and its call is no
+    // write, or io_uring has interrupted it in an unrelated call.
     kUnknown,
   };
 
@@ -27,6 +27,8 @@ struct SystemCall {
   // The arguments are also set for kAio.
   uint64_t number = UINT64_MAX;
   std::array<uint64_t, 5> arguments{};
+  // The caller's pointers have 32 bits. `number` is still that of the 64-bit call.
+  bool is_32_bit = false;
 
   // Equal for all requests of one call.
   size_t ComputeHash() const { return absl::HashOf(number, arguments); }

@@ -6,7 +6,6 @@
 
 #include <climits>
 
-#include "fuse/process_mappings.h"
 #include "fuse/read_buffer.h"
 #include "runtime/compute_on_worker.h"
 
@@ -56,7 +55,7 @@ std::vector<BufferList> ListAioWrites(pid_t thread_id, InodeId inode, const Syst
       continue;
     }
     writes.push_back(is_vector
-                         ? ReadProcessArray<iovec>(thread_id, write.aio_buf, write.aio_nbytes)
+                         ? ReadIoVectors(thread_id, call, write.aio_buf, write.aio_nbytes)
                          : BufferList{{std::bit_cast<void*>(write.aio_buf), write.aio_nbytes}});
   }
   return writes;
@@ -105,7 +104,7 @@ Task<std::optional<BufferList>> FindWriteBuffers(Request& request, InodeId inode
       return FindAioBuffers(thread_id, ListAioWrites(thread_id, inode, call, transfer),
                             data.view());
     }
-    auto buffers = ReadProcessArray<iovec>(thread_id, call.arguments[1], GetMaxBufferCount(call));
+    auto buffers = ReadIoVectors(thread_id, call, call.arguments[1], GetMaxBufferCount(call));
     if (buffers.empty()) return std::nullopt;
     return buffers;
   };
