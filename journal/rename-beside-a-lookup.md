@@ -22,8 +22,6 @@ and `EINTR`, which the caller would get. An attempt started a directory's barrie
 machine, it lost 2 of 62 submounts, and the code without it lost none, so it was left out. The cause of those two was not determined.
 `test_lookup_of_the_old_name_keeps_the_submounts` is the expected failure, but has not failed yet.
 
-**Open: a create beside a lookup of its name** can show the new file as deleted in `/proc/self/fd`. An independent test of this fix, by a model,
-found it in 68 of 675 files, and also in an older mount. The cause is not established, and no fix was tried. The expected failure is
-`test_create_beside_a_lookup_keeps_the_entry_attached`.
+An independent test of this fix, by a model, found [the same symptom for a create](create-beside-a-lookup.md).
 
 **Test.** `test_lookup_of_the_old_name_keeps_a_renamed_entry_attached`.

@@ -68,8 +68,7 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node) {
     co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
     attributes = co_await mount.client.GetAttributes(inode, freshness);
   }
-  if (is_directory)
-    co_await mount.rename_barrier.PrepareDirectoryReply(request.shared_thread(), node);
+  if (is_directory) co_await mount.create_barrier.PrepareDirectoryReply(request, node);
   co_return attributes;
 }
 
@@ -272,6 +271,9 @@ Status ReplyWithXattr(Request& request, std::string_view value, size_t buffer_si
 Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, size_t buffer_size) {
   MountState& mount = request.mount();
   request.KeepTrace();
+  // This is then a path walk's last request before it looks for the next name.
+  if (mount.directory_nodes.IsDirectory(node.inode()))
+    co_await mount.create_barrier.PrepareDirectoryReply(request, node);
   auto attributes =
       co_await mount.client.GetAttributes(node.inode(), Freshness::kDirectoryPermissions);
   mount.kernel_acls.PrepareReply(node, attributes && mount.client.HasReadGrant(*attributes));

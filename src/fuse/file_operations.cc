@@ -140,6 +140,7 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
                         fuse_file_info* file_info) {
   const int flags = file_info->flags;
   request.BeginDirectoryChange(parent);
+  const auto barrier = request.mount().create_barrier.BeginCreate(request, parent, name);
   if ((mode & S_ISGID) != 0) request.RefreshCaller();  // Only a member of the group keeps the bit.
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await CreateOrOpenFile(request, parent.inode(), name, mode, flags));

@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "fuse/attributes.h"
 #include "fuse/caller.h"
+#include "fuse/create_barrier.h"
 #include "fuse/directory_gate.h"
 #include "fuse/directory_mover.h"
 #include "fuse/directory_nodes.h"
@@ -68,6 +69,7 @@ struct MountState {
   EntryInvalidator entry_invalidator{runtime, session};
   ThreadTable threads;
   RenameBarrier rename_barrier{runtime, session};
+  CreateBarrier create_barrier{*this};
   SplitWrites split_writes;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;

@@ -122,6 +122,9 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
     CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckRenameAncestors(
         request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
   }
+  RenameBarrier::Guard barrier;
+  if (HasErrorCode(attributes, ErrorCode::kNotFound))
+    barrier = co_await mount.create_barrier.PrepareNegativeReply(request, parent, name);
   request.AllowThreadedReply();
   if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);

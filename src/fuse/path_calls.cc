@@ -58,7 +58,7 @@ std::filesystem::path ReadPath(pid_t thread_id, uint64_t address) {
   const iovec local{.iov_base = buffer.data(), .iov_len = buffer.size()};
   const iovec remote{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
   process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
-  return buffer.back() == '\0' ? buffer.data() : "";
+  return std::ranges::count(buffer, '\0') > 0 ? buffer.data() : "";
 }
 
 // For a call whose arguments start with a descriptor and a path. Returns a relative path on
@@ -118,6 +118,30 @@ bool MayBeExclusiveRename(const SystemCall& call) {
          (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0);
 }
 
+bool MayCreateFile(const SystemCall& call) {
+  const PathCall* path_call = FindPathCall(call);
+#ifdef SYS_creat
+  if (call.number == SYS_creat) return true;
+#endif
+  return call.number == SYS_openat2 ||
+         (path_call != nullptr && path_call->effect == Effect::kOpen &&
+          (call.arguments[path_call->path_index + 1] & O_CREAT) != 0);
+}
+
+Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call) {
+  std::vector<std::string> names;
+  if (call.number == SystemCall().number) co_return names;
+  // The path of any other call is its first argument, or follows a descriptor.
+  const PathCall other_call{call.number, Effect::kLookUp, 0, 1};
+  const PathCall* path_call = FindPathCall(call);
+  const auto paths = co_await ReadPaths(request, path_call != nullptr ? *path_call : other_call,
+                                        call, kPathReadTimeout);
+  if (!paths) co_return std::nullopt;
+  for (const std::filesystem::path& path : *paths)
+    names.insert(names.end(), path.begin(), path.end());
+  co_return names;
+}
+
 Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call) {
   const PathCall* path_call = FindPathCall(call);
   if (path_call == nullptr || request.thread().has_found_symlink) co_return true;
@@ -164,9 +188,7 @@ Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& 
   MountState& mount = request.mount();
   const PathCall* path_call = FindPathCall(call);
   if (path_call == nullptr) co_return;
-  const bool is_creation = path_call->effect == Effect::kCreate ||
-                           (path_call->effect == Effect::kOpen &&
-                            (call.arguments[path_call->path_index + 1] & O_CREAT) != 0);
+  const bool is_creation = path_call->effect == Effect::kCreate || MayCreateFile(call);
   const bool is_removal = path_call->effect == Effect::kRemove;
   if (!is_creation && !is_removal) co_return;
 

@@ -13,6 +13,12 @@ bool IsChangeByDescriptor(const SystemCall& call);
 // These two are also true if the call could not be read.
 bool MayBeRename(const SystemCall& call);
 bool MayBeExclusiveRename(const SystemCall& call);
+// Returns whether `call` is an open that may have O_CREAT. False if it could not be read.
+bool MayCreateFile(const SystemCall& call);
+
+// Returns the components of the paths in `call`, and possibly other strings: none if the call could
+// not be read, and nullopt after a timeout.
+Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call);
 
 // Returns false only if `call` certainly follows no "..".
 Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call);

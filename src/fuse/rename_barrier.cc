@@ -73,6 +73,30 @@ Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer threa
   co_return Guard(nullptr, [rename](void*) { rename->is_answered = true; });
 }
 
+bool RenameBarrier::HasOtherWalks(pid_t thread_id, KernelNode directory) const {
+  return std::ranges::any_of(last_steps_, [&](const auto& entry) {
+    return entry.first != thread_id && entry.second.location.first == directory.id;
+  });
+}
+
+Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory) {
+  std::vector<Reply> replies;
+  for (auto& [step_thread_id, step] : last_steps_) {
+    if (step.location.first != directory.id || !step.location.second.empty() ||
+        step_thread_id == thread_id || step.is_applied) {
+      continue;
+    }
+    step.is_applied = step.reply.CheckApplied();
+    if (!step.is_applied) replies.push_back(step.reply);
+  }
+  const TimePoint deadline = runtime_.GetDeadline(kBarrierTimeout);
+  for (Duration delay = kMinPollInterval; !replies.empty() && runtime_.GetTime() < deadline;
+       delay = std::min(2 * delay, kMaxPollInterval)) {
+    co_await runtime_.Sleep(delay);
+    std::erase_if(replies, std::mem_fn(&Reply::CheckApplied));
+  }
+}
+
 void RenameBarrier::RecordStep(ThreadPointer thread, DirectoryNodes::Location location) {
   const TimePoint now = runtime_.GetTime();
   if (now >= next_expiry_time_) {

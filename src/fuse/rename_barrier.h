@@ -23,16 +23,6 @@ class RenameBarrier {
   using Guard = std::shared_ptr<void>;
   using ThreadPointer = std::shared_ptr<ThreadRecord>;
 
-  RenameBarrier(Runtime& runtime, const KernelSession& session)
-      : runtime_(runtime), session_(session) {}
-
-  // Call before the reply to a getattr of `directory`.
-  Task<> PrepareDirectoryReply(ThreadPointer thread, KernelNode directory);
-  // Destroy the results of these two after the reply.
-  Guard BeginLookup(ThreadPointer thread, DirectoryNodes::Location location);
-  Task<Guard> PrepareRenameReply(ThreadPointer thread, DirectoryNodes::Location source);
-
- private:
   // A reply that its thread may not have applied yet.
   struct Reply {
     bool HasNextRequest() const { return thread->request_count() != request_count; }
@@ -43,10 +33,26 @@ class RenameBarrier {
     uint64_t request_count = thread->request_count();
     std::optional<Duration> start_cpu_time;
   };
+
+  RenameBarrier(Runtime& runtime, const KernelSession& session)
+      : runtime_(runtime), session_(session) {}
+
+  // Call before the reply to a getattr of `directory`.
+  Task<> PrepareDirectoryReply(ThreadPointer thread, KernelNode directory);
+  // Destroy the results of these two after the reply.
+  Guard BeginLookup(ThreadPointer thread, DirectoryNodes::Location location);
+  Task<Guard> PrepareRenameReply(ThreadPointer thread, DirectoryNodes::Location source);
+  // Returns whether the last step of another thread's walk was in `directory`.
+  bool HasOtherWalks(pid_t thread_id, KernelNode directory) const;
+  // Waits until the other threads whose last reply is a getattr of `directory` have passed it.
+  Task<> WaitForEarlierWalks(pid_t thread_id, KernelNode directory);
+
+ private:
   struct WalkStep {
     Reply reply;
     DirectoryNodes::Location location;  // The name is empty for a getattr.
     TimePoint expiry_time;
+    bool is_applied = false;  // Saves WaitForEarlierWalks from reading /proc again.
   };
   struct Rename {
     Reply reply;

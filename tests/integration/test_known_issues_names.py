@@ -137,12 +137,14 @@ def test_lookup_of_the_old_name_keeps_the_submounts(mounted_directories: Directo
         subprocess.call(["umount", "--quiet", source, target])
 
 
-@pytest.mark.xfail(reason="a lookup detaches the new entry", raises=AssertionError, strict=False)
-def test_create_beside_a_lookup_keeps_the_entry_attached(mounted_directories: Directories) -> None:
+@pytest.mark.xfail(reason="the lookup's path is unreadable", raises=AssertionError, strict=False)
+def test_create_beside_a_lookup_keeps_the_entry_attached_without_ptrace_access(
+    paths_without_ptrace: Directories,
+) -> None:
     def create_and_rename() -> None:
         with open(path, "wb") as file:
             assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(path)
             path.rename(path.with_name("target"))
 
-    path = mounted_directories[0] / "source"
+    path = paths_without_ptrace[1]
     run_race(create_and_rename, path.exists)

@@ -1,0 +1,48 @@
+"""A path walk leaves the entry of a file attached that another thread is creating."""
+
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+from threading import get_native_id
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.kernel import is_in_request, requires_kernel_stacks
+from test_mount_delayed_threads import pause_servers
+
+Directories = tuple[Path, Path]
+pytestmark = requires_kernel_stacks
+
+
+def create_and_get_kernel_path(path: Path) -> Path:
+    with open(path, "xb") as file:
+        return Path(os.readlink(f"/proc/self/fd/{file.fileno()}"))
+
+
+def open_with_create_flag(path: Path) -> None:
+    open(path, "ab").close()
+
+
+@pytest.mark.parametrize("owner_id", [0, 1000])  # A walk reads the ACL of another user's directory.
+@pytest.mark.parametrize("look_up", [os.stat, open_with_create_flag])
+def test_lookup_during_a_create_keeps_the_entry_attached(
+    shared_cluster: Cluster,
+    mounted_directories: Directories,
+    look_up: Callable[[Path], object],
+    owner_id: int,
+) -> None:
+    path = mounted_directories[0] / "file"
+    os.chown(path.parent, owner_id, owner_id)
+    path.parent.chmod(0o770)
+    path.with_name("other").touch()  # Takes the grants that the walk needs.
+    with ThreadPoolExecutor(1) as creator, ThreadPoolExecutor() as executor:
+        thread_id = creator.submit(get_native_id).result()
+        with pause_servers(shared_cluster, "storage"):
+            create = creator.submit(create_and_get_kernel_path, path)
+            wait_until(lambda: is_in_request(thread_id, "fuse_create_open"), "the create is sent")
+            lookup = executor.submit(look_up, path)
+            wait([lookup], timeout=0.3)
+        lookup.result()
+        assert create.result() == path
