@@ -1,6 +1,7 @@
 #include "metadata/sessions/session_monitor.h"
 
 #include "map/health_problem.h"
+#include "map/server/placement/placement_rules.h"
 
 namespace epochfs {
 namespace {
@@ -85,8 +86,7 @@ SessionMonitor::StorageOutage SessionMonitor::GetStorageOutage() const {
   const auto is_unreadable = [&](const ReplicaGroup& group) {
     return map.CountAvailableReplicas(group) == 0;
   };
-  return {.blocks_writes = !map.pool(PoolId::kData).is_full() &&
-                           map.ChooseWritableGroup(shard_.runtime, PoolId::kData) == nullptr,
+  return {.blocks_writes = AreFileWritesBlocked(shard_.runtime, map),
           .blocks_reads = std::ranges::any_of(map.groups(PoolId::kData), is_unreadable)};
 }
 

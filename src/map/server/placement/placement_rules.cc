@@ -21,6 +21,11 @@ NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id) {
   return nodes;
 }
 
+bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map) {
+  return !map.pool(PoolId::kData).is_full() &&
+         map.ChooseWritableGroup(runtime, PoolId::kData) == nullptr;
+}
+
 bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
                       const pb::NodeInfo& node) {
   const NodeId node_id{node.node_id()};

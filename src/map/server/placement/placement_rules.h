@@ -15,6 +15,9 @@ size_t CountFailureDomains(const ClusterMap& map,
 // Returns the nodes that may receive a group of the pool: in, writable and of its device class.
 NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id);
 
+// True if the data pool has no writable group and is not full, so that writes wait.
+bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map);
+
 // True if the group would have three failure domains with `node` as a new member at `index`.
 bool CanReplaceMember(const ClusterMap& map, const ReplicaGroup& group, size_t index,
                       const pb::NodeInfo& node);
