@@ -9,6 +9,10 @@ at a quota of 100 MiB. With a usage within 5% of the quota, the flag stayed.
 
 **Fix.** It is their lower median. The minimum would follow the latest of three reports, which increases the overshoot of a quota.
 
-**Limit.** Two members of a group that return together still raise its usage until one has deleted those segments.
-
 **Test.** `UsageAfterOutageTest.ObsoleteSegmentsOfOneMemberAreNotCounted` fails without the fix. **Cost:** none measured.
+
+## Two members that return together
+
+They were the median. So from the outage of a member until the two smallest replicas have the same size, a group's usage is the minimum.
+`ObsoleteSegmentsOfTwoReturningMembersAreNotCounted` fails without that. A leader that is elected after the return does not know of the
+outage, and uses the median until one of the two has deleted those segments.

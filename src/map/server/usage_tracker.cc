@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 #include <numeric>
+#include <ranges>
 #include <vector>
 
 #include "base/log.h"
@@ -98,6 +99,10 @@ void UsageTracker::RecountGroups() {
 }
 
 void UsageTracker::RecountGroup(GroupId group_id, ReportedGroup& reported) {
+  const MemberBytes member_bytes = ListMemberBytes(group_id, reported);
+  reported.may_have_obsolete_segments =
+      member_bytes.size() < kReplicaCount ||
+      (reported.may_have_obsolete_segments && member_bytes[0] != member_bytes[1]);
   uint64_t stored_bytes = 0;
   for (const auto& [node_id, size_bytes] : reported.node_bytes) stored_bytes += size_bytes;
   const auto excess_bytes =
@@ -106,23 +111,33 @@ void UsageTracker::RecountGroup(GroupId group_id, ReportedGroup& reported) {
       excess_bytes - std::exchange(reported.excess_bytes, excess_bytes);
 }
 
-uint64_t UsageTracker::EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const {
+UsageTracker::MemberBytes UsageTracker::ListMemberBytes(GroupId group_id,
+                                                        const ReportedGroup& reported) const {
   const ReplicaGroup* group = map_->FindGroup(group_id);
-  if (group == nullptr) return 0;
-  const auto is_up_to_date = [&](NodeId node_id) {
-    return group->HasTrustedMember(node_id) && map_->FindNode(node_id)->is_up();
-  };
-  std::array<uint64_t, kReplicaCount> member_bytes{};
-  size_t report_count = 0;
-  uint64_t max_bytes = 0;
-  for (const auto& [node_id, size_bytes] : reported.node_bytes) {
-    if (is_up_to_date(node_id)) member_bytes[report_count++] = size_bytes;
-    max_bytes = std::max(max_bytes, size_bytes);
+  MemberBytes member_bytes;
+  for (size_t index = 0; group != nullptr && index < kReplicaCount; ++index) {
+    if (!map_->IsReplicaAvailable(*group, index)) continue;
+    const auto entry = std::ranges::find(reported.node_bytes, group->node_ids[index],
+                                         &std::pair<NodeId, uint64_t>::first);
+    member_bytes.push_back(entry == reported.node_bytes.end() ? 0 : entry->second);
   }
-  const uint64_t member_count = std::ranges::count_if(group->node_ids, is_up_to_date);
-  // The lower median ignores a member that still has the segments deleted during its outage.
-  std::ranges::sort(member_bytes, std::greater());
-  return kReplicaCount * (member_count == 0 ? max_bytes : member_bytes[member_count / 2]);
+  std::ranges::sort(member_bytes);
+  return member_bytes;
+}
+
+uint64_t UsageTracker::EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const {
+  if (map_->FindGroup(group_id) == nullptr) return 0;
+  const MemberBytes member_bytes = ListMemberBytes(group_id, reported);
+  if (!member_bytes.empty()) {
+    // Members that return still have the segments that were deleted during their outage. Otherwise
+    // the lower median is better than the minimum, which waits for the last of three reports.
+    const size_t index = reported.may_have_obsolete_segments ? 0 : (member_bytes.size() - 1) / 2;
+    return kReplicaCount * member_bytes[index];
+  }
+  uint64_t max_bytes = 0;
+  for (const auto& [node_id, size_bytes] : reported.node_bytes)
+    max_bytes = std::max(max_bytes, size_bytes);
+  return kReplicaCount * max_bytes;
 }
 
 const pb::StorageReport& UsageTracker::GetReport(NodeId node_id) const {
@@ -147,15 +162,30 @@ uint64_t UsageTracker::GetPoolBytes(PoolId pool_id) const {
   return static_cast<uint64_t>(std::max<int64_t>(replica_bytes, 0)) / kReplicaCount;
 }
 
-pb::SpaceUsage UsageTracker::GetSpaceUsage(const ClusterMap& map) const {
+uint64_t UsageTracker::ComputeDataSpace(const ClusterMap& map) const {
   absl::flat_hash_map<std::string_view, uint64_t> domain_bytes;
   for (const auto& [node_id, node] : map.nodes()) {
     if (node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, PoolId::kData)) {
       domain_bytes[node.failure_domain()] += GetReport(node_id).available_bytes();
     }
   }
+  if (domain_bytes.size() >= kReplicaCount) return GetReplicatedCapacity(domain_bytes);
+  // Writes wait for the nodes that are down. One without a report counts like the fullest domain.
+  const uint64_t default_bytes =
+      domain_bytes.empty() ? 0 : std::ranges::min(std::views::values(domain_bytes));
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (node.is_up() || node.is_lost() || node.is_full() ||
+        node.membership() == pb::NodeInfo::DRAINING)
+      continue;
+    domain_bytes[node.failure_domain()] +=
+        reports_.contains(node_id) ? GetReport(node_id).available_bytes() : default_bytes;
+  }
+  return GetReplicatedCapacity(domain_bytes);
+}
+
+pb::SpaceUsage UsageTracker::GetSpaceUsage(const ClusterMap& map) const {
   const uint64_t available_bytes =
-      std::min(GetReplicatedCapacity(domain_bytes), GetBytesBelowQuota(map.pool(PoolId::kData)));
+      std::min(ComputeDataSpace(map), GetBytesBelowQuota(map.pool(PoolId::kData)));
   pb::SpaceUsage usage;
   usage.set_used_bytes(GetPoolBytes(PoolId::kData));
   usage.set_available_bytes(map.pool(PoolId::kData).is_full() ? 0 : available_bytes);

@@ -42,9 +42,12 @@ class UsageTracker {
   bool UpdateSsdSpaceFlag(MapEditor& editor) const;
 
  private:
+  using MemberBytes = absl::InlinedVector<uint64_t, kReplicaCount>;
   struct ReportedGroup {
     absl::InlinedVector<std::pair<NodeId, uint64_t>, kReplicaCount> node_bytes;
     int64_t excess_bytes = 0;  // The sum of node_bytes, minus three replicas of the group's size.
+    // From the outage of a member until the two smallest replicas have the same size.
+    bool may_have_obsolete_segments = false;
   };
 
   // Applies the differences between two reports of a node, which list their groups in order.
@@ -52,8 +55,12 @@ class UsageTracker {
                     const pb::StorageReport& report);
   void SetGroupBytes(NodeId node_id, GroupId group_id, uint64_t size_bytes);
   void RecountGroup(GroupId group_id, ReportedGroup& reported);
+  // Returns the sizes on the members that are trusted and up, in ascending order.
+  MemberBytes ListMemberBytes(GroupId group_id, const ReportedGroup& reported) const;
   // Returns the size of three replicas, from the members that are up to date.
   uint64_t EstimateReplicaBytes(GroupId group_id, const ReportedGroup& reported) const;
+  // Returns the logical bytes of file data that fit on the nodes.
+  uint64_t ComputeDataSpace(const ClusterMap& map) const;
   // Returns the logical bytes of the metadata groups that have a member without an SSD.
   uint64_t GetMetadataBytesOutsideSsds() const;
   uint64_t GetBytesBelowQuota(const pb::PoolInfo& pool) const;

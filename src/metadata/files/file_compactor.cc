@@ -1,6 +1,7 @@
 #include "metadata/files/file_compactor.h"
 
 #include "base/metrics.h"
+#include "map/server/placement/placement_rules.h"
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/files/extent_table.h"
 #include "metadata/files/rewrite_allocator.h"
@@ -195,7 +196,9 @@ Task<> FileCompactor::AbandonCompaction(InodeId inode_id, Error error) {
 Task<Status> FileCompactor::CheckCopyBudget(uint64_t copy_bytes) {
   CO_ASSIGN_OR_RETURN(const pb::SpaceUsage usage,
                       co_await shard_.map_service.Call(kGetSpaceUsage, pb::GetSpaceUsageRequest()));
-  const uint64_t budget_bytes = usage.available_bytes() / 2 / shard_.map().shard_count();
+  const uint64_t budget_bytes = AreFileWritesBlocked(shard_.runtime, shard_.map())
+                                    ? 0
+                                    : usage.available_bytes() / 2 / shard_.map().shard_count();
   if (copy_bytes <= budget_bytes) co_return Status{};
   co_return MakeError(ErrorCode::kNoSpace, "copy_bytes={} exceeds budget_bytes={}", copy_bytes,
                       budget_bytes);
