@@ -76,6 +76,14 @@ multiprocessing.get_context("fork").Process(
 ).start()
 """
 
+FORKSERVER_PROGRAM = """
+import multiprocessing, sys
+from epochfs.fsspec_adapter import EpochFileSystem
+source = "sys.open_file = file_system.open('/forkserver', 'w'); sys.open_file.write('text')"
+arguments = "import sys;" + source, {"file_system": EpochFileSystem(sys.argv[1])}
+multiprocessing.get_context("forkserver").Process(target=exec, args=arguments).start()
+"""
+
 
 @pytest.fixture
 def client(shared_cluster: Cluster) -> Iterator[Client]:
@@ -126,6 +134,14 @@ def test_multiprocessing_worker_disconnects(shared_cluster: Cluster, client: Cli
         assert file.read() == "text"
     evictions = shared_cluster.get_status()["recent_evictions"]
     assert instance_id not in [eviction["instance_id"] for eviction in evictions]
+
+
+def test_client_in_the_arguments_of_a_worker_flushes(
+    shared_cluster: Cluster, client: Client
+) -> None:
+    run_python(FORKSERVER_PROGRAM, shared_cluster)
+    with client.open("/forkserver") as file:
+        assert file.read() == "text"
 
 
 def test_client_that_connects_after_a_worker_has_returned_flushes(
