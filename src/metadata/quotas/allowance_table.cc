@@ -40,17 +40,29 @@ void AllowanceTable::SetAllowances(const pb::SetAllowancesRequest& request) {
   }
 }
 
-const pb::QuotaAllowance* AllowanceTable::FindAllowance(uint64_t quota_id) const {
+void AllowanceTable::DeductMovedUsage(uint64_t quota_id, int64_t bytes, int64_t file_count) {
   const auto entry = entries_.find(quota_id);
-  return entry != entries_.end() && entry->second.allowance ? &*entry->second.allowance : nullptr;
+  if (entry == entries_.end()) return;
+  entry->second.moved_bytes += bytes;
+  entry->second.moved_file_count += file_count;
+}
+
+std::optional<pb::QuotaAllowance> AllowanceTable::FindAllowance(uint64_t quota_id) const {
+  const auto entry = entries_.find(quota_id);
+  if (entry == entries_.end()) return std::nullopt;
+  std::optional<pb::QuotaAllowance> allowance = entry->second.allowance;
+  if (allowance) {
+    allowance->set_max_bytes(allowance->max_bytes() - entry->second.moved_bytes);
+    allowance->set_max_file_count(allowance->max_file_count() - entry->second.moved_file_count);
+  }
+  return allowance;
 }
 
 void AllowanceTable::ReserveBytes(Transaction& transaction, pb::StoredStream& stream,
                                   int64_t min_bytes, int64_t preferred_bytes) const {
   int64_t reserved_bytes = min_bytes;
-  const pb::QuotaAllowance* allowance = FindAllowance(stream.quota_id());
-  if (const auto usage = LoadQuotaUsage(transaction, stream.quota_id());
-      usage && allowance != nullptr) {
+  const auto allowance = FindAllowance(stream.quota_id());
+  if (const auto usage = LoadQuotaUsage(transaction, stream.quota_id()); usage && allowance) {
     const int64_t max_reserved_bytes =
         std::min(allowance->max_reserved_bytes(), allowance->max_bytes() - usage->bytes());
     const int64_t spare_bytes =
@@ -66,8 +78,8 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
                                       int64_t file_count) {
   if (quota_id == 0) return {};
   ASSIGN_OR_RETURN(const pb::QuotaUsage usage, LoadQuotaUsage(transaction, quota_id));
-  const pb::QuotaAllowance* allowance = table_.FindAllowance(quota_id);
-  if (allowance != nullptr &&
+  const auto allowance = table_.FindAllowance(quota_id);
+  if (allowance &&
       (bytes == 0 || bytes <= allowance->max_bytes() - usage.bytes() - usage.reserved_bytes()) &&
       (file_count == 0 || file_count <= allowance->max_file_count() - usage.file_count())) {
     return {};
@@ -78,6 +90,8 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
   request.set_quota_id(quota_id);
   request.set_bytes(bytes);
   request.set_file_count(file_count);
+  // That wait can be long, so a deletion that needs none gets time before it.
+  request.set_should_wait_for_openers(orphan_wait_count_ == kMaxOrphanWaitCount / 2);
   return transaction.RetryAfter(RequestAllowance(std::move(request)));
 }
 
@@ -86,7 +100,7 @@ Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
       co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, kRequestAllowance, request);
   if (!response) {
     status_ = std::unexpected(response.error());
-  } else if (response->has_recent_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
+  } else if (response->has_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
     co_await table_.shard_.runtime.Sleep(kOrphanWaitDelay);
   } else if (response->is_exceeded()) {
     kRefusalCount.Increment();

@@ -17,6 +17,9 @@ class AllowanceTable {
   Status CheckRound(const pb::QuotaRound& round);
   void SuspendAllowance(uint64_t quota_id, const pb::QuotaRound& round);
   void SetAllowances(const pb::SetAllowancesRequest& request);
+  // Lowers the allowance by usage that has moved to another quota: an enclosing one still counts
+  // it.
+  void DeductMovedUsage(uint64_t quota_id, int64_t bytes, int64_t file_count);
 
   // Sets the reservation of `stream` to `min_bytes`, which a QuotaAdmission must have admitted, or
   // to as much of `preferred_bytes` as the allowance can spare. The caller then writes `stream`.
@@ -29,10 +32,12 @@ class AllowanceTable {
   struct Entry {
     std::optional<pb::QuotaAllowance> allowance;
     pb::QuotaRound round;  // Of the latest suspension.
+    // Moved since then. The round's allowance was computed from a usage that included them.
+    int64_t moved_bytes = 0;
+    int64_t moved_file_count = 0;
   };
 
-  // Returns nullptr if the shard has none.
-  const pb::QuotaAllowance* FindAllowance(uint64_t quota_id) const;
+  std::optional<pb::QuotaAllowance> FindAllowance(uint64_t quota_id) const;
 
   const ShardContext& shard_;
   absl::flat_hash_map<uint64_t, Entry> entries_;

@@ -14,7 +14,6 @@ constexpr Partition kQuotaPartition{Table::kQuota};  // The keys are quota ids.
 constexpr size_t kMaxQuotaCount = 10000;
 constexpr size_t kFetchConcurrency = 64;
 constexpr Duration kRetryDelay = 5s;
-constexpr std::chrono::nanoseconds kMaxRecentOrphanAge = 1s;
 
 const Counter kRoundCount("epochfs_quota_rounds_total",
                           "Redistributions of a quota among the shards.");
@@ -85,13 +84,16 @@ Task<Result<pb::EmptyQuotaResponse>> QuotaAuthority::SetQuota(CallContext& /*cal
   quotas[quota_id] = quota;
   CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
   CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
-  permit.reset();  // Closing streams waits for clients, which may be waiting for a round.
-  if (request.has_byte_limit()) {
-    pb::CollectUsageRequest closing;
-    closing.set_should_close_streams(true);
-    CO_RETURN_IF_ERROR(co_await CollectUsage(SelectQuotaFamily(quotas_, quota_id), closing));
-  }
+  permit.reset();
+  if (request.has_byte_limit()) CO_RETURN_IF_ERROR(co_await CloseStreams(quota_id));
   co_return pb::EmptyQuotaResponse();
+}
+
+Task<Status> QuotaAuthority::CloseStreams(uint64_t quota_id) {
+  pb::CollectUsageRequest closing;
+  closing.set_should_close_streams(true);
+  CO_RETURN_IF_ERROR(co_await CollectUsage(SelectQuotaFamily(quotas_, quota_id), closing));
+  co_return {};
 }
 
 Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
@@ -140,15 +142,20 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
                             [&](const auto& entry) { return !quotas_.contains(entry.first); }))
       co_return co_await RequestAllowance(call, request);
     // One with unlinked files is erased only after they have moved to the enclosing quota.
-    response.set_has_recent_orphans(std::ranges::any_of(family, [&](const auto& entry) {
+    response.set_has_orphans(std::ranges::any_of(family, [&](const auto& entry) {
       return quotas_.at(entry.first).state() == pb::Quota::REMOVING;
     }));
   }
   const pb::QuotaUsage& usage =
       round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
   response.set_is_exceeded(true);
-  if (shard_.clock.GenerateTimestamp() - usage.orphan_time_ns() < kMaxRecentOrphanAge.count())
-    response.set_has_recent_orphans(true);
+  if (usage.orphan_count() == 0) co_return response;
+  response.set_has_orphans(true);
+  if (request.should_wait_for_openers()) {
+    pb::CollectUsageRequest collection;
+    collection.set_should_wait_for_openers(true);
+    CO_RETURN_IF_ERROR(co_await CollectUsage(family, collection));
+  }
   co_return response;
 }
 
@@ -323,9 +330,9 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
 
   // Until it was assigned, the directory could move, or its parent could get a quota.
   CO_ASSIGN_OR_RETURN(const auto parent_id, co_await FetchParentQuotaId(quota.id()));
-  std::vector<uint64_t> nested_ids;
   if (!is_removal) {
-    CO_ASSIGN_OR_RETURN(nested_ids, co_await FindNestedQuotas(quota.id()));
+    CO_ASSIGN_OR_RETURN(const auto nested_ids, co_await FindNestedQuotas(quota.id()));
+    CO_RETURN_IF_ERROR(co_await LinkQuota(quota.id(), parent_id, nested_ids));
   }
 
   const Semaphore::Permit permit = co_await mutex_.Acquire();
@@ -345,11 +352,24 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   } else if (is_removal) {
     EraseQuota(quotas, quota.id());
   }
-  for (const uint64_t nested_id : nested_ids) {
-    if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(new_quota_id);
-  }
   CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
   co_return co_await ResetAllowances(quota.id());
+}
+
+Task<Status> QuotaAuthority::LinkQuota(uint64_t quota_id, std::optional<uint64_t> parent_id,
+                                       std::vector<uint64_t> nested_ids) {
+  Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (!quotas_.contains(quota_id)) co_return {};
+  QuotaMap quotas = quotas_;
+  if (parent_id) quotas[quota_id].set_parent_id(*parent_id);
+  for (const uint64_t nested_id : nested_ids) {
+    if (quotas.contains(nested_id)) quotas[nested_id].set_parent_id(quota_id);
+  }
+  CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
+  if (SelectQuotaFamily(quotas_, quota_id).size() == 1) co_return {};
+  CO_RETURN_IF_ERROR(co_await ResetAllowances(quota_id));
+  permit.reset();
+  co_return co_await CloseStreams(quota_id);
 }
 
 Task<Result<std::optional<uint64_t>>> QuotaAuthority::FetchParentQuotaId(uint64_t directory_id) {

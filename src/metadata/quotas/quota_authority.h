@@ -39,6 +39,9 @@ class QuotaAuthority {
 
   Task<Result<QuotaDistribution>> CollectUsage(QuotaMap quotas,
                                                pb::CollectUsageRequest request = {});
+  // Ends the reservations of the quota's family. It waits for clients, which may be waiting for a
+  // round, so the caller must not hold mutex_.
+  Task<Status> CloseStreams(uint64_t quota_id);
   // Returns a round that admits `request`, or that started after this call. Calls share rounds.
   Task<Result<RoundPointer>> WaitForRound(const pb::RequestAllowanceRequest& request,
                                           bool should_commit_writes);
@@ -49,6 +52,10 @@ class QuotaAuthority {
 
   Task<> AssignPendingTrees();
   Task<Status> AssignTree(pb::Quota quota);
+  // Puts the quota between the other two. The reservations of their streams, which were sized for
+  // other limits, end.
+  Task<Status> LinkQuota(uint64_t quota_id, std::optional<uint64_t> parent_id,
+                         std::vector<uint64_t> nested_ids);
   // Runs one step of the audit for the quotas without is_audited.
   Task<Status> ContinueAudit();
   // Returns nullopt if the directory is removed.

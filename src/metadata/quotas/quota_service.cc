@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kOrphanReadConcurrency = 256;
 constexpr size_t kAssignmentReadConcurrency = 8;
 constexpr size_t kMaxAssignmentsSize = kMiB;  // One file can have thousands of links.
+// An eviction normally ends the wait earlier, but needs the map service.
+constexpr Duration kOpenerTimeout = 60s;
 
 bool HasSeveralLinks(const pb::StoredInode& inode) {
   return !S_ISDIR(inode.attributes().mode()) && inode.attributes().link_count() > 1;
@@ -39,7 +41,13 @@ Status DescribeAssignment(Transaction& transaction, const pb::StoredInode& inode
   return {};
 }
 
-void MoveCharges(Transaction& transaction, pb::StoredInode& inode, uint64_t quota_id) {
+void MoveCharges(Transaction& transaction, AllowanceTable& allowances, pb::StoredInode& inode,
+                 uint64_t quota_id) {
+  if (!inode.has_partition() && !IsQuotaRoot(inode)) {
+    transaction.OnCommit([&allowances, old_id = inode.quota_id(), bytes = inode.charged_bytes()] {
+      allowances.DeductMovedUsage(old_id, static_cast<int64_t>(bytes), /*file_count=*/1);
+    });
+  }
   ReleaseCharges(transaction, inode);
   inode.clear_charged_bytes();
   inode.clear_is_charged_as_orphan();
@@ -67,7 +75,26 @@ Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
     co_await admitted_writes_.CommitWrites(
         std::span(request.quota_ids().data(), request.quota_ids().size()));
   }
-  co_return co_await ReadUsage(request);
+  CO_ASSIGN_OR_RETURN(const pb::CollectUsageResponse response, co_await ReadUsage(request));
+  if (request.should_wait_for_openers() &&
+      std::ranges::any_of(response.usages(), &pb::QuotaUsage::orphan_count))
+    co_await WaitForOpeners();
+  co_return response;
+}
+
+Task<> QuotaService::WaitForOpeners() {
+  if (!opener_deadline_ && capabilities_.has_unknown_open_files()) {
+    opener_deadline_ = shard_.runtime.GetDeadline(kOpenerTimeout);
+    tasks_.Spawn(ClearOpenerDeadline());
+  }
+  if (opener_deadline_ && shard_.runtime.GetTime() < *opener_deadline_)
+    co_await shard_.runtime.WaitUntil(opener_deadline_cleared_, *opener_deadline_);
+}
+
+Task<> QuotaService::ClearOpenerDeadline() {
+  co_await capabilities_.WaitUntilOpenFilesAreKnown();
+  opener_deadline_.reset();
+  opener_deadline_cleared_.NotifyAll();
 }
 
 Task<Result<pb::CollectUsageResponse>> QuotaService::ReadUsage(
@@ -185,7 +212,7 @@ Task<Status> QuotaService::AssignInode(InodeId inode_id, const pb::AssignQuotaRe
     if (!inode || !ShouldAssign(*inode, request)) return {};
     revocations.RevokeWriters(inode_id);  // Their streams have no reservation under the new quota.
     RETURN_IF_ERROR(revocations.CheckReleased(transaction));
-    MoveCharges(transaction, *inode, request.new_quota_id());
+    MoveCharges(transaction, allowances_, *inode, request.new_quota_id());
     return transaction.ReserveSpace();
   }));
   if (inode && HasSeveralLinks(*inode)) {

@@ -36,6 +36,9 @@ class QuotaService {
   // Also suspends the allowances, if `request` has a round.
   Task<Result<pb::CollectUsageResponse>> ReadUsage(const pb::CollectUsageRequest& request);
   Task<Status> CloseStreams(const pb::CollectUsageRequest& request);
+  // Calls share one deadline, so that an outage of the map service delays only the first ones.
+  Task<> WaitForOpeners();
+  Task<> ClearOpenerDeadline();
   Task<Status> AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,
                            pb::AssignQuotaResponse& response);
 
@@ -45,6 +48,9 @@ class QuotaService {
   AllowanceTable& allowances_;
   AdmittedWrites& admitted_writes_;
   Semaphore assignment_permits_{256};  // Leaves most of the event loop to clients.
+  std::optional<TimePoint> opener_deadline_;
+  Condition opener_deadline_cleared_;
+  TaskScope tasks_;
 };
 
 }  // namespace epochfs

@@ -14,7 +14,7 @@ void ChangeUsage(Transaction& transaction, uint64_t quota_id, const pb::QuotaUsa
   if (HasErrorCode(usage, ErrorCode::kRetry)) return;
   CHECK(usage, "quota_id={}: {}", quota_id, usage.error().message);
   AddQuotaUsage(delta, *usage);
-  if (usage->orphan_count() == 0) usage->clear_orphan_time_ns();
+  usage->DiscardUnknownFields();
   if (std::string value = usage->SerializeAsString(); value.empty()) {
     transaction.Delete(kUsagePartition, EncodeKey(quota_id));
   } else {
@@ -29,7 +29,6 @@ void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total) {
   total.set_file_count(total.file_count() + usage.file_count());
   total.set_reserved_bytes(total.reserved_bytes() + usage.reserved_bytes());
   total.set_orphan_count(total.orphan_count() + usage.orphan_count());
-  total.set_orphan_time_ns(std::max(total.orphan_time_ns(), usage.orphan_time_ns()));
 }
 
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id) {
@@ -55,7 +54,6 @@ void ChargeContent(Transaction& transaction, pb::StoredInode& inode) {
       !inode.is_charged_as_orphan()) {
     inode.set_is_charged_as_orphan(true);
     delta.set_orphan_count(1);
-    delta.set_orphan_time_ns(attributes.ctime_ns());
   }
   if (delta.bytes() != 0 || delta.orphan_count() != 0)
     ChangeUsage(transaction, inode.quota_id(), delta);
