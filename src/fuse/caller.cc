@@ -126,6 +126,8 @@ bool HasFatalSignalPending(pid_t thread_id) {
   const uint64_t unhandled_signals =
       (get_signal_set("\nSigPnd:") | get_signal_set("\nShdPnd:")) &
       ~(get_signal_set("\nSigBlk:") | get_signal_set("\nSigIgn:") | get_signal_set("\nSigCgt:"));
+  // A tracer can suppress any other signal. Its process would then repeat a call that takes effect.
+  if (!status.contains("\nTracerPid:\t0\n")) return (unhandled_signals >> (SIGKILL - 1) & 1) != 0;
   // The kernel converts most unhandled signals to SIGKILL, but not while another signal is pending.
   return std::ranges::any_of(
       std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -195,3 +196,38 @@ def test_append_of_a_killed_caller_reaches_its_kernel(cluster: Cluster) -> None:
             lambda: get_cached_size(file.fileno()) == (paused / "data").stat().st_size,
             "the kernel has the file's size",
         )
+
+
+TRACED_APPEND_PROGRAM = """
+import ctypes, os, signal, sys
+PTRACE_TRACEME, PTRACE_CONT = 0, 7
+ptrace = ctypes.CDLL(None).ptrace
+if (process_id := os.fork()) == 0:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    assert ptrace(PTRACE_TRACEME, 0, None, None) == 0
+    print(os.getpid(), flush=True)
+    input()
+    sys.exit(os.write(descriptor, b"record;") != 7)
+while os.WIFSTOPPED(status := os.waitpid(process_id, 0)[1]):
+    ptrace(PTRACE_CONT, process_id, None, None)  # Suppresses the signal, as gdb does.
+sys.exit(status != 0)
+"""
+
+
+def test_signal_that_a_debugger_suppresses_repeats_no_append(cluster: Cluster) -> None:
+    path, node_names = cluster.mount() / "log", cluster.list_node_names("storage")
+    command = [sys.executable, "-c", TRACED_APPEND_PROGRAM, str(path)]
+    with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, bufsize=0) as tracer:
+        assert tracer.stdin and tracer.stdout
+        process_id = int(tracer.stdout.readline())
+        cluster.pause_nodes(*node_names)
+        try:
+            tracer.stdin.write(b"\n")
+            wait_until(lambda: is_in_request(process_id, "fuse_direct_io"), "the append is sent")
+            os.kill(process_id, signal.SIGINT)
+            time.sleep(0.5)  # The mount checks for signals every 0.1 s.
+        finally:
+            cluster.resume_nodes(*node_names)
+    assert tracer.returncode == 0
+    assert path.read_bytes() == b"record;"
