@@ -22,6 +22,7 @@ constexpr Duration kTimesFetchDelay = 20ms;
 Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
                                const pb::Attributes& attributes) {
   co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
+  request.mount().page_cache.RecordSizeReply(node.inode(), attributes.size(), request.thread_id());
   request.mount().reported_attributes.Record(attributes);
   struct stat values = ToStat(attributes);
   if (request.mount().directory_gate.IsContended(node.inode()))

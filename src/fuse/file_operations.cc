@@ -191,6 +191,7 @@ Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle fil
     CO_ASSIGN_OR_RETURN(data, co_await mount.client.Read(file, offset, size));
   }
   mount.kernel_sizes.RecordPadding(node, offset + GetTotalSize(data));
+  mount.page_cache.PreparePagesReply(node.inode(), offset, size, data);
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
   mount.page_cache.RecordLoadedPages(node.inode(), offset, data);
   co_return {};

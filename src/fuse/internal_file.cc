@@ -40,6 +40,7 @@ Task<Status> ReplyToRefresh(Request& request, KernelNode node) {
   co_await request.mount().kernel_sizes.DropPaddedPages(node, attributes.size());
   request.mount().kernel_link_counts.TryPrepareReply(request.thread_id(), attributes);
   request.mount().kernel_sizes.RecordSize(node, attributes.size());
+  request.mount().page_cache.RecordSizeReply(node.inode(), attributes.size(), request.thread_id());
   request.mount().reported_attributes.Record(attributes);
   const struct stat values = ToStat(attributes);
   request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "fuse/caller.h"
+#include "fuse/tail_restorer.h"
 #include "fuse/watched_file.h"
 #include "map/map_follower.h"
 
@@ -114,8 +115,18 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     gate.EndChange();
   }
 
+  // The watch would take the zeroing of a tail for a late store.
   Task<> WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
-    co_await watched_file.WatchPages(offset, std::move(data), is_writeback);
+    const PageSet pages =
+        PageSet(GetPageRange(offset, data.size())) - tail_restorer.GetAffectedPages();
+    TaskScope ranges;
+    for (const PageRange& range : pages) {
+      const uint64_t start_offset = std::max(offset, range.lower());
+      ranges.Spawn(watched_file.WatchPages(
+          start_offset, data.Slice(start_offset - offset, range.upper() - start_offset),
+          is_writeback));
+    }
+    co_await ranges.Join();
     cache.StartTrim();
   }
 
@@ -230,6 +241,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
        .should_reference_loads = cache.features_.drops_pages_during_writeback,
        .get_writable_handle = [this] { return GetMappableHandle(); },
        .wait_for_watch_capacity = [this] { return cache.WaitForWatchCapacity(); }}};
+  TailRestorer tail_restorer;
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;
@@ -403,6 +415,17 @@ Task<Status> PageCache::CheckStoresAllowed(File& file, FileHandle handle, pid_t 
   co_return status;
 }
 
+void PageCache::RecordSizeReply(InodeId inode, uint64_t size, pid_t thread_id) {
+  if (const FilePointer file = FindFile(inode))
+    file->tail_restorer.RecordSizeReply(thread_id, size);
+}
+
+void PageCache::PreparePagesReply(InodeId inode, uint64_t offset, uint64_t length,
+                                  const BytesList& data) {
+  const FilePointer file = FindFile(inode);
+  if (file && file->NeedsGrant()) file->tail_restorer.RecordLoad(offset, length, data);
+}
+
 void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data) {
   const FilePointer file = FindFile(inode);
   if (!file || !file->NeedsWatch()) return;
@@ -436,9 +459,10 @@ Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data
   if (!file->IsCurrent())
     co_return co_await file->SignalFailedWriteback(offset, file->CheckNotEvicted());
   if (file->NeedsWatch()) file->watched_file.StartOpen(/*thread_id=*/0);
+  Bytes restored_data = file->tail_restorer.RestoreTails(offset, data);
   TaskScope watch_task;
   watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
-  const Status status = co_await client_.WriteBackPages(handle, offset, std::move(data));
+  const Status status = co_await client_.WriteBackPages(handle, offset, std::move(restored_data));
   co_await watch_task.Join();
   if (!status) co_return co_await file->SignalFailedWriteback(offset, status);
   file->has_failed_writeback = false;

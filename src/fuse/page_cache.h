@@ -65,7 +65,10 @@ class PageCache {
                                     ThreadRecord& thread);
   Guard BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length);
   Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
-  // Call after the reply with the result of ReadPages.
+  // See TailRestorer. Call the second directly before the reply with the result of ReadPages.
+  void RecordSizeReply(InodeId inode, uint64_t size, pid_t thread_id);
+  void PreparePagesReply(InodeId inode, uint64_t offset, uint64_t length, const BytesList& data);
+  // Call after that reply.
   void RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data);
   // Call after failing a read of the InternalFile.
   void RecordMissingPages(KernelNode node, uint64_t offset, uint64_t length);

@@ -5,8 +5,10 @@ import os
 import random
 import sqlite3
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -216,3 +218,32 @@ def test_continuous_hole_punches_zero_no_remote_write(cluster: Cluster) -> None:
     content = remote_path.read_bytes()
     stored_offsets = [offset for offset, byte in enumerate(content) if byte == ord("w")]
     assert stored_offsets == sorted(written_offsets)
+
+
+@pytest.mark.parametrize(
+    "has_stat_calls", [False, pytest.param(True, marks=requires_kernel_stacks)]
+)
+def test_remote_truncation_zeroes_no_later_write(cluster: Cluster, has_stat_calls: bool) -> None:
+    """The thread that lowers the first mount's cached size waits for a read of the last page."""
+    path, remote_path = cluster.mount() / "file", cluster.mount() / "file"
+    path.write_bytes(b"o" * 4000)
+    store_loop = "for _ in range(100): mapping[0] = 1; time.sleep(0.0005)"
+    with (
+        start_mapper(path, 0) as run_statement,
+        start_mapper(remote_path, 0) as run_remote_statement,
+        open(path, "rb") as reader,
+        open(os.open(remote_path, os.O_WRONLY), "wb") as writer,
+    ):
+        calls: list[Callable[[], object]] = []
+        for run_mapper_statement in run_statement, run_remote_statement:
+            assert run_mapper_statement("import time; mapping = mmap.mmap(descriptor, 1000)")
+            calls.append(partial(run_mapper_statement, store_loop))
+        if has_stat_calls:
+            calls.append(partial(os.fstat, reader.fileno()))
+        with repeat_calls(*calls):
+            for index in range(1, 41):
+                expected = bytes([index]) * 500
+                writer.truncate(1000)
+                os.pwrite(writer.fileno(), expected, 3000)
+                time.sleep(0.02)
+                assert os.pread(reader.fileno(), len(expected), 3000) == expected

@@ -1,0 +1,34 @@
+# Another mount's mapping zeroed a write that followed a truncation
+
+**Found by** an independent test of the clients, by a model. It needs no fault.
+
+**Symptom.** Processes on two mounts stored to the first bytes of a file. A third truncated it to 1,000 bytes, and then wrote at offset 3,000. That write became zeros
+in 25 to 48% of the rounds.
+
+**Cause.** The other mount lowers its cached size with a `statx`. The kernel stores the size, and then zeroes the last page after it, for which it needs the page's lock. A
+page read held that lock while it waited for the page grant, so the mount confirmed the truncation. The read then brought the later write, the `statx` zeroed it,
+and a store made the page dirty before the `statx` dropped it. A program's own `stat` or lookup can block in the same way.
+
+**Fix.** `TailRestorer` records the thread and the size of each reply. Before a page read's reply, it checks whether such a thread is blocked in that zeroing, and
+keeps the page's tail if so. Until the thread has dropped the page, each zero in that tail of a writeback is replaced with the file's byte.
+
+The first version still lost a write in 3 of 46 test runs at a load average of 100. My first guess, a thread that had not reached the page yet, was wrong, although the fix now
+covers it by that thread's CPU time. A trace showed a writeback before the zeroing. The watch of `pinned-pages.md` then took the zeros for the data of a direct read, and wrote
+them. It now omits such a page.
+
+**Rejected,** by reading the code and the kernel's behavior, without building them:
+
+| Option | Why not |
+| --- | --- |
+| Confirm the truncation only after the `statx` | Its page read waits for the grant, whose writebacks the truncating kernel defers until the confirmation |
+| Delay the later write's size until then | An extending truncation deadlocks in the same way, and a local write needs no size update |
+| Fail the read, so that the `statx` gets the lock | The faulting thread can take it first again, and its last attempt ends in `SIGBUS` |
+| Lower the size only under a page grant | Appends and `lseek` would use an old size, and any reply to `stat` or `chmod` lowers it too |
+
+**Test.** `test_remote_truncation_zeroes_no_later_write`, with and without `stat` calls; both failed before. The original script then lost 0 of 268 writes.
+
+**Cost.** Each reply with the size of an open file updates a short list. A read of that size's page under a page grant reads the state of those threads from `/proc`.
+
+**What remains.** From the page read's reply until that thread has run, a load beyond the truncated size can show zeros. A store there can be lost: the kernel zeroes
+or drops it, or it is a zero, which the fix replaces. Both need a truncation and an extension during one page fault. Only root can see that another process's thread
+is in the zeroing, so another user's mount protects only against its own `statx`.
