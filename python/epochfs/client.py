@@ -1,6 +1,5 @@
 """File access. The methods follow the `os` functions of the same names."""
 
-import atexit
 import contextlib
 import ctypes
 import io
@@ -11,6 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import IO, Any
 
 from ._file_wrappers import list_file_wrappers
+from ._final_exit_handler import register_final_exit_handler
 from ._library import (
     Attributes,
     Entry,
@@ -80,12 +80,12 @@ class Client(HandleOwner):
         self._close_lock = threading.RLock()
         self._is_closing = False
         # Without a disconnect, other clients would wait for this one's lease to expire.
-        atexit.register(self._close_at_exit)
+        self._unregister_exit_handler = register_final_exit_handler(self._close_at_exit)
         self._unregister_worker_exit_handler = register_worker_exit_handler(self._close_at_exit)
 
     def close(self) -> None:
         """Close the open files and their wrappers, wait for calls in progress, and disconnect."""
-        atexit.unregister(self._close_at_exit)
+        self._unregister_exit_handler()
         self._unregister_worker_exit_handler()
         self._close_files(should_disconnect=True)
 

@@ -84,6 +84,13 @@ arguments = "import sys;" + source, {"file_system": EpochFileSystem(sys.argv[1])
 multiprocessing.get_context("forkserver").Process(target=exec, args=arguments).start()
 """
 
+BUFFERED_LOG_PROGRAM = """
+import epochfs, logging.handlers, sys
+target = logging.StreamHandler(epochfs.Client(sys.argv[1]).open("/buffered-log", "w"))
+logging.getLogger().addHandler(logging.handlers.MemoryHandler(100, target=target))
+logging.warning("text")
+"""
+
 
 @pytest.fixture
 def client(shared_cluster: Cluster) -> Iterator[Client]:
@@ -126,6 +133,12 @@ def test_forked_child_inherits_no_resolver_lock(shared_cluster: Cluster, tmp_pat
 def test_bulk_calls_work_after_the_main_thread(shared_cluster: Cluster, client: Client) -> None:
     run_python(LATE_CALL_PROGRAM, shared_cluster)
     assert {"uploaded", "removed"} & set(client.listdir("/")) == {"uploaded"}
+
+
+def test_earlier_exit_handler_can_write(shared_cluster: Cluster, client: Client) -> None:
+    run_python(BUFFERED_LOG_PROGRAM, shared_cluster)
+    with client.open("/buffered-log") as file:
+        assert file.read() == "text\n"
 
 
 def test_multiprocessing_worker_disconnects(shared_cluster: Cluster, client: Client) -> None:

@@ -1,0 +1,12 @@
+# The Python client closed before other exit handlers
+
+**Found by** an independent test of the clients, by a model. The records of a `logging.MemoryHandler` were lost, with a traceback and exit code 0.
+
+**Cause.** `atexit` runs handlers in reverse order, so the client closed before each one that was registered earlier, such as that of `logging`.
+
+**Fix.** The client closes when CPython releases the handlers, which follows the last of them.
+
+**Test.** `test_earlier_exit_handler_can_write`. **Cost.** None.
+
+**Limit.** The destructor of a global object runs later still, and its write fails with a traceback. Closing after module finalization
+would need the modules and threads that the close itself uses.
