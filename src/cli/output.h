@@ -9,7 +9,7 @@
 
 namespace epochfs {
 
-// Bytes that are not UTF-8 become U+FFFD.
+// Bytes that are not UTF-8 become U+FFFD, and "<key>_base64" has that member's exact value.
 void PrintJson(const nlohmann::ordered_json& value);
 
 // The first row is the header. Control characters are printed as '?'.

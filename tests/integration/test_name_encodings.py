@@ -1,5 +1,6 @@
 """A name is any sequence of bytes, also in the error message of a failed call."""
 
+import base64
 import errno
 import os
 
@@ -29,3 +30,12 @@ def test_name_that_ends_in_incomplete_utf8(cluster: Cluster, uses_mount: bool) -
                     client.mkdir(name)
     assert sorted(os.listdir(bytes(mount.path))) == sorted(INCOMPLETE_NAMES)
     assert all(node.pid is not None for node in cluster.list_nodes())
+
+
+def test_json_output_keeps_a_path_that_is_not_utf8(cluster: Cluster) -> None:
+    path = b"/caf\xe9"
+    with Client(cluster.config_path) as client:
+        client.mkdir(os.fsdecode(path))
+    cluster.run("quota", "set", os.fsdecode(path), "--files", 10)
+    [quota] = cluster.run_json("quota", "list")
+    assert base64.b64decode(quota["path_base64"]) == path
