@@ -67,6 +67,8 @@ class ClusterMap {
   uint64_t history_id() const { return history_id_; }
   // Increases whenever an operator accepts that shards may have lost the ends of their journals.
   uint64_t rollback_count() const { return rollback_count_; }
+  // Oldest first.
+  std::span<const pb::RestoreInfo> restores() const { return restores_; }
   // False until enough storage nodes have joined to hold data.
   bool HasGroups() const { return !groups(PoolId::kMetadata).empty(); }
 
@@ -152,6 +154,7 @@ class ClusterMap {
   Epoch epoch_{};
   uint64_t history_id_ = 0;
   uint64_t rollback_count_ = 0;
+  std::vector<pb::RestoreInfo> restores_;
   Nodes nodes_;
   std::array<pb::PoolInfo, kPoolCount> pools_;
   std::array<std::vector<ReplicaGroup>, kPoolCount> groups_;

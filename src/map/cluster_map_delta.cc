@@ -166,6 +166,7 @@ pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
   delta.set_epoch(ToInteger(epoch_));
   delta.set_history_id(history_id_);
   delta.set_rollback_count(rollback_count_);
+  delta.mutable_restores()->Add(restores_.begin(), restores_.end());
   AddNodeDifferences(base, *this, delta);
   AddGroupDifferences(base, *this, delta);
   AddKeyDifferences(base, *this, delta);
@@ -209,6 +210,7 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
   epoch_ = Epoch{delta.epoch()};
   history_id_ = delta.history_id();
   rollback_count_ = delta.rollback_count();
+  if (!delta.restores().empty()) restores_.assign(delta.restores().begin(), delta.restores().end());
   for (const pb::NodeInfo& node : delta.nodes()) nodes_[NodeId{node.node_id()}] = node;
   for (const uint32_t node_id : delta.removed_node_ids()) nodes_.erase(NodeId{node_id});
   for (const pb::PoolInfo& pool : delta.pools()) pools_[pool.pool_id()] = pool;

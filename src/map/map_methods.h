@@ -27,6 +27,10 @@ inline constexpr Method<pb::BackupRecords, pb::PutBackupRecordsResponse> kPutBac
 inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBackupRecords{
     {103, "GetBackupRecords", Role::kServer | Role::kAdmin}};
 
+// Served by every metadata server, also before it has joined the cluster.
+inline constexpr Method<pb::GetMapSummaryRequest, pb::MapSummary> kGetMapSummary{
+    {105, "GetMapSummary", Role::kServer}};
+
 // Served by every map server. Tells the leader whether this one can reach a silent server.
 inline constexpr Method<pb::ProbeServerRequest, pb::ProbeServerResponse> kProbeServer{
     {104, "ProbeServer", Role::kServer, Priority::kUrgent}};

@@ -133,6 +133,36 @@ class NodeInstance {
     co_return {};
   }
 
+  // A restore cannot count a stopped node that no running server knows. If such a node joined, it
+  // would delete the only copies of the later state as orphans.
+  Task<Status> CheckRestoreHasNotOmittedNode() {
+    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
+    if ((node != nullptr && !node->is_lost()) || !HasHistoryOfMap() ||
+        store_.usage().record_count() == 0) {
+      co_return {};
+    }
+    const uint64_t epoch = ToInteger(disk_identity_.epoch());
+    const auto restores = follower_.map().restores();
+    const auto restore = std::ranges::find_if(restores, [&](const pb::RestoreInfo& entry) {
+      return !entry.is_forced() && entry.source_epoch() < epoch && epoch < entry.epoch();
+    });
+    if (restore == restores.end()) co_return {};
+    const uint64_t source_epoch = restore->source_epoch();
+    if (co_await runtime_.disk().ReadFile(GetAdoptionMarkerPath()))
+      co_return co_await disk_identity_.RecordEpoch(Epoch{source_epoch});
+    co_return MakeError(
+        ErrorCode::kInvalidArgument,
+        "`map restore` took an outdated copy: it had epoch={} and omitted this node, whose "
+        "data_directory={} has records up to epoch={}; restore the map again (see \"Loss of etcd\" "
+        "in administration.md), or create the file {} to accept the loss of these records",
+        source_epoch, server_options_.data_directory, epoch, GetAdoptionMarkerPath());
+  }
+
+  Task<Status> CheckDiskMatchesMap() {
+    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
+    co_return co_await CheckRestoreHasNotOmittedNode();
+  }
+
   // Assigns the disk to the map's history. Fails if it has records that may be of another.
   Task<Status> AdoptDisk() {
     co_await WaitForMatchingMap();
@@ -165,7 +195,7 @@ class NodeInstance {
 
   Task<Status> JoinCluster(bool is_index_rebuild) {
     co_await follower_.WaitForEpoch(Epoch{1});
-    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
+    CO_RETURN_IF_ERROR(co_await CheckDiskMatchesMap());
     CO_RETURN_IF_ERROR(co_await AdoptDisk());
     if (follower_.epoch() < disk_identity_.epoch()) {
       LOG(kError, "the map service is at epoch={}, behind this node's epoch={}; waiting for it",
@@ -177,7 +207,7 @@ class NodeInstance {
         std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
-    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
+    CO_RETURN_IF_ERROR(co_await CheckDiskMatchesMap());
     service_.MarkDiskAdopted();
     const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
     const NodeStarts earlier_starts = node == nullptr ? NodeStarts() : node->starts();
@@ -251,7 +281,8 @@ class NodeInstance {
   Task<Status> PersistEpochs() {
     while (true) {
       co_await runtime_.Sleep(kEpochPersistInterval);
-      if (disk_identity_.epoch() == follower_.epoch()) continue;
+      // The epoch of a restore that has replaced this instance would hide an omitted node.
+      if (disk_identity_.epoch() == follower_.epoch() || !node_epoch_.IsCurrentInstance()) continue;
       const Status status = co_await disk_identity_.RecordEpoch(follower_.epoch());
       if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
     }

@@ -253,6 +253,23 @@ def test_disk_of_a_clone_with_more_starts_causes_no_halt(unstarted_cluster: Clus
     check_files(cluster)
 
 
+def test_metadata_disk_of_a_clone_causes_no_halt(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster, clone_restart_count=2)
+    (clone_directory / "metadata-0/epoch").write_text("1000")  # A server writes it every 30 s.
+    shutil.rmtree(clone_directory / "metadata-0/shard-0")
+    log_path = cluster.log_directory / "metadata-0.log"
+    start_count = log_path.read_text().count("started as instance_id")
+    start_with_disk(cluster, "metadata-0", clone_directory)
+    wait_until(
+        lambda: has_problem(cluster, "etcd_state_lost")
+        or log_path.read_text().count("started as instance_id") > start_count,
+        "the server has joined or halted the map service",
+    )
+    assert not has_problem(cluster, "etcd_state_lost")
+    check_files(cluster)
+
+
 def test_own_disks_are_accepted_after_a_restore_without_their_last_start(
     unstarted_cluster: Cluster,
 ) -> None:

@@ -43,6 +43,7 @@ Task<Status> RunRestore(SystemRuntime& runtime, const MapArguments& arguments) {
   }
   CO_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(arguments.config_path));
   for (const NodeConfig& node : config.nodes) {
+    if (node.role == NodeRole::kMetadata) request.add_metadata_addresses(node.address);
     if (node.role != NodeRole::kStorage) continue;
     request.add_storage_names(node.name);
     request.add_storage_addresses(node.address);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "map/server/cluster_metrics.h"
+#include "map/map_summary.h"
 #include "map/server/health.h"
 
 namespace epochfs {
@@ -161,7 +162,7 @@ Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*
   if (committer_.HasAppliedRequest(request.request_id()))
     co_return co_await committer_.CommitAndGetEpoch();
   CO_ASSIGN_OR_RETURN(MapServiceState state,
-                      co_await RebuildState(rpc_, request, committer_.state().lineage));
+                      co_await RebuildState(rpc_, request, committer_.state().lineage, SummarizeMap(committer_.state().map)));
   const ClusterMap& map = committer_.state().map;
   const size_t up_count =
       std::ranges::count_if(map.nodes(), [](const auto& entry) { return entry.second.is_up(); });

@@ -1,5 +1,6 @@
 #include "map/server/backup.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "base/rollback_id_offset.h"
@@ -38,26 +39,58 @@ Result<MapServiceState> DecodeBackup(const BackupRecordSet& records) {
   return state;
 }
 
-Task<> QueryMirrors(RpcClient rpc, std::vector<Address> addresses,
-                    std::vector<pb::BackupRecords>& mirrors) {
-  TaskScope queries;
-  for (const Address& address : addresses) {
-    queries.Spawn([&]() -> Task<> {
-      auto response = co_await rpc.Call(kGetBackupRecords, address, {}, {.timeout = 3s});
-      if (response && BackupRecordSet().Merge(*response)) mirrors.push_back(*std::move(response));
-    });
+// Collects the answers to one method, and calls each address only once.
+template <typename Request, typename Response>
+class ServerQuery {
+ public:
+  ServerQuery(RpcClient rpc, const Method<Request, Response>& method)
+      : rpc_(std::move(rpc)), method_(method) {}
+
+  // Adds a call to `calls`, unless `address` has had one.
+  void AddCall(const Address& address, std::vector<Task<>>& calls) {
+    if (addresses_.insert(address).second) calls.push_back(CallServer(address));
   }
-  co_await queries.Join();
+  std::vector<Response>& responses() { return responses_; }
+
+ private:
+  Task<> CallServer(Address address) {
+    auto response = co_await rpc_.Call(method_, address, {}, {.timeout = 3s});
+    if (response) responses_.push_back(*std::move(response));
+  }
+
+  RpcClient rpc_;
+  const Method<Request, Response>& method_;
+  absl::btree_set<Address> addresses_;
+  std::vector<Response> responses_;
+};
+
+// Returns the nodes of `map`, and those that it lacks or has as lost although a later map of its
+// history relies on them.
+std::vector<pb::NodeInfo> ListKnownNodes(const ClusterMap& map,
+                                         std::span<const pb::MapSummary> summaries) {
+  std::vector<pb::NodeInfo> nodes;
+  absl::flat_hash_set<std::string> names;
+  for (const auto& [node_id, node] : map.nodes()) {
+    nodes.push_back(node);
+    if (!node.is_lost()) names.insert(node.name());
+  }
+  for (const pb::MapSummary& summary : summaries) {
+    if (summary.history_id() != map.history_id() || Epoch{summary.epoch()} <= map.epoch()) continue;
+    for (const pb::NodeInfo& node : summary.nodes()) {
+      if (names.insert(node.name()).second) nodes.push_back(node);
+    }
+  }
+  return nodes;
 }
 
 // A record was acknowledged by three nodes, so two may be silent. An answer from an empty, old or
 // damaged disk, or from another node at the same address, says nothing about the node's records.
-// `map` may be outdated, so a configured node counts even if `map` lacks it or has it as lost.
-Status CheckEnoughAnswers(const pb::RestoreRequest& request, const ClusterMap& map,
+// The map may be outdated, so a configured node counts even if `nodes` lacks it or has it as lost.
+Status CheckEnoughAnswers(const pb::RestoreRequest& request, std::span<const pb::NodeInfo> nodes,
                           std::span<const pb::BackupRecords> mirrors) {
   absl::btree_set<std::string> silent_names(request.storage_names().begin(),
                                             request.storage_names().end());
-  for (const auto& [node_id, node] : map.nodes()) {
+  for (const pb::NodeInfo& node : nodes) {
     const bool has_answered = std::ranges::any_of(mirrors, [&](const pb::BackupRecords& mirror) {
       const pb::MirrorDisk& disk = mirror.disk();
       return disk.node_name() == node.name() && disk.disk_id() == node.disk_id() &&
@@ -122,6 +155,10 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, int6
 
   pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
   delta.set_epoch(delta.epoch() + kCounterMargin);
+  pb::RestoreInfo& restore = *delta.add_restores();
+  restore.set_source_epoch(ToInteger(state.map.epoch()));
+  restore.set_epoch(delta.epoch());
+  restore.set_is_forced(may_lack_commits);
   if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
   for (pb::NodeInfo& node : *delta.mutable_nodes()) {
     node.set_is_up(false);
@@ -164,25 +201,35 @@ BackupRecordSet EncodeBackup(const MapServiceState& state, const BackupKeys& key
 }
 
 Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreRequest& request,
-                                           pb::Lineage etcd_lineage) {
-  absl::btree_set<Address> queried(request.storage_addresses().begin(),
-                                   request.storage_addresses().end());
-  std::vector<Address> addresses(queried.begin(), queried.end());
-  std::vector<pb::BackupRecords> mirrors;
+                                           pb::Lineage etcd_lineage, pb::MapSummary etcd_summary) {
+  ServerQuery mirror_query(rpc, kGetBackupRecords);
+  ServerQuery summary_query(rpc, kGetMapSummary);
+  std::vector<pb::BackupRecords>& mirrors = mirror_query.responses();
+  std::vector<pb::MapSummary>& summaries = summary_query.responses();
+  summaries.push_back(std::move(etcd_summary));
+  std::vector<Task<>> calls;
+  for (const Address& address : request.storage_addresses()) mirror_query.AddCall(address, calls);
+  for (const Address& address : request.metadata_addresses()) summary_query.AddCall(address, calls);
   MapServiceState state;
+  std::vector<pb::NodeInfo> nodes;
   // A newer map may name further nodes, which may hold a still newer one.
   do {
-    co_await QueryMirrors(rpc, std::exchange(addresses, {}), mirrors);
+    TaskScope running_calls;
+    for (Task<>& call : std::exchange(calls, {})) running_calls.Spawn(std::move(call));
+    co_await running_calls.Join();
+    std::erase_if(mirrors, [](const auto& mirror) { return !BackupRecordSet().Merge(mirror); });
+    std::ranges::sort(summaries, std::greater(), &pb::MapSummary::epoch);
     CO_ASSIGN_OR_RETURN(
         const BackupRecordSet records,
         MergeRestoreSources(mirrors, request.has_backup() ? &request.backup() : nullptr,
                             etcd_lineage, request.should_force()));
     CO_ASSIGN_OR_RETURN(state, DecodeBackup(records));
-    for (const auto& [node_id, node] : state.map.nodes()) {
-      if (queried.insert(node.address()).second) addresses.push_back(node.address());
-    }
-  } while (!addresses.empty());
-  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(request, state.map, mirrors));
+    nodes = ListKnownNodes(state.map, summaries);
+    for (const pb::NodeInfo& node : nodes) mirror_query.AddCall(node.address(), calls);
+    for (const auto& [name, server] : state.map.metadata_servers())
+      summary_query.AddCall(server.address(), calls);
+  } while (!calls.empty());
+  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(request, nodes, mirrors));
   CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
   CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(),

@@ -17,8 +17,8 @@ BackupRecordSet EncodeBackup(const MapServiceState& state, const BackupKeys& key
 
 // Returns the newest state among the request's backup and the storage nodes' mirrors. Its epoch and
 // counters exceed any in use, every earlier instance is blocklisted, and every server is down.
-// `etcd_lineage` is that of the state to replace.
+// `etcd_lineage` and `etcd_summary` are those of the state to replace.
 Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreRequest& request,
-                                           pb::Lineage etcd_lineage);
+                                           pb::Lineage etcd_lineage, pb::MapSummary etcd_summary);
 
 }  // namespace epochfs

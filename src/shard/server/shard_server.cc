@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "map/cluster_id_file.h"
 #include "map/heartbeat_sender.h"
+#include "map/map_summary.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/shard_host.h"
 #include "shard/server/shard_methods.h"
@@ -41,7 +42,13 @@ class ShardServer {
     RegisterHostMethod(kConfirmWriterStopped, &ShardHost::ConfirmWriterStopped);
     RegisterHostMethod(kGetReplicaPosition, &ShardHost::GetReplicaPosition);
     RegisterHostMethod(kRequestTakeover, &ShardHost::RequestTakeover);
+    server_.rpc_server.Register(
+        kGetMapSummary,
+        [this](CallContext&, pb::GetMapSummaryRequest&) -> Task<Result<pb::MapSummary>> {
+          co_return summary_file_.summary();
+        });
     CO_RETURN_IF_ERROR(co_await cluster_id_file_.Load());
+    co_await summary_file_.Load();
     // Fails for a second process with the same configuration, before it can touch the disk.
     CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
     CO_RETURN_IF_ERROR(co_await LoadEpoch());
@@ -49,6 +56,13 @@ class ShardServer {
     // The epoch of another history is evidence of lost state only against a map without data.
     if (cluster_id_file_.history_id() != map_.history_id() && map_.HasGroups())
       persisted_epoch_ = 0;
+    if (summary_file_.summary().history_id() == map_.history_id() &&
+        HasConflictingStart(summary_file_.summary(), map_)) {
+      LOG(kWarning, "ignoring epoch={} of data_directory={}, which a clone of the cluster has used",
+          persisted_epoch_, server_.server_options.data_directory);
+      persisted_epoch_ = 0;
+      summary_file_.Discard();
+    }
     while (true) {
       const Status status = co_await RunInstance();
       if (!HasErrorCode(status, ErrorCode::kRetry)) co_return status;
@@ -73,6 +87,7 @@ class ShardServer {
   Task<Status> RunInstance() {
     MapServiceClient map_service(server_.connections, server_.server_options.map_addresses);
     CO_ASSIGN_OR_RETURN(const InstanceId instance_id, co_await JoinCluster(map_service));
+    summary_file_.StartUpdates();
     std::vector<Task<Status>> tasks;
     tasks.push_back(SendHeartbeats(map_service));
     tasks.push_back(PersistEpochs());
@@ -195,6 +210,8 @@ class ShardServer {
   ClusterIdFile cluster_id_file_{server_.runtime, server_.server_options.data_directory,
                                  server_.server_options.keyring.GetClusterId()};
   uint64_t persisted_epoch_ = 0;
+  MapSummaryFile summary_file_{server_.map_follower, server_.server_options.data_directory,
+                               /*should_list_nodes=*/true};
   std::deque<ShardHost> hosts_;  // Indexed by ShardId.
 };
 

@@ -1,0 +1,102 @@
+#include "map/map_summary.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "runtime/disk.h"
+
+namespace epochfs {
+namespace {
+
+// Limits the writes while many storage nodes start.
+constexpr Duration kMinWriteInterval = 200ms;
+
+uint32_t ComputeChecksum(pb::MapSummary summary) {
+  summary.clear_checksum();
+  return ComputeCrc32c(summary.SerializeAsString());
+}
+
+std::string SerializeWithoutEpoch(pb::MapSummary summary) {
+  summary.clear_epoch();
+  summary.clear_checksum();
+  return summary.SerializeAsString();
+}
+
+}  // namespace
+
+pb::MapSummary SummarizeMap(const ClusterMap& map) {
+  pb::MapSummary summary;
+  summary.set_history_id(map.history_id());
+  summary.set_epoch(ToInteger(map.epoch()));
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (node.is_lost()) continue;
+    pb::NodeInfo& entry = *summary.add_nodes();
+    entry.set_node_id(node.node_id());
+    entry.set_name(node.name());
+    entry.set_address(node.address());
+    entry.set_disk_id(node.disk_id());
+    entry.set_boot_count(node.boot_count());
+    *entry.mutable_starts() = node.starts();
+  }
+  return summary;
+}
+
+bool HasConflictingStart(const pb::MapSummary& summary, const ClusterMap& map) {
+  for (const pb::NodeInfo& stored_node : summary.nodes()) {
+    const pb::NodeInfo* node = map.FindNode(NodeId{stored_node.node_id()});
+    if (node == nullptr) continue;
+    for (const pb::NodeStart& start : stored_node.starts()) {
+      const auto other =
+          std::ranges::find(node->starts(), start.boot_count(), &pb::NodeStart::boot_count);
+      if (other != node->starts().end() && other->start_id() != 0 && start.start_id() != 0 &&
+          std::ranges::count(node->starts(), start.start_id(), &pb::NodeStart::start_id) == 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+Task<> MapSummaryFile::Load() {
+  const Result<std::string> content = co_await follower_.runtime().disk().ReadFile(path_);
+  if (HasErrorCode(content, ErrorCode::kNotFound)) co_return;
+  if (!content || !summary_.ParseFromString(*content) ||
+      summary_.checksum() != ComputeChecksum(summary_)) {
+    LOG(kWarning, "ignoring the damaged file {}", path_);
+    summary_.Clear();
+  }
+}
+
+void MapSummaryFile::StartUpdates() {
+  if (subscription_) return;
+  subscription_ = follower_.Subscribe([this](const MapChange& change) {
+    if (!change.has_key_changes && (!should_list_nodes_ || change.node_ids.empty())) return;
+    is_update_needed_ = true;
+    update_needed_.NotifyAll();
+  });
+  updates_.Spawn(RunUpdates());
+}
+
+bool MapSummaryFile::UpdateSummary() {
+  const ClusterMap& map = follower_.map();
+  // The summary is then the evidence of a rollback of etcd.
+  if (summary_.history_id() == map.history_id() && Epoch{summary_.epoch()} > map.epoch())
+    return false;
+  pb::MapSummary summary = should_list_nodes_ ? SummarizeMap(map) : pb::MapSummary();
+  if (SerializeWithoutEpoch(summary) == SerializeWithoutEpoch(summary_)) return false;
+  summary.set_checksum(ComputeChecksum(summary));
+  summary_ = std::move(summary);
+  return true;
+}
+
+Task<> MapSummaryFile::RunUpdates() {
+  Runtime& runtime = follower_.runtime();
+  for (bool is_written = true;; co_await runtime.Sleep(kMinWriteInterval)) {
+    while (is_written && !is_update_needed_) co_await update_needed_.Wait();
+    if (std::exchange(is_update_needed_, false) && UpdateSummary()) is_written = false;
+    if (is_written) continue;
+    is_written =
+        (co_await runtime.disk().ReplaceFile(path_, summary_.SerializeAsString())).has_value();
+  }
+}
+
+}  // namespace epochfs
