@@ -132,7 +132,7 @@ inline constexpr Method<pb::ListKeysRequest, pb::ListKeysResponse> kListKeys{
 
 // Replaces the state in etcd with the newest records among a backup and the storage nodes' mirrors,
 // and blocklists every instance. Fails with kBusy unless etcd is empty or has lost state.
-inline constexpr Method<pb::RestoreRequest, pb::EpochResponse> kRestoreState{
+inline constexpr Method<pb::RestoreRequest, pb::RestoreResponse> kRestoreState{
     {133, "RestoreState", Role::kServer | Role::kAdmin}};
 
 }  // namespace epochfs

@@ -76,12 +76,25 @@ void MapSummaryFile::StartUpdates() {
   updates_.Spawn(RunUpdates());
 }
 
+pb::StoredRevocations MapSummaryFile::GetRevocations() const {
+  pb::StoredRevocations revocations;
+  revocations.set_history_id(summary_.history_id());
+  *revocations.mutable_keys() = summary_.revoked_shared_keys();
+  return revocations;
+}
+
 bool MapSummaryFile::UpdateSummary() {
   const ClusterMap& map = follower_.map();
   // The summary is then the evidence of a rollback of etcd.
   if (summary_.history_id() == map.history_id() && Epoch{summary_.epoch()} > map.epoch())
     return false;
   pb::MapSummary summary = should_list_nodes_ ? SummarizeMap(map) : pb::MapSummary();
+  for (const auto& [name, key] : map.keys()) {
+    if (key.creation_epoch() != 0) continue;  // The map lists a shared key only if it is revoked.
+    summary.set_history_id(map.history_id());
+    summary.set_epoch(ToInteger(map.epoch()));
+    *summary.add_revoked_shared_keys() = key;
+  }
   if (SerializeWithoutEpoch(summary) == SerializeWithoutEpoch(summary_)) return false;
   summary.set_checksum(ComputeChecksum(summary));
   summary_ = std::move(summary);

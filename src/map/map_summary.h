@@ -33,6 +33,7 @@ class MapSummaryFile {
   void StartUpdates();
 
   const pb::MapSummary& summary() const { return summary_; }
+  pb::StoredRevocations GetRevocations() const;
 
  private:
   // Returns whether the summary has changed.

@@ -4,6 +4,7 @@
 #include "map/backup_mirror.h"
 #include "map/key_policy.h"
 #include "map/map_relay.h"
+#include "map/map_summary.h"
 #include "runtime/backoff.h"
 #include "storage/bad_sectors.h"
 #include "storage/disk_identity.h"
@@ -40,6 +41,7 @@ class NodeInstance {
     CO_RETURN_IF_ERROR(co_await disk_identity_.Load(server_options_.name));
     CO_RETURN_IF_ERROR(co_await store_.Open());
     co_await key_enforcer_.UseMarkerFile(server_options_.data_directory + "/has-keys");
+    co_await summary_file_.Load();
     // Committed ranges are readable from here on, even while the map service is unavailable.
     relay_.RegisterMethods(server_);
     backup_mirror_.RegisterMethods(server_);
@@ -47,6 +49,7 @@ class NodeInstance {
     server_.LimitPayloadMemory(buffer_bytes_, kMaxSmallTransferSize);
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
     CO_RETURN_IF_ERROR(co_await JoinCluster(is_index_rebuild));
+    summary_file_.StartUpdates();
     group_tracker_.Start();
     co_return co_await RunBackgroundTasks();
   }
@@ -252,6 +255,7 @@ class NodeInstance {
     request.set_start_id(start_id_);
     request.set_is_disk_intact(is_disk_intact);
     request.set_is_reindexed(is_reindexed);
+    *request.mutable_revocations() = summary_file_.GetRevocations();
     request.set_persisted_epoch(ToInteger(disk_identity_.epoch()));
     return request;
   }
@@ -344,6 +348,8 @@ class NodeInstance {
   MapServiceClient map_client_{connections_, server_options_.map_addresses};
   MapFollower follower_{rpc_, {.source_addresses = server_options_.map_addresses}};
   MapRelay relay_{runtime_, follower_.history()};
+  MapSummaryFile summary_file_{follower_, server_options_.data_directory,
+                               /*should_list_nodes=*/false};
   BackupMirror backup_mirror_{
       runtime_, server_options_.data_directory, cluster_id_file_, [this] { return DescribeDisk(); },
       [this](const pb::NodeStart& start) {

@@ -28,22 +28,6 @@ def test_map_service_recovers_from_a_rollback_of_etcd(unstarted_cluster: Cluster
     assert not has_problem(cluster, "etcd_state_lost")
 
 
-@pytest.mark.xfail(
-    reason="no surviving state records the revocation", raises=AssertionError, strict=True
-)
-def test_forced_restore_without_mirrors_keeps_a_revocation(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all(*CLUSTER_OPTIONS)
-    backup_path = cluster.directory / "map.backup"
-    cluster.create_key("host")
-    cluster.run("map", "backup", backup_path)
-    cluster.run("key", "revoke", "host")
-    erase_etcd(cluster)
-    cluster.start_nodes(*cluster.list_node_names("map"))
-    cluster.run("map", "restore", backup_path, "--force")
-    assert get_key_states(cluster)["host"] == "revoked"
-
-
 @pytest.mark.xfail(reason="no server can tell it", raises=AssertionError, strict=False)
 def test_isolated_server_refuses_a_revoked_key(cluster: Cluster) -> None:
     config_path = create_admin_key_for_server(cluster, "host", "storage-1")

@@ -13,6 +13,7 @@ struct MapArguments {
   std::string config_path;
   std::string backup_path;
   bool should_force = false;
+  bool should_keep_keys = false;
 };
 
 Task<Status> RunBackup(AdminConnection& connection, const MapArguments& arguments) {
@@ -34,6 +35,7 @@ Task<Status> RunRestore(SystemRuntime& runtime, const MapArguments& arguments) {
   pb::RestoreRequest request;
   request.set_request_id(runtime.GetRandom(UINT64_MAX));
   request.set_should_force(arguments.should_force);
+  request.set_should_keep_keys(arguments.should_keep_keys);
   if (!arguments.backup_path.empty()) {
     CO_ASSIGN_OR_RETURN(const std::string content, ReadTextFile(arguments.backup_path));
     if (!request.mutable_backup()->ParseFromString(content)) {
@@ -52,6 +54,12 @@ Task<Status> RunRestore(SystemRuntime& runtime, const MapArguments& arguments) {
                       co_await connection.map_service().Call(kRestoreState, request,
                                                              kRestoreTimeout, kRestoreTimeout / 2));
   fmt::print("Restored at epoch {}. Restart the nodes on every host.\n", response.epoch());
+  if (response.revoked_key_count() > 0) {
+    fmt::print(
+        "Revoked all {} named keys, because later revocations may be lost. Replace those that are "
+        "in use with `epochfs key create`.\n",
+        response.revoked_key_count());
+  }
   co_return {};
 }
 
@@ -73,6 +81,8 @@ void AddMapCommand(Command root) {
   restore.AddOption("FILE", &arguments.backup_path, "From `epochfs map backup`; optional");
   restore.AddFlag("--force", &arguments.should_force,
                   "Proceed although three or more storage nodes do not answer; may lose data");
+  restore.AddFlag("--keep-keys", &arguments.should_keep_keys,
+                  "With --force: do not revoke the named keys; a revoked one may work again");
 }
 
 }  // namespace epochfs

@@ -28,6 +28,16 @@ Status CheckShardLimit(const ClusterMap& map, uint64_t added_count) {
                    kMaxShardCount);
 }
 
+pb::RestoreResponse DescribeLastRestore(const ClusterMap& map) {
+  pb::RestoreResponse response;
+  response.set_epoch(ToInteger(map.epoch()));
+  if (map.restores().empty()) return response;
+  response.set_revoked_key_count(std::ranges::count_if(map.keys(), [&](const auto& entry) {
+    return entry.second.revocation_epoch() == map.restores().back().epoch();
+  }));
+  return response;
+}
+
 }  // namespace
 
 Task<> AdminService::ExportMetrics() {
@@ -157,10 +167,12 @@ Task<Result<pb::BackupRecords>> AdminService::GetBackup(
   co_return committer_.backup().ToMessage();
 }
 
-Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*context*/,
+Task<Result<pb::RestoreResponse>> AdminService::RestoreState(const CallContext& /*context*/,
                                                            const pb::RestoreRequest& request) {
-  if (committer_.HasAppliedRequest(request.request_id()))
-    co_return co_await committer_.CommitAndGetEpoch();
+  if (committer_.HasAppliedRequest(request.request_id())) {
+    CO_RETURN_IF_ERROR(co_await committer_.Commit());
+    co_return DescribeLastRestore(committer_.committed_map());
+  }
   CO_ASSIGN_OR_RETURN(MapServiceState state,
                       co_await RebuildState(rpc_, request, committer_.state().lineage, SummarizeMap(committer_.state().map)));
   const ClusterMap& map = committer_.state().map;
@@ -174,8 +186,7 @@ Task<Result<pb::EpochResponse>> AdminService::RestoreState(const CallContext& /*
                         "etcd holds a working cluster at epoch={}; there is nothing to restore",
                         committer_.committed_map().epoch());
   }
-  pb::EpochResponse response;
-  response.set_epoch(ToInteger(state.map.epoch()));
+  const pb::RestoreResponse response = DescribeLastRestore(state.map);
   if (request.request_id() != 0) state.applied_request_ids = {request.request_id()};
   committer_.ReplaceState(std::move(state));
   CO_RETURN_IF_ERROR(co_await committer_.Commit());

@@ -33,7 +33,7 @@ class AdminService {
                                                 const pb::AddShardsRequest& request);
   Task<Result<pb::BackupRecords>> GetBackup(const CallContext& context,
                                             const pb::GetBackupRecordsRequest& request);
-  Task<Result<pb::EpochResponse>> RestoreState(const CallContext& context,
+  Task<Result<pb::RestoreResponse>> RestoreState(const CallContext& context,
                                                const pb::RestoreRequest& request);
 
  private:

@@ -140,7 +140,8 @@ Status KeepRevocations(ClusterMap& map, std::span<const pb::BackupRecords> mirro
   return map.ApplyDelta(delta);
 }
 
-Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, int64_t wall_time_ns) {
+Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool should_revoke_keys,
+                             int64_t wall_time_ns) {
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
   }
@@ -159,6 +160,9 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, int6
   restore.set_source_epoch(ToInteger(state.map.epoch()));
   restore.set_epoch(delta.epoch());
   restore.set_is_forced(may_lack_commits);
+  for (pb::KeyInfo& key : *delta.mutable_keys()) {
+    if (should_revoke_keys && key.revocation_epoch() == 0) key.set_revocation_epoch(delta.epoch());
+  }
   if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
   for (pb::NodeInfo& node : *delta.mutable_nodes()) {
     node.set_is_up(false);
@@ -229,10 +233,13 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
     for (const auto& [name, server] : state.map.metadata_servers())
       summary_query.AddCall(server.address(), calls);
   } while (!calls.empty());
-  if (!request.should_force()) CO_RETURN_IF_ERROR(CheckEnoughAnswers(request, nodes, mirrors));
+  const Status answer_status = CheckEnoughAnswers(request, nodes, mirrors);
+  if (!request.should_force()) CO_RETURN_IF_ERROR(answer_status);
+  // Any named key may have been revoked in a commit that only the silent nodes have.
+  const bool should_revoke_keys = !answer_status && !request.should_keep_keys();
   CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
-  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(),
+  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(), should_revoke_keys,
                                            rpc.runtime().GetWallTimeNs()));
   co_return state;
 }

@@ -38,6 +38,22 @@ void KeyService::InheritRevocations() {
   }
 }
 
+void KeyService::ApplyStoredRevocations(const pb::StoredRevocations& revocations) {
+  MapEditor& editor = committer_.editor();
+  if (revocations.history_id() != editor.map().history_id()) return;
+  for (const pb::KeyInfo& key : revocations.keys()) {
+    const auto entry = editor.map().keys().find(key.name());
+    if (!shared_keys_.contains(key.name()) ||
+        (entry != editor.map().keys().end() &&
+         entry->second.revocation_epoch() >= key.revocation_epoch())) {
+      continue;
+    }
+    LOG(kWarning, "revoking key={} again, because a restore has lost its revocation", key.name());
+    editor.PutKey(key);
+    InheritRevocations();
+  }
+}
+
 Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& context,
                                                           const pb::CreateKeyRequest& request) {
   CO_ASSIGN_OR_RETURN(const KeyLabel label, AddKey(*context.key, request));

@@ -12,6 +12,8 @@ class KeyService {
 
   // Revokes the shared keys whose predecessors were revoked. Call it before serving any request.
   void InheritRevocations();
+  // Adds the revocations that the map has lost to the uncommitted map.
+  void ApplyStoredRevocations(const pb::StoredRevocations& revocations);
 
   Task<Result<pb::CreateKeyResponse>> CreateKey(const CallContext& context,
                                                 const pb::CreateKeyRequest& request);

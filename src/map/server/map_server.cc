@@ -45,17 +45,17 @@ struct Term {
        const MapServerOptions& options)
       : committer(rpc, std::move(leadership)),
         registry(rpc, committer),
-        monitor(rpc, committer, options, ListOtherMapAddresses(server_options)),
+        keys(rpc.pool().keyring(), committer, registry),
+        monitor(rpc, committer, keys, options, ListOtherMapAddresses(server_options)),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
-        admin(rpc, server_options.name, committer, monitor, registry, options),
-        keys(rpc.pool().keyring(), committer, registry) {}
+        admin(rpc, server_options.name, committer, monitor, registry, options) {}
 
   Committer committer;
   InstanceRegistry registry;
+  KeyService keys;
   ServerMonitor monitor;
   SegmentAuthority authority;
   AdminService admin;
-  KeyService keys;
 };
 
 }  // namespace

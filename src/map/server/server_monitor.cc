@@ -27,11 +27,12 @@ InstanceId GetMetadataInstanceId(const ClusterMap& map, const std::string& name)
 
 }  // namespace
 
-ServerMonitor::ServerMonitor(const RpcClient& rpc, Committer& committer,
+ServerMonitor::ServerMonitor(const RpcClient& rpc, Committer& committer, KeyService& keys,
                              const MapServerOptions& options,
                              std::vector<Address> witness_addresses)
     : rpc_(rpc),
       committer_(committer),
+      keys_(keys),
       editor_(committer.editor()),
       witness_addresses_(std::move(witness_addresses)),
       storage_controller_(rpc.runtime(), editor_, detector_, options),
@@ -96,6 +97,7 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleStorageStart(
   const pb::NodeInfo* previous = editor_.map().FindNodeByName(request.name());
   const InstanceId previous_id{previous == nullptr ? 0 : previous->instance_id()};
   CO_RETURN_IF_ERROR(ValidateStart(request, context.instance_id, previous_id));
+  keys_.ApplyStoredRevocations(request.revocations());
   if (!servers_.contains(context.instance_id)) {
     CO_ASSIGN_OR_RETURN(const NodeId node_id,
                         StartStorageNode(editor_, request, context.instance_id));
@@ -114,6 +116,7 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleMetadataStart(
     const CallContext& context, const pb::StartMetadataServerRequest& request) {
   const InstanceId previous_id = GetMetadataInstanceId(editor_.map(), request.name());
   CO_RETURN_IF_ERROR(ValidateStart(request, context.instance_id, previous_id));
+  keys_.ApplyStoredRevocations(request.revocations());
   if (!servers_.contains(context.instance_id)) {
     CO_RETURN_IF_ERROR(shard_assigner_.StartServer(request, context.instance_id));
     RemoveServer(previous_id);

@@ -2,6 +2,7 @@
 
 #include "map/server/committer.h"
 #include "map/server/failure_detector.h"
+#include "map/server/key_service.h"
 #include "map/server/shard_assigner.h"
 #include "map/server/slowness_detector.h"
 #include "map/server/storage_controller.h"
@@ -15,7 +16,7 @@ namespace epochfs {
 class ServerMonitor {
  public:
   // `witness_addresses` are those of the other map servers.
-  ServerMonitor(const RpcClient& rpc, Committer& committer, const MapServerOptions& options,
+  ServerMonitor(const RpcClient& rpc, Committer& committer, KeyService& keys, const MapServerOptions& options,
                 std::vector<Address> witness_addresses);
 
   // Call it once the state is loaded. It runs until it is cancelled.
@@ -66,6 +67,7 @@ class ServerMonitor {
 
   RpcClient rpc_;
   Committer& committer_;
+  KeyService& keys_;
   MapEditor& editor_;
   std::vector<Address> witness_addresses_;
   FailureDetector detector_;

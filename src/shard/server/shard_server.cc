@@ -134,6 +134,7 @@ class ShardServer {
     request.set_address(server_.server_options.address);
     request.set_software_version(server_.server_options.software_version);
     request.set_failure_domain(server_.server_options.failure_domain);
+    *request.mutable_revocations() = summary_file_.GetRevocations();
     request.set_persisted_epoch(std::max(persisted_epoch_, ToInteger(map_.epoch())));
     Result<Registration> registration = co_await map_service.StartMetadataServer(request);
     while (!registration && IsTransientError(registration.error().code)) {
