@@ -1,11 +1,12 @@
 """A cluster that is restored twice from one snapshot, so that no state records the first time."""
 
 import os
+import re
 import shutil
 
 from epochfs import Client
 from harness import Cluster, wait_until
-from test_cluster_identity import erase_etcd
+from test_cluster_identity import erase_etcd, start_until_halted
 from test_operations import count_checkpoints
 
 
@@ -39,6 +40,27 @@ def test_two_forced_restores_from_one_backup_issue_different_ids(
     second_inode, second_instance_id = restore_and_allocate_ids()
     assert first_inode != second_inode
     assert abs(second_instance_id - first_instance_id) > 1000  # Exceeds the ids of one run.
+
+
+def test_two_restores_from_the_same_mirrors_issue_different_epochs(
+    unstarted_cluster: Cluster,
+) -> None:
+    """No mirror has the result of a restore until a storage node has joined."""
+    cluster = unstarted_cluster
+    cluster.start_all("--metadata-servers", 1, "--storage-nodes", 3)
+    erase_etcd(cluster)
+    storage_directories = [node.data_directory for node in cluster.list_nodes("storage")]
+    for directory in storage_directories:
+        shutil.copytree(directory, cluster.directory / directory.name)
+    epochs = []
+    for _ in range(2):
+        start_until_halted(cluster)
+        epochs.append(int(re.findall(r"\d+", cluster.run("map", "restore").stdout)[0]))
+        cluster.stop_all()
+        shutil.rmtree(cluster.directory / "nodes")
+        for directory in storage_directories:
+            shutil.copytree(cluster.directory / directory.name, directory)
+    assert abs(epochs[1] - epochs[0]) > 100  # Exceeds the epochs of the time in between.
 
 
 def test_restores_from_an_older_and_then_a_newer_backup_keep_the_names(

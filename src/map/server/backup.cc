@@ -15,6 +15,9 @@ namespace {
 constexpr uint64_t kCounterMargin = uint64_t{1} << 32;
 // The same for nodes and groups, whose creation is mirrored before it takes effect.
 constexpr uint32_t kTopologyCounterMargin = 100'000;
+// These ids have 32 bits, so their offset grows only by 3.7 a second, and wraps after 52 days.
+constexpr int kTopologyOffsetShift = 10;
+constexpr uint64_t kTopologyOffsetModulus = uint64_t{1} << 24;
 
 Result<MapServiceState> DecodeBackup(const BackupRecordSet& records) {
   MapServiceState state;
@@ -145,17 +148,21 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
   }
-  // The missing commits may include an earlier restore from the same records.
-  const uint64_t id_margin =
-      kCounterMargin + (may_lack_commits ? ComputeRollbackIdOffset(wall_time_ns) : 0);
+  // An earlier restore may have used the same records: no mirror has its result until a storage node
+  // restarts.
+  const uint64_t id_offset = ComputeRollbackIdOffset(wall_time_ns);
+  const uint64_t id_margin = kCounterMargin + id_offset;
+  const auto topology_margin = static_cast<uint32_t>(
+      kTopologyCounterMargin +
+      (may_lack_commits ? (id_offset >> kTopologyOffsetShift) % kTopologyOffsetModulus : 0));
   pb::IdCounters& counters = state.counters;
   counters.set_instance_id(counters.instance_id() + id_margin);
   counters.set_segment_counter(counters.segment_counter() + id_margin);
-  counters.set_node_id(counters.node_id() + kTopologyCounterMargin);
-  counters.set_group_counter(counters.group_counter() + kTopologyCounterMargin);
+  counters.set_node_id(counters.node_id() + topology_margin);
+  counters.set_group_counter(counters.group_counter() + topology_margin);
 
   pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
-  delta.set_epoch(delta.epoch() + kCounterMargin);
+  delta.set_epoch(delta.epoch() + id_margin);
   pb::RestoreInfo& restore = *delta.add_restores();
   restore.set_source_epoch(ToInteger(state.map.epoch()));
   restore.set_epoch(delta.epoch());

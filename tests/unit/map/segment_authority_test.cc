@@ -285,6 +285,28 @@ TEST_F(RestoreTest, RetryOfARestoreSucceeds) {
   EXPECT_ERROR(Call(kRestoreState, request), ErrorCode::kBusy);
 }
 
+// No mirror has the result of the first restore, because no storage node has joined since.
+TEST_F(RestoreTest, TwoRestoresFromOneCopyIssueDifferentIds) {
+  pb::RestoreRequest request;
+  ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
+  request.set_should_force(true);
+  for (const char* name : kServerNames) GetProcess(name).Crash();
+  std::vector<std::array<uint64_t, 4>> ids;
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    service.etcd().contents() = {};
+    simulator.RunFor(30s);
+    ASSERT_OK(simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
+    ASSERT_OK_AND_ASSIGN(const pb::BackupRecords records, Call(kGetBackupRecords));
+    pb::MapBackup backup;
+    ASSERT_TRUE(backup.ParseFromString(records.records().rbegin()->value()));
+    const pb::IdCounters& counters = backup.counters();
+    ids.push_back({records.records().rbegin()->version(), counters.instance_id(),
+                   counters.node_id(), counters.group_counter()});
+  }
+  for (size_t index = 0; index < ids[0].size(); ++index)
+    EXPECT_GT(ids[1][index], ids[0][index] + 100) << "index=" << index;
+}
+
 TEST_F(RestoreTest, DamagedBackupIsRefused) {
   pb::RestoreRequest request;
   ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
