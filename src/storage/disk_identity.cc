@@ -58,7 +58,17 @@ Task<Result<bool>> DiskIdentity::CheckDisk(uint64_t disk_id, const pb::NodeInfo*
 }
 
 bool DiskIdentity::HasUnlistedStart(const pb::NodeInfo& node) const {
-  return content_.has_start() && !MayContainStart(node.starts(), start());
+  if (!content_.has_start()) return false;
+  if (std::ranges::count(node.starts(), start().start_id(), &pb::NodeStart::start_id) > 0)
+    return false;
+  // A start that a restore has lost follows the last one before it that the map has kept.
+  const pb::NodeStart* previous_start = nullptr;
+  for (const pb::NodeStart& map_start : node.starts()) {
+    if (map_start.start_id() != 0 && map_start.boot_count() < start().boot_count())
+      previous_start = &map_start;
+  }
+  return !MayContainStart(node.starts(), start()) ||
+         (previous_start != nullptr && IsForeignStart(*previous_start));
 }
 
 bool DiskIdentity::IsForeignStart(const pb::NodeStart& map_start) const {

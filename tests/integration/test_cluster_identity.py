@@ -238,6 +238,23 @@ def test_disk_of_a_clone_is_refused_after_a_restore(unstarted_cluster: Cluster) 
     assert not is_disk_accepted(cluster, clone_directory)
 
 
+def test_disk_of_a_clone_is_refused_at_the_first_start_after_a_restore(
+    unstarted_cluster: Cluster,
+) -> None:
+    cluster = unstarted_cluster
+    clone_directory = start_after_a_clone(cluster, clone_restart_count=1)
+    restore_map(cluster, stopped_names=["storage-0"])
+    log_path = cluster.log_directory / "storage-0.log"
+    start_count = log_path.read_text().count("started as node_id")
+    start_with_disk(cluster, "storage-0", clone_directory)
+    wait_until(
+        lambda: cluster.get_node("storage-0").pid is None
+        or log_path.read_text().count("started as node_id") > start_count,
+        "the node has exited or joined",
+    )
+    assert "a clone of this one" in log_path.read_text()
+
+
 def test_disk_of_a_clone_with_more_starts_causes_no_halt(unstarted_cluster: Cluster) -> None:
     """The disk has a higher epoch, and its node counts as up when a map leader writes its copy."""
     cluster = unstarted_cluster
