@@ -47,6 +47,8 @@ class NodeInstance {
     backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);
     server_.LimitPayloadMemory(buffer_bytes_, kMaxSmallTransferSize);
+    // A probe must not take this process for the node's previous instance, which the map trusts.
+    server_.set_name(server_options_.name + " before its start");
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
     CO_RETURN_IF_ERROR(co_await JoinCluster(is_index_rebuild));
     summary_file_.StartUpdates();
@@ -93,8 +95,6 @@ class NodeInstance {
     for (bool is_first = true;
          !HasHistoryOfMap() && (IsMapReplaced() || HasRecordsOfOtherHistory()); is_first = false) {
       if (is_first) {
-        // A probe must not take this process for the map's node of the same name.
-        server_.set_name(server_options_.name + " of another history");
         LOG(kError,
             "waiting for a restore: data_directory={} has history_id={:016x}, but the map has "
             "history_id={:016x}. If etcd has lost its data, run `epochfs map restore`; if the disk "
@@ -106,7 +106,6 @@ class NodeInstance {
       if (IsMapReplaced()) std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       co_await follower_.WaitForChange(1s);
     }
-    server_.set_name(server_options_.name);
   }
 
   std::string GetAdoptionMarkerPath() const {
@@ -224,6 +223,7 @@ class NodeInstance {
       LOG(kWarning, "{} is empty, outdated or damaged; its groups are copied from other nodes",
           server_options_.data_directory);
     }
+    server_.set_name(server_options_.name);
     Result<Registration> registration;
     do {
       registration =
@@ -235,7 +235,11 @@ class NodeInstance {
                                                            earlier_starts, registration->epoch));
     co_await follower_.WaitForEpoch(registration->epoch);
     // A restore may have replaced the map since the first call.
-    if (!HasHistoryOfMap()) CO_RETURN_IF_ERROR(co_await AdoptDisk());
+    if (!HasHistoryOfMap()) {
+      server_.set_name(server_options_.name + " of another history");
+      CO_RETURN_IF_ERROR(co_await AdoptDisk());
+      server_.set_name(server_options_.name);
+    }
     node_epoch_.Start(*registration);
     LOG(kInfo, "started as node_id={} at epoch={} with used_bytes={}", registration->node_id,
         registration->epoch, store_.GetUsedBytes());

@@ -49,6 +49,8 @@ class ShardServer {
         });
     CO_RETURN_IF_ERROR(co_await cluster_id_file_.Load());
     co_await summary_file_.Load();
+    // A probe must not take this process for the server's previous instance.
+    server_.rpc_server.set_name(server_.server_options.name + " before its start");
     // Fails for a second process with the same configuration, before it can touch the disk.
     CO_RETURN_IF_ERROR(server_.rpc_server.Listen(server_.server_options.listen_address));
     CO_RETURN_IF_ERROR(co_await LoadEpoch());
@@ -63,6 +65,7 @@ class ShardServer {
       persisted_epoch_ = 0;
       summary_file_.Discard();
     }
+    server_.rpc_server.set_name(server_.server_options.name);
     while (true) {
       const Status status = co_await RunInstance();
       if (!HasErrorCode(status, ErrorCode::kRetry)) co_return status;
