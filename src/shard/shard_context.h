@@ -5,6 +5,7 @@
 #include "map/map_service_client.h"
 #include "protocol/hybrid_clock.h"
 #include "shard/feed_buffer.h"
+#include "shard/journal/journal_manifest.h"
 #include "shard/metadata_server_options.h"
 #include "shard/shard_store.h"
 #include "stream/storage_client.h"
@@ -29,6 +30,7 @@ struct ShardContext {
   uint64_t grant_budget_bytes;    // For the cache grants of all sessions.
   uint64_t listing_budget_bytes;  // For encoded directory listings.
   DirectorySplitOptions split_options;
+  const JournalManifest& journal_manifest;
 
   const ClusterMap& map() const { return map_follower.map(); }
 };

@@ -244,6 +244,7 @@ Task<> ShardSession::AdvanceClock() {
 }
 
 void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoint send_time) {
+  journal_offset_ = std::max(journal_offset_, header.journal_offset());
   server_clock_.clock_ns = std::max(server_clock_.clock_ns, header.clock_ns());
   // Keeps the bound from the least delayed response, unless the server's clock was set back.
   const TimePoint now = context_.runtime.GetTime();
@@ -316,6 +317,8 @@ Task<Status> ShardSession::Open() {
   request.set_shard(ToInteger(shard_id_));
   FillConfirmation(request);
   request.set_is_mount(context_.is_mount);
+  request.set_journal_offset(journal_offset_);
+  request.set_rollback_count(rollback_count_);
   for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
   for (const auto& [request_id, unanswered] : unanswered_requests_) {
     if (unanswered.method_id == metadata_methods::kCreate.id)
@@ -333,6 +336,7 @@ Task<Status> ShardSession::Open() {
     if (status) {
       ApplyResponseHeader(response.header(), send_time);
       session_id_ = response.session_id();
+      rollback_count_ = response.rollback_count();
       lease_.Renew(send_time, Duration(response.lease_ns()));
       observer_.HandleSessionStart(open_inodes);
     }

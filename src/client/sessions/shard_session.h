@@ -163,6 +163,9 @@ class ShardSession {
   SessionObserver& observer_;
   uint64_t session_id_ = 0;  // 0 while there is no usable session.
   uint64_t takeover_epoch_ = 0;
+  // See pb::OpenSessionRequest.
+  uint64_t journal_offset_ = 0;
+  uint32_t rollback_count_ = 0;
   Status open_status_;  // The permanent error of the last attempt to open, if any.
   bool should_close_ = false;
   SessionLease lease_{context_.runtime};

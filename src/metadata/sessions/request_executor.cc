@@ -41,6 +41,7 @@ Result<SessionPointer> RequestExecutor::AdmitRequest(const CallContext& call,
 
 void RequestExecutor::FillResponseHeader(Epoch client_epoch, pb::ResponseHeader& header) {
   header.set_clock_ns(shard_.clock.latest_ns());
+  header.set_journal_offset(shard_.journal_manifest.end_offset());
   header.set_wall_time_ns(shard_.clock.PublishWallTimeNs());
   if (client_epoch < shard_.map().epoch()) {
     *header.mutable_map_update() = shard_.map_follower.history().BuildUpdate(client_epoch);

@@ -3,6 +3,7 @@
 #include "metadata/namespace/cross_shard_methods.h"
 #include "metadata/sessions/client_clock.h"
 #include "protocol/metadata_methods.h"
+#include "shard/journal/journal_rollback.h"
 
 namespace epochfs {
 namespace {
@@ -64,8 +65,21 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
     co_return MakeError(ErrorCode::kWrongServer, "epoch={} precedes takeover_epoch={} of shard={}",
                         request.epoch(), shard_.takeover_epoch, shard_.shard_id);
   }
+  // The versions of lost changes are issued again, so the client's cache would hide later changes.
+  // Its locks and streams may be lost too.
+  const auto& rollback_offsets = shard_.journal_manifest.rollback_offsets();
+  pb::JournalPosition position;
+  position.set_offset(request.journal_offset());
+  position.set_rollback_count(request.rollback_count());
+  if (HasRolledBackBatches(position, rollback_offsets)) {
+    CO_RETURN_IF_ERROR(co_await shard_.map_service.Blocklist({call.instance_id}));
+    co_return MakeError(ErrorCode::kBlocklisted,
+                        "instance_id={} has seen journal_offset={}, which shard={} has lost",
+                        call.instance_id, request.journal_offset(), shard_.shard_id);
+  }
   ObserveClientTimestamp(shard_, request.clock_ns());
   pb::OpenSessionResponse response;
+  response.set_rollback_count(rollback_offsets.size());
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const uint64_t session_id,
                      sessions_.OpenSession(transaction, call.instance_id, request));
