@@ -21,6 +21,9 @@ constexpr Duration kInitialFetchDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // Long enough that a restart of the metadata servers puts no load on the map service.
 constexpr Duration kMapServiceFetchInterval = 10s;
+constexpr Duration kNodeFetchInterval = 500ms;
+// Bounds the connections that a server opens in an outage of the map service.
+constexpr size_t kMaxSourceNodeCount = 16;
 
 const Gauge kEpoch("epochfs_map_epoch", "The map epoch that this process applied last.");
 const Counter kFetchCount("epochfs_map_fetches_total", "Map requests made outside the long poll.");
@@ -31,6 +34,7 @@ MapFollower::MapFollower(RpcClient rpc, MapFollowerOptions options)
     : rpc_(std::move(rpc)), options_(std::move(options)) {
   if (options_.source_addresses.empty()) return;
   next_source_index_ = runtime().GetRandom(std::numeric_limits<uint32_t>::max());
+  first_node_index_ = next_source_index_;
   StartLongPoll(ChooseNextSource(ListPollSources()));
   fetches_.Spawn(RunFetches());
 }
@@ -147,6 +151,17 @@ void MapFollower::HandleRelayFailure() {
     fetches_.Spawn(FetchUpdate(address));
 }
 
+void MapFollower::FetchFromStorageNode() {
+  const ClusterMap::Nodes& nodes = map().nodes();
+  if (nodes.empty() || runtime().GetTime() < next_node_fetch_time_) return;
+  next_node_fetch_time_ = runtime().GetDeadline(kNodeFetchInterval);
+  const size_t source_count = std::min(nodes.size(), kMaxSourceNodeCount);
+  // Evenly spaced, because nodes with consecutive ids may share a host.
+  const size_t offset = node_fetch_count_++ % source_count * nodes.size() / source_count;
+  const auto index = static_cast<ptrdiff_t>((first_node_index_ + offset) % nodes.size());
+  fetches_.Spawn(FetchUpdate(std::next(nodes.begin(), index)->second.address()));
+}
+
 void MapFollower::StartLongPoll(Address source) {
   long_poll_.Cancel();
   poll_source_ = std::move(source);
@@ -181,8 +196,11 @@ Task<> MapFollower::RunLongPoll() {
       backoff.Reset();
       continue;
     }
-    // A server that is cut off from the map service learns of revoked keys from a relay.
-    if (!uses_relays && epoch() != Epoch{} && !IsSourceResponsive()) Refresh();
+    // A server that is cut off from the map service learns of revoked keys from other servers.
+    if (!uses_relays && epoch() != Epoch{} && !IsSourceResponsive()) {
+      Refresh();
+      FetchFromStorageNode();
+    }
     // A relay that this map shows as down may be the only one that is up by now.
     const std::vector<Address> sources = uses_relays ? ListAllSources() : options_.source_addresses;
     const size_t failed_index = std::ranges::find(sources, poll_source_) - sources.begin();

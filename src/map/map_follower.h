@@ -81,6 +81,8 @@ class MapFollower {
                                             bool should_send_activity = false);
   void StartLongPoll(Address source);
   void HandleRelayFailure();
+  // Asks one of a few storage nodes, unless it has done so recently.
+  void FetchFromStorageNode();
   Task<> RunLongPoll();
   Task<> RunFetches();
   Task<> FetchUpdate(Address source);
@@ -92,6 +94,9 @@ class MapFollower {
   Address poll_source_;
   TimePoint next_response_deadline_;
   std::optional<TimePoint> map_service_fetch_time_;  // Set while no source has answered.
+  TimePoint next_node_fetch_time_;
+  size_t first_node_index_ = 0;  // Random.
+  size_t node_fetch_count_ = 0;
   size_t next_source_index_ = 0;
   size_t waiter_count_ = 0;
   bool is_refresh_requested_ = false;

@@ -281,3 +281,26 @@ def test_revocation_waits_for_servers_that_are_down_but_running(cluster: Cluster
     assert command.poll() is None
     cluster.resume_nodes("metadata-1", "storage-1")
     assert command.wait(DEFAULT_TIMEOUT_S) == 0
+
+
+def test_server_learns_a_revocation_from_a_storage_node(cluster: Cluster) -> None:
+    config_path = create_admin_key_for_server(cluster, "host", "storage-1")
+    witness_path = create_admin_key_for_server(cluster, "witness", "storage-0")
+
+    def wait_for_refusal(path: Path) -> None:
+        wait_until(
+            lambda: "was revoked"
+            in cluster.run("client", "list", "--config", path, check=False).stderr,
+            f"the server refuses the key of {path}",
+        )
+
+    cluster.run("client", "list", "--config", config_path)
+    cluster.pause_nodes("storage-1")
+    wait_until(lambda: has_problem(cluster, "node_down"), "storage-1 is down")
+    for name in ("host", "witness"):
+        cluster.spawn("key", "revoke", name)
+        wait_until(lambda: get_key_states(cluster)[name] == "revoked", f"{name} is revoked")
+    wait_for_refusal(witness_path)
+    cluster.kill_nodes(*cluster.list_node_names("map"), *cluster.list_node_names("metadata"))
+    cluster.resume_nodes("storage-1")
+    wait_for_refusal(config_path)

@@ -37,7 +37,7 @@ def test_isolated_server_refuses_a_revoked_key(cluster: Cluster) -> None:
     wait_until(lambda: has_problem(cluster, "node_down"), "storage-1 is down")
     cluster.spawn("key", "revoke", "host")
     wait_until(lambda: get_key_states(cluster)["host"] == "revoked", "the key is revoked")
-    cluster.kill_nodes(*cluster.list_node_names("map"), *cluster.list_node_names("metadata"))
+    cluster.kill_nodes(*(name for name in cluster.list_node_names() if name != "storage-1"))
     cluster.resume_nodes("storage-1")
     assert cluster.run(*command, check=False).returncode != 0
 
