@@ -22,3 +22,13 @@ A review of that fix, by a model, found two gaps.
 - The offset was 0 for as long as a shard's stored clock was ahead of the wall clock. A negative time now wraps like a positive one, which takes up to 3% of the shard's ids.
 
 `test_repeated_restore.py` and `RollbackIdOffsetTest` fail without these fixes. Node and group ids have 32 bits, too few for a clock.
+
+## Epochs, and restores without `--force`
+
+An independent test of the operator's tools, by a model, lost etcd again before any storage node had restarted. No mirror had the first
+restore, so the second issued the same epochs and instance ids: the service halted again, and new mounts got the ids of running ones.
+
+Every restore now adds the clock's offset to the epoch, instance ids and segment ids. A mirror from the first restore is still
+noticed, by its lineage. A forced restore also skips 3.7 node and group ids a second, modulo 2^24, so those repeat only if more were
+issued on average in between. **Tests:** `RestoreTest.TwoRestoresFromOneCopyIssueDifferentIds` and
+`test_two_restores_from_the_same_mirrors_issue_different_epochs`. **Cost:** up to 1.2% of the group ids for each forced restore.

@@ -10,9 +10,7 @@ These were known limits of the keys, which a model listed from the documents.
 
 A shared key that an earlier release has already made active again stays active, because hosts may rely on it.
 
-Still open: `map restore --force` with no mirror restores the keys of the backup file. No surviving state records the
-later revocations. Revoking every key would be safe, but needs new key files on every host in the middle of a
-recovery, and was not built.
+A restore without a mirror [was fixed later](revocation-after-a-forced-restore.md).
 
 Tests: `test_revoking_an_admin_key_revokes_the_keys_that_it_created` and `test_replacing_the_server_key_outdates_every_key`,
 which used to expect the active key. `key revoke` reports a failure while fewer than three storage nodes are up,
