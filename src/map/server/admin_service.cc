@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "map/server/cluster_metrics.h"
 #include "map/map_summary.h"
+#include "map/server/cluster_metrics.h"
 #include "map/server/health.h"
 
 namespace epochfs {
@@ -168,13 +168,14 @@ Task<Result<pb::BackupRecords>> AdminService::GetBackup(
 }
 
 Task<Result<pb::RestoreResponse>> AdminService::RestoreState(const CallContext& /*context*/,
-                                                           const pb::RestoreRequest& request) {
+                                                             const pb::RestoreRequest& request) {
   if (committer_.HasAppliedRequest(request.request_id())) {
     CO_RETURN_IF_ERROR(co_await committer_.Commit());
     co_return DescribeLastRestore(committer_.committed_map());
   }
   CO_ASSIGN_OR_RETURN(MapServiceState state,
-                      co_await RebuildState(rpc_, request, committer_.state().lineage, SummarizeMap(committer_.state().map)));
+                      co_await RebuildState(rpc_, request, committer_.state().lineage,
+                                            SummarizeMap(committer_.state().map)));
   const ClusterMap& map = committer_.state().map;
   const size_t up_count =
       std::ranges::count_if(map.nodes(), [](const auto& entry) { return entry.second.is_up(); });

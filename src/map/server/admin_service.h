@@ -34,7 +34,7 @@ class AdminService {
   Task<Result<pb::BackupRecords>> GetBackup(const CallContext& context,
                                             const pb::GetBackupRecordsRequest& request);
   Task<Result<pb::RestoreResponse>> RestoreState(const CallContext& context,
-                                               const pb::RestoreRequest& request);
+                                                 const pb::RestoreRequest& request);
 
  private:
   // One probe of all servers, and its result. It serves the requests that arrived before it began.

@@ -148,8 +148,8 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
   }
-  // An earlier restore may have used the same records: no mirror has its result until a storage node
-  // restarts.
+  // An earlier restore may have used the same records: no mirror has its result until a storage
+  // node restarts.
   const uint64_t id_offset = ComputeRollbackIdOffset(wall_time_ns);
   const uint64_t id_margin = kCounterMargin + id_offset;
   const auto topology_margin = static_cast<uint32_t>(
@@ -246,8 +246,8 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
   const bool should_revoke_keys = !answer_status && !request.should_keep_keys();
   CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
-  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(), should_revoke_keys,
-                                           rpc.runtime().GetWallTimeNs()));
+  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(),
+                                           should_revoke_keys, rpc.runtime().GetWallTimeNs()));
   co_return state;
 }
 

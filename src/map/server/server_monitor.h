@@ -16,8 +16,8 @@ namespace epochfs {
 class ServerMonitor {
  public:
   // `witness_addresses` are those of the other map servers.
-  ServerMonitor(const RpcClient& rpc, Committer& committer, KeyService& keys, const MapServerOptions& options,
-                std::vector<Address> witness_addresses);
+  ServerMonitor(const RpcClient& rpc, Committer& committer, KeyService& keys,
+                const MapServerOptions& options, std::vector<Address> witness_addresses);
 
   // Call it once the state is loaded. It runs until it is cancelled.
   Task<> Run();

@@ -131,7 +131,7 @@ Task<Status> ShardActivation::Serve() {
                        .grant_budget_bytes = server_.GetShardMemoryBudget().grant_bytes,
                        .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes,
                        .split_options = server_.options.split,
- .journal_manifest = manifest_};
+                       .journal_manifest = manifest_};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   services_ = services.get();
   const absl::Cleanup clear_services = [this] { services_ = nullptr; };
