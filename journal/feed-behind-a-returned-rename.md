@@ -11,6 +11,6 @@ commits and feed reads ignore those locks. A commit must not wait for them: an u
 **Fix.** These requests first ask the coordinators once, and apply what is decided (`PreparedLocks::ApplyDecisions`). An undecided
 transaction has not returned, so it can be ignored.
 
-**Tests.** The three `RecordContentTest` cases with `ReturnedRename` in their names.
+**Tests.** The four `RecordContentTest` cases with `ReturnedRename` in their names.
 
 **Cost.** While a coordinator is unreachable, a commit of the renamed file and a reader's first request to a participant wait.

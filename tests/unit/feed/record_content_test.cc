@@ -54,8 +54,9 @@ class RecordContentTest : public testing::Test {
     return closes;
   }
 
-  // The participants learn the decision one second after the rename has returned.
-  void RenameWithDelayedDecision(const std::string& source, const std::string& target) {
+  // The participants learn the decision `delay` after the rename has returned.
+  void RenameWithDelayedDecision(const std::string& source, const std::string& target,
+                                 Duration delay = 1s) {
     simulator.RunFor(1s);
     simulator.AddTracePointObserver(
         [this, is_pending = true](SimulatedProcess& process, std::string_view name) mutable {
@@ -64,7 +65,7 @@ class RecordContentTest : public testing::Test {
             simulator.network().Block(process, *server);
         });
     ASSERT_OK(simulator.Run(RenamePath(writer, source, target)));
-    simulator.driver().StartTimer(heal_timer, simulator.driver().GetDeadline(1s),
+    simulator.driver().StartTimer(heal_timer, simulator.driver().GetDeadline(delay),
                                   [this] { simulator.network().Heal(); });
   }
 
@@ -83,6 +84,19 @@ TEST_F(RecordContentTest, WriteAfterAReturnedRenameHasTheNewPath) {
   AppendByte(writer, file);
   ASSERT_OK(writer.Close(file));
   EXPECT_THAT(TakeCloses(), ElementsAre("CLOSED /c/file 2"));
+}
+
+// The file's shard recovers the stream while it lacks the decision of the rename.
+TEST_F(RecordContentTest, EvictionAfterAReturnedRenameHasTheNewPath) {
+  ASSERT_OK(simulator.Run(WriteFile(writer, "/a/file", "")));
+  ASSERT_OK(simulator.Run(RenamePath(writer, "/a/file", "/b/file")));
+  TakeRecords();
+  AppendByte(writer, OpenFile(writer, "/b/file"));
+  RenameWithDelayedDecision("/b/file", "/c/file", /*delay=*/1min);
+  fixture.cluster().CrashClient(writer);
+  simulator.RunFor(1min);
+  EXPECT_GT(simulator.GetTracePointCount("eviction.stream_recovered"), 0);
+  EXPECT_THAT(TakeCloses(), ElementsAre("EVICTED /c/file 1"));
 }
 
 TEST_F(RecordContentTest, ReadToTheEndHasBothPartsOfAReturnedRename) {
