@@ -34,7 +34,8 @@ Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
     return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");
   }
   const bool needs_archive =
-      state.is_feed_at_limit && (is_repeatable || kind == ChangeKind::kSmallDataRemoval);
+      state.is_feed_at_limit && (is_repeatable || (kind == ChangeKind::kSmallDataRemoval &&
+                                                   state.is_small_removal_budget_spent));
   if ((is_repeatable && state.is_feed_pool_full) || (needs_archive && state.is_archive_refused)) {
     return MakeError(ErrorCode::kNoSpace, "the change feed has no space for more records");
   }

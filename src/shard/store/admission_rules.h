@@ -39,6 +39,8 @@ struct SpaceState {
   bool is_archive_refused = false;
   // A node is full, and the journal has grown by its quota since the last attempt to shorten it.
   bool is_compaction_overdue = false;
+  // Small data removals have added records of the feed limit's size above that limit.
+  bool is_small_removal_budget_spent = false;
 };
 
 enum class Admission : uint8_t { kAdmit, kWaitForCheckpoint, kWaitForArchive };

@@ -123,6 +123,13 @@ Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
   RETURN_IF_ERROR(ReserveSpace(declared_kind_.value_or(ClassifyChange(record))));
   if (!record.has_caller()) *record.mutable_caller() = caller();
   state_.feed.AddRecord(record);
+  if (!space_state_->is_feed_at_limit) {
+    state_.counters.clear_small_removal_feed_bytes();
+  } else if (declared_kind_ == ChangeKind::kSmallDataRemoval) {
+    OnCommit([&counters = state_.counters, size = record.ByteSizeLong()] {
+      counters.set_small_removal_feed_bytes(counters.small_removal_feed_bytes() + size);
+    });
+  }
   has_writes_ = true;
   return {};
 }
@@ -130,8 +137,8 @@ Status CachedTransaction::AddFeedRecord(pb::FeedRecord record) {
 Status CachedTransaction::ReserveSpace(ChangeKind kind) {
   if (!space_state_) {
     const uint64_t own_bytes = batch_.size() - initial_batch_size_;
-    space_state_ =
-        state_.space.GetState(kind, state_.journal.GetOpenBatchEnd() - own_bytes, state_.feed);
+    space_state_ = state_.space.GetState(kind, state_.journal.GetOpenBatchEnd() - own_bytes,
+                                         state_.feed, state_.counters);
   }
   ASSIGN_OR_RETURN(const Admission admission, DecideAdmission(kind, *space_state_));
   if (admission == Admission::kAdmit) return {};

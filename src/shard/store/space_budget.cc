@@ -38,20 +38,23 @@ uint64_t ComputeJournalQuota(const ClusterMap& map, bool is_full) {
 
 }  // namespace
 
-SpaceState SpaceBudget::GetState(ChangeKind kind, uint64_t journal_offset, FeedJournal& feed) {
+SpaceState SpaceBudget::GetState(ChangeKind kind, uint64_t journal_offset, FeedJournal& feed,
+                                 const pb::ShardCounters& counters) {
   UpdateLimits();
   feed.buffer().SetSizeLimit(feed_limit_bytes_);
   const uint64_t raised_limit = kind == ChangeKind::kNameRemoval ? removal_limit_bytes_ : 0;
   const uint64_t journal_limit = std::max(kJournalLimitFactor * journal_quota_bytes_, raised_limit);
   const uint64_t journal_bytes = GetJournalBytes(journal_offset);
-  return {.is_metadata_pool_full = map_.pool(PoolId::kMetadata).is_full(),
-          .is_feed_pool_full = map_.pool(PoolId::kFeed).is_full(),
-          .is_journal_at_limit = journal_bytes >= journal_limit,
-          .is_feed_at_limit = feed.GetUnreleasedBytes() >= feed_limit_bytes_,
-          .is_checkpoint_refused = is_checkpoint_refused_ && raised_limit == 0,
-          .is_archive_refused = feed.buffer().is_archive_refused(),
-          .is_compaction_overdue =
-              has_full_node_ && journal_bytes >= committed_journal_bytes_ + journal_quota_bytes_};
+  return {
+      .is_metadata_pool_full = map_.pool(PoolId::kMetadata).is_full(),
+      .is_feed_pool_full = map_.pool(PoolId::kFeed).is_full(),
+      .is_journal_at_limit = journal_bytes >= journal_limit,
+      .is_feed_at_limit = feed.GetUnreleasedBytes() >= feed_limit_bytes_,
+      .is_checkpoint_refused = is_checkpoint_refused_ && raised_limit == 0,
+      .is_archive_refused = feed.buffer().is_archive_refused(),
+      .is_compaction_overdue =
+          has_full_node_ && journal_bytes >= committed_journal_bytes_ + journal_quota_bytes_,
+      .is_small_removal_budget_spent = counters.small_removal_feed_bytes() >= feed_limit_bytes_};
 }
 
 Task<> SpaceBudget::WaitForSpace(Admission admission, FeedBuffer& feed_buffer) {

@@ -26,7 +26,8 @@ class SpaceBudget {
         checkpoint_offset_(manifest.checkpoint().journal_offset()) {}
 
   // Returns the state for a change of `kind` whose transaction starts at `journal_offset`.
-  SpaceState GetState(ChangeKind kind, uint64_t journal_offset, FeedJournal& feed);
+  SpaceState GetState(ChangeKind kind, uint64_t journal_offset, FeedJournal& feed,
+                      const pb::ShardCounters& counters);
   // Returns once the state that led to `admission`, which is not kAdmit, may have changed.
   Task<> WaitForSpace(Admission admission, FeedBuffer& feed_buffer);
 

@@ -273,6 +273,40 @@ TEST_F(StoppedConsumerTest, SmallTruncationsDoNotExhaustTheReserve) {
   ExpectWritesAfterDeregistration();
 }
 
+// A repair takes the archive's space, and the records of removed names then exceed the feed limit.
+TEST_F(StoppedConsumerTest, SmallTruncationsHaveADurableBudgetAboveTheFeedLimit) {
+  const InodeId inode_id{simulator.Run(StatPath(client, "/kept")).value().inode()};
+  uint64_t size = 128 * kKiB;
+  ASSERT_OK(simulator.Run(WriteFile(client, "/kept", std::string(size, 'x'))));
+  std::vector<std::string> names;
+  while (names.size() < 1500) {
+    names.push_back(DrawText(250));
+    ASSERT_OK(simulator.Run(client.Link(GetSuperuser(), inode_id, kRootInodeId, names.back())));
+  }
+  FillDataPool();
+  RenameUntilRefused();
+  cluster.nodes()[0]->Crash();
+  cluster.nodes()[1]->Crash();
+  simulator.RunFor(3min);
+  for (const std::string& name : names)
+    ASSERT_OK(simulator.Run(client.Unlink(GetSuperuser(), kRootInodeId, name)));
+  const auto truncate_until_refused = [&] {
+    const uint64_t old_size = size;
+    for (pb::AttributeChanges changes; size > 1; --size) {
+      changes.set_size(size - 1);
+      const auto result = simulator.Run(client.SetAttributes(GetSuperuser(), inode_id, changes));
+      if (result) continue;
+      EXPECT_ERROR(result, ErrorCode::kNoSpace);
+      break;
+    }
+    return old_size - size;
+  };
+  EXPECT_GT(truncate_until_refused(), 1000);
+  ASSERT_GT(size, 1);
+  RestartMetadataServers();
+  EXPECT_LT(truncate_until_refused(), 1000);
+}
+
 TEST_F(StoppedConsumerTest, FeedQuotaBoundsEveryRepeatableChange) {
   pb::SetPoolQuotaRequest quota;
   quota.set_pool_id(ToInteger(PoolId::kFeed));
