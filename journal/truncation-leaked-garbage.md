@@ -9,4 +9,5 @@ its last segment still counted as fully referenced. The queue then removed the r
 of a full pool recounts the garbage of each file whose extents are in its inode. A file with 16 or more extents keeps the truncated part of its
 first segments until it is compacted for another reason, or rewritten.
 
-**Test.** `FullPoolCompactionTest.FreesGarbageOfATruncationBeforeALastWrite`. **Cost.** That scan also reads those files' segment rows.
+**Tests.** `FullPoolCompactionTest.FreesGarbageOfATruncationBeforeALastWrite`, and for the recount
+`test_full_pool_frees_garbage_that_an_earlier_release_did_not_count`. **Cost.** That scan also reads those files' segment rows.

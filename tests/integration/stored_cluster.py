@@ -181,6 +181,14 @@ def install_stored_state(content_directory: Path, cluster: Cluster) -> None:
         shutil.copytree(path, cluster.directory / "nodes" / path.name)
 
 
+def start_from_archive(cluster: Cluster, name: str, temporary_directory: Path) -> None:
+    """Start a new `cluster` with the state of stored_clusters/NAME.tar.xz."""
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as archive:
+        archive.extractall(temporary_directory / "stored")
+    install_stored_state(temporary_directory / "stored", cluster)
+    cluster.start_all()
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name, closing(Cluster(Path(name))) as new_cluster:
         print(f"Wrote {write_archive(new_cluster)}")

@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
+from stored_cluster import start_from_archive
 from test_quota_waits import check_write_fits_after_mapped_overwrite
 
 
@@ -30,3 +31,18 @@ def test_file_that_a_dead_client_cached_frees_quota_in_a_map_outage(
 @pytest.mark.xfail(reason="a page stream keeps the reservation of an overwrite", raises=OSError)
 def test_overwrites_of_mapped_files_cause_no_refusal(cluster: Cluster) -> None:
     check_write_fits_after_mapped_overwrite(cluster, "os.pwrite(descriptor, data, 0)")
+
+
+@pytest.mark.xfail(reason="an inode records one quota", raises=AssertionError, strict=True)
+def test_file_that_an_earlier_release_linked_counts_in_both_quotas(
+    unstarted_cluster: Cluster, tmp_path: Path
+) -> None:
+    """stored_quota_links.py describes the files. See journal/quota-audit.md."""
+    cluster = unstarted_cluster
+    start_from_archive(cluster, "7726553-quota-links", tmp_path)
+    wait_until(
+        lambda: any("outside_link" in quota for quota in cluster.run_json("quota", "list")),
+        "the audit has finished",
+    )
+    file_counts = {row["path"]: row["used_files"] for row in cluster.run_json("quota", "list")}
+    assert file_counts == {"/first": 1, "/second": 2}

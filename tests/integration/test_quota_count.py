@@ -2,7 +2,6 @@
 
 import errno
 import os
-import tarfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -13,7 +12,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.quota import assert_usage_matches_walk, get_quota
-from stored_cluster import ARCHIVE_DIRECTORY, install_stored_state
+from stored_cluster import start_from_archive
 from test_quotas import expect_errno
 
 
@@ -113,10 +112,7 @@ def test_hard_links_across_quotas_of_an_earlier_release_are_reported(
         return {row["path"]: row["outside_link"] for row in quotas if "outside_link" in row}
 
     cluster = unstarted_cluster
-    with tarfile.open(ARCHIVE_DIRECTORY / "7726553-quota-links.tar.xz") as archive:
-        archive.extractall(tmp_path / "stored")
-    install_stored_state(tmp_path / "stored", cluster)
-    cluster.start_all()
+    start_from_archive(cluster, "7726553-quota-links", tmp_path)
     root = cluster.mount().path
     wait_until(lambda: bool(list_outside_links()), "the links are reported")
     assert list_outside_links() == {"/first": "/second/shared", "/second": "/first/shared"}

@@ -7,11 +7,13 @@ import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import epochfs
 from harness import Cluster, DiskFault, DiskFaultInjector, wait_until
+from stored_cluster import start_from_archive
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -194,3 +196,15 @@ def test_first_statfs_is_answered_without_the_map_service(cluster: Cluster) -> N
         subprocess.run(["timeout", "-s", "KILL", "30", "df", mount.path], check=True)
     finally:
         cluster.start_nodes(*cluster.list_node_names("map"))
+
+
+def test_full_pool_frees_garbage_that_an_earlier_release_did_not_count(
+    unstarted_cluster: Cluster, tmp_path: Path
+) -> None:
+    """stored_truncation_garbage.py describes the files."""
+    cluster = unstarted_cluster
+    start_from_archive(cluster, "7726553-garbage", tmp_path)
+    wait_until(lambda: get_used_bytes(cluster) > 4 * MIB, "the garbage is reported")
+    cluster.run("pool", "set-quota", "data", "1MiB")
+    wait_until(lambda: get_used_bytes(cluster) < MIB, "the garbage is freed")
+    assert all(path.read_text() == path.name for path in cluster.mount().path.iterdir())
