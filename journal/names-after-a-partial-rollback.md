@@ -12,6 +12,10 @@ directory could be removed. An inode without a name kept its data unreachable. `
 one cross-shard transaction, and sets the link count, parent and recorded names from the entries, or links the inode into `/lost+found`.
 The scan only supplies candidates: a name that appears later is recorded in the inode, and a running operation holds locks.
 
+A lost split is repaired in the same way. A missing partition made its directory unlistable; it is created again, empty and with the
+same id. A partition that no split refers to is deleted. Still not repaired, by reading: a partition that has lost some batches of a
+finished split. Requests for its names wait for those batches.
+
 Rejected by reasoning:
 
 - Repair by the shards after each rollback. It would remove the lost names before the operator has seen them.

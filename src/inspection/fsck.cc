@@ -98,6 +98,7 @@ Task<Status> Checker::CheckAllShards() {
   CO_ASSIGN_OR_RETURN(const auto partitions, co_await source_.ListUnreachablePartitions());
   for (const InodeId partition : partitions)
     report_.AddProblem("partition={} is unreachable", partition);
+  report_.mislinked_inodes.insert(partitions.begin(), partitions.end());
   co_return co_await links_.ReportMismatches(source_, scan_start_ns, report_);
 }
 
@@ -106,6 +107,8 @@ Task<Status> Checker::CheckInode(InodeId inode_id) {
   const pb::Attributes attributes = page.attributes();
   ++report_.inode_count;
   links_.AddInode(attributes);
+  for (const uint64_t partition : page.missing_partitions())
+    report_.mislinked_inodes.insert(InodeId{partition});
   InodeSummary summary;
   while (true) {
     for (const pb::DirectoryEntry& entry : page.entries()) links_.AddEntry(inode_id, entry);

@@ -47,6 +47,10 @@ class LinkRepairer {
  private:
   // Adds the entries of `directory` to the requests of their inodes.
   Task<Status> CollectNames(InodeId directory);
+  // Creates the missing partitions of `directory`.
+  Task<Status> RestorePartitions(InodeId directory);
+  // Repairs inodes that exist, and removes their invalid names.
+  Task<Status> RepairExistingInodes(std::vector<InodeId> existing_ids);
   Task<> RemoveInvalidName(InodeId inode_id, const pb::Link& link);
   // Prints the changes or the error, and returns RepairLinksResponse.partition.
   Task<InodeId> SendRequest(const decltype(kRepairInode)& method, InodeId recipient,
@@ -72,13 +76,22 @@ Task<Status> LinkRepairer::RepairInodes(const std::set<InodeId>& inode_ids) {
       co_await VisitInodes(source_, [&](InodeId inode_id) { return CollectNames(inode_id); }));
   // First the missing inodes, because one of their names may be that of the recovery directory.
   std::vector<InodeId> existing_ids;
+  std::vector<InodeId> partition_ids;
   for (const auto& [inode_id, request] : requests_) {
     if (!HasErrorCode(co_await source_.DumpInode(inode_id, 0), ErrorCode::kStale)) {
       existing_ids.push_back(inode_id);
       continue;
     }
+    if (request.links().empty()) partition_ids.push_back(inode_id);
     for (const pb::Link& link : request.links()) co_await RemoveInvalidName(inode_id, link);
   }
+  CO_RETURN_IF_ERROR(co_await RepairExistingInodes(std::move(existing_ids)));
+  for (const InodeId partition : partition_ids)
+    co_await SendRequest(kRepairInode, partition, requests_.at(partition));
+  co_return {};
+}
+
+Task<Status> LinkRepairer::RepairExistingInodes(std::vector<InodeId> existing_ids) {
   if (existing_ids.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(const InodeId recovery_directory, co_await MakeRecoveryDirectory(client_));
   const auto repair_inode = [&](InodeId inode_id) -> Task<Status> {
@@ -101,6 +114,8 @@ Task<Status> LinkRepairer::CollectNames(InodeId directory) {
   do {
     CO_ASSIGN_OR_RETURN(const pb::InodeDump page, co_await source_.DumpInode(directory, cursor));
     if (!S_ISDIR(page.attributes().mode())) break;
+    if (cursor == 0 && !page.missing_partitions().empty())
+      CO_RETURN_IF_ERROR(co_await RestorePartitions(directory));
     for (const pb::DirectoryEntry& entry : page.entries()) {
       const auto request = requests_.find(InodeId{entry.inode()});
       if (request == requests_.end()) continue;
@@ -110,6 +125,32 @@ Task<Status> LinkRepairer::CollectNames(InodeId directory) {
     }
     cursor = page.next_cursor();
   } while (cursor != 0);
+  co_return {};
+}
+
+Task<Status> LinkRepairer::RestorePartitions(InodeId directory) {
+  CO_ASSIGN_OR_RETURN(const pb::InodeDump first_page, co_await source_.DumpInode(directory, 0));
+  // The other partitions still count the subdirectories that had moved to the missing ones.
+  const pb::Attributes& attributes = first_page.attributes();
+  int64_t subdirectory_delta =
+      2 - int64_t{attributes.link_count()} - attributes.subdirectory_delta();
+  for (pb::InodeDump page = first_page;;) {
+    subdirectory_delta +=
+        std::ranges::count(page.entries(), uint32_t{S_IFDIR}, &pb::DirectoryEntry::file_type);
+    if (page.next_cursor() == 0) break;
+    CO_ASSIGN_OR_RETURN(page, co_await source_.DumpInode(directory, page.next_cursor()));
+    if (page.attributes().version() != attributes.version()) {
+      print_line_(fmt::format("Cannot repair directory={} while it changes", directory));
+      co_return {};
+    }
+  }
+  for (const uint64_t partition : first_page.missing_partitions()) {
+    pb::RepairLinksRequest request;
+    request.set_inode(partition);
+    request.set_split_directory(ToInteger(directory));
+    request.set_subdirectory_delta(static_cast<int32_t>(std::exchange(subdirectory_delta, 0)));
+    co_await SendRequest(kRepairInode, InodeId{partition}, request);
+  }
   co_return {};
 }
 

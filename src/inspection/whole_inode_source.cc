@@ -44,6 +44,7 @@ pb::InodeDump MergePages(std::span<const pb::InodeDump> pages) {
   pb::InodeDump whole;
   *whole.mutable_attributes() = pages.front().attributes();
   *whole.mutable_partition_problems() = pages.front().partition_problems();
+  *whole.mutable_missing_partitions() = pages.front().missing_partitions();
   for (const pb::InodeDump& page : pages.subspan(1)) AddPartition(page.attributes(), whole);
   uint64_t max_cookie = UINT64_MAX;
   std::map<std::pair<uint64_t, std::string_view>, const pb::DirectoryEntry*> entries;
@@ -87,6 +88,7 @@ Task<Result<std::vector<pb::InodeDump>>> WholeInodeSource::DumpPartitions(pb::In
     if (page.error().code != ErrorCode::kStale) co_return std::unexpected(page.error());
     CO_RETURN_IF_ERROR(co_await source_.DumpInode(directory, kMaxCookie));
     pages.front().add_partition_problems(fmt::format("partition={} is missing", split.partition()));
+    pages.front().add_missing_partitions(split.partition());
     co_return DirectorySplits();
   };
   CO_RETURN_IF_ERROR(co_await VisitPartitions(std::move(splits), dump_partition));

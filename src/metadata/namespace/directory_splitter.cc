@@ -23,23 +23,6 @@ const Counter kSplitCount("epochfs_directory_splits_total", "Splits of directori
 const Counter kMovedEntryCount("epochfs_directory_split_entries_total",
                                "Directory entries that splits moved to other shards.");
 
-pb::StoredInode MakePartition(const pb::StoredInode& source, uint64_t min_key) {
-  pb::StoredInode partition;
-  partition.set_depth(source.depth());
-  partition.set_quota_id(source.quota_id());
-  pb::Attributes& attributes = *partition.mutable_attributes();
-  CopyReplicatedAttributes(source.attributes(), attributes);
-  attributes.set_link_count(2);
-  attributes.set_is_partition(true);
-  attributes.set_parent(ToInteger(GetDirectoryId(source.attributes())));
-  pb::PartitionState& state = *partition.mutable_partition();
-  state.set_min_key(min_key);
-  state.set_max_key(source.has_partition() ? source.partition().max_key() : UINT64_MAX);
-  if (!source.splits().empty()) state.set_max_key(source.splits().rbegin()->min_key() - 1);
-  state.set_split_depth(source.partition().split_depth() + source.splits_size() + 1);
-  return partition;
-}
-
 // Returns the entries that `split` moves next, out of about `scan_count`.
 Result<pb::EntryBatch> ReadNextBatch(Transaction& transaction, InodeId source,
                                      const pb::DirectorySplit& split, uint64_t scan_count) {
@@ -77,6 +60,23 @@ pb::FeedRecord MakeSplitRecord(pb::FeedRecord::Type type, const pb::StoredInode&
 }
 
 }  // namespace
+
+pb::StoredInode MakePartition(const pb::StoredInode& source, uint64_t min_key) {
+  pb::StoredInode partition;
+  partition.set_depth(source.depth());
+  partition.set_quota_id(source.quota_id());
+  pb::Attributes& attributes = *partition.mutable_attributes();
+  CopyReplicatedAttributes(source.attributes(), attributes);
+  attributes.set_link_count(2);
+  attributes.set_is_partition(true);
+  attributes.set_parent(ToInteger(GetDirectoryId(source.attributes())));
+  pb::PartitionState& state = *partition.mutable_partition();
+  state.set_min_key(min_key);
+  state.set_max_key(source.has_partition() ? source.partition().max_key() : UINT64_MAX);
+  if (!source.splits().empty()) state.set_max_key(source.splits().rbegin()->min_key() - 1);
+  state.set_split_depth(source.partition().split_depth() + source.splits_size() + 1);
+  return partition;
+}
 
 DirectorySplitter::DirectorySplitter(const ShardContext& context, InodeTable& inodes,
                                      CapabilityTable& capabilities, ListingCache& listings,

@@ -7,6 +7,10 @@
 
 namespace epochfs {
 
+// Returns the partition, without an id, to which the next split of `source` moves `min_key` and
+// above.
+pb::StoredInode MakePartition(const pb::StoredInode& source, uint64_t min_key);
+
 // Gives the upper range of a partition's routing keys to a new partition on another shard.
 //
 //  1. It revokes the LOOKUP grants of that range, and withholds new ones until the end.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/namespace/partition_repair.h"
 #include "metadata/paths/link_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/inspection_methods.h"
@@ -124,7 +125,9 @@ Result<std::set<Name>> ListValidNames(OperationPlan& plan, const pb::RepairLinks
 Result<std::string> PlanInodeRepair(OperationPlan& plan, const pb::RepairLinksRequest& request) {
   const InodeId inode_id{request.inode()};
   ASSIGN_OR_RETURN(const auto inode, plan.FindInode(inode_id));
-  if (!inode || inode_id == kRootInodeId || inode->has_partition()) return "";
+  if (!inode && request.split_directory() != 0) return PlanPartitionRestoration(plan, request);
+  if (!inode || inode_id == kRootInodeId) return "";
+  if (inode->has_partition()) return PlanPartitionRemoval(plan, *inode);
   const pb::Attributes& attributes = inode->attributes();
   const bool is_directory = S_ISDIR(attributes.mode());
   if (!is_directory && attributes.link_count() == 0) return "";

@@ -134,6 +134,10 @@ TEST_F(LinkRepairTest, NamesWithoutInodesAreRemovedFromASplitDirectory) {
     }
   }
   ExpectRepair();
+  lines_.clear();
+  const auto dump = simulator().Run(inode_source().DumpInode(GetInodeId("/b"), 0)).value();
+  ASSERT_OK(simulator().Run(RepairInodes({InodeId{dump.splits(0).partition()}})));
+  EXPECT_THAT(lines_, IsEmpty());
   for (int index = 0; index < kFileCount; ++index)
     EXPECT_EQ(Execute(UnlinkPath(fmt::format("/b/{}", index))), index % 2 == 0 ? ENOENT : 0);
 }
