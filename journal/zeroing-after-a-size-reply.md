@@ -29,6 +29,19 @@ them. It now omits such a page.
 
 **Cost.** Each reply with the size of an open file updates a short list. A read of that size's page under a page grant reads the state of those threads from `/proc`.
 
-**What remains.** From the page read's reply until that thread has run, a load beyond the truncated size can show zeros. A store there can be lost: the kernel zeroes
-or drops it, or it is a zero, which the fix replaces. Both need a truncation and an extension during one page fault. Only root can see that another process's thread
+## The same thread discarded later stores to whole pages
+
+**Found by** the same test. After another mount's shrink to a page boundary and an extension, a store with a successful `msync` was lost in 42% of the rounds.
+The `statx` discards every page beyond its size until none is left, and it waited for a read of one.
+
+**Fix.** Such a page is beyond the file's end, so its read needs no grant. Before the mount confirms the truncation, it answers that read with no data, fails
+a readahead that includes such a page, and lets the `statx` finish. A fault there gets `SIGBUS`, as one that started a moment later would.
+
+**Test.** `test_remote_truncation_discards_no_later_store[4096]` failed before. The original script then lost 0 of 295 stores.
+**Cost.** The confirmation can wait up to 1 s for a read that already has its grant.
+
+## What remains
+
+A read of the partial last page needs the grant, so it still holds the thread beyond the confirmation. That is the test's expected failure. From that read's reply until that thread has run, a load beyond the truncated size can show zeros. A store there can be lost: the kernel zeroes
+or drops it, or it is a zero, which the fix replaces. Both need a truncation and an extension during one page read. Only root can see that another process's thread
 is in the zeroing, so another user's mount protects only against its own `statx`.

@@ -99,11 +99,27 @@ Task<Outcome> AttributeRefresher::RefreshAttributes(Target target,
       refreshes_.insert(refreshes_.end(), {target.node.inode(), job, std::move(get_attributes)});
   const absl::Cleanup remove_refresh = [&] { refreshes_.erase(refresh); };
   jobs_.Spawn([this, job, target = std::move(target)]() -> Task<> {
+    const auto entry = running_jobs_.emplace(target.node.inode(), job);
     co_await workers_.RunOnWorker([this, job, target] { RunJob(*job, target); });
+    running_jobs_.erase(entry);
     job->ended.Set();
   });
   const auto outcome = co_await RunUntil(WaitUntilBlocked(*job), job->ended.Wait());
   co_return outcome.value_or(job->outcome.load());
+}
+
+Task<> AttributeRefresher::WaitForRunnableJobs(InodeId inode) {
+  const auto has_runnable_job = [&] {
+    const auto [begin, end] = running_jobs_.equal_range(inode);
+    return std::any_of(begin, end, [](const auto& entry) {
+      const pid_t thread_id = entry.second->thread_id;
+      return thread_id != 0 && !IsBlockedOrExited(thread_id);
+    });
+  };
+  for (Duration interval = kMinPollInterval; has_runnable_job();
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    co_await runtime_.Sleep(interval);
+  }
 }
 
 std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, InodeId inode) const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -39,6 +40,10 @@ class AttributeRefresher {
 
   // Waits for no page. May be cancelled.
   Task<Outcome> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
+  // Returns whether a worker is still in a refresh of `inode`, even one that is no longer awaited.
+  bool HasRunningJob(InodeId inode) const { return running_jobs_.contains(inode); }
+  // Waits until each such worker has ended or is blocked. May be cancelled.
+  Task<> WaitForRunnableJobs(InodeId inode);
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.
   std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;
@@ -74,6 +79,7 @@ class AttributeRefresher {
   dev_t device_ = 0;
   bool is_stopped_ = false;
   std::list<Refresh> refreshes_;  // Those that are awaited.
+  std::multimap<InodeId, std::shared_ptr<Job>> running_jobs_;
   // A job must not queue behind workers whose pages stay locked until it has run.
   WorkerPool workers_{runtime_, /*max_thread_count=*/1024};
   TaskScope jobs_;

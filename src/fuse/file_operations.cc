@@ -178,8 +178,16 @@ Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle fil
   co_await mount.abandoned_truncations.WaitForEnd(node.id, node.id);
   const auto page_read =
       mount.kernel_cache_updater.BeginPageRead(node.inode(), GetPageRange(offset, size));
-  CO_ASSIGN_OR_RETURN(BytesList data,
-                      co_await mount.page_cache.ReadPages(file, offset, size, request.thread()));
+  Result<BytesList> result = co_await mount.page_cache.ReadPages(
+      file, offset, size, request.thread(), *page_read->truncated);
+  // A larger read is a readahead, after whose failure the kernel reads each page when it is used.
+  if (HasErrorCode(result, ErrorCode::kNoSuchOffset) && std::cmp_equal(size, getpagesize())) {
+    ReplyWithData(request, {}, /*allows_threaded_reply=*/false);
+    // No grant covers this page, so it must be gone before the file grows.
+    co_await mount.page_dropper.DropPages(node, PageSet(page_read->range));
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(BytesList data, std::move(result));
   for (int read_count = 1;; ++read_count) {
     bool is_end_current = true;
     if (GetTotalSize(data) < size) {

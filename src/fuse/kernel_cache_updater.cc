@@ -1,5 +1,7 @@
 #include "fuse/kernel_cache_updater.h"
 
+#include <unistd.h>
+
 #include "fuse/mount_state.h"
 
 namespace epochfs::fuse {
@@ -8,6 +10,9 @@ namespace {
 constexpr Duration kMinDropRetryInterval = 5ms;
 constexpr Duration kMaxDropRetryInterval = 1s;
 constexpr Duration kRefreshRetryInterval = 500ms;
+// A read that already has its page grant can wait for a storage node.
+constexpr Duration kTruncatedReadTimeout = 1s;
+constexpr Duration kTruncatedReadPollInterval = 1ms;
 // Continuous changes would otherwise starve a slow read.
 constexpr int kMaxReadRepetitionCount = 3;
 
@@ -71,8 +76,36 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   co_await kernel_sizes.EnsureSize(node, attributes.size());
   // No notification lowers the size or sets the owner.
   if (!has_new_owner && !kernel_sizes.MayExceedSize(node, attributes.size())) co_return;
-  if (co_await RefreshOpenFile(node, std::move(get_attributes)) && has_new_owner)
-    mount_.reported_attributes.ConfirmOwner(attributes);
+  if (!co_await RefreshOpenFile(node, get_attributes)) co_return;
+  if (has_new_owner) mount_.reported_attributes.ConfirmOwner(attributes);
+  if (mount_.page_cache.MayGetStores(inode)) {
+    co_await RunUntil(EndTruncatedReads(node, std::move(get_attributes)),
+                      mount_.runtime.Sleep(kTruncatedReadTimeout));
+  }
+}
+
+// The thread that has lowered the cached size discards all later pages, with any stores, until none
+// is left. It must finish before the file can grow again, but it waits for their reads, and those
+// for the changing client's page grant. See journal/zeroing-after-a-size-reply.md.
+Task<> KernelCacheUpdater::EndTruncatedReads(KernelNode node,
+                                             KnownAttributesGetter get_attributes) {
+  const InodeId inode = node.inode();
+  AttributeRefresher& refresher = mount_.kernel_sizes.refresher();
+  while (refresher.HasRunningJob(inode) || page_reads_.contains(inode)) {
+    co_await refresher.WaitForRunnableJobs(inode);
+    co_await mount_.page_dropper.ReceiveQueuedRequests(node);
+    const KnownAttributes known = get_attributes();
+    const uint64_t size = known.attributes.size();
+    if (!known.includes_own_writes || mount_.kernel_sizes.FindLastSize(node) != size) co_return;
+    std::vector<std::shared_ptr<Condition>> reads;
+    for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry) {
+      const PageRead& read = entry->second;
+      if (read.range.upper() - getpagesize() >= size) reads.push_back(read.truncated);
+    }
+    if (reads.empty()) co_return;
+    for (const std::shared_ptr<Condition>& truncated : reads) truncated->NotifyAll();
+    co_await mount_.runtime.Sleep(kTruncatedReadPollInterval);
+  }
 }
 
 Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {

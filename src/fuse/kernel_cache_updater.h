@@ -28,6 +28,8 @@ class KernelCacheUpdater final : private KernelCacheObserver {
     PageRange range;
     bool is_outdated = false;
     int repetition_count = 0;
+    // Is notified if the read's last page is beyond both the file's size and the cached one.
+    std::shared_ptr<Condition> truncated = std::make_shared<Condition>();
     std::shared_ptr<Event> ended = std::make_shared<Event>();
   };
 
@@ -54,6 +56,7 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   Task<> UpdateOwner(pb::Attributes attributes) override;
   bool MayHaveOpenDirectoryOrFifo(ShardId shard_id) const override;
   Task<> DropPagesAroundReads(InodeId inode);
+  Task<> EndTruncatedReads(KernelNode node, KnownAttributesGetter get_attributes);
 
   MountState& mount_;
   std::multimap<InodeId, PageRead> page_reads_;

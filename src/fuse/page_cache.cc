@@ -47,6 +47,7 @@ PageWatch::Limits GetWatchLimits() {
 }
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
+Task<> WaitForCondition(Condition& condition) { co_await condition.Wait(); }
 
 }  // namespace
 
@@ -366,7 +367,7 @@ Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t
 }
 
 Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
-                                             ThreadRecord& thread) {
+                                             ThreadRecord& thread, Condition& truncated) {
   const FilePointer file = open_files_.at(handle);
   const PageRange range = GetPageRange(offset, length);
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
@@ -384,7 +385,11 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
     co_await file->ReceiveRequestsOfThread(thread.thread_id());
   if (file->NeedsGrant())
     CO_RETURN_IF_ERROR(co_await CheckStoresAllowed(*file, handle, thread.thread_id()));
-  CO_RETURN_IF_ERROR(co_await file->gate.AdmitRead(range));
+  const std::optional<Status> admission =
+      co_await RunUntil(file->gate.AdmitRead(range), WaitForCondition(truncated));
+  if (!admission)
+    co_return MakeError(ErrorCode::kNoSuchOffset, "offset={} has been truncated", offset);
+  CO_RETURN_IF_ERROR(*admission);
   if (file->NeedsGrant() && client_.NeedsPageReservation(file->inode))
     CO_RETURN_IF_ERROR(co_await client_.ReserveForPageRead(file->GetMappableHandle()));
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());

@@ -61,8 +61,9 @@ class PageCache {
   PageWatch& watch() { return watch_; }
 
   // See PageGate. Call these three at the request's arrival. A failed read is SIGBUS for a mapping.
+  // ReadPages fails with kNoSuchOffset if `truncated` is notified while it waits for a page grant.
   Task<Result<BytesList>> ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
-                                    ThreadRecord& thread);
+                                    ThreadRecord& thread, Condition& truncated);
   Guard BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length);
   Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
   // See TailRestorer. Call the second directly before the reply with the result of ReadPages.

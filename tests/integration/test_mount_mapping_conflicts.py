@@ -247,3 +247,39 @@ def test_remote_truncation_zeroes_no_later_write(cluster: Cluster, has_stat_call
                 os.pwrite(writer.fileno(), expected, 3000)
                 time.sleep(0.02)
                 assert os.pread(reader.fileno(), len(expected), 3000) == expected
+
+
+@pytest.mark.parametrize(
+    "truncated_size",
+    [
+        mmap.PAGESIZE,
+        pytest.param(
+            mmap.PAGESIZE + 1000,
+            marks=pytest.mark.xfail(reason="the partial page needs the grant", strict=False),
+        ),
+    ],
+)
+def test_remote_truncation_discards_no_later_store(cluster: Cluster, truncated_size: int) -> None:
+    """The thread that lowers the first mount's cached size waits for a read of the second page."""
+    path, remote_path = cluster.mount() / "file", cluster.mount() / "file"
+    size = 3 * mmap.PAGESIZE
+    path.write_bytes(b"o" * size)
+    loop_prefix = "for _ in range(100): time.sleep(0.0005); "
+    store_loop = loop_prefix + "mapping[0] = 1"
+    read_loop = loop_prefix + "os.sendfile(copy, descriptor, mmap.PAGESIZE, 1)"
+    with (
+        start_mapper(path, 0) as run_reader,
+        start_mapper(path, 0) as run_writer,
+        start_mapper(remote_path, 0) as run_remote_writer,
+        open(remote_path, "r+b", 0) as remote_file,
+    ):
+        assert run_reader("import time; copy = os.memfd_create('copy')")
+        for run_statement in run_writer, run_remote_writer:
+            assert run_statement("import time; mapping = mmap.mmap(descriptor, 0)")
+        with repeat_calls(lambda: run_reader(read_loop), lambda: run_remote_writer(store_loop)):
+            for index in range(1, 101):
+                offset = size - 1 - index % 2 * mmap.PAGESIZE
+                remote_file.truncate(truncated_size)
+                remote_file.truncate(size)
+                assert run_writer(f"mapping[{offset}] = {index}; mapping.flush()")
+                assert os.pread(remote_file.fileno(), 1, offset)[0] == index
