@@ -1,5 +1,5 @@
-"""Open limits of storage. See negative-answers.md, damaged-last-commit.md and disk-of-a-clone.md in
-journal/. The tests depend on timing or on random placement, so they are not strict."""
+"""Open limits of storage. See negative-answers.md and damaged-last-commit.md in journal/.
+The tests depend on timing or on random placement, so they are not strict."""
 
 import os
 import tarfile
@@ -14,12 +14,7 @@ from epochfs import Client
 from harness import Cluster, wait_until
 from stored_cluster import ARCHIVE_DIRECTORY, install_stored_state
 from test_accepted_metadata_loss import lose_disks_and_accept
-from test_cluster_identity import (
-    MINIMAL_CLUSTER_OPTIONS,
-    restore_map,
-    start_after_a_clone,
-    start_with_disk,
-)
+from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
 from test_damage_before_restart import CONTENTS, find_containers, write_zeros
 from test_lost_records import CONTENT, NODE_NAMES, becomes_redundant, damage_record, write_and_crash
 from test_space_reclamation import MIB, try_write_file
@@ -115,19 +110,6 @@ def test_loss_of_the_last_commit_and_its_mark_is_reported(unstarted_cluster: Clu
     cluster.erase_nodes(*NODE_NAMES[1:])
     cluster.start_nodes(*NODE_NAMES)
     assert not becomes_redundant(cluster)
-
-
-@pytest.mark.xfail(reason="a restore may have lost that start", raises=AssertionError, strict=False)
-def test_disk_of_a_clone_is_refused_at_the_first_start_after_a_restore(
-    unstarted_cluster: Cluster,
-) -> None:
-    cluster = unstarted_cluster
-    clone_directory = start_after_a_clone(cluster, clone_restart_count=2)
-    restore_map(cluster, stopped_names=["storage-0"])
-    start_with_disk(cluster, "storage-0", clone_directory)
-    with suppress(TimeoutError):
-        wait_until(lambda: cluster.get_node("storage-0").pid is None, "it exits", timeout_s=10)
-    assert cluster.get_node("storage-0").pid is None
 
 
 @pytest.mark.xfail(reason="a local replica has no log", raises=AssertionError, strict=False)

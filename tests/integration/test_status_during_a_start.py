@@ -1,6 +1,7 @@
 """`status` while a restarted server listens, but has not joined the cluster."""
 
 import socket
+from contextlib import ExitStack
 
 import pytest
 
@@ -26,11 +27,12 @@ def test_server_that_cannot_join_is_down(
         with socket.socket() as connection:
             return connection.connect_ex((host, int(port))) == 0
 
-    with socket.socket() as unused_socket:  # It does not listen, so it refuses connections.
-        unused_socket.bind(("127.0.0.1", 0))
+    with ExitStack() as stack:
         config = cluster.config_path.read_text()
-        for index, node in enumerate(map_nodes):
-            address = f"127.0.0.{index + 1}:{unused_socket.getsockname()[1]}"
+        for node in map_nodes:
+            unused_socket = stack.enter_context(socket.socket())
+            unused_socket.bind(("127.0.0.1", 0))  # It does not listen, so it refuses connections.
+            address = f"127.0.0.1:{unused_socket.getsockname()[1]}"
             config = config.replace(f'"{node.address}"', f'"{address}"')
         config_path = cluster.directory / "outdated.toml"
         config_path.write_text(config)
