@@ -23,6 +23,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.file_nodes.RecordClose(node, file);
   mount.kernel_sizes.SetEvicted(node, !mount.file_nodes.CheckNotEvicted(node));
   mount.io_uring_tracker.RecordClose(file);
+  mount.split_reads.RecordClose(file);
   mount.split_writes.RecordClose(file);
   mount.page_cache.RecordClose(file, flags);
 }
@@ -211,9 +212,8 @@ Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, 
   PageCache& page_cache = mount.page_cache;
   CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
                                                    {file, open_flags, /*is_write=*/false, offset}));
-  if (page_cache.has_watched_pages())
-    CO_RETURN_IF_ERROR(co_await page_cache.MergeLateStores(node.inode(), offset, size));
-  CO_ASSIGN_OR_RETURN(BytesList data, co_await request.client().Read(file, offset, size));
+  CO_ASSIGN_OR_RETURN(BytesList data, co_await mount.split_reads.ReadPart(request, node.inode(),
+                                                                          file, offset, size));
   if (const size_t read_size = GetTotalSize(data); read_size > 0) {
     const uint64_t last_offset = offset + (read_size == size ? size : read_size - 1);
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, last_offset));

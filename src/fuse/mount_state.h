@@ -21,6 +21,7 @@
 #include "fuse/kernel_sizes.h"
 #include "fuse/page_cache.h"
 #include "fuse/rename_barrier.h"
+#include "fuse/split_reads.h"
 #include "fuse/split_writes.h"
 #include "fuse/thread_record.h"
 #include "runtime/busy_poll_policy.h"
@@ -70,6 +71,7 @@ struct MountState {
   ThreadTable threads;
   RenameBarrier rename_barrier{runtime, session};
   CreateBarrier create_barrier{*this};
+  SplitReads split_reads;
   SplitWrites split_writes;
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;

@@ -67,15 +67,10 @@ Task<Result<bool>> StoreInCurrentPages(Request& request, InodeId inode, uint64_t
                                        Bytes data) {
   const pid_t thread_id = request.thread_id();
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
-  if (call.type != SystemCall::Type::kSynchronous) co_return false;
-  const auto position = ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
-  if (!position) co_return false;
-  const bool uses_position =
-      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
-  const uint64_t call_offset = uses_position ? *position : call.arguments[3];
-  if (offset < call_offset) co_return false;
+  const std::optional<uint64_t> call_offset = ReadCallOffset(thread_id, call, inode);
+  if (!call_offset || offset < *call_offset) co_return false;
   co_return co_await ComputeOnWorker(request.mount().runtime, [=] {
-    return StoreInBuffers(thread_id, call, offset - call_offset, data.view());
+    return StoreInBuffers(thread_id, call, offset - *call_offset, data.view());
   });
 }
 
@@ -86,12 +81,22 @@ bool IsReadCall(const SystemCall& call) {
                             call.number) != 0;
 }
 
+bool IsVectorReadCall(const SystemCall& call) {
+  return IsReadCall(call) && call.number != SYS_read && call.number != SYS_pread64;
+}
+
+std::optional<uint64_t> ReadCallOffset(pid_t thread_id, const SystemCall& call, InodeId inode) {
+  if (call.type != SystemCall::Type::kSynchronous || !IsReadCall(call)) return std::nullopt;
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  const auto position = ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
+  return position && !uses_position ? call.arguments[3] : position;
+}
+
 std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
-  void* address = std::bit_cast<void*>(call.arguments[1]);
-  if (call.number == SYS_read || call.number == SYS_pread64) {
-    return {{.iov_base = address, .iov_len = call.arguments[2]}};
-  }
   if (!IsReadCall(call)) return {};
+  void* address = std::bit_cast<void*>(call.arguments[1]);
+  if (!IsVectorReadCall(call)) return {{.iov_base = address, .iov_len = call.arguments[2]}};
   return ReadIoVectors(thread_id, call, call.arguments[1],
                        std::min<uint64_t>(call.arguments[2], IOV_MAX));
 }

@@ -12,6 +12,9 @@ namespace epochfs::fuse {
 
 // Returns whether `call` is read, pread or a vector form.
 bool IsReadCall(const SystemCall& call);
+bool IsVectorReadCall(const SystemCall& call);
+// Returns the offset at which `call` has started, or nullopt unless it is a read of `inode`.
+std::optional<uint64_t> ReadCallOffset(pid_t thread_id, const SystemCall& call, InodeId inode);
 // Returns none for any other call, or without ptrace access. Can block on a page. Thread-safe.
 std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call);
 // The same for the requests of a `call` of type kAio.

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "client/client_types.h"
+#include "runtime/runtime.h"
+#include "runtime/sync.h"
+
+namespace epochfs::fuse {
+
+class Request;
+struct SystemCall;
+
+// Makes a call atomic that the kernel splits into several read requests.
+//
+// The first request reads the range of the whole call, and the others get their parts of that
+// snapshot. A call that cannot be inspected is read request by request. See journal/split-reads.md.
+class SplitReads {
+ public:
+  // Returns the data for the direct read `request`.
+  Task<Result<BytesList>> ReadPart(Request& request, InodeId inode, FileHandle file,
+                                   uint64_t offset, size_t size);
+  void RecordClose(FileHandle file) { snapshots_.erase(file); }
+
+ private:
+  static constexpr uint64_t kMaxSnapshotSize = 256 * kMiB;
+
+  // The part of a call's data that the kernel has yet to request.
+  struct Snapshot {
+    BytesList TakePart(size_t size);
+
+    size_t call_hash = 0;
+    uint64_t call_offset = 0;
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;  // Of the requested range. `data` is shorter at the end of the file.
+    std::deque<Bytes> data;
+    Semaphore::Permit memory;
+    Timer expiry_timer;
+  };
+  using SnapshotPointer = std::unique_ptr<Snapshot>;
+
+  // Both return null unless the request at `offset` starts, or continues, a call's snapshot.
+  Task<Result<SnapshotPointer>> ReadSnapshot(Request& request, InodeId inode, FileHandle file,
+                                             uint64_t offset, size_t size);
+  Task<SnapshotPointer> ExtractSnapshot(Request& request, InodeId inode, FileHandle file,
+                                        uint64_t offset, size_t size);
+
+  Semaphore memory_{2 * kMaxSnapshotSize};
+  absl::flat_hash_map<FileHandle, absl::flat_hash_map<pid_t, SnapshotPointer>> snapshots_;
+};
+
+}  // namespace epochfs::fuse
