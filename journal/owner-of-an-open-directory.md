@@ -16,3 +16,4 @@ while it has a directory of that shard open, and once it has seen a FIFO there. 
 open directory and cached FIFO once it has rejoined (`test_owner_of_an_open_directory_or_fifo_is_updated_after_an_eviction`, which failed before).
 
 **What remains.** The owner is old until then. `setattr_prepare` checks it without a request, so an absent mount cannot intervene.
+If the inode was removed meanwhile, no shard has its last owner. `test_new_owner_can_change_the_mode_after_an_eviction` has both as expected failures.

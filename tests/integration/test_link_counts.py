@@ -175,8 +175,11 @@ def test_link_follows_an_unlink_that_overlapped_a_stat(mounted_directories: Dire
         run_race(link_and_unlink, *[lambda: os.fstat(file.fileno())] * 4)
 
 
-def test_unlink_of_a_closed_file_does_not_wait_for_the_root(cluster: Cluster) -> None:
-    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
+def check_unlinks_beside_a_locked_root(
+    cluster: Cluster, command_prefix: Sequence[str] = (), are_files_open: bool = False
+) -> None:
+    first = cluster.mount(command_prefix=command_prefix)
+    second, paused = cluster.mount(), cluster.mount()
     (first / "data").mkdir()
     names = [str(index) for index in range(20)]  # Waits of 1 s each would outlast a lease.
     for name in names:
@@ -186,6 +189,8 @@ def test_unlink_of_a_closed_file_does_not_wait_for_the_root(cluster: Cluster) ->
     with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
         directory = os.open(first / "data", os.O_PATH)
         stack.callback(os.close, directory)
+        for name in names if are_files_open else []:
+            stack.enter_context(open(first / "data" / name, "rb"))
         paused.pause()  # Its grant blocks the mkdir, which has the kernel's lock on the root.
         stack.callback(paused.resume)
         creation = executor.submit(os.mkdir, first / "blocked")
@@ -193,3 +198,7 @@ def test_unlink_of_a_closed_file_does_not_wait_for_the_root(cluster: Cluster) ->
         for name in names:
             os.unlink(name, dir_fd=directory)
         assert not creation.done()
+
+
+def test_unlink_of_a_closed_file_does_not_wait_for_the_root(cluster: Cluster) -> None:
+    check_unlinks_beside_a_locked_root(cluster)
