@@ -15,3 +15,10 @@
 
 An update of the kernels before the commit would be needed too: drop the pages, raise the size, and hold page reads until the commit. It was not built. The offset of a shared
 append is known only at its commit; any getattr or short read lowers the size again; and a held read locks its page, so the drop for a second writer would wait for the first.
+
+**A prototype that failed.** It let the reader finish the update: before it answered a `stat` or a direct read of a file without a read grant, a mount sent `RefreshMounts` itself.
+That passed `test_copy_is_not_older_than_another_clients_read`, and no mapping test showed a deadlock. It was left out for three reasons.
+
+- A page read cannot wait for the other mounts, because their drops can wait for their own page reads. So a copy still lacked 3 of 188 appends that a third mount's copy had seen.
+- A library client's reads would need the same step, and each contended read took a round trip to every mount with the file open.
+- A paused mount blocked the other mounts' reads for 12 s. A shard that tracked its pending refreshes would limit the last two costs to the time of a change, but would not close the first gap.

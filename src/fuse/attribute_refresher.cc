@@ -122,6 +122,13 @@ Task<> AttributeRefresher::WaitForRunnableJobs(InodeId inode) {
   }
 }
 
+Task<> AttributeRefresher::WaitForEarlierJobs(InodeId inode) {
+  std::vector<std::shared_ptr<Job>> jobs;
+  for (auto [entry, end] = running_jobs_.equal_range(inode); entry != end; ++entry)
+    jobs.push_back(entry->second);
+  for (const std::shared_ptr<Job>& job : jobs) co_await job->ended.Wait();
+}
+
 std::optional<pb::Attributes> AttributeRefresher::FindReply(pid_t thread_id, InodeId inode) const {
   if (thread_id == 0) return std::nullopt;
   for (const Refresh& refresh : refreshes_) {

@@ -44,6 +44,8 @@ class AttributeRefresher {
   bool HasRunningJob(InodeId inode) const { return running_jobs_.contains(inode); }
   // Waits until each such worker has ended or is blocked. May be cancelled.
   Task<> WaitForRunnableJobs(InodeId inode);
+  // Waits until the workers that are now in such a refresh have ended. May be cancelled.
+  Task<> WaitForEarlierJobs(InodeId inode);
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.
   std::optional<pb::Attributes> FindReply(pid_t thread_id, InodeId inode) const;

@@ -13,6 +13,8 @@ constexpr Duration kRefreshRetryInterval = 500ms;
 // A read that already has its page grant can wait for a storage node.
 constexpr Duration kTruncatedReadTimeout = 1s;
 constexpr Duration kTruncatedReadPollInterval = 1ms;
+// The refresh can be blocked on a page whose read waits for the changing client.
+constexpr Duration kEarlierRefreshTimeout = 1s;
 // Continuous changes would otherwise starve a slow read.
 constexpr int kMaxReadRepetitionCount = 3;
 
@@ -69,6 +71,11 @@ Task<> KernelCacheUpdater::DropPagesAroundReads(InodeId inode) {
 Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) {
   const KernelNode node = mount_.file_nodes.GetNode(inode);
   KernelSizes& kernel_sizes = mount_.kernel_sizes;
+  // An earlier refresh may still zero the last page of its size, which it drops only afterwards.
+  if (!mount_.page_cache.MayGetStores(inode)) {
+    co_await RunUntil(kernel_sizes.refresher().WaitForEarlierJobs(inode),
+                      mount_.runtime.Sleep(kEarlierRefreshTimeout));
+  }
   co_await kernel_sizes.WaitForChangingThread(node);
   const pb::Attributes attributes = get_attributes().attributes;
   const bool has_new_owner = mount_.reported_attributes.MayHaveOtherOwner(attributes);

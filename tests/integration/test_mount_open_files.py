@@ -438,17 +438,25 @@ while time.monotonic() < deadline:
     assert [process.wait(DEFAULT_TIMEOUT_S) for process in processes] == [0] * len(processes)
 
 
-def test_changes_beside_page_reads_are_visible(mounted_directories: Directories) -> None:
+def check_changes_beside_page_reads(mounted_directories: Directories, change_count: int) -> None:
     def read_pages() -> None:
         read_with_sendfile(reader.fileno(), 20_000, random.randrange(30_000))
 
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as writer, open(second / "file", "rb", 0) as reader:
         with repeat_calls(read_pages, read_pages):
-            for size in random.Random(0).sample(range(40_000), 60):
+            for size in random.Random(0).sample(range(40_000), change_count):
                 writer.truncate(size)
                 writer.write(b"x" * 3000)
                 assert read_with_sendfile(reader.fileno(), PAGE_SIZE, size) == b"x" * 3000
+
+
+def test_changes_beside_page_reads_are_visible(mounted_directories: Directories) -> None:
+    check_changes_beside_page_reads(mounted_directories, change_count=60)
+
+
+def test_append_after_a_truncation_is_not_zeroed(mounted_directories: Directories) -> None:
+    check_changes_beside_page_reads(mounted_directories, change_count=600)
 
 
 @pytest.mark.parametrize("call", [os.stat, os.utime])
