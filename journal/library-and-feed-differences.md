@@ -14,5 +14,5 @@
 
 **Cost.** Users who alternate on one file and mount pay two commits per change of user.
 
-**Not fixed.** A page stream keeps its uid. Closing it waits for writebacks, which need the mutex that the write holds,
+**Not fixed** until `user-of-a-page-stream.md`. A page stream kept its uid. Closing it waits for writebacks, which need the mutex that the write holds,
 and the kernel does not say whose stores a page contains.

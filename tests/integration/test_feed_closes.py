@@ -1,5 +1,6 @@
 """Each open that changes a file ends with one close_reason, even without a write."""
 
+import itertools
 import mmap
 import os
 import subprocess
@@ -14,8 +15,9 @@ import pytest
 
 from epochfs import Client
 from harness import Cluster, wait_until
-from harness.kernel import KERNEL_VERSION
+from harness.kernel import KERNEL_VERSION, requires_shared_mappings
 from harness.program import REPOSITORY_DIRECTORY
+from test_mount_eviction import start_mapper
 
 FILE_COUNT = 20
 ABRUPT_EXIT_PROGRAM = """
@@ -160,3 +162,32 @@ def test_write_records_name_each_user_of_one_mount(cluster: Cluster) -> None:
     records = cluster.read_feed("closes", "--type", "write")
     writes = {(record["attributes"]["size"], record["uid"]) for record in records}
     assert writes == {(1, 0), (2, 1002), (3, 0)}
+
+
+@requires_shared_mappings
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+@pytest.mark.parametrize("is_mount_killed", [False, True])
+def test_write_records_name_each_user_of_a_mapped_file(
+    cluster: Cluster, is_mount_killed: bool
+) -> None:
+    def append_byte(uid: int) -> None:
+        subprocess.run(["sh", "-c", 'printf 2 >>"$0"', mount / "file"], user=uid, check=True)
+
+    def list_users() -> list[int]:
+        records = cluster.read_feed("closes", "--type", "write")
+        uids = (record["uid"] for record in records if record["attributes"]["size"] > 1)
+        return [uid for uid, _ in itertools.groupby(uids)]
+
+    cluster.run("feed", "register", "closes")
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"1")
+    (mount / "file").chmod(0o666)
+    with start_mapper(mount / "file", 0) as run_statement:
+        assert run_statement("mapping = mmap.mmap(descriptor, 0); mapping[0] = 1")
+        append_byte(1002)
+        assert run_statement("mapping[0] = 2; mapping.flush()")
+        append_byte(1003)
+        if is_mount_killed:
+            mount.kill()
+    wait_until(lambda: any(size == 3 for _, _, size in list_closes(cluster)), "the close arrives")
+    assert list_users() == [1002, 0, 1003]

@@ -147,6 +147,13 @@ Task<Status> FileStream::UseReservation(uint64_t length) {
   co_return {};
 }
 
+Task<> FileStream::SwitchUser(uint32_t uid) {
+  if (uid == uid_) co_return;
+  while (use_count_ > 1) co_await use_ended_.Wait();
+  co_await CommitAcknowledgedWrites(/*should_close=*/false, uid);
+  uid_ = uid;
+}
+
 Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteData data,
                                          bool is_end_required, Semaphore::Permit write_permit) {
   if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
@@ -254,13 +261,15 @@ void FileStream::ScheduleCommit() {
   });
 }
 
-Task<> FileStream::CommitAcknowledgedWrites(bool should_close) {
+Task<> FileStream::CommitAcknowledgedWrites(bool should_close, std::optional<uint32_t> next_uid) {
   const Semaphore::Permit permit = co_await commit_mutex_.Acquire();
-  if (closed_.is_set() || (!should_close && inode_->layout.uncommitted_extent_count() == 0))
+  if (closed_.is_set() ||
+      (!should_close && !next_uid && inode_->layout.uncommitted_extent_count() == 0))
     co_return;
   pb::CommitStreamRequest request =
       MakeCommitRequest(completed_sequence_, /*should_finish_segments=*/!should_close);
   request.mutable_header()->add_exempt_inodes(ToInteger(inode_->id));
+  if (next_uid) request.set_next_uid(*next_uid);
   if (should_close) {
     request.set_should_close(true);
     AddSentSegments(writer_, request);

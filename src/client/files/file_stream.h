@@ -65,6 +65,9 @@ class FileStream final : private SegmentAllocator {
   // Call after UseReservation for a write other than a writeback. Keeps the holes of the loaded
   // pages reserved in addition to that write.
   Task<Status> ReserveBesidePages(std::optional<uint64_t> offset, uint64_t length);
+  // Under the same conditions, commits the writes of any other user, and makes the feed name `uid`
+  // for the later ones.
+  Task<> SwitchUser(uint32_t uid);
   // Releases `write_permit` once the write has its position in the stream, or at the end if `data`
   // is lazy. After an error the caller must close the stream before it reports the error, which
   // cancels the write. With `is_end_required`, a shared stream's commit fails unless `offset` is
@@ -73,8 +76,9 @@ class FileStream final : private SegmentAllocator {
                                Semaphore::Permit write_permit);
   // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
   std::optional<pb::StreamPosition> GetNextCommitPosition() const;
-  // Does not wait for the writes in flight. Only Close sets `should_close`.
-  Task<> CommitAcknowledgedWrites(bool should_close);
+  // Does not wait for the writes in flight. Only Close sets `should_close`, and only SwitchUser
+  // `next_uid`.
+  Task<> CommitAcknowledgedWrites(bool should_close, std::optional<uint32_t> next_uid = {});
   // Waits for the writes in flight and commits all writes.
   Task<> CommitWrites();
   // The same, and releases the grant. Call it once. It cancels the writes that wait for a writable

@@ -250,6 +250,7 @@ Task<Result<uint64_t>> FileWriter::WriteToStream(const OpenFile& file, UsedStrea
                                                  Semaphore::Permit write_permit) {
   const InodeId inode_id = file.inode().id;
   const size_t length = data.size();
+  if (used.stream->is_page_stream()) co_await used.stream->SwitchUser(file.opener().uid());
   const Result<uint64_t> result = co_await used.stream->Write(
       offset, std::move(data), is_end_required, std::move(write_permit));
   used.use.reset();
@@ -281,7 +282,7 @@ Task<Status> FileWriter::RemovePrivileges(const OpenFile& file, const Credential
 
 Task<Result<FileWriter::UsedStream>> FileWriter::AcquireStream(const OpenFile& file) {
   if (const std::shared_ptr<FileStream> stream = FindStream(file.inode().id)) {
-    // A stream has one uid. A page stream stays open: its writebacks need the caller's write_mutex.
+    // A page stream switches its user instead: its writebacks need the caller's write_mutex.
     if (stream->uid() != file.opener().uid() && !stream->is_page_stream()) {
       CloseStream(file.inode().id);
     } else if (!stream->is_closing()) {

@@ -345,6 +345,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   if (has_writes) stream.set_has_writes(true);
   const bool is_file_closed = stream.has_writes() && commit.is_last_close();
   const uint64_t old_allocated_bytes = inode.attributes().allocated_bytes();
+  const uint32_t writer_uid = stream.uid();
   ContentEditor editor(transaction, deletions_, inode);
   if (has_writes) RETURN_IF_ERROR(ApplyWrites(commit, stream, shard_, transaction, inode, editor));
   RETURN_IF_ERROR(RecordSentLengths(commit, stream, editor.segments()));
@@ -366,6 +367,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   } else {
     stream.set_committed_sequence(std::max(stream.committed_sequence(), commit.through_sequence()));
     stream.set_committed_epoch(std::max(stream.committed_epoch(), commit.writer_epoch()));
+    if (commit.has_next_uid()) stream.set_uid(commit.next_uid());
     const auto added_bytes =
         static_cast<int64_t>(inode.attributes().allocated_bytes() - old_allocated_bytes);
     const int64_t old_reserved_bytes = stream.reserved_bytes();
@@ -385,7 +387,7 @@ Status StreamTable::CommitStream(Transaction& transaction, const pb::CommitStrea
   InodeTable::Store(transaction, inode);
   pb::FeedRecord record = MakeFeedRecord(pb::FeedRecord::WRITE, inode);
   if (is_file_closed) record.set_close_reason(close_reason);
-  record.mutable_caller()->set_uid(stream.uid());
+  record.mutable_caller()->set_uid(writer_uid);
   record.mutable_caller()->set_instance_id(stream.instance_id());
   record.set_time_ns(shard_.clock.GenerateTimestamp());  // The ctime is from the write call.
   return AddInodeRecord(transaction, std::move(record));
