@@ -8,5 +8,6 @@ reserved until the next renewal or the end of the page grant.
 
 **Fix.** A writeback reserves at most the file's holes. **Test.** `test_writeback_without_holes_keeps_no_reservation`. **Cost.** None.
 
-**Open.** A `write` call to a mapped file still keeps its length reserved. The client may already have loaded holes against that
-reservation, so the shard cannot release it. No fix was built. The expected failure is `test_overwrites_of_mapped_files_cause_no_refusal`.
+**A `write` call did the same.** The client may already have loaded holes against a reservation, so the shard cannot release it. Such a write therefore no longer reserves
+the data that it overwrites: it subtracts the extents that the client has cached, and reserves at most the file's holes. In a sparse file, a range whose extents are not cached counts as a
+hole, as a loaded page does. `test_overwrites_of_mapped_files_cause_no_refusal` failed before. It costs one lookup in the cached extents.

@@ -7,9 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from harness.kernel import requires_shared_mappings
 from stored_cluster import start_from_archive
-from test_quota_waits import check_write_fits_after_mapped_overwrite
 
 
 @pytest.mark.xfail(reason="a client opens a cached file without a request", raises=OSError)
@@ -25,12 +23,6 @@ def test_file_that_a_dead_client_cached_frees_quota_in_a_map_outage(
     dead_mount.kill()
     (mount / "old").unlink()
     (mount / "new").write_bytes(data)
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(reason="a page stream keeps the reservation of an overwrite", raises=OSError)
-def test_overwrites_of_mapped_files_cause_no_refusal(cluster: Cluster) -> None:
-    check_write_fits_after_mapped_overwrite(cluster, "os.pwrite(descriptor, data, 0)")
 
 
 @pytest.mark.xfail(reason="an inode records one quota", raises=AssertionError, strict=True)

@@ -102,6 +102,11 @@ def test_writeback_without_holes_keeps_no_reservation(cluster: Cluster) -> None:
     check_write_fits_after_mapped_overwrite(cluster, "mapping[:] = data; mapping.flush()")
 
 
+@requires_shared_mappings
+def test_overwrites_of_mapped_files_cause_no_refusal(cluster: Cluster) -> None:
+    check_write_fits_after_mapped_overwrite(cluster, "os.pwrite(descriptor, data, 0)")
+
+
 @pytest.mark.parametrize("call", ["ftruncate", "fallocate"])
 def test_zeroing_of_an_unmapped_file_keeps_no_reservation(cluster: Cluster, call: str) -> None:
     """Each call takes a page grant, which reserves 512 KiB of the file's holes."""

@@ -118,24 +118,37 @@ Task<Status> FileStream::StartPageGrant(PageGrantPurpose purpose) {
   co_return {};
 }
 
+uint64_t FileStream::GetRequiredQuota(std::optional<uint64_t> offset, uint64_t length) const {
+  if (!is_page_stream() || !has_quota() || !offset) return length;
+  const uint64_t size = *GetAppendOffset();
+  if (*offset >= size) return length;
+  const uint64_t inner_bytes = std::min(length, size - *offset);
+  uint64_t hole_bytes = inner_bytes;
+  for (const pb::Extent& extent : inode_->layout.FindExtents(*offset, inner_bytes))
+    hole_bytes -= extent.length();
+  return length - inner_bytes + std::min(hole_bytes, size - inode_->attributes.allocated_bytes());
+}
+
 Task<Status> FileStream::ReserveBesidePages(std::optional<uint64_t> offset, uint64_t length) {
   if (!is_page_stream() || !has_quota()) co_return {};
   const uint64_t size = *GetAppendOffset();
   const uint64_t start_offset = offset.value_or(size);
   if (start_offset > kMaxFileSize - length) co_return {};  // Write refuses it.
   const uint64_t inner_bytes = std::min(length, size - std::min(size, start_offset));
+  const uint64_t quota_bytes = GetRequiredQuota(offset, length);
+  const uint64_t filled_bytes = quota_bytes - (length - inner_bytes);
   const uint64_t new_hole_bytes = start_offset - std::min(size, start_offset);
   // The shard's margin covers new holes only from the next renewal on.
   const uint64_t outer_bytes =
       length - inner_bytes + std::min(new_hole_bytes, 2 * kMinPageReadBytes);
   const uint64_t required_bytes =
-      std::min(page_read_bytes_ + inner_bytes, hole_bytes_) + outer_bytes;
+      std::min(page_read_bytes_ + filled_bytes, hole_bytes_) + outer_bytes;
   if (required_bytes > fillable_bytes_) {
-    CO_RETURN_IF_ERROR(co_await RenewReservation(length, required_bytes));
-    reserved_bytes_ -= length;
+    CO_RETURN_IF_ERROR(co_await RenewReservation(quota_bytes, required_bytes));
+    reserved_bytes_ -= quota_bytes;
   }
   fillable_bytes_ -= outer_bytes;
-  page_read_bytes_ += inner_bytes;
+  page_read_bytes_ += filled_bytes;
   hole_bytes_ += new_hole_bytes;
   co_return {};
 }

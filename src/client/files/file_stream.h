@@ -53,6 +53,9 @@ class FileStream final : private SegmentAllocator {
   Use AcquireUse();
   // Returns the file's size after the writes in flight, or nullopt if the stream is shared.
   std::optional<uint64_t> GetAppendOffset() const;
+  // Returns the quota that a write needs. A page stream omits the data that it is known to
+  // overwrite, because its commits do not release that part of a reservation.
+  uint64_t GetRequiredQuota(std::optional<uint64_t> offset, uint64_t length) const;
   // Takes `length` bytes from the reservation under the file's quota, which it renews if necessary.
   // Fails with kQuotaExceeded. The caller holds the file's write_mutex and one Use.
   Task<Status> UseReservation(uint64_t length);

@@ -117,7 +117,8 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credenti
       used.stream->is_page_stream()) {  // A failed load would fail its writebacks.
     co_return MakeError(WriteData::kLoadErrorCode, "inode={} has a page grant", file.inode().id);
   }
-  CO_RETURN_IF_ERROR(co_await used.stream->UseReservation(data.size()));
+  CO_RETURN_IF_ERROR(
+      co_await used.stream->UseReservation(used.stream->GetRequiredQuota(offset, data.size())));
   const std::optional<uint64_t> end_offset = used.stream->GetAppendOffset();
   const bool should_check_at_shard = condition == WriteCondition::kAtEnd && !end_offset;
   if (condition != WriteCondition::kNone && !should_check_at_shard && offset != end_offset) {
