@@ -241,6 +241,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     if (file_info != nullptr) file = FileHandle{file_info->fh};
     co_return co_await TruncateFile(request, node, changes, file);
   }
+  if (changes.has_mtime_ns()) co_await mount.page_cache.WriteBackStores(node.inode());
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await ChangeAttributes(request, node.inode(), changes));
   if (changes.has_mode()) mount.kernel_acls.InvalidateAcls(node.inode());

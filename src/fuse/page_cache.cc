@@ -459,6 +459,12 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
   if (!file->mappable_handles.empty()) co_await file->EvictFrom(offset);
 }
 
+Task<> PageCache::WriteBackStores(InodeId inode) {
+  const FilePointer file = FindFile(inode);
+  if (file && file->has_read_pages && file->NeedsGrant())
+    co_await WriteBackFrom(file->GetMappableHandle(), /*offset=*/0);
+}
+
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
   if (!file->IsCurrent())

@@ -66,6 +66,8 @@ class PageCache {
                                     ThreadRecord& thread, Condition& truncated);
   Guard BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length);
   Task<> WriteBackFrom(FileHandle handle, uint64_t offset);
+  // Call before setting the mtime, which the writeback of an earlier store would replace.
+  Task<> WriteBackStores(InodeId inode);
   // See TailRestorer. Call the second directly before the reply with the result of ReadPages.
   void RecordSizeReply(InodeId inode, uint64_t size, pid_t thread_id);
   void PreparePagesReply(InodeId inode, uint64_t offset, uint64_t length, const BytesList& data);

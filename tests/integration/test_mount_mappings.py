@@ -22,6 +22,18 @@ Directories = tuple[Path, Path]
 RECORD_SIZE = 8
 
 
+def test_writeback_keeps_an_mtime_that_was_set_after_the_store(
+    mounted_directories: Directories,
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"a")
+    with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = b"b"
+        os.utime(file.fileno(), ns=(1, 2))
+    assert (second / "file").read_bytes() == b"b"
+    assert (second / "file").stat().st_mtime_ns == 2
+
+
 def test_shared_mapping_is_written_back(mounted_directories: Directories) -> None:
     first, second = mounted_directories
     (first / "file").write_bytes(b"." * 10_000)
