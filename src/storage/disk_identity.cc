@@ -91,6 +91,11 @@ Task<Status> DiskIdentity::RecordEpoch(Epoch epoch) {
   return WriteFile();
 }
 
+Task<Status> DiskIdentity::AdvanceProgressMark() {
+  content_.set_progress_mark(progress_mark() + 1);
+  return WriteFile();
+}
+
 Task<Status> DiskIdentity::WriteFile() {
   content_.set_checksum(ComputeChecksum(content_));
   return runtime_.disk().ReplaceFile(path_, content_.SerializeAsString());

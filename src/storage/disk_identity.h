@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/ids.h"
@@ -13,6 +14,8 @@ namespace epochfs {
 using NodeStarts = google::protobuf::RepeatedPtrField<pb::NodeStart>;
 
 // The file by which a node detects that its disk is empty, an old copy, or another node's.
+// The boot count exposes a copy from before the last start. The progress mark, which a running node
+// advances after its writes and which the map records later, exposes a copy from after that start.
 class DiskIdentity {
  public:
   DiskIdentity(Runtime& runtime, const std::string& data_directory)
@@ -23,7 +26,8 @@ class DiskIdentity {
 
   // Returns whether the file is the one that `node` last started with. Call it before CheckDisk.
   bool IsCurrent(const pb::NodeInfo& node) const {
-    return content_.disk_id() == node.disk_id() && boot_count() >= node.boot_count();
+    return content_.disk_id() == node.disk_id() && boot_count() >= node.boot_count() &&
+           progress_mark() >= node.progress_mark();
   }
   // Returns whether `node` lacks the disk's last start, and no restore explains that.
   bool HasUnlistedStart(const pb::NodeInfo& node) const;
@@ -41,9 +45,12 @@ class DiskIdentity {
   Task<Status> RecordStart(uint64_t disk_id, uint64_t start_id, NodeStarts earlier_starts,
                            Epoch epoch);
   Task<Status> RecordEpoch(Epoch epoch);
+  Task<Status> AdvanceProgressMark();
 
   uint64_t disk_id() const { return content_.disk_id(); }
   uint64_t boot_count() const { return content_.boot_count(); }
+  // Its upper half is the boot count, so it also increases when the disk is replaced.
+  uint64_t progress_mark() const { return std::max(content_.progress_mark(), boot_count() << 32); }
   const pb::NodeStart& start() const { return content_.start(); }
   Epoch epoch() const { return Epoch{content_.epoch()}; }
 

@@ -40,6 +40,7 @@ class NodeInstance {
     CO_RETURN_IF_ERROR(co_await cluster_id_file_.Load());
     CO_RETURN_IF_ERROR(co_await disk_identity_.Load(server_options_.name));
     CO_RETURN_IF_ERROR(co_await store_.Open());
+    marked_lsn_ = store_.GetAppliedLsn();
     co_await key_enforcer_.UseMarkerFile(server_options_.data_directory + "/has-keys");
     co_await summary_file_.Load();
     // Committed ranges are readable from here on, even while the map service is unavailable.
@@ -286,9 +287,22 @@ class NodeInstance {
     co_return failure;
   }
 
+  // Without space on the disk, a later call advances it.
+  Task<Status> AdvanceProgressMarkIfWritten() {
+    const Lsn lsn = store_.GetAppliedLsn();
+    if (lsn == marked_lsn_) co_return {};
+    const Status status = co_await disk_identity_.AdvanceProgressMark();
+    if (!status) co_return status.error().code == ErrorCode::kNoSpace ? Status{} : status;
+    marked_lsn_ = lsn;
+    durable_progress_mark_ = disk_identity_.progress_mark();
+    co_return {};
+  }
+
+  // One task makes both changes, because writes of the identity file must not overlap.
   Task<Status> PersistEpochs() {
     while (true) {
       co_await runtime_.Sleep(kEpochPersistInterval);
+      CO_RETURN_IF_ERROR(co_await AdvanceProgressMarkIfWritten());
       // The epoch of a restore that has replaced this instance would hide an omitted node.
       if (disk_identity_.epoch() == follower_.epoch() || !node_epoch_.IsCurrentInstance()) continue;
       const Status status = co_await disk_identity_.RecordEpoch(follower_.epoch());
@@ -322,6 +336,7 @@ class NodeInstance {
     report.set_damaged_segment_count(store_.damage().segments.size());
     report.set_has_unlocated_damage(scrubber_.HasUnlocatedDamage());
     report.set_has_different_content(content_comparer_.has_differences());
+    report.set_progress_mark(durable_progress_mark_);
     group_tracker_.FillReport(report);
 
     kUsedBytes.Set(static_cast<double>(report.used_bytes()));
@@ -339,6 +354,8 @@ class NodeInstance {
   const StorageNodeOptions& options_;
   uint64_t start_id_ = runtime_.GetRandom(UINT64_MAX) + 1;
   uint64_t buffer_bytes_ = options_.memory_budget_bytes / kBufferDivisor;
+  Lsn marked_lsn_ = 0;  // The store's, when the progress mark last advanced.
+  uint64_t durable_progress_mark_ = 0;
 
   ClusterIdFile cluster_id_file_{runtime_, server_options_.data_directory,
                                  server_options_.keyring.GetClusterId()};

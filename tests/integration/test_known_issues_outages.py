@@ -1,8 +1,10 @@
-"""Open limits of a node's outage beside a full node, and of the memory budget. See
-enospc-during-a-rolling-restart.md and memory-beyond-the-budget.md in journal/."""
+"""Open limits of outages and of the memory budget. See enospc-during-a-rolling-restart.md,
+snapshot-of-a-running-node.md and memory-beyond-the-budget.md in journal/."""
 
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -10,6 +12,7 @@ from epochfs import Client
 from harness import Cluster
 from test_bounded_memory import get_peak_resident_mib, set_memory_budget
 from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
+from test_lost_records import NODE_NAMES, becomes_redundant
 from test_space_reclamation import MIB, try_write_file
 from test_write_without_a_group import start_with_one_small_node
 
@@ -41,3 +44,22 @@ def test_resident_memory_stays_within_the_budget(unstarted_cluster: Cluster) -> 
         for index in range(24):
             try_write_file(client, f"/{index}", bytes(MIB))
     assert get_peak_resident_mib(cluster.get_node("storage-0").pid) <= budget_mib
+
+
+@pytest.mark.xfail(reason="the map has no newer mark yet", raises=AssertionError, strict=False)
+def test_recent_snapshots_fail_the_disk_check(unstarted_cluster: Cluster, tmp_path: Path) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    directories = {name: cluster.get_node(name).data_directory for name in NODE_NAMES}
+    cluster.pause_nodes(*NODE_NAMES)
+    for name, directory in directories.items():
+        shutil.copytree(directory, tmp_path / name, ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.resume_nodes(*NODE_NAMES)
+    with Client(cluster.config_path) as client:
+        client.mkdir("/lost")
+    cluster.kill_nodes("metadata-0", *NODE_NAMES)
+    cluster.erase_nodes(*NODE_NAMES)
+    for name, directory in directories.items():
+        shutil.copytree(tmp_path / name, directory)
+    cluster.start_nodes("metadata-0", *NODE_NAMES)
+    assert not becomes_redundant(cluster)

@@ -26,6 +26,11 @@ void MapEditor::RemoveNode(NodeId node_id) {
   map_.nodes_.erase(node_id);
 }
 
+void MapEditor::SetProgressMark(NodeId node_id, uint64_t mark) {
+  StartEdit().node_ids.insert(node_id);
+  map_.nodes_.at(node_id).set_progress_mark(mark);
+}
+
 pb::PoolInfo& MapEditor::EditPool(PoolId pool_id) {
   StartEdit().pool_ids.insert(pool_id);
   return map_.pools_[ToInteger(pool_id)];

@@ -28,6 +28,7 @@ class MapEditor {
   pb::NodeInfo& AddNode(const std::string& name);
   pb::NodeInfo& EditNode(NodeId node_id);
   void RemoveNode(NodeId node_id);
+  void SetProgressMark(NodeId node_id, uint64_t mark);  // It is no edit of the topology.
   pb::PoolInfo& EditPool(PoolId pool_id);
   void AddGroup(PoolId pool_id, const GroupMembers& node_ids);
   void PutGroup(const ReplicaGroup& group);

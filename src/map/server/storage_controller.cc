@@ -11,6 +11,9 @@ namespace {
 
 // Lets usage reports reflect the previous change of the groups.
 constexpr Duration kRebalancingDelay = 10s;
+// Every client receives each changed node, so these bound the traffic of progress marks.
+constexpr Duration kProgressMarkInterval = 30s;
+constexpr size_t kMaxProgressMarkCount = 32;
 
 }  // namespace
 
@@ -42,6 +45,22 @@ void StorageController::Reconcile() {
     RebalanceData(runtime_, editor_, usage_);
   }
   usage_.UpdateFullFlags(editor_);
+  if (now >= next_progress_mark_time_) {
+    next_progress_mark_time_ = now + kProgressMarkInterval;
+    RecordProgressMarks();
+  }
+}
+
+void StorageController::RecordProgressMarks() {
+  std::vector<std::pair<uint64_t, NodeId>> lags;
+  for (const auto& [node_id, node] : editor_.map().nodes()) {
+    const uint64_t mark = usage_.GetReport(node_id).progress_mark();
+    if (mark > node.progress_mark()) lags.emplace_back(mark - node.progress_mark(), node_id);
+  }
+  std::ranges::sort(lags, std::greater());
+  lags.resize(std::min(lags.size(), kMaxProgressMarkCount));
+  for (const auto& [lag, node_id] : lags)
+    editor_.SetProgressMark(node_id, usage_.GetReport(node_id).progress_mark());
 }
 
 void StorageController::UpdateLiveness() {

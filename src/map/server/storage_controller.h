@@ -24,6 +24,7 @@ class StorageController {
 
  private:
   void UpdateLiveness();
+  void RecordProgressMarks();
   void RemoveGroupIfEmpty(GroupId group_id);
 
   Runtime& runtime_;
@@ -34,6 +35,7 @@ class StorageController {
   absl::btree_map<NodeId, Duration> repair_times_;  // Of nodes that are down and in.
   std::optional<uint64_t> placed_edit_count_;
   Duration next_rebalancing_time_{};
+  Duration next_progress_mark_time_{};
 };
 
 }  // namespace epochfs

@@ -33,6 +33,8 @@ class LocalStore {
   Task<Status> Open();
   // A random number that Open replaces if the store is new or synced records may be missing.
   uint64_t disk_id() const { return index_.disk_id(); }
+  // Increases with each record or deletion.
+  Lsn GetAppliedLsn() const { return writer_.GetAppliedLsn(); }
   // Whether Open found damage. Without an index, it cannot detect a missing container.
   bool may_have_lost_records() const { return may_have_lost_records_; }
   // Returns once a write has failed with anything but kNoSpace, or with kCorrupt once the index is
