@@ -12,3 +12,9 @@ journal's reserve on the full nodes, which do receive its writes in such an outa
 **Test.** `UsageAfterOutageTest.SpaceOfADownNodeCountsUntilItIsOut` fails without the fix.
 
 **Cost.** If that node stays down, writes wait for the repair delay before they fail.
+
+## The writer had its own rule
+
+A flaky test of [waiting writes](read-behind-a-waiting-write.md), by a model, showed that the write which filled a node during such an outage
+still failed. A writer that a node has refused decides before the full flag arrives, and it counted only the nodes that are up. It now shares
+`HasFileDataSpace` with the flag. `test_write_that_fills_a_node_waits_for_a_down_node` failed in 3 of 3 runs before.

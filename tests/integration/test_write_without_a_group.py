@@ -104,3 +104,18 @@ def test_write_of_a_killed_caller_does_not_follow_a_truncation(unstarted_cluster
             executor.submit(client.open_raw, "/file", os.O_WRONLY | os.O_TRUNC).result(30).close()
         time.sleep(2)  # A repeated write would apply meanwhile.
         assert read_file(client, "/file") == b""
+
+
+def test_write_that_fills_a_node_waits_for_a_down_node(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    start_with_one_small_node(cluster)
+    with Client(cluster.config_path) as client, ThreadPoolExecutor(8) as executor:
+        cluster.kill_nodes("storage-1")
+        try:
+            paths = [f"/{index}" for index in range(64)]  # They exceed the small node.
+            writes = [executor.submit(try_write_file, client, p, bytes(MIB // 2)) for p in paths]
+            wait_until(lambda: has_problem(cluster, "node_full"), "storage-0 is full")
+            time.sleep(1)
+        finally:
+            cluster.start_nodes("storage-1")
+        assert all(write.result() for write in writes)

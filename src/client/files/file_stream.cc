@@ -258,8 +258,7 @@ Task<Result<std::vector<pb::SegmentGrant>>> FileStream::AllocateSegments(
 
 bool FileStream::HasSpaceOnOtherNodes(std::span<const NodeId> full_nodes) const {
   const auto has_space = [&](const pb::NodeInfo& node) {
-    return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, PoolId::kData) &&
-           std::ranges::count(full_nodes, NodeId{node.node_id()}) == 0;
+    return HasFileDataSpace(node) && std::ranges::count(full_nodes, NodeId{node.node_id()}) == 0;
   };
   return CountFailureDomains(context_.map_follower.map(), has_space) >= kReplicaCount;
 }

@@ -262,10 +262,7 @@ uint64_t UsageTracker::GetBytesBelowQuota(const pb::PoolInfo& pool) const {
 
 // True if full nodes, and not failed ones, are why fewer than three failure domains have space.
 bool UsageTracker::AreNodesExhausted(const ClusterMap& map, PoolId pool_id) const {
-  const auto has_data_space = [](const pb::NodeInfo& node) {
-    return node.membership() == pb::NodeInfo::IN && !node.is_lost() && !node.is_full();
-  };
-  if (pool_id == PoolId::kData && CountFailureDomains(map, has_data_space) >= kReplicaCount)
+  if (pool_id == PoolId::kData && CountFailureDomains(map, HasFileDataSpace) >= kReplicaCount)
     return false;
   const auto is_in_service = [](const pb::NodeInfo& node) {
     return node.is_up() && node.membership() == pb::NodeInfo::IN;

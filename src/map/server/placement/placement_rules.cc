@@ -21,6 +21,10 @@ NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id) {
   return nodes;
 }
 
+bool HasFileDataSpace(const pb::NodeInfo& node) {
+  return node.membership() == pb::NodeInfo::IN && !node.is_lost() && !node.is_full();
+}
+
 bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map) {
   return !map.pool(PoolId::kData).is_full() &&
          map.ChooseWritableGroup(runtime, PoolId::kData) == nullptr;
