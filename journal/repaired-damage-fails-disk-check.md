@@ -17,6 +17,9 @@ The header check covers each container with a live record.
 
 Rejected: ignoring a missing entry at the start if it precedes the checkpoint. The LSN of a missing last entry is unknown.
 
+Also rejected, without being built: counting the records in each deletion entry, to excuse that many missing ones. A deletion is logged up to 2 s
+late, so it would not cover a crash before that, and a wrong count would hide a real loss.
+
 **Limits.** Damage that the node has not reached before it stops still fails the check: for a dead entry, that is up to 24 hours.
 So does a deleted file of the log's tail, and any damaged entry header that a rebuild of the index scans.
 
