@@ -92,6 +92,11 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
     if (is_restarted && S_ISREG(attributes->mode())) exists = co_await TryRetainFile(mount, inode);
     if (S_ISDIR(attributes->mode())) break;
     if (exists) {
+      // A reply that raises the cached size later zeroes the last page after it, even newer bytes.
+      if (mount.page_cache.MayHavePages(inode)) {
+        co_await mount.kernel_sizes.FollowGrowth(mount.file_nodes.GetNode(inode),
+                                                 attributes->size(), /*should_drop_pages=*/true);
+      }
       if (mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) break;
       co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
     }
