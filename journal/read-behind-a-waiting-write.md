@@ -1,4 +1,4 @@
-# A read waited behind a write that had no group
+# A read waits behind a write that had no group
 
 **Found by** a model, in a check whose record is only the README's entry.
 
@@ -6,13 +6,15 @@
 
 **Cause.** The reader revokes the writer's stream, and a stream closed only after its writes had ended.
 
-**Fix.** If a stream's close has waited for 1 s and the map has no writable data group, its pending writes are cancelled as after `ENOSPC`.
-`Client::Write` repeats such a write once a group is writable or the pool is full. It does not if the caller was killed or interrupted
-meanwhile: the write would then follow the changes of, say, the restarted job.
+The write itself must wait, because an earlier `ENOSPC` would be [wrong during a restart](enospc-during-a-rolling-restart.md).
 
-**Unchanged.** The write itself still waits, because an earlier `ENOSPC` would be [wrong during a restart](enospc-during-a-rolling-restart.md).
-A page stream is not cancelled, because its writebacks need the grant.
+**Failed attempt** (5fc1f43). A close that had waited for 1 s cancelled the stream's writes, and `Client::Write` repeated them once a group was writable.
+Reads then worked, but an independent test of it, by a model, found two faults that are worse than the wait, so it was reverted:
 
-**Tests.** `test_write_without_a_group.py`. Without the fix, the other client's call times out.
+- An asynchronous write whose handle had been closed meanwhile failed with `EBADF`.
+- A cancelled write was applied after later writes of the same handle.
 
-**Cost.** The part of a write that was already sent is sent again.
+A fix must keep the open file, and queue the file's later changes behind its cancelled writes, in order. It must not repeat the write of a killed
+caller, which would follow the changes of the restarted job.
+
+**Test.** `test_file_is_readable_while_its_append_waits` is an expected failure.

@@ -242,23 +242,13 @@ Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t 
 
 Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset,
                                      WriteData data, WriteCondition condition,
-                                     const Credentials* writer,
-                                     std::function<bool()> is_abandoned) {
-  const auto write = BindFile(
+                                     const Credentials* writer) {
+  return supervisor_->RunMutation(BindFile(
       *supervisor_, file,
       [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_writer().Write(
             open_file, writer != nullptr ? *writer : open_file->opener(), offset, data, condition);
-      });
-  while (true) {
-    Result<uint64_t> result = co_await supervisor_->RunMutation(std::cref(write));
-    if (!HasErrorCode(result, FileStream::kCancelledWriteCode)) co_return result;
-    CO_RETURN_IF_ERROR(co_await supervisor_->RunQuery([](ClientInstance& instance) {
-      return instance.file_writer().WaitUntilWritesAreUnblocked();
-    }));
-    // The write of a dead caller must not follow the changes that were made after its death.
-    if (is_abandoned && is_abandoned()) co_return result;
-  }
+      }));
 }
 
 Task<Status> Client::AcquirePageGrant(FileHandle file, PageGrantPurpose purpose) {

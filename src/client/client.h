@@ -118,12 +118,9 @@ class Client {
   // Applies all of `data` or, on kNoSpace or kQuotaExceeded, none of it. An `offset` of nullopt
   // appends atomically. Returns the offset of the first byte. A `condition` requires an `offset`.
   // `writer` decides which privileges the file loses. Null stands for the file's opener.
-  // A write that waits for a writable group is cancelled when its stream is revoked, and repeated
-  // later unless the optional `is_abandoned` then returns true.
   Task<Result<uint64_t>> Write(FileHandle file, std::optional<uint64_t> offset, WriteData data,
                                WriteCondition condition = WriteCondition::kNone,
-                               const Credentials* writer = nullptr,
-                               std::function<bool()> is_abandoned = {});
+                               const Credentials* writer = nullptr);
   // `whence` is SEEK_DATA or SEEK_HOLE.
   Task<Result<uint64_t>> Seek(FileHandle file, uint64_t offset, int whence);
   // Returns all extents in ascending order.

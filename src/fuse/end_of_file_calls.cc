@@ -88,8 +88,7 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
   const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);
   const auto write = [&](bool is_append, WriteCondition condition = WriteCondition::kNone) {
     return request.client().Write(file, is_append ? std::nullopt : std::optional(offset), data,
-                                  condition, &request.caller(),
-                                  [&request] { return request.is_answered(); });
+                                  condition, &request.caller());
   };
   if (!has_append_flag && is_below_cached_size) co_return co_await write(/*is_append=*/false);
   Result<uint64_t> result =

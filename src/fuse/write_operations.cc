@@ -125,9 +125,8 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
     CO_ASSIGN_OR_RETURN(
         const PageCache::Guard change,
         co_await request.mount().page_cache.BeginChange(target, target_offset, data.size()));
-    CO_RETURN_IF_ERROR(co_await request.client().Write(
-        target, target_offset, data, WriteCondition::kNone, &request.caller(),
-        [&request] { return request.is_answered(); }));
+    CO_RETURN_IF_ERROR(co_await request.client().Write(target, target_offset, data,
+                                                       WriteCondition::kNone, &request.caller()));
   }
   // The copy has taken effect, so only a later call may report an error.
   std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);

@@ -18,7 +18,6 @@ constexpr size_t kMaxUncommittedWriteSize = 2 * kMiB;
 constexpr Duration kMinPageGrantDuration = 5ms;
 
 constexpr Duration kNoSpaceRetryDelay = 200ms;
-constexpr Duration kBlockedWriteCheckInterval = 1s;
 // Later segments are placed without regard to latency, which evens out the use of space.
 constexpr uint64_t kMinBulkFileSize = kMiB;
 // Each reservation interrupts the writes for two commits, so it grows with the stream.
@@ -229,14 +228,7 @@ Task<> FileStream::Close() {
   close_requested_.Set();
   if (is_page_stream()) co_await ReleasePages();
   is_closing_ = true;
-  Runtime& runtime = context_.runtime;
-  while (use_count_ > 0) {
-    if (co_await runtime.WaitUntil(use_ended_, runtime.GetDeadline(kBlockedWriteCheckInterval)))
-      continue;
-    if (!is_page_stream() && AreFileWritesBlocked(runtime, context_.map_follower.map())) {
-      writer_.Abort({kCancelledWriteCode, "the stream closes while no data group is writable"});
-    }
-  }
+  while (use_count_ > 0) co_await use_ended_.Wait();
   co_await CommitAcknowledgedWrites(/*should_close=*/true);
   closed_.Set();
 }

@@ -17,9 +17,6 @@ class FileStream final : private SegmentAllocator {
   };
 
  public:
-  // The error of a write that Close has cancelled because no group is writable. Repeat the write.
-  static constexpr ErrorCode kCancelledWriteCode = ErrorCode::kInterrupted;
-
   // Keeps Close and CommitWrites waiting. The stream must outlive it.
   using Use = std::unique_ptr<FileStream, UseReleaser>;
 
@@ -84,8 +81,7 @@ class FileStream final : private SegmentAllocator {
   Task<> CommitAcknowledgedWrites(bool should_close, std::optional<uint32_t> next_uid = {});
   // Waits for the writes in flight and commits all writes.
   Task<> CommitWrites();
-  // The same, and releases the grant. Call it once. It cancels the writes that wait for a writable
-  // group, except in a page stream, whose writebacks cannot be repeated.
+  // The same, and releases the grant. Call it once.
   Task<> Close();
   // Call it at the file's last close. The closing commit reports that, unless it is already sent.
   void MarkFileClosed() { is_file_closed_ = true; }

@@ -5,7 +5,6 @@
 #include "base/metrics.h"
 #include "client/namespace/pending_mutation.h"
 #include "client/requests.h"
-#include "map/server/placement/placement_rules.h"
 #include "protocol/permissions.h"
 
 namespace epochfs {
@@ -36,12 +35,6 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file, const C
     CO_RETURN_IF_ERROR(co_await RefreshMounts(inode.id, /*has_content_change=*/true));
   }
   co_return written_offset;
-}
-
-Task<Status> FileWriter::WaitUntilWritesAreUnblocked() {
-  while (AreFileWritesBlocked(context_.runtime, context_.map_follower.map()))
-    co_await context_.map_follower.WaitForChange(1s);
-  co_return {};
 }
 
 // Under a page grant, other mounts have no pages. Dropping them could also deadlock: it waits for

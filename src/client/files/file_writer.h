@@ -28,8 +28,6 @@ class FileWriter {
   Task<Result<uint64_t>> Write(std::shared_ptr<OpenFile> file, const Credentials& writer,
                                std::optional<uint64_t> offset, WriteData data,
                                WriteCondition condition);
-  // Waits until a data group is writable or the pool is full. Never fails.
-  Task<Status> WaitUntilWritesAreUnblocked();
   // See Client. The same rule of cancellation applies. `release_pages` must outlive the instance.
   Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
                                 const PageReleaseHandler& release_pages, PageGrantPurpose purpose);
