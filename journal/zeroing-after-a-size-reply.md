@@ -9,12 +9,17 @@ in 25 to 48% of the rounds.
 page read held that lock while it waited for the page grant, so the mount confirmed the truncation. The read then brought the later write, the `statx` zeroed it,
 and a store made the page dirty before the `statx` dropped it. A program's own `stat` or lookup can block in the same way.
 
-**Fix.** `TailRestorer` records the thread and the size of each reply. Before a page read's reply, it checks whether such a thread is blocked in that zeroing, and
-keeps the page's tail if so. Until the thread has dropped the page, each zero in that tail of a writeback is replaced with the file's byte.
+**Fix.** `TailRestorer` records the size of each reply to the mount's own `statx`. Before a page read's reply, it checks whether that worker is blocked in the zeroing, and
+keeps the page's tail if so. Until the page is loaded again or the `statx` ends, each zero in that tail of a writeback is replaced with the file's byte.
+That would also undo a store of zeros, but in an interval in which the kernel itself can lose any store to that range.
 
-The first version still lost a write in 3 of 46 test runs at a load average of 100. My first guess, a thread that had not reached the page yet, was wrong, although the fix now
-covers it by that thread's CPU time. A trace showed a writeback before the zeroing. The watch of `pinned-pages.md` then took the zeros for the data of a direct read, and wrote
-them. It now omits such a page.
+The first version still lost a write in 3 of 46 test runs at a load average of 100. A trace showed a writeback before the zeroing. The watch of `pinned-pages.md` then took the
+zeros for the data of a direct read, and wrote them. It now omits such a page.
+
+**A regression.** a1cbd97 also covered programs' own threads, and took one that was runnable and had used little CPU time since its reply for zeroing. An independent test of that fix, by a model,
+then lost a store of zeros in 20% of its rounds, on one mount after its own truncation: the CPU time of a running thread advances only at ticks. The mount cannot prove which file
+another process's thread is working on, so it now acts only during its own `statx` of that file. `test_store_of_zeros_after_a_truncation_is_kept` failed before.
+Removing the class instead would restore the first bug: no wait can replace it, as the table shows.
 
 **Rejected,** by reading the code and the kernel's behavior, without building them:
 
@@ -25,9 +30,9 @@ them. It now omits such a page.
 | Fail the read, so that the `statx` gets the lock | The faulting thread can take it first again, and its last attempt ends in `SIGBUS` |
 | Lower the size only under a page grant | Appends and `lseek` would use an old size, and any reply to `stat` or `chmod` lowers it too |
 
-**Test.** `test_remote_truncation_zeroes_no_later_write`, with and without `stat` calls; both failed before. The original script then lost 0 of 268 writes.
+**Test.** `test_remote_truncation_zeroes_no_later_write`, which failed before. With `stat` calls, it is an expected failure. The original script then lost 0 of 268 writes.
 
-**Cost.** Each reply with the size of an open file updates a short list. A read of that size's page under a page grant reads the state of those threads from `/proc`.
+**Cost.** A page read during such a `statx` reads its worker's state from `/proc`.
 
 ## The same thread discarded later stores to whole pages
 
@@ -43,5 +48,4 @@ a readahead that includes such a page, and lets the `statx` finish. A fault ther
 ## What remains
 
 A read of the partial last page needs the grant, so it still holds the thread beyond the confirmation. That is the test's expected failure. From that read's reply until that thread has run, a load beyond the truncated size can show zeros. A store there can be lost: the kernel zeroes
-or drops it, or it is a zero, which the fix replaces. Both need a truncation and an extension during one page read. Only root can see that another process's thread
-is in the zeroing, so another user's mount protects only against its own `statx`.
+or drops it, or it is a zero, which the fix replaces. Both need a truncation and an extension during one page read. A program's own `stat` or lookup can still zero the later write.

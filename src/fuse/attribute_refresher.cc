@@ -108,6 +108,13 @@ Task<Outcome> AttributeRefresher::RefreshAttributes(Target target,
   co_return outcome.value_or(job->outcome.load());
 }
 
+bool AttributeRefresher::IsRefreshingThread(pid_t thread_id, InodeId inode) const {
+  const auto [begin, end] = running_jobs_.equal_range(inode);
+  return thread_id != 0 && std::any_of(begin, end, [&](const auto& entry) {
+           return entry.second->thread_id == thread_id;
+         });
+}
+
 Task<> AttributeRefresher::WaitForRunnableJobs(InodeId inode) {
   const auto has_runnable_job = [&] {
     const auto [begin, end] = running_jobs_.equal_range(inode);

@@ -42,6 +42,7 @@ class AttributeRefresher {
   Task<Outcome> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
   // Returns whether a worker is still in a refresh of `inode`, even one that is no longer awaited.
   bool HasRunningJob(InodeId inode) const { return running_jobs_.contains(inode); }
+  bool IsRefreshingThread(pid_t thread_id, InodeId inode) const;
   // Waits until each such worker has ended or is blocked. May be cancelled.
   Task<> WaitForRunnableJobs(InodeId inode);
   // Waits until the workers that are now in such a refresh have ended. May be cancelled.

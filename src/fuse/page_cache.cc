@@ -242,7 +242,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
        .should_reference_loads = cache.features_.drops_pages_during_writeback,
        .get_writable_handle = [this] { return GetMappableHandle(); },
        .wait_for_watch_capacity = [this] { return cache.WaitForWatchCapacity(); }}};
-  TailRestorer tail_restorer;
+  TailRestorer tail_restorer{cache.kernel_sizes_.refresher(), inode};
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;

@@ -2,22 +2,28 @@
 
 #include <sys/types.h>
 
-#include <deque>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
+#include "fuse/attribute_refresher.h"
 #include "fuse/page_gate.h"
 
 namespace epochfs::fuse {
 
 // Keeps the kernel's late zeroing of a page's tail out of one file.
 //
-// A thread whose reply has changed the cached size zeroes the last page after that size, and then
+// A refresh whose reply has changed the cached size zeroes the last page after that size, and then
 // drops the page. If it has to wait for a read of that page, the read can bring a later write, and
 // a store before the drop gets the zeros written back. See journal/zeroing-after-a-size-reply.md.
+//
+// This also replaces stores of zeros, so it acts only from that read until the end of that refresh.
+// It ignores other processes' threads, whose current call it cannot know.
 class TailRestorer {
  public:
+  TailRestorer(const AttributeRefresher& refresher, InodeId inode)
+      : refresher_(refresher), inode_(inode) {}
+
   // Call before each reply with the file's size.
   void RecordSizeReply(pid_t thread_id, uint64_t size);
   // Call directly before the reply to a read of `length` bytes into the page cache.
@@ -30,19 +36,17 @@ class TailRestorer {
 
  private:
   struct SizeReply {
-    bool MayBeZeroing();
-    // Returns whether the thread has certainly dropped the page, if it had to.
-    bool HasFinished() const;
-
     pid_t thread_id = 0;
     uint64_t size = 0;
-    // The thread's, at a reply that may lower the cached size, or when it last waited for a read.
-    std::optional<Duration> start_cpu_time;
-    std::string tail;  // The content from `size` on. Empty unless the thread may zero it.
+    bool was_blocked = false;  // In the zeroing, at a read of the page.
+    std::string tail;          // The content from `size` on. Empty unless the thread may zero it.
   };
 
-  std::deque<SizeReply> replies_;   // The last one of each recent thread.
-  uint64_t loaded_end_offset_ = 0;  // The size of the file, as far as the loads have shown it.
+  void RemoveAppliedReplies();
+
+  const AttributeRefresher& refresher_;
+  const InodeId inode_;
+  std::vector<SizeReply> replies_;  // The last one of each worker of `refresher_`.
 };
 
 }  // namespace epochfs::fuse

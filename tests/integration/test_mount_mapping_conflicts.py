@@ -4,6 +4,7 @@ import mmap
 import os
 import random
 import sqlite3
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
@@ -221,7 +222,11 @@ def test_continuous_hole_punches_zero_no_remote_write(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize(
-    "has_stat_calls", [False, pytest.param(True, marks=requires_kernel_stacks)]
+    "has_stat_calls",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(reason="stat zeroes the page", strict=False)),
+    ],
 )
 def test_remote_truncation_zeroes_no_later_write(cluster: Cluster, has_stat_calls: bool) -> None:
     """The thread that lowers the first mount's cached size waits for a read of the last page."""
@@ -283,3 +288,32 @@ def test_remote_truncation_discards_no_later_store(cluster: Cluster, truncated_s
                 remote_file.truncate(size)
                 assert run_writer(f"mapping[{offset}] = {index}; mapping.flush()")
                 assert os.pread(remote_file.fileno(), 1, offset)[0] == index
+
+
+def test_store_of_zeros_after_a_truncation_is_kept(
+    mounted_directories: Directories, tmp_path: Path
+) -> None:
+    program, source_path = tmp_path / "store_zeros", Path(__file__).with_name("store_zeros.c")
+    subprocess.run(["clang-19", "-pthread", "-o", program, source_path], check=True)
+    subprocess.run([program, mounted_directories[0] / "file"], check=True)
+
+
+@pytest.mark.xfail(reason="the kernel fills a truncated page with zeros", strict=False)
+def test_copy_during_a_truncation_returns_no_zeros(mounted_directories: Directories) -> None:
+    def rewrite_second_page() -> None:
+        writer.truncate(mmap.PAGESIZE)
+        os.pwrite(writer.fileno(), b"o" * mmap.PAGESIZE, mmap.PAGESIZE)
+
+    path, remote_path = (directory / "file" for directory in mounted_directories)
+    path.write_bytes(b"o" * 2 * mmap.PAGESIZE)
+    with (
+        open(remote_path, "r+b", 0) as writer,
+        open(path, "r+b", 0) as reader,
+        open(os.memfd_create("copy"), "rb") as copy,
+        repeat_calls(rewrite_second_page),
+    ):
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            os.lseek(copy.fileno(), 0, os.SEEK_SET)
+            size = os.sendfile(copy.fileno(), reader.fileno(), mmap.PAGESIZE + 100, 100)
+            assert os.pread(copy.fileno(), size, 0) == b"o" * size
