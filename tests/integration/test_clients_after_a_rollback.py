@@ -51,9 +51,10 @@ def test_mount_stays_if_the_shard_loses_nothing(unstarted_cluster: Cluster) -> N
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
     mount = cluster.mount()
     (mount / "directory").mkdir()
-    instance_ids = cluster.list_instance_ids(mount.path)
+    instance_ids = wait_until(lambda: cluster.list_instance_ids(mount.path), "the client is listed")
     names = cluster.list_node_names("storage")
     cluster.kill_nodes(*names)
     lose_disks_and_accept(cluster, names)
     (mount / "directory" / "new").mkdir()
-    assert cluster.list_instance_ids(mount.path) == instance_ids
+    new_ids = wait_until(lambda: cluster.list_instance_ids(mount.path), "the client is listed")
+    assert new_ids == instance_ids

@@ -17,6 +17,7 @@ import pytest
 from harness import Cluster, wait_until
 from harness.kernel import is_in_request, requires_kernel_stacks
 from harness.system_calls import get_cached_size
+from test_mount_delayed_threads import pause_servers
 from test_mount_locks import FLOCK_STRUCT, LockFunction, each_lock_function, open_lock_file
 from test_mount_open_files import read_with_sendfile
 
@@ -216,18 +217,15 @@ sys.exit(status != 0)
 
 
 def test_signal_that_a_debugger_suppresses_repeats_no_append(cluster: Cluster) -> None:
-    path, node_names = cluster.mount() / "log", cluster.list_node_names("storage")
+    path = cluster.mount() / "log"
     command = [sys.executable, "-c", TRACED_APPEND_PROGRAM, str(path)]
     with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, bufsize=0) as tracer:
         assert tracer.stdin and tracer.stdout
         process_id = int(tracer.stdout.readline())
-        cluster.pause_nodes(*node_names)
-        try:
+        with pause_servers(cluster, "storage"):
             tracer.stdin.write(b"\n")
             wait_until(lambda: is_in_request(process_id, "fuse_direct_io"), "the append is sent")
             os.kill(process_id, signal.SIGINT)
             time.sleep(0.5)  # The mount checks for signals every 0.1 s.
-        finally:
-            cluster.resume_nodes(*node_names)
     assert tracer.returncode == 0
     assert path.read_bytes() == b"record;"
