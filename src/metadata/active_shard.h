@@ -65,8 +65,8 @@ class ActiveShard : public ShardServices {
   SpaceUsageService space_usage_service_{shard_, executor_};
   NamespaceService namespace_service_{shard_,        inodes_, executor_,
                                       capabilities_, files_,  allowances_};
-  QuotaService quota_service_{shard_, inodes_, capabilities_, allowances_,
-                              streams_.admitted_writes()};
+  QuotaService quota_service_{shard_,   inodes_,     capabilities_,
+                              orphans_, allowances_, streams_.admitted_writes()};
   QuotaAuthority quota_authority_{shard_};
   FeedService feed_service_{shard_, [this] { return inodes_.locks().ApplyDecisions({}); }};
   TaskScope background_tasks_;

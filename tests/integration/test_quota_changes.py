@@ -4,6 +4,7 @@ closed."""
 import errno
 import itertools
 import os
+import re
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import Cluster
+from harness.http_client import fetch_url
 from harness.quota import assert_usage_matches_walk
 from test_quota_count import suspend_assignment
 from test_quotas import expect_errno
@@ -76,3 +78,36 @@ def test_close_of_an_unlinked_file_frees_its_quota(cluster: Cluster, has_dead_cl
             assert os.pwrite(output.fileno(), bytes(4 * MIB), 0) == 4 * MIB
             output.truncate(0)
     assert_usage_matches_walk(cluster, tree)
+
+
+def test_refusal_waits_for_no_eviction_in_a_map_outage(cluster: Cluster) -> None:
+    tree, dead_mount = cluster.mount() / "tree", cluster.mount()
+    tree.mkdir()
+    cluster.run("quota", "set", "/tree", "--bytes", "1KiB")
+    with tempfile.TemporaryFile(dir=tree), open(tree / "output", "wb", buffering=0) as output:
+        os.listdir(dead_mount / "tree")
+        dead_mount.kill()
+        cluster.restart_nodes(*cluster.list_node_names("metadata"))
+        output.write(b"x")
+        cluster.run("quota", "list")  # Waits for every shard's failover.
+        with ThreadPoolExecutor(1) as executor:
+            cluster.pause_nodes(*cluster.list_node_names("map"))
+            try:
+                result = executor.submit(output.write, bytes(4096))
+                with expect_errno(errno.EDQUOT):
+                    result.result(timeout=25)  # A wait for the eviction would last 30 s.
+            finally:
+                cluster.resume_nodes(*cluster.list_node_names("map"))
+
+
+def test_series_of_refusals_waits_once_for_an_unlinked_file(cluster: Cluster) -> None:
+    root, refusal_count = cluster.mount().path, 20
+    cluster.run("quota", "set", "/", "--bytes", "1KiB")
+    with tempfile.TemporaryFile(dir=root), open(root / "output", "wb", buffering=0) as output:
+        for _ in range(refusal_count):
+            with expect_errno(errno.EDQUOT):
+                output.write(bytes(4096))
+    nodes = cluster.list_nodes("metadata")
+    metrics = "".join(fetch_url(f"http://{node.metrics_address}/metrics") for node in nodes)
+    round_count = sum(map(int, re.findall(r"(?m)^epochfs_quota_rounds_total (\d+)", metrics)))
+    assert refusal_count < round_count < 15 * refusal_count  # A full wait takes 21 rounds.

@@ -279,10 +279,10 @@ std::vector<InstanceId> CapabilityTable::ListOtherMounts(InstanceId instance_id,
   return mount_ids;
 }
 
-bool CapabilityTable::IsInUse(InodeId inode_id) {
+bool CapabilityTable::HasKnownUse(InodeId inode_id) {
   const auto writer = unclosed_writers_.lower_bound({inode_id, InstanceId{}});
   if (writer != unclosed_writers_.end() && writer->first == inode_id) return true;
-  return MayHaveUnknownOpener(inode_id) || retained_inode_ids_.contains(inode_id) ||
+  return retained_inode_ids_.contains(inode_id) ||
          FindHolders({pb::CAPABILITY_READ, inode_id}) != nullptr ||
          FindHolders({pb::CAPABILITY_OPEN, inode_id}) != nullptr ||
          FindHolders(MakeStreamKey(inode_id)) != nullptr;

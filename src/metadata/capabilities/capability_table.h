@@ -89,7 +89,8 @@ class CapabilityTable {
     return has_unknown_holders() || !ListOtherMounts(instance_id, inode_id).empty();
   }
   // Returns whether a client may have the file open.
-  bool IsInUse(InodeId inode_id);
+  bool IsInUse(InodeId inode_id) { return MayHaveUnknownOpener(inode_id) || HasKnownUse(inode_id); }
+  bool HasKnownUse(InodeId inode_id);
   // A file is also in use while the feed lacks the close record of one of its writers.
   void AddUnclosedWriter(InodeId inode_id, InstanceId writer_id);
   void RemoveUnclosedWriter(InodeId inode_id, InstanceId writer_id);

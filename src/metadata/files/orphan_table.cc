@@ -49,6 +49,11 @@ Status OrphanTable::HandleLastUnlink(Transaction& transaction, pb::StoredInode& 
   return {};
 }
 
+bool OrphanTable::HasDeferredDeletion() {
+  return std::ranges::any_of(
+      deferred_ids_, [this](InodeId inode_id) { return !capabilities_.HasKnownUse(inode_id); });
+}
+
 void OrphanTable::AddOrphan(InodeId inode_id) {
   orphan_ids_.insert(inode_id);
   ScheduleCheck(inode_id);

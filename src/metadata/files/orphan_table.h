@@ -18,6 +18,8 @@ class OrphanTable {
   Task<Status> LoadOrphans();
   // See FileOperations::HandleLastUnlink.
   Status HandleLastUnlink(Transaction& transaction, pb::StoredInode& inode);
+  // Returns whether an orphan is kept only because a client has not reported its open files.
+  bool HasDeferredDeletion();
   // Deletes each orphan once it is not in use, until it is cancelled.
   Task<> Run();
 

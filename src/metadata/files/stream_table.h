@@ -16,13 +16,13 @@ using SegmentGrants = google::protobuf::RepeatedPtrField<pb::SegmentGrant>;
 class StreamTable {
  public:
   StreamTable(const ShardContext& shard, CapabilityTable& capabilities, DeletionQueue& deletions,
-              const AllowanceTable& allowances)
+              AllowanceTable& allowances)
       : shard_(shard),
         capabilities_(capabilities),
         deletions_(deletions),
         allowances_(allowances) {}
 
-  const AllowanceTable& allowances() const { return allowances_; }
+  AllowanceTable& allowances() const { return allowances_; }
   AdmittedWrites& admitted_writes() { return admitted_writes_; }
 
   // Restores the write grants of the loaded `sessions`.
@@ -77,7 +77,7 @@ class StreamTable {
   const ShardContext& shard_;
   CapabilityTable& capabilities_;
   DeletionQueue& deletions_;
-  const AllowanceTable& allowances_;
+  AllowanceTable& allowances_;
   AdmittedWrites admitted_writes_{shard_.runtime, capabilities_};
 };
 

@@ -17,7 +17,7 @@ namespace epochfs {
 
 NamespaceService::NamespaceService(const ShardContext& context, InodeTable& inodes,
                                    RequestExecutor& executor, CapabilityTable& capabilities,
-                                   FileOperations& files, const AllowanceTable& allowances)
+                                   FileOperations& files, AllowanceTable& allowances)
     : context_(context),
       inodes_(inodes),
       executor_(executor),

@@ -20,7 +20,7 @@ class NamespaceService {
  public:
   NamespaceService(const ShardContext& context, InodeTable& inodes, RequestExecutor& executor,
                    CapabilityTable& capabilities, FileOperations& files,
-                   const AllowanceTable& allowances);
+                   AllowanceTable& allowances);
 
   static void RegisterMethods(const ShardRoutes<NamespaceService>& routes);
   // Creates the root directory if necessary, and resumes the cross-shard transactions and splits.
@@ -47,7 +47,7 @@ class NamespaceService {
   RequestExecutor& executor_;
   CapabilityTable& capabilities_;
   FileOperations& files_;
-  const AllowanceTable& allowances_;
+  AllowanceTable& allowances_;
   ListingCache listings_{context_.listing_budget_bytes};
   DirectoryReader reader_{inodes_, capabilities_, listings_};
   AttributeService attributes_{inodes_, executor_, capabilities_, files_};

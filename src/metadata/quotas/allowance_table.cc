@@ -12,6 +12,8 @@ constexpr int64_t kReservationDivisor = 4;
 // An unlinked file is deleted once the clients that cached it have released it.
 constexpr Duration kOrphanWaitDelay = 50ms;
 constexpr int kMaxOrphanWaitCount = 20;
+// Refusals come in series, such as the page faults of one file, which wait for each other.
+constexpr Duration kMaxRefusalSeriesGap = 1s;
 
 const Counter kRefusalCount("epochfs_quota_refusals_total",
                             "Requests that exceeded a directory's quota.");
@@ -58,6 +60,14 @@ std::optional<pb::QuotaAllowance> AllowanceTable::FindAllowance(uint64_t quota_i
   return allowance;
 }
 
+int AllowanceTable::GetMaxOrphanWaitCount(uint64_t quota_id, int64_t orphan_count) const {
+  const auto refusal = refusals_.find(quota_id);
+  const bool is_repeated = refusal != refusals_.end() && orphan_count > 0 &&
+                           refusal->second.orphan_count == orphan_count &&
+                           shard_.runtime.GetTime() < refusal->second.time + kMaxRefusalSeriesGap;
+  return is_repeated ? 1 : kMaxOrphanWaitCount;
+}
+
 void AllowanceTable::ReserveBytes(Transaction& transaction, pb::StoredStream& stream,
                                   int64_t min_bytes, int64_t preferred_bytes) const {
   int64_t reserved_bytes = min_bytes;
@@ -98,12 +108,18 @@ Status QuotaAdmission::CheckAllowance(Transaction& transaction, uint64_t quota_i
 Task<> QuotaAdmission::RequestAllowance(pb::RequestAllowanceRequest request) {
   const auto response =
       co_await CallPeerShard(table_.shard_, kQuotaAuthorityShard, kRequestAllowance, request);
+  if (response && orphan_wait_count_ == 0) {
+    max_orphan_wait_count_ =
+        table_.GetMaxOrphanWaitCount(request.quota_id(), response->orphan_count());
+  }
   if (!response) {
     status_ = std::unexpected(response.error());
-  } else if (response->has_orphans() && ++orphan_wait_count_ <= kMaxOrphanWaitCount) {
+  } else if (response->has_orphans() && ++orphan_wait_count_ <= max_orphan_wait_count_) {
     co_await table_.shard_.runtime.Sleep(kOrphanWaitDelay);
   } else if (response->is_exceeded()) {
     kRefusalCount.Increment();
+    table_.refusals_[request.quota_id()] = {.time = table_.shard_.runtime.GetTime(),
+                                            .orphan_count = response->orphan_count()};
     status_ = MakeError(ErrorCode::kQuotaExceeded,
                         "bytes={} and file_count={} exceed a quota at or above directory={}",
                         request.bytes(), request.file_count(), request.quota_id());

@@ -37,17 +37,25 @@ class AllowanceTable {
     int64_t moved_file_count = 0;
   };
 
+  // The latest refusal that waited in vain for the deletion of orphans.
+  struct Refusal {
+    TimePoint time;
+    int64_t orphan_count = 0;
+  };
+
   std::optional<pb::QuotaAllowance> FindAllowance(uint64_t quota_id) const;
+  int GetMaxOrphanWaitCount(uint64_t quota_id, int64_t orphan_count) const;
 
   const ShardContext& shard_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
+  absl::flat_hash_map<uint64_t, Refusal> refusals_;  // By quota id.
   uint64_t authority_epoch_ = 0;
 };
 
 // Admits one request under a quota. It lasts across all runs of the transaction body.
 class QuotaAdmission {
  public:
-  explicit QuotaAdmission(const AllowanceTable& table) : table_(table) {}
+  explicit QuotaAdmission(AllowanceTable& table) : table_(table) {}
 
   // Succeeds if the transaction may charge this much more. Fails with kRetry while it asks the
   // authority, or with kQuotaExceeded.
@@ -57,9 +65,10 @@ class QuotaAdmission {
  private:
   Task<> RequestAllowance(pb::RequestAllowanceRequest request);
 
-  const AllowanceTable& table_;
+  AllowanceTable& table_;
   Status status_;
   int orphan_wait_count_ = 0;
+  int max_orphan_wait_count_ = 0;
 };
 
 }  // namespace epochfs

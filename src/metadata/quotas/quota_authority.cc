@@ -121,7 +121,6 @@ Task<Result<pb::ListQuotasResponse>> QuotaAuthority::ListQuotas(
 
 Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
     CallContext& call, const pb::RequestAllowanceRequest& request) {
-  const uint64_t quota_id = request.quota_id();
   CO_ASSIGN_OR_RETURN(RoundPointer round,
                       co_await WaitForRound(request, /*should_commit_writes=*/false));
   if (!round->distribution.CanAdmit(request) &&
@@ -146,11 +145,11 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
       return quotas_.at(entry.first).state() == pb::Quota::REMOVING;
     }));
   }
-  const pb::QuotaUsage& usage =
-      round->distribution.GetTotalUsage(ListEnclosingQuotas(family, quota_id).back());
   response.set_is_exceeded(true);
-  if (usage.orphan_count() == 0) co_return response;
+  if (!round->distribution.MayAdmitWithoutOrphans(request)) co_return response;
   response.set_has_orphans(true);
+  const uint64_t outermost_id = ListEnclosingQuotas(family, request.quota_id()).back();
+  response.set_orphan_count(round->distribution.GetTotalUsage(outermost_id).orphan_count());
   if (request.should_wait_for_openers()) {
     pb::CollectUsageRequest collection;
     collection.set_should_wait_for_openers(true);

@@ -68,19 +68,31 @@ uint64_t QuotaDistribution::CountUnassignedRenames() const {
   return count;
 }
 
+bool QuotaDistribution::HasRoom(uint64_t quota_id, const pb::RequestAllowanceRequest& request,
+                                bool should_ignore_uncommitted_writes) const {
+  const Total& total = totals_.at(quota_id);
+  int64_t free_bytes = total.free_bytes;
+  if (should_ignore_uncommitted_writes) {
+    const int64_t max_unused_bytes = quotas_.at(quota_id).byte_limit() / kReservedBytesDivisor;
+    free_bytes += std::max<int64_t>(total.usage.reserved_bytes() - max_unused_bytes, 0);
+  }
+  return request.bytes() <= std::max<int64_t>(free_bytes, 0) &&
+         request.file_count() <= std::max<int64_t>(total.free_file_count, 0);
+}
+
 bool QuotaDistribution::CanAdmit(const pb::RequestAllowanceRequest& request,
                                  bool should_ignore_uncommitted_writes) const {
+  return std::ranges::all_of(ListEnclosingQuotas(quotas_, request.quota_id()),
+                             [&](uint64_t quota_id) {
+                               return HasRoom(quota_id, request, should_ignore_uncommitted_writes);
+                             });
+}
+
+bool QuotaDistribution::MayAdmitWithoutOrphans(const pb::RequestAllowanceRequest& request) const {
   return std::ranges::all_of(
       ListEnclosingQuotas(quotas_, request.quota_id()), [&](uint64_t quota_id) {
-        const Total& total = totals_.at(quota_id);
-        int64_t free_bytes = total.free_bytes;
-        if (should_ignore_uncommitted_writes) {
-          const int64_t max_unused_bytes =
-              quotas_.at(quota_id).byte_limit() / kReservedBytesDivisor;
-          free_bytes += std::max<int64_t>(total.usage.reserved_bytes() - max_unused_bytes, 0);
-        }
-        return request.bytes() <= std::max<int64_t>(free_bytes, 0) &&
-               request.file_count() <= std::max<int64_t>(total.free_file_count, 0);
+        return GetTotalUsage(quota_id).orphan_count() > 0 ||
+               HasRoom(quota_id, request, /*should_ignore_uncommitted_writes=*/false);
       });
 }
 

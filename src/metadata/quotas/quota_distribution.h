@@ -30,6 +30,8 @@ class QuotaDistribution {
   // Returns whether the quota of `request` and all that enclose it have enough left.
   bool CanAdmit(const pb::RequestAllowanceRequest& request,
                 bool should_ignore_uncommitted_writes = false) const;
+  // Returns whether each quota that refuses `request` includes an unlinked file.
+  bool MayAdmitWithoutOrphans(const pb::RequestAllowanceRequest& request) const;
   // Returns each shard's allowances. The requester gets what it needs, which requires CanAdmit, and
   // half of the rest. The other half is divided evenly.
   std::vector<pb::SetAllowancesRequest> DivideAllowances(
@@ -43,6 +45,8 @@ class QuotaDistribution {
     int64_t free_file_count = 0;
   };
 
+  bool HasRoom(uint64_t quota_id, const pb::RequestAllowanceRequest& request,
+               bool should_ignore_uncommitted_writes) const;
   pb::QuotaAllowance ComputeShare(uint64_t quota_id, const pb::RequestAllowanceRequest& request,
                                   bool is_requester) const;
 

@@ -14,8 +14,8 @@ namespace {
 constexpr size_t kOrphanReadConcurrency = 256;
 constexpr size_t kAssignmentReadConcurrency = 8;
 constexpr size_t kMaxAssignmentsSize = kMiB;  // One file can have thousands of links.
-// An eviction normally ends the wait earlier, but needs the map service.
-constexpr Duration kOpenerTimeout = 60s;
+// An eviction normally ends the wait earlier.
+constexpr Duration kOpenerTimeout = 30s;
 
 bool HasSeveralLinks(const pb::StoredInode& inode) {
   return !S_ISDIR(inode.attributes().mode()) && inode.attributes().link_count() > 1;
@@ -83,6 +83,8 @@ Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
 }
 
 Task<> QuotaService::WaitForOpeners() {
+  // Nobody is evicted in an outage of the map service.
+  if (!orphans_.HasDeferredDeletion() || !shard_.map_follower.IsSourceResponsive()) co_return;
   if (!opener_deadline_ && capabilities_.has_unknown_open_files()) {
     opener_deadline_ = shard_.runtime.GetDeadline(kOpenerTimeout);
     tasks_.Spawn(ClearOpenerDeadline());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/capabilities/capability_table.h"
+#include "metadata/files/orphan_table.h"
 #include "metadata/inode_table.h"
 #include "metadata/quotas/admitted_writes.h"
 #include "metadata/quotas/allowance_table.h"
@@ -12,10 +13,11 @@ namespace epochfs {
 class QuotaService {
  public:
   QuotaService(const ShardContext& shard, InodeTable& inodes, CapabilityTable& capabilities,
-               AllowanceTable& allowances, AdmittedWrites& admitted_writes)
+               OrphanTable& orphans, AllowanceTable& allowances, AdmittedWrites& admitted_writes)
       : shard_(shard),
         inodes_(inodes),
         capabilities_(capabilities),
+        orphans_(orphans),
         allowances_(allowances),
         admitted_writes_(admitted_writes) {}
 
@@ -36,7 +38,7 @@ class QuotaService {
   // Also suspends the allowances, if `request` has a round.
   Task<Result<pb::CollectUsageResponse>> ReadUsage(const pb::CollectUsageRequest& request);
   Task<Status> CloseStreams(const pb::CollectUsageRequest& request);
-  // Calls share one deadline, so that an outage of the map service delays only the first ones.
+  // Calls share one deadline, so that a client that is not evicted delays only the first ones.
   Task<> WaitForOpeners();
   Task<> ClearOpenerDeadline();
   Task<Status> AssignInode(InodeId inode_id, const pb::AssignQuotaRequest& request,
@@ -45,6 +47,7 @@ class QuotaService {
   const ShardContext& shard_;
   InodeTable& inodes_;
   CapabilityTable& capabilities_;
+  OrphanTable& orphans_;
   AllowanceTable& allowances_;
   AdmittedWrites& admitted_writes_;
   Semaphore assignment_permits_{256};  // Leaves most of the event loop to clients.

@@ -47,5 +47,24 @@ TEST(QuotaDistributionTest, AllowancesAdmitTheRequestAndStayWithinEveryLimit) {
   }
 }
 
+TEST(QuotaDistributionTest, OnlyOrphansOfAnExceededQuotaDelayARefusal) {
+  // Quota 1 encloses 2, which is full, and 3.
+  for (const int orphan_index : {0, 1, 2}) {
+    QuotaMap quotas;
+    pb::CollectUsageResponse usage;
+    for (uint64_t quota_id = 1; quota_id <= 3; ++quota_id) {
+      quotas[quota_id].set_parent_id(quota_id == 1 ? 0 : 1);
+      quotas[quota_id].set_byte_limit(quota_id == 2 ? 10 : 100);
+      usage.add_usages()->set_bytes(10);
+    }
+    usage.mutable_usages(orphan_index)->set_orphan_count(1);
+    pb::RequestAllowanceRequest request;
+    request.set_quota_id(2);
+    request.set_bytes(1);
+    EXPECT_EQ(QuotaDistribution(quotas, {usage}).MayAdmitWithoutOrphans(request),
+              orphan_index == 1);
+  }
+}
+
 }  // namespace
 }  // namespace epochfs
