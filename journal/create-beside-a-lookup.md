@@ -23,6 +23,9 @@ A later walk waits in that check, if its path has the name. It would otherwise w
 
 **Cost.** None was measurable for one thread. Eight processes that create files in one directory made 361 and 375 a second instead of 403 and 447, on an overloaded machine.
 
+**A fault of this fix.** An independent test of it, by a model, stalled a name for 30 s: its thread got `ENOENT` from `stat`, and then slept in an unrelated `open` with `O_CREAT`.
+A creation now ends 100 ms after its last reply. `test_failed_lookup_before_an_unrelated_open_blocks_no_create` failed before.
+
 **What remains.** The mount must be able to read both calls, and the name must not come from a symbolic link's target. As for renames, a thread that is
 blocked counts as having applied its reply, which can be wrong on an overloaded mount: 1 of 2,000 files at a load of 70 on 32 cores.
 `test_create_beside_a_lookup_keeps_the_entry_attached_without_ptrace_access` is the expected failure.

@@ -11,6 +11,8 @@ namespace {
 
 // A create can wait for an unavailable shard, and a walk's path may have its name elsewhere.
 constexpr Duration kCreationTimeout = 30s;
+// /proc cannot tell whether a thread that sends no further request is still in the same call.
+constexpr Duration kAnsweredCreationTimeout = 100ms;
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kMinPollInterval = 50us;
 constexpr Duration kMaxPollInterval = 2ms;
@@ -70,7 +72,10 @@ RenameBarrier::Guard CreateBarrier::RecordCreation(Request& request, KernelNode 
                                           .reply = {.thread = request.shared_thread()},
                                           .deadline = now + kCreationTimeout});
   creations_[{parent.id, request.thread_id()}] = creation;
-  return {nullptr, [creation](void*) { creation->is_answered = true; }};
+  return {nullptr, [this, creation](void*) {
+            creation->is_answered = true;
+            creation->deadline = mount_.runtime.GetDeadline(kAnsweredCreationTimeout);
+          }};
 }
 
 bool CreateBarrier::IsPending(Creation& creation) {

@@ -1,6 +1,7 @@
 """A path walk leaves the entry of a file attached that another thread is creating."""
 
 import os
+import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -46,3 +47,18 @@ def test_lookup_during_a_create_keeps_the_entry_attached(
             wait([lookup], timeout=0.3)
         lookup.result()
         assert create.result() == path
+
+
+def test_failed_lookup_before_an_unrelated_open_blocks_no_create(
+    mounted_directories: Directories, tmp_path: Path
+) -> None:
+    path, fifo_path = mounted_directories[1] / "file", tmp_path / "fifo"
+    os.mkfifo(fifo_path)
+    script = 'test -e "$0" || echo > "$1"'
+    with subprocess.Popen(["sh", "-c", script, path, fifo_path]) as shell:
+        try:
+            stack_path = Path(f"/proc/{shell.pid}/stack")
+            wait_until(lambda: "fifo_open" in stack_path.read_text(), "the shell opens the FIFO")
+            subprocess.run(["touch", path], check=True, timeout=20)
+        finally:
+            shell.kill()
