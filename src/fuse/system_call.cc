@@ -73,10 +73,12 @@ SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId ino
   const auto refers_to_inode = [&](const std::string& argument) {
     return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
   };
+  // The other arguments of a 64-bit call with the same number can be leftovers of earlier calls.
+  const size_t descriptor_count = is_32_bit ? 1 : kDescriptorArgumentCount;
   SystemCall call;
   const bool is_synchronous =
       std::ranges::count(kSynchronousCalls, number) != 0 &&
-      std::ranges::any_of(std::span(fields).subspan(1, kDescriptorArgumentCount), refers_to_inode);
+      std::ranges::any_of(std::span(fields).subspan(1, descriptor_count), refers_to_inode);
   if (!is_synchronous && may_be_32_bit) return call;
   if (is_synchronous) call.type = kSynchronous;
   if (is_synchronous && number == SYS_pwritev2)
