@@ -72,7 +72,8 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   const KernelNode node = mount_.file_nodes.GetNode(inode);
   KernelSizes& kernel_sizes = mount_.kernel_sizes;
   // An earlier refresh may still zero the last page of its size, which it drops only afterwards.
-  if (!mount_.page_cache.MayGetStores(inode)) {
+  // On a writer's mount, its page read can wait for an own write, and that for the changing client.
+  if (!mount_.file_nodes.FindWritableHandle(inode)) {
     co_await RunUntil(kernel_sizes.refresher().WaitForEarlierJobs(inode),
                       mount_.runtime.Sleep(kEarlierRefreshTimeout));
   }

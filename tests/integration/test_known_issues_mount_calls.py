@@ -17,6 +17,7 @@ from test_link_counts import check_unlinks_beside_a_locked_root
 from test_mount_delayed_threads import pause_mount
 from test_mount_large_writes import MIB, UNCOPIED_SIZE, Directories
 from test_mount_moved_directories import get_kernel_path, open_directory, rename_beside_lookups
+from test_mount_open_files import check_changes_beside_page_reads
 
 USER_ID = 1000
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing privileges requires root")
@@ -97,3 +98,12 @@ def test_unlink_of_an_open_file_does_not_wait_for_the_root_without_file_handles(
 ) -> None:
     """See journal/link-after-an-unlink.md."""
     check_unlinks_beside_a_locked_root(cluster, WITHOUT_FILE_HANDLES, are_files_open=True)
+
+
+@mark_known_issue("a writer's mount does not wait for its earlier refreshes")
+def test_append_after_a_truncation_is_not_zeroed_on_a_writers_mount(
+    mounted_directories: Directories,
+) -> None:
+    """See journal/zeros-after-a-truncation-and-an-append.md."""
+    with open(mounted_directories[1] / "file", "wb"):
+        check_changes_beside_page_reads(mounted_directories, change_count=600)
