@@ -13,6 +13,13 @@ constexpr Duration kFirstMapTimeout = 60s;
 constexpr Duration kRejoinDelay = 1s;
 constexpr Duration kRefusedKeyRejoinDelay = 30s;
 
+// The caller may still hold inode ids, which another history gives to other files.
+std::unexpected<Error> MakeOtherHistoryError() {
+  return MakeError(ErrorCode::kUnauthenticated,
+                   "the cluster was created again or restored from a copy of its disks since this "
+                   "client started; mount or connect again");
+}
+
 // Best effort: without it, the shard waits until the lease expires.
 Task<> SendConfirmation(RpcClient rpc, ShardId shard_id, Address address) {
   pb::ConfirmEvictionRequest request;
@@ -44,7 +51,8 @@ Task<> InstanceSupervisor::Stop() {
   if (IsInstanceUsable()) co_await queries_.Run(instance_->Shutdown());
   supervision_.Cancel();
   CancelOperations();
-  std::ignore = co_await map_service_.EndInstance();
+  // In another history, the instance id belongs to another process.
+  if (!instance_->context().has_other_history) std::ignore = co_await map_service_.EndInstance();
 }
 
 Task<Result<OpenedFile>> InstanceSupervisor::StoreFile(
@@ -100,6 +108,9 @@ Task<Status> InstanceSupervisor::StartInstance() {
                                                    std::move(map_options), options_);
   CO_RETURN_IF_ERROR(
       co_await instance->context().map_follower.WaitForEpoch(registration.epoch, kFirstMapTimeout));
+  const uint64_t history_id = instance->context().map_follower.map().history_id();
+  if (instance_ && instance_->context().history_id != history_id) co_return MakeOtherHistoryError();
+  instance->context().history_id = history_id;
   instance_ = std::move(instance);
   instance_changed_.NotifyAll();
   co_return {};
@@ -108,13 +119,23 @@ Task<Status> InstanceSupervisor::StartInstance() {
 Task<> InstanceSupervisor::ReplaceEvictedInstances() {
   while (true) {
     co_await instance_->context().evicted.Wait();
-    LOG(kWarning, "instance_id={} was evicted; rejoining as a new instance",
-        instance_->context().rpc.instance_id());
+    if (instance_->context().has_other_history) {
+      key_status_ = MakeOtherHistoryError();
+      LOG(kError, "{}", key_status_.error().message);
+    } else {
+      LOG(kWarning, "instance_id={} was evicted; rejoining as a new instance",
+          instance_->context().rpc.instance_id());
+    }
     kEvictionCount.Increment();
     pool_.runtime().ReachTracePoint("client.evicted");
     CancelOperations();
     if (options_.on_eviction) options_.on_eviction();
     instance_->ReportEviction();
+    if (instance_->context().has_other_history) {
+      instance_->context().map_follower.SetSuspended(true);
+      instance_changed_.NotifyAll();
+      co_return;
+    }
     ConfirmEviction();
     while (true) {
       const Status status = co_await StartInstance();

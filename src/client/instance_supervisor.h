@@ -113,7 +113,7 @@ class InstanceSupervisor {
   AbandonedMutations abandoned_mutations_;
   MapServiceClient map_service_;
   bool is_running_ = false;
-  Status key_status_;  // An error from a refusal of the key until the next instance starts.
+  Status key_status_;  // A refusal of the key or of the history, until the next instance starts.
   std::unique_ptr<ClientInstance> instance_;
   absl::btree_map<FileHandle, std::shared_ptr<OpenFile>> files_;  // Null after an eviction.
   uint64_t last_handle_ = 0;

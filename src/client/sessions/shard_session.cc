@@ -319,6 +319,8 @@ Task<Status> ShardSession::Open() {
   request.set_is_mount(context_.is_mount);
   request.set_journal_offset(journal_offset_);
   request.set_rollback_count(rollback_count_);
+  if (context_.history_id) request.set_history_id(*context_.history_id);
+  if (activation_time_ns_) request.set_activation_time_ns(*activation_time_ns_);
   for (const InodeId inode_id : open_inodes) request.add_open_inodes(ToInteger(inode_id));
   for (const auto& [request_id, unanswered] : unanswered_requests_) {
     if (unanswered.method_id == metadata_methods::kCreate.id)
@@ -333,10 +335,18 @@ Task<Status> ShardSession::Open() {
     pb::OpenSessionResponse response;
     const Status status =
         co_await CallServer(metadata_methods::kOpenSession, request, response, kCallTimeout);
+    if (status && response.has_other_history()) {
+      context_.has_other_history = true;
+      context_.evicted.Set();
+      continue;
+    }
     if (status) {
       ApplyResponseHeader(response.header(), send_time);
       session_id_ = response.session_id();
       rollback_count_ = response.rollback_count();
+      activation_time_ns_ = response.has_activation_time_ns()
+                                ? std::optional(response.activation_time_ns())
+                                : std::nullopt;
       lease_.Renew(send_time, Duration(response.lease_ns()));
       observer_.HandleSessionStart(open_inodes);
     }

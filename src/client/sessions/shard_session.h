@@ -166,6 +166,7 @@ class ShardSession {
   // See pb::OpenSessionRequest.
   uint64_t journal_offset_ = 0;
   uint32_t rollback_count_ = 0;
+  std::optional<int64_t> activation_time_ns_;
   Status open_status_;  // The permanent error of the last attempt to open, if any.
   bool should_close_ = false;
   SessionLease lease_{context_.runtime};

@@ -60,6 +60,13 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
     co_return MakeError(ErrorCode::kTooLarge, "open_inodes has {} elements; the limit is {}",
                         request.open_inodes_size(), kMaxOpenInodeCount);
   }
+  if (HasOtherHistory(request)) {
+    // Proves that no successor has taken over.
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([](Transaction&) { return Status(); }));
+    pb::OpenSessionResponse refusal;
+    refusal.set_has_other_history(true);
+    co_return refusal;
+  }
   // A delayed request from before the takeover does not prove that the client dropped its grants.
   if (Epoch{request.epoch()} < shard_.takeover_epoch) {
     co_return MakeError(ErrorCode::kWrongServer, "epoch={} precedes takeover_epoch={} of shard={}",
@@ -80,6 +87,7 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
   ObserveClientTimestamp(shard_, request.clock_ns());
   pb::OpenSessionResponse response;
   response.set_rollback_count(rollback_offsets.size());
+  response.set_activation_time_ns(activation_time_ns_);
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(const uint64_t session_id,
                      sessions_.OpenSession(transaction, call.instance_id, request));
@@ -89,6 +97,14 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
   response.set_lease_ns(kSessionLease.count());
   executor_.FillResponseHeader(Epoch{request.epoch()}, *response.mutable_header());
   co_return response;
+}
+
+bool SessionService::HasOtherHistory(const pb::OpenSessionRequest& request) const {
+  if (request.has_history_id() && request.history_id() != shard_.map().history_id()) return true;
+  return request.has_activation_time_ns() && request.activation_time_ns() != activation_time_ns_ &&
+         std::cmp_greater_equal(request.rollback_count(),
+                                shard_.journal_manifest.rollback_offsets().size()) &&
+         request.journal_offset() > initial_journal_offset_;
 }
 
 Task<Result<pb::PollSessionResponse>> SessionService::PollSession(

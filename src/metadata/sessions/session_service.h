@@ -26,6 +26,9 @@ class SessionService {
   Task<Result<pb::EmptyResponse>> ConfirmEviction(CallContext& call,
                                                   const pb::ConfirmEvictionRequest& request);
 
+  // Returns whether the client has used a state that this one does not continue, although no
+  // rollback is recorded. Requires that no later activation of the shard exists.
+  bool HasOtherHistory(const pb::OpenSessionRequest& request) const;
   Task<Status> RenewLeaseIfDue(Session& session, uint64_t session_id);
   void AnnounceTakeovers();
 
@@ -33,6 +36,9 @@ class SessionService {
   SessionTable& sessions_;
   RequestExecutor& executor_;
   LockTable& locks_;
+  // Unlike an epoch, it differs between two starts from one copy of all disks.
+  const int64_t activation_time_ns_ = shard_.runtime.GetWallTimeNs();
+  const uint64_t initial_journal_offset_ = shard_.journal_manifest.end_offset();
   LeaseForwarder lease_forwarder_{shard_, sessions_};
   Epoch last_takeover_epoch_{};  // Of any shard.
   MapFollower::Subscription subscription_;
