@@ -92,7 +92,7 @@ class NodeInstance {
   // restore may need that mirror, because the map can be the wrong one.
   Task<> WaitForMatchingMap() {
     pb::HeartbeatRequest request;
-    request.set_has_other_history(true);
+    request.set_other_history_node_name(server_options_.name);
     for (bool is_first = true;
          !HasHistoryOfMap() && (IsMapReplaced() || HasRecordsOfOtherHistory()); is_first = false) {
       if (is_first) {

@@ -15,6 +15,8 @@ constexpr size_t kMinAffectedDomainCount = 2;
 constexpr size_t kAffectedDomainDivisor = 3;
 // Above the heartbeat timeout of a metadata server, so that slowness alone fails no check.
 constexpr Duration kAddressCheckTimeout = 2s;
+// A node repeats that report every second.
+constexpr Duration kMaxOtherHistoryReportAge = 30s;
 
 constexpr HeartbeatTiming GetHeartbeatTiming(NodeId node_id) {
   return node_id == NodeId{} ? kMetadataHeartbeatTiming : kStorageHeartbeatTiming;
@@ -133,8 +135,9 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleMetadataStart(
 Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
     const CallContext& context, const pb::HeartbeatRequest& request) {
   // The node may have compared its disk with the map that a restore has since replaced.
-  if (request.has_other_history() && Epoch{request.epoch()} == committer_.committed_map().epoch()) {
-    committer_.Halt("a storage node has data of an earlier map");
+  if (!request.other_history_node_name().empty() &&
+      Epoch{request.epoch()} == committer_.committed_map().epoch()) {
+    RecordOtherHistory(request.other_history_node_name());
   }
   CO_RETURN_IF_ERROR(committer_.CheckNotBehind(Epoch{request.epoch()}));
   const auto server = servers_.find(context.instance_id);
@@ -159,6 +162,17 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
   response.set_interval_ms(GetHeartbeatTiming(node_id).interval / 1ms);
   response.set_report_after_bytes(usage().GetReportThreshold(editor_.map()));
   co_return response;
+}
+
+void ServerMonitor::RecordOtherHistory(const std::string& node_name) {
+  const TimePoint now = rpc_.runtime().GetTime();
+  other_history_report_times_[node_name] = now;
+  absl::erase_if(other_history_report_times_,
+                 [&](const auto& entry) { return now - entry.second > kMaxOtherHistoryReportAge; });
+  // Beside a working cluster, one or two such nodes are likelier to have missed a reinstallation.
+  if (!committer_.committed_map().HasGroups() ||
+      other_history_report_times_.size() >= kReplicaCount)
+    committer_.Halt("a storage node has data of an earlier map");
 }
 
 Task<Result<pb::EpochResponse>> ServerMonitor::HandleFailureReport(

@@ -63,6 +63,8 @@ class ServerMonitor {
   Task<> Probe(InstanceId instance_id);
   Task<> ProbeIndirectly(InstanceId instance_id);
   Task<> CheckAddress(InstanceId instance_id);
+  // Halts the service if such nodes show that etcd has lost its state.
+  void RecordOtherHistory(const std::string& node_name);
   void Reconcile();
 
   RpcClient rpc_;
@@ -76,6 +78,7 @@ class ServerMonitor {
   StorageController storage_controller_;
   ShardAssigner shard_assigner_;
   absl::btree_map<InstanceId, Server> servers_;
+  absl::btree_map<std::string, TimePoint> other_history_report_times_;  // By node name.
   TaskScope probes_;
 };
 
