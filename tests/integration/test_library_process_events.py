@@ -91,6 +91,16 @@ logging.getLogger().addHandler(logging.handlers.MemoryHandler(100, target=target
 logging.warning("text")
 """
 
+DESTRUCTOR_PROGRAM = """
+import epochfs, sys
+class Report:
+    def __init__(self):
+        self.write = epochfs.Client(sys.argv[1]).open("/destructor", "w").write
+    def __del__(self):
+        self.write("text")
+report = Report()
+"""
+
 
 @pytest.fixture
 def client(shared_cluster: Cluster) -> Iterator[Client]:
@@ -139,6 +149,13 @@ def test_earlier_exit_handler_can_write(shared_cluster: Cluster, client: Client)
     run_python(BUFFERED_LOG_PROGRAM, shared_cluster)
     with client.open("/buffered-log") as file:
         assert file.read() == "text\n"
+
+
+@pytest.mark.xfail(reason="the client closes before the modules", raises=AssertionError)
+def test_destructor_of_a_global_object_can_write(shared_cluster: Cluster, client: Client) -> None:
+    run_python(DESTRUCTOR_PROGRAM, shared_cluster)
+    with client.open("/destructor") as file:
+        assert file.read() == "text"
 
 
 def test_multiprocessing_worker_disconnects(shared_cluster: Cluster, client: Client) -> None:
