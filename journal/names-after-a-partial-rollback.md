@@ -16,6 +16,9 @@ A lost split is repaired in the same way. A missing partition made its directory
 same id. A partition that no split refers to is deleted. Still not repaired, by reading: a partition that has lost some batches of a
 finished split. Requests for its names wait for those batches.
 
+An independent test of the first repair, by a model, found that a mount listed a directory with a missing partition as empty, like a removed one.
+The listing now reads the first partition again, and gives `EIO` if that exists.
+
 Rejected by reasoning:
 
 - Repair by the shards after each rollback. It would remove the lost names before the operator has seen them.

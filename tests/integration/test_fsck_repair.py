@@ -106,10 +106,13 @@ def test_split_directories_are_repaired_after_the_loss_of_a_shard(
 
     problems = cluster.run("fsck", check=False).stdout
     assert "is missing" in problems and "is unreachable" in problems
-    cluster.run("fsck", "--repair")
     root = cluster.mount().path
-    assert surviving_inodes <= {path.lstat().st_ino for path in root.rglob("*")}
     directory = root / paths_by_shard[0][1:]
+    with pytest.raises(OSError) as error:
+        list(directory.iterdir())
+    assert error.value.errno == errno.EIO
+    cluster.run("fsck", "--repair")
+    assert surviving_inodes <= {path.lstat().st_ino for path in root.rglob("*")}
     for index in range(20):
         (directory / f"new-{index}").mkdir()
     cluster.run("fsck")

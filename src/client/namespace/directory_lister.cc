@@ -94,7 +94,16 @@ Task<Result<DirectoryPage>> ReadDirectoryPage(ShardSessions& sessions, InodeCach
     CO_ASSIGN_OR_RETURN(page, DecodePage(reply.message, request.cookie()));
     co_return reply.message.directory().splits();
   };
-  CO_RETURN_IF_ERROR(co_await VisitPartitions(std::move(splits), read_partition));
+  const Status status = co_await VisitPartitions(std::move(splits), read_partition);
+  if (HasErrorCode(status, ErrorCode::kStale) && pages.size() > 1) {
+    // A removal deletes all partitions atomically, so only a rollback leaves the first one.
+    const pb::DirectorySplit root_split = MakeRootSplit(directory);
+    CO_RETURN_IF_ERROR(co_await read_partition(root_split));
+    co_return MakeError(ErrorCode::kIo,
+                        "directory={} lacks a partition: {}; run `epochfs fsck --repair`",
+                        directory, status.error().message);
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return MergePages(pages);
 }
 
