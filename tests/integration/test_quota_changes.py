@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.http_client import fetch_url
 from harness.quota import assert_usage_matches_walk
 from test_quota_count import suspend_assignment
@@ -81,6 +81,10 @@ def test_close_of_an_unlinked_file_frees_its_quota(cluster: Cluster, has_dead_cl
 
 
 def test_refusal_waits_for_no_eviction_in_a_map_outage(cluster: Cluster) -> None:
+    def are_shards_balanced() -> bool:
+        servers = [shard["server"] for shard in cluster.get_status()["shards"]]
+        return sorted(servers) == cluster.list_node_names("metadata")
+
     tree, dead_mount = cluster.mount() / "tree", cluster.mount()
     tree.mkdir()
     cluster.run("quota", "set", "/tree", "--bytes", "1KiB")
@@ -89,6 +93,8 @@ def test_refusal_waits_for_no_eviction_in_a_map_outage(cluster: Cluster) -> None
         dead_mount.kill()
         cluster.restart_nodes(*cluster.list_node_names("metadata"))
         output.write(b"x")
+        # A later move of a shard could not finish without the map service.
+        wait_until(are_shards_balanced, "each server has one shard")
         cluster.run("quota", "list")  # Waits for every shard's failover.
         with ThreadPoolExecutor(1) as executor:
             cluster.pause_nodes(*cluster.list_node_names("map"))
