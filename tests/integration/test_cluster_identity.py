@@ -238,11 +238,12 @@ def test_disk_of_a_clone_is_refused_after_a_restore(unstarted_cluster: Cluster) 
     assert not is_disk_accepted(cluster, clone_directory)
 
 
+@pytest.mark.parametrize("clone_restart_count", [1, 2])
 def test_disk_of_a_clone_is_refused_at_the_first_start_after_a_restore(
-    unstarted_cluster: Cluster,
+    unstarted_cluster: Cluster, clone_restart_count: int
 ) -> None:
     cluster = unstarted_cluster
-    clone_directory = start_after_a_clone(cluster, clone_restart_count=1)
+    clone_directory = start_after_a_clone(cluster, clone_restart_count)
     restore_map(cluster, stopped_names=["storage-0"])
     log_path = cluster.log_directory / "storage-0.log"
     start_count = log_path.read_text().count("started as node_id")
@@ -252,6 +253,7 @@ def test_disk_of_a_clone_is_refused_at_the_first_start_after_a_restore(
         or log_path.read_text().count("started as node_id") > start_count,
         "the node has exited or joined",
     )
+    assert cluster.get_node("storage-0").pid is None
     assert "a clone of this one" in log_path.read_text()
 
 
