@@ -23,12 +23,15 @@ T = TypeVar("T")
 
 MAX_DELAY_S = 8  # The loop can stall other processes, and must not cause their eviction.
 BUSY_LOOP = f"import signal\ninput()\nsignal.alarm({MAX_DELAY_S})\nprint(flush=True)\nwhile 1: pass"
+# BUSY_LOOP blocks in a page fault while memory compaction migrates one of its pages. This loop then
+# occupies the core. It is another program, so that it runs on other pages.
+BACKUP_LOOP = "echo; read deadline; while ((EPOCHSECONDS < deadline)); do :; done"
 NAME_LOCK_FUNCTIONS = re.compile("d_alloc_parallel|lock_rename|start_renaming|filename_create")
 
 requires_reply_delays = pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < 2
     or subprocess.run(
-        ["chrt", "--fifo", "2", "cat", "/proc/self/stack"], capture_output=True
+        ["chrt", "--fifo", "3", "cat", "/proc/self/stack"], capture_output=True
     ).returncode != 0,
     reason="needs two cores, SCHED_FIFO and kernel stacks",
 )
@@ -75,24 +78,33 @@ def delay_reply(
         os.sched_setaffinity(thread_id, {core})
         os.sched_setscheduler(thread_id, os.SCHED_FIFO, os.sched_param(priority))
 
-    command = [sys.executable, "-c", BUSY_LOOP]
+    def start_loop(program: str, script: str) -> subprocess.Popen[bytes]:
+        command = [program, "-c", script]
+        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+
     with (
         reserve_core() as core,
         # A later child's close of an inherited descriptor could wait for the call.
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as loop,
+        start_loop(sys.executable, BUSY_LOOP) as loop,
+        start_loop("bash", BACKUP_LOOP) as backup_loop,
         ThreadPoolExecutor(1) as executor,
     ):
         assert loop.stdin is not None and loop.stdout is not None
+        assert backup_loop.stdin and backup_loop.stdout and backup_loop.stdout.readline()
+        wait_until(lambda: read_thread_state(backup_loop.pid) == "S", "the backup loop reads")
         thread_id = executor.submit(get_native_id).result()
         try:
             with blocker:
                 result = executor.submit(call)
                 wait_until(lambda: is_in_request(thread_id, kernel_function), "the request is sent")
                 set_priority(thread_id, 1)  # An ordinary thread would get 5% of the core.
-                set_priority(loop.pid, 2)
+                set_priority(backup_loop.pid, 2)
+                set_priority(loop.pid, 3)
                 start_time = time.monotonic()
                 loop.stdin.write(b"\n")
                 assert loop.stdout.readline()
+                backup_loop.stdin.write(b"%d\n" % (time.time() + MAX_DELAY_S))
+                assert not result.done(), f"the blocker did not delay {kernel_function}"
             wait_until(
                 lambda: result.done() or read_thread_state(thread_id) == "R", "the reply is sent"
             )
@@ -100,6 +112,7 @@ def delay_reply(
             has_ended_early = result.done() and time.monotonic() - start_time < MAX_DELAY_S
             assert not has_ended_early, f"the reply to {kernel_function} was not delayed"
         finally:
+            backup_loop.kill()
             loop.kill()
 
 
