@@ -243,6 +243,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
        .get_writable_handle = [this] { return GetMappableHandle(); },
        .wait_for_watch_capacity = [this] { return cache.WaitForWatchCapacity(); }}};
   TailRestorer tail_restorer{cache.kernel_sizes_.refresher(), inode};
+  PendingOperations writebacks;  // Those of the kernel.
+  uint64_t writeback_count = 0;  // The last key of `writebacks`.
   uint32_t reader_count = 0;
   bool has_read_pages = false;
   bool has_logged_loss = false;
@@ -450,7 +452,11 @@ PageCache::Guard PageCache::BeginWriteback(FileHandle handle, uint64_t offset, u
   const FilePointer file = open_files_.at(handle);
   const PageRange range = GetPageRange(offset, length);
   file->gate.BeginWriteback(range);
-  return {nullptr, [file, range](void*) { file->gate.EndWriteback(range); }};
+  PendingOperations::Guard writeback = file->writebacks.Begin(++file->writeback_count);
+  return {nullptr, [file, range, writeback = std::move(writeback)](void*) mutable {
+            writeback.reset();
+            file->gate.EndWriteback(range);
+          }};
 }
 
 Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
@@ -461,8 +467,13 @@ Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
 
 Task<> PageCache::WriteBackStores(InodeId inode) {
   const FilePointer file = FindFile(inode);
-  if (file && file->has_read_pages && file->NeedsGrant())
-    co_await WriteBackFrom(file->GetMappableHandle(), /*offset=*/0);
+  if (!file || !file->has_read_pages || !file->NeedsGrant()) co_return;
+  std::ignore = co_await MergeLateStores(inode);
+  // The first pass skips a dirty page whose earlier writeback is in progress.
+  for (int pass_index = 0; pass_index < 2; ++pass_index) {
+    co_await file->watched_file.StartWriteback(PageSet(GetPageRange(0)));
+    co_await file->writebacks.WaitForEnd(0, file->writeback_count);
+  }
 }
 
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {

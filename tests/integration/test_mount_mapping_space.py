@@ -13,6 +13,7 @@ from harness import Cluster, wait_until
 from harness.kernel import requires_shared_mappings
 from harness.quota import assert_usage_matches_walk, get_quota
 from harness.system_calls import punch_hole
+from test_mount_eviction import start_mapper
 from test_mount_open_files import repeat_calls
 from test_mount_permissions import Directories
 
@@ -110,6 +111,19 @@ def test_page_reads_of_a_writable_file_succeed_on_a_full_pool(unstarted_cluster:
             )
             command = [sys.executable, "-c", program, str(mount / "file")]
             assert subprocess.check_output(command) == content
+
+
+def test_loaded_pages_stay_usable_after_utime_on_a_full_pool(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3, "--storage-quota", "128MiB")
+    path = cluster.mount() / "file"
+    path.write_bytes(b"a" * MIB)
+    with start_mapper(path, 0) as run_statement:
+        assert run_statement("mapping = mmap.mmap(descriptor, 0); content = mapping[:]")
+        cluster.run("pool", "set-quota", "data", "1MiB")
+        wait_until(lambda: os.statvfs(path.parent).f_bavail == 0, "the shard reports no free space")
+        os.utime(path, ns=(1, 2))
+        assert run_statement("assert mapping[:] == content")
 
 
 def test_hole_punches_admit_no_store_beyond_the_quota(
