@@ -49,3 +49,22 @@ a readahead that includes such a page, and lets the `statx` finish. A fault ther
 
 A read of the partial last page needs the grant, so it still holds the thread beyond the confirmation. That is the test's expected failure. From that read's reply until that thread has run, a load beyond the truncated size can show zeros. A store there can be lost: the kernel zeroes
 or drops it, or it is a zero, which the fix replaces. Both need a truncation and an extension during one page read. A program's own `stat` or lookup can still zero the later write.
+
+## Two failed attempts at the later whole pages
+
+After a shrink to 5,000 bytes and an extension, the lost store is in the third page, which is whole. The `statx` waits for the
+partial page, and only then starts the loop that discards every later page. Both attempts were built, and run alternately for 20 s each on a loaded machine.
+
+| Build | Lost stores / rounds, two runs |
+| --- | --- |
+| Unchanged | 31 / 189, 86 / 353 |
+| While that `statx` runs, fail a readahead beyond its size, and hold any other such read for up to 100 ms | 17 / 127, 10 / 97 |
+| Confirm the extension only after that `statx`, for up to 1 s, also on a mount with a writer | 5 / 35, 6 / 55 |
+
+Both are slower and still lose stores, so neither was kept. The reasons are from reading the code, without a trace:
+
+- A held read keeps its page locked, so the `statx` waits for it too. The reply then wakes both the faulting thread and the `statx`, and no request separates the store
+  from the discard. An error instead of that reply is `SIGBUS`.
+- The partial page's read waits for the other mount's writebacks, which its kernel defers during the extension. So only the timeout ends that wait.
+
+A fix could let the truncating mount release its grant without those writebacks, by copying its dirty pages itself. That was not built.

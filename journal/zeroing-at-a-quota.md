@@ -17,6 +17,22 @@ A full pool does not refuse a page stream, whose opening has no feed record. The
 
 **Cost.** At a quota too, other clients wait for the caller's thread.
 
+## Not fixed: page reads at the quota
+
+An independent test of the fix, by a model, noticed that `sendfile` and stores beside hole punches had mostly succeeded at an exceeded quota, and now failed.
+The table shows one run of 2.5 s each, on a sparse file that is open with `O_RDWR`.
+
+| Beside | Call | Before the fix (98ccfb7) | After |
+| --- | --- | --- | --- |
+| Nothing | `sendfile` | 225 of 225 `EDQUOT` | 263 of 263 |
+| Nothing | A store, or a load from an `O_RDONLY` mapping | `SIGBUS` | `SIGBUS` |
+| Hole punches and remote reads | `sendfile` | 4 of 35 `EDQUOT` | 79 of 79 |
+| Hole punches and remote reads | A store | 79 succeeded | `SIGBUS` |
+
+So the refusal is older. By reading the code, those successes were page reads that a release admitted without a reservation, whose stores could exceed the quota.
+Exempting a reader without a writable mapping would allow that too, since another process can store to its page. Reserving only for pages with holes
+would help other pages, and was not built. `test_page_reads_of_a_writable_sparse_file_succeed_at_the_quota` is an expected failure.
+
 ## Not fixed: continuous truncations
 
 A truncation in the last pass of a release still relies on a grant that does not wait for it. A further wait without an eviction helps only if no page read

@@ -155,3 +155,24 @@ def test_mount_that_is_killed_with_its_watchdog_exits(cluster: Cluster) -> None:
         os.kill(watchdog_id, signal.SIGKILL)
         mount.process.kill()
         mount.process.wait(EXIT_TIMEOUT_S)
+
+
+@pytest.mark.xfail(reason="the page reserves quota for stores", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "mmap.mmap(os.open('file', os.O_RDONLY), 0, access=mmap.ACCESS_READ)[0] == ord('a')",
+        "os.sendfile(os.memfd_create('copy'), os.open('file', os.O_RDWR), 0, 1) == 1",
+    ],
+    ids=["read_only_mapping", "sendfile"],
+)
+def test_page_reads_of_a_writable_sparse_file_succeed_at_the_quota(
+    cluster: Cluster, expression: str
+) -> None:
+    mount, allocated_size = cluster.mount(), 1 << 20
+    (mount / "file").write_bytes(b"a" * allocated_size)
+    os.truncate(mount / "file", 32 * allocated_size)
+    cluster.run("quota", "set", "/", "--bytes", allocated_size)
+    command = ["prlimit", "--core=0", sys.executable, "-c", f"import mmap, os; assert {expression}"]
+    with open(mount / "file", "r+b"):
+        assert subprocess.run(command, cwd=mount.path).returncode == 0
