@@ -55,6 +55,7 @@ void StorageController::RecordProgressMarks() {
   std::vector<std::pair<uint64_t, NodeId>> lags;
   for (const auto& [node_id, node] : editor_.map().nodes()) {
     const uint64_t mark = usage_.GetReport(node_id).progress_mark();
+    if (mark >> 32 != node.boot_count()) continue;  // The report is from an earlier start.
     if (mark > node.progress_mark()) lags.emplace_back(mark - node.progress_mark(), node_id);
   }
   std::ranges::sort(lags, std::greater());

@@ -186,6 +186,7 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
   node.set_start_epoch(editor.next_epoch());
   node.set_disk_id(request.disk_id());
   node.set_boot_count(request.boot_count());
+  node.clear_progress_mark();  // It includes the previous boot count, which may be higher.
   RecordStart(request, node);
   SetNodeUp(editor, node_id, true);
   if (existing != nullptr) RevokeTrust(editor, node_id, disk_state);

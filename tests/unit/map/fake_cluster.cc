@@ -22,6 +22,7 @@ pb::HeartbeatRequest BuildHeartbeat(const FakeServer& server, const ClusterMap& 
   storage.add_pool_bytes(server.data_bytes);
   storage.set_used_bytes(server.data_bytes);
   storage.set_available_bytes(server.quota_bytes - std::min(server.quota_bytes, server.data_bytes));
+  storage.set_progress_mark(server.progress_mark);
   storage.set_is_full(server.is_full);
   storage.set_is_namespace_full(server.is_namespace_full);
   for (const GroupId group_id : map.ListGroupsOfNode(server.node_id)) {
@@ -67,6 +68,7 @@ Task<Result<Registration>> StartServer(MapServiceClient& client, const ServerOpt
   pb::StartStorageNodeRequest request = describe(pb::StartStorageNodeRequest());
   request.set_quota_bytes(server.quota_bytes);
   request.set_device_class(server.device_class);
+  request.set_boot_count(server.boot_count);
   request.set_is_disk_intact(server.is_disk_intact);
   return client.StartStorageNode(request);
 }

@@ -17,6 +17,8 @@ struct FakeServer {
 
   std::string device_class;
   uint64_t quota_bytes = kGiB;
+  uint64_t boot_count = 0;
+  uint64_t progress_mark = 0;
   uint64_t data_bytes = 0;
   uint64_t group_bytes = 0;           // Of each data group, unless it is 0.
   uint64_t metadata_group_bytes = 0;  // Of each metadata group, unless it is 0.

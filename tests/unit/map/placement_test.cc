@@ -86,6 +86,24 @@ TEST_F(PlacementTest, DelayedRequestsOfAPreviousInstanceAreRefused) {
             epoch);
 }
 
+// An empty disk starts with boot_count=1 if the node has checked it against an emptied etcd's map.
+TEST_F(PlacementTest, StartWithALowerBootCountDiscardsTheProgressMark) {
+  FakeServer& server = GetServer("s1");
+  server.boot_count = 9;
+  RestartNode("s1");
+  server.progress_mark = (uint64_t{9} << 32) + 1;
+  simulator.RunFor(35s);
+  ASSERT_EQ(GetNode("s1").progress_mark(), server.progress_mark);
+
+  server.boot_count = 1;
+  RestartNode("s1");
+  simulator.RunFor(35s);  // The leader's last report still has the previous disk's mark.
+  EXPECT_EQ(GetNode("s1").progress_mark(), 0);
+  server.progress_mark = (uint64_t{1} << 32) + 1;
+  simulator.RunFor(35s);
+  EXPECT_EQ(GetNode("s1").progress_mark(), server.progress_mark);
+}
+
 TEST_F(PlacementTest, TwoDeadNodesAreRepairedAfterTheDelayAndCanReturn) {
   GetProcess("s1").Crash();
   GetProcess("s2").CutPower();
