@@ -147,7 +147,8 @@ class NodeInstance {
     const uint64_t epoch = ToInteger(disk_identity_.epoch());
     const auto restores = follower_.map().restores();
     const auto restore = std::ranges::find_if(restores, [&](const pb::RestoreInfo& entry) {
-      return !entry.is_forced() && entry.source_epoch() < epoch && epoch < entry.epoch();
+      return !entry.is_forced() && entry.source_epoch() < epoch && epoch < entry.epoch() &&
+             std::ranges::count(entry.node_names(), server_options_.name) == 0;
     });
     if (restore == restores.end()) co_return {};
     const uint64_t source_epoch = restore->source_epoch();

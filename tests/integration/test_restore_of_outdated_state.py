@@ -128,6 +128,39 @@ def test_node_that_a_restore_omitted_keeps_its_data(
     check_files(cluster)
 
 
+def test_node_that_is_declared_lost_after_a_restore_returns(unstarted_cluster: Cluster) -> None:
+    """Its disk has a later epoch than the restored copy, which lists the node."""
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    write_files(cluster)
+    cluster.kill_nodes("storage-0", "storage-1")
+    cluster.restart_nodes("storage-2")
+    log_path = cluster.log_directory / "storage-2.log"
+
+    def count_starts() -> int:
+        return log_path.read_text().count("started as node_id")
+
+    wait_until(lambda: count_starts() == 2, "storage-2 has stored a later epoch")
+    kill_all_but_etcd(cluster)
+    call_etcd(cluster, "deleterange", ETCD_KEY_RANGE)
+    cluster.start_nodes(*(name for name in cluster.list_node_names() if name != "storage-2"))
+    wait_until(
+        lambda: cluster.run("map", "restore", check=False).returncode == 0, "the map is restored"
+    )
+    wait_until(
+        lambda: cluster.run("node", "lost", "storage-2", check=False).returncode == 0,
+        "storage-2 is lost",
+    )
+    cluster.run("cluster", "start", cluster.directory, "storage-2", check=False)
+    wait_until(
+        lambda: cluster.get_node("storage-2").pid is None or count_starts() > 2,
+        "it has exited or joined",
+    )
+    assert "took an outdated copy" not in log_path.read_text()
+    restart_all(cluster)
+    check_files(cluster)
+
+
 def test_shard_is_added_again_after_a_restore_without_it(unstarted_cluster: Cluster) -> None:
     cluster = unstarted_cluster
     cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)

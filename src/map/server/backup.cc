@@ -172,6 +172,7 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool
   }
   if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
   for (pb::NodeInfo& node : *delta.mutable_nodes()) {
+    if (!node.is_lost()) restore.add_node_names(node.name());
     node.set_is_up(false);
     // A start does not wait for the mirrors, so the last ones may be missing.
     node.add_starts()->set_boot_count(node.boot_count() + 1);
