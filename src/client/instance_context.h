@@ -30,8 +30,10 @@ struct InstanceContext {
   StorageClient storage{rpc, map_follower};
   HybridClock clock{runtime};
   bool is_mount = false;
-  std::optional<uint64_t> history_id;  // Of the first map of the client's first instance.
-  bool has_other_history = false;      // See pb::OpenSessionResponse. Set before `evicted`.
+  std::optional<uint64_t> history_id;  // Of the instance's first map.
+  // Whether a shard has served any instance of the client, whose caller may then hold inode ids.
+  bool is_bound_to_history = false;
+  bool has_other_history = false;  // See pb::OpenSessionResponse. Set before `evicted`.
   // Once set, Client cancels every task of the instance and replaces it.
   Event evicted;
 };

@@ -109,7 +109,10 @@ Task<Status> InstanceSupervisor::StartInstance() {
   CO_RETURN_IF_ERROR(
       co_await instance->context().map_follower.WaitForEpoch(registration.epoch, kFirstMapTimeout));
   const uint64_t history_id = instance->context().map_follower.map().history_id();
-  if (instance_ && instance_->context().history_id != history_id) co_return MakeOtherHistoryError();
+  if (instance_ && instance_->context().is_bound_to_history) {
+    if (instance_->context().history_id != history_id) co_return MakeOtherHistoryError();
+    instance->context().is_bound_to_history = true;
+  }
   instance->context().history_id = history_id;
   instance_ = std::move(instance);
   instance_changed_.NotifyAll();
@@ -119,7 +122,9 @@ Task<Status> InstanceSupervisor::StartInstance() {
 Task<> InstanceSupervisor::ReplaceEvictedInstances() {
   while (true) {
     co_await instance_->context().evicted.Wait();
-    if (instance_->context().has_other_history) {
+    const bool has_other_history = instance_->context().has_other_history;
+    const bool should_stop = has_other_history && instance_->context().is_bound_to_history;
+    if (should_stop) {
       key_status_ = MakeOtherHistoryError();
       LOG(kError, "{}", key_status_.error().message);
     } else {
@@ -131,12 +136,12 @@ Task<> InstanceSupervisor::ReplaceEvictedInstances() {
     CancelOperations();
     if (options_.on_eviction) options_.on_eviction();
     instance_->ReportEviction();
-    if (instance_->context().has_other_history) {
+    if (should_stop) {
       instance_->context().map_follower.SetSuspended(true);
       instance_changed_.NotifyAll();
       co_return;
     }
-    ConfirmEviction();
+    if (!has_other_history) ConfirmEviction();
     while (true) {
       const Status status = co_await StartInstance();
       if (HasErrorCode(status, ErrorCode::kUnauthenticated)) {

@@ -7,9 +7,10 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from checker.faults import has_problem
 from epochfs import Client
 from harness import Cluster, wait_until
-from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
+from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS, erase_etcd, restart_all
 
 FILE_COUNT = 8
 
@@ -71,3 +72,31 @@ def test_old_descriptors_change_no_file_of_the_successor(
         assert {(new_mount / str(index)).read_text() for index in range(FILE_COUNT)} == {"new"}
         wait_until(is_refused, "the old mount refuses calls")
         assert not (new_mount / "directory").exists()
+
+
+def test_client_of_an_emptied_etcd_rejoins_after_the_restore(unstarted_cluster: Cluster) -> None:
+    """It connects before the halt, to a temporary history in which no shard has served it."""
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    with Client(cluster.config_path) as client:
+        client.mkdir("/directory")
+    erase_etcd(cluster)
+    cluster.erase_nodes("metadata-0")
+    cluster.start_nodes(*cluster.list_node_names("map"), "metadata-0")
+
+    def can_list_root() -> bool:
+        try:
+            return client.listdir("/") == ["directory"]
+        except OSError as error:
+            assert error.errno == errno.EIO  # The eviction ends a call that is in progress.
+            return False
+
+    with Client(cluster.config_path) as client:
+        cluster.start_nodes(*cluster.list_node_names("storage"))
+        wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "the map service has halted")
+        wait_until(
+            lambda: cluster.run("map", "restore", check=False).returncode == 0,
+            "the map is restored",
+        )
+        restart_all(cluster)
+        wait_until(can_list_root, "the client has rejoined")

@@ -204,6 +204,8 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
   }
   if (!status)
     co_return MakeError(ErrorCode::kWrongServer, "shard={} is changing servers", shard_id_);
+  if (*status && method.id != metadata_methods::kOpenSession.id)
+    context_.is_bound_to_history = true;
   if (HasErrorCode(*status, ErrorCode::kBlocklisted)) context_.evicted.Set();
   if (!*status && IsTransientError(status->error().code)) context_.map_follower.Refresh();
   co_return *std::move(status);
