@@ -32,3 +32,7 @@ Every restore now adds the clock's offset to the epoch, instance ids and segment
 noticed, by its lineage. A forced restore also skips 3.7 node and group ids a second, modulo 2^24, so those repeat only if more were
 issued on average in between. **Tests:** `RestoreTest.TwoRestoresFromOneCopyIssueDifferentIds` and
 `test_two_restores_from_the_same_mirrors_issue_different_epochs`. **Cost:** up to 1.2% of the group ids for each forced restore.
+
+A review of that fix, by a model, found that the offset wraps every 2.3 years, so a second restore could get a lower epoch than the first.
+The epoch's offset no longer wraps. **Test:** `RestoreTest.LaterRestoreFromOneCopyHasAHigherEpochAfterTheIdOffsetWraps` fails without
+that. **Cost:** each restore skips about 2^43 of the 2^64 epochs.

@@ -162,7 +162,7 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool
   counters.set_group_counter(counters.group_counter() + topology_margin);
 
   pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
-  delta.set_epoch(delta.epoch() + id_margin);
+  delta.set_epoch(delta.epoch() + kCounterMargin + ComputeRollbackEpochOffset(wall_time_ns));
   pb::RestoreInfo& restore = *delta.add_restores();
   restore.set_source_epoch(ToInteger(state.map.epoch()));
   restore.set_epoch(delta.epoch());

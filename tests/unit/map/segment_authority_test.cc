@@ -307,6 +307,23 @@ TEST_F(RestoreTest, TwoRestoresFromOneCopyIssueDifferentIds) {
     EXPECT_GT(ids[1][index], ids[0][index] + 100) << "index=" << index;
 }
 
+TEST_F(RestoreTest, LaterRestoreFromOneCopyHasAHigherEpochAfterTheIdOffsetWraps) {
+  pb::RestoreRequest request;
+  ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
+  request.set_should_force(true);
+  for (const char* name : kServerNames) GetProcess(name).Crash();
+  std::vector<uint64_t> epochs;
+  for (const Duration skew : {0h, 30 * 24h}) {  // The offset wraps after 17 simulated days.
+    for (SimulatedProcess* process : service.processes()) process->SetWallClockSkew(skew);
+    service.etcd().contents() = {};
+    simulator.RunFor(30s);
+    ASSERT_OK_AND_ASSIGN(const auto response,
+                         simulator.Run(service.client().Call(kRestoreState, request, 1min, 30s)));
+    epochs.push_back(response.epoch());
+  }
+  EXPECT_GT(epochs[1], epochs[0]);
+}
+
 TEST_F(RestoreTest, DamagedBackupIsRefused) {
   pb::RestoreRequest request;
   ASSERT_OK_AND_ASSIGN(*request.mutable_backup(), Call(kGetBackupRecords));
