@@ -18,3 +18,6 @@ gap needs a commit of the map service for each write. Deleting `identity` forces
 **Tests.** `DiskSnapshotTest.SnapshotFromBeforeAWriteFailsTheDiskCheck` fails without the fix. `test_known_issues_outages.py` has the limit.
 
 **Cost.** While clients write: one epoch with up to 32 nodes, and one synced small file on each node, per 30 s.
+
+**A regression.** `RefusedCheckpointTest.ReadsAndRetriesDoNotGrowTheJournal` then failed. A refused feed archive was retried at each new epoch,
+and each attempt grows a journal that cannot be trimmed. The marks make epochs recur, so it is now retried only if the map has changed apart from them.

@@ -23,6 +23,14 @@ struct CompressedBlock {
   Bytes data;
 };
 
+// Ignores progress marks: any write, even a refused checkpoint, causes a new epoch with those.
+size_t HashMapContent(const ClusterMap& map) {
+  pb::MapDelta content = map.ComputeDeltaFrom(ClusterMap());
+  content.clear_epoch();
+  for (pb::NodeInfo& node : *content.mutable_nodes()) node.clear_progress_mark();
+  return std::hash<std::string>()(content.SerializeAsString());
+}
+
 // Compresses the oldest records of `buffer` on a worker thread.
 Task<std::vector<CompressedBlock>> CompressRun(Runtime& runtime, const FeedBuffer& buffer) {
   std::vector<std::vector<FeedChunk>> chunks_by_block;
@@ -135,11 +143,11 @@ Task<Status> FeedArchiver::ReleaseAcknowledgedRecords() {
 Task<Status> FeedArchiver::ArchiveRecords() {
   // Each attempt journals its segments, so idle retries would fill a journal that is not trimmed.
   const FeedBuffer& buffer = shard_.feed_buffer;
-  const std::pair attempt(shard_.map().epoch(), buffer.size_bytes());
+  const std::pair attempt(HashMapContent(shard_.map()), buffer.size_bytes());
   if (std::exchange(last_attempt_, attempt) == attempt && buffer.is_archive_refused() &&
       !buffer.is_journal_trimmable()) {
     co_return MakeError(ErrorCode::kNoSpace, "storage refused the archive at epoch={}",
-                        attempt.first);
+                        shard_.map().epoch());
   }
   CO_ASSIGN_OR_RETURN(const pb::FeedArchiveRun run, co_await WriteRun());
   shard_.runtime.ReachTracePoint("feed.run_written");

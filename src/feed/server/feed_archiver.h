@@ -41,7 +41,7 @@ class FeedArchiver : private SegmentAllocator {
 
   ShardContext shard_;
   Retention retention_;
-  std::pair<Epoch, uint64_t> last_attempt_;  // The epoch and buffer size at ArchiveRecords.
+  std::pair<size_t, uint64_t> last_attempt_;  // The map's hash and buffer size at ArchiveRecords.
   bool has_cursor_changed_ = false;
   Gauge archive_bytes_gauge_;
   Gauge lag_gauge_;
