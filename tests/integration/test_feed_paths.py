@@ -35,6 +35,11 @@ def test_indexing_service_of_the_manual(cluster: Cluster, tmp_path: Path) -> Non
             subprocess.Popen(command, env=environment, stdout=output) as process,
         ):
             try:
+                # `feed list` also has a consumer that only some shards have registered.
+                wait_until(
+                    lambda: cluster.run("feed", "read", "bam-index", check=False).returncode == 0,
+                    "every shard has registered the service",
+                )
                 wait_until(lambda: get_lag(cluster, "bam-index") == 0, "the service is current")
             finally:
                 process.kill()

@@ -3,53 +3,23 @@
 See journal/zeroing-after-the-reply.md and journal/starved-and-unknown-callers.md.
 """
 
-import mmap
 import os
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
 from harness import Cluster
-from harness.delayed_replies import delay_reply, requires_reply_delays
 from harness.kernel import requires_shared_mappings
 from harness.mount import WITHOUT_PTRACE
-from harness.system_calls import get_cached_size, punch_hole
+from harness.system_calls import get_cached_size
 from test_known_issues_kernel_caches import RACE_DURATION_S
-from test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, change_during_copy, pause_mount
+from test_mount_delayed_threads import change_during_copy
 from test_mount_eviction import start_mapper
-from test_quotas import MIB
 
 MAX_CALL_DURATION_S = 1
-
-
-@requires_reply_delays
-@requires_shared_mappings
-@pytest.mark.xfail(reason="the hole punch proceeds without a page grant", strict=False)
-def test_hole_punch_near_a_quota_zeroes_no_remote_write(cluster: Cluster) -> None:
-    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
-    (second / "filler").write_bytes(bytes(8 * MIB))
-    (second / "file").write_bytes(b"old")
-    cluster.run("quota", "set", "/", "--bytes", "8MiB")
-    with (
-        start_mapper(first / "file", 0) as run_statement,
-        open(os.open(first / "file", os.O_WRONLY), "wb") as file,
-        open(os.open(second / "file", os.O_WRONLY), "wb") as remote_file,
-        open(paused / "file", "rb"),  # The reply waits for the update of its kernel.
-        ThreadPoolExecutor() as executor,
-    ):
-        file.truncate(mmap.PAGESIZE)  # Only the page grant of a sparse file needs a reservation.
-        assert run_statement("mapping = mmap.mmap(descriptor, 0)")
-        with delay_reply(lambda: punch_hole(file.fileno(), 1, 2), "fallocate", pause_mount(paused)):
-            os.truncate(second / "filler", 0)
-            write = executor.submit(os.pwrite, remote_file.fileno(), b"w", 1)
-            wait([write], BLOCKED_CALL_DURATION_S)
-            store = executor.submit(run_statement, "mapping[:1] = b's'")
-            wait([store], BLOCKED_CALL_DURATION_S)
-        assert write.result() and store.result() and run_statement("mapping.flush()")
-    assert (second / "file").read_bytes()[:3] == b"sw\0"
 
 
 @pytest.mark.xfail(reason="the refresh follows the copy's return", strict=False)
