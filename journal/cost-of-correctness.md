@@ -61,3 +61,20 @@ The same method. The second run of 7726553 had 10% steal time in the main job, a
 | Stream reads, MiB | 3,114; 3,290; 3,378 | 2,897; 3,539; 3,325 | 1.01 |
 
 The ratios of the main job and of stream writes rose mainly because 7726553 was slower in these runs. The rates are about those of d6abb15.
+
+## At 5d990cd
+
+The same method. The second run of 7726553 and the third of 5d990cd had 6 to 9% steal time, and the others below 2%.
+
+| Through 8 mounts, per second | 7726553 | 5d990cd | Ratio of the medians |
+| --- | --- | --- | --- |
+| Main job, saturated, files | 4,053; 2,792; 4,098 | 1,118; 1,222; 964 | 0.28 |
+| Its CPU time per file, ms | 4.1; 4.7; 3.8 | 15.9; 15.1; 14.8 | 3.6 |
+| Creates in private directories | 15,622; 13,645; 15,055 | 7,144; 7,346; 6,007 | 0.47 |
+| Small reads | 49,102; 52,670; 49,357 | 28,544; 30,156; 21,960 | 0.58 |
+| Creates in a shared directory | 2,871; 2,511; 3,052 | 1,404; 1,552; 1,402 | 0.49 |
+| Appends | 2,360; 2,499; 2,518 | 1,140; 1,493; 1,255 | 0.50 |
+| Stream writes, MiB | 543; 357; 485 | 338; 320; 343 | 0.70 |
+| Stream reads, MiB | 3,261; 3,496; 3,056 | 2,739; 3,290; 3,230 | 0.99 |
+
+The medians are 3 to 21% below those of 5a77f55, with appends losing the most. The two commits did not run side by side.
