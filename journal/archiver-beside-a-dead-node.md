@@ -8,4 +8,4 @@
 **Cause, from metrics and reading.** The archiver's stream resends to the dead node's group, because every other group has a node that refused.
 The attempt never ends, so the archive does not count as refused.
 
-No fix was tried, and there is no test: the reproduction takes about 3 minutes.
+No fix was tried. The expected failure is the long scenario in `test_known_issues_archiver.py`.

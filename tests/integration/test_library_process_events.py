@@ -101,6 +101,13 @@ class Report:
 report = Report()
 """
 
+OBJECT_LIST_PROGRAM = """
+import epochfs, gc, sys, threading, time
+file = epochfs.Client(sys.argv[1]).open("/object-list", "w")
+file.write("text")
+threading.Thread(target=lambda _: time.sleep(60), args=[gc.get_objects()], daemon=True).start()
+"""
+
 
 @pytest.fixture
 def client(shared_cluster: Cluster) -> Iterator[Client]:
@@ -155,6 +162,15 @@ def test_earlier_exit_handler_can_write(shared_cluster: Cluster, client: Client)
 def test_destructor_of_a_global_object_can_write(shared_cluster: Cluster, client: Client) -> None:
     run_python(DESTRUCTOR_PROGRAM, shared_cluster)
     with client.open("/destructor") as file:
+        assert file.read() == "text"
+
+
+@pytest.mark.xfail(reason="the list keeps the exit handler alive", raises=AssertionError)
+def test_exit_flushes_while_a_thread_holds_every_object(
+    shared_cluster: Cluster, client: Client
+) -> None:
+    run_python(OBJECT_LIST_PROGRAM, shared_cluster)
+    with client.open("/object-list") as file:
         assert file.read() == "text"
 
 
