@@ -1,11 +1,19 @@
-"""An open limit of `map restore`. See journal/mirror-of-an-earlier-restore.md."""
+"""Open limits of `map restore`. See journal/mirror-of-an-earlier-restore.md."""
+
+import re
+import shutil
 
 import pytest
 
 from checker.faults import has_problem
 from harness import Cluster, wait_until
 from stored_cluster import ETCD_KEY_RANGE, call_etcd, kill_all_but_etcd
-from test_cluster_identity import MINIMAL_CLUSTER_OPTIONS
+from test_cluster_identity import (
+    MINIMAL_CLUSTER_OPTIONS,
+    erase_etcd,
+    restart_all,
+    start_until_halted,
+)
 
 
 @pytest.mark.xfail(reason="both restores have one base", raises=AssertionError, strict=False)
@@ -43,3 +51,28 @@ def test_node_that_joined_only_the_first_of_two_restores_causes_no_halt(
         "storage-0 has accepted or refused the second restore",
     )
     assert not has_problem(cluster, "etcd_state_lost")
+
+
+@pytest.mark.xfail(reason="a restore adds to its copy's epoch", raises=AssertionError, strict=False)
+def test_forced_restore_of_a_backup_from_before_two_restores_advances_the_epoch(
+    unstarted_cluster: Cluster,
+) -> None:
+    """See journal/backup-from-before-two-restores.md."""
+
+    def restore_map(*arguments: str) -> int:
+        start_until_halted(cluster)
+        output = cluster.run("map", "restore", *arguments).stdout
+        return int(re.findall(r"at epoch (\d+)", output)[0])
+
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    backup_path = cluster.directory / "map.backup"
+    cluster.run("map", "backup", backup_path)
+    for _ in range(2):
+        erase_etcd(cluster)
+        last_epoch = restore_map()
+        restart_all(cluster)
+    erase_etcd(cluster)
+    for node in cluster.list_nodes("storage"):
+        shutil.rmtree(node.data_directory / "map-backup")
+    assert restore_map(str(backup_path), "--force") > last_epoch

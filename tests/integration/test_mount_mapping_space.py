@@ -113,13 +113,21 @@ def test_page_reads_of_a_writable_file_succeed_on_a_full_pool(unstarted_cluster:
             assert subprocess.check_output(command) == content
 
 
-def test_loaded_pages_stay_usable_after_utime_on_a_full_pool(unstarted_cluster: Cluster) -> None:
+@pytest.mark.parametrize(
+    "has_store",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the writeback ends the grant"))],
+)
+def test_loaded_pages_stay_usable_after_utime_on_a_full_pool(
+    unstarted_cluster: Cluster, has_store: bool
+) -> None:
     cluster = unstarted_cluster
     cluster.start_all("--storage-nodes", 3, "--storage-quota", "128MiB")
     path = cluster.mount() / "file"
     path.write_bytes(b"a" * MIB)
     with start_mapper(path, 0) as run_statement:
         assert run_statement("mapping = mmap.mmap(descriptor, 0); content = mapping[:]")
+        if has_store:
+            assert run_statement("mapping[0] = content[0]")
         cluster.run("pool", "set-quota", "data", "1MiB")
         wait_until(lambda: os.statvfs(path.parent).f_bavail == 0, "the shard reports no free space")
         os.utime(path, ns=(1, 2))
