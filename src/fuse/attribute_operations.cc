@@ -206,28 +206,6 @@ Task<Status> TruncateFile(Request& request, KernelNode node, const pb::Attribute
   co_return {};
 }
 
-// The kernel restarts a call only once. If the directory of its second attempt has been removed
-// too, the mount resolves the thread's last name again. Fails with kStale if another type has that
-// name.
-Task<Status> ChangeSuccessorDirectory(Request& request, const pb::AttributeChanges& changes) {
-  Client& client = request.client();
-  const InodeId parent = request.thread().found_directory_parent;
-  const std::string name = request.thread().found_directory_name;
-  while (!request.is_answered()) {
-    auto entry = co_await client.Lookup(request.caller(), parent, name);
-    if (HasErrorCode(entry, ErrorCode::kStale)) entry.error().code = ErrorCode::kNotFound;
-    CO_RETURN_IF_ERROR(entry);
-    if (!S_ISDIR(entry->mode())) break;
-    const InodeId inode{entry->inode()};
-    const auto result = co_await client.SetAttributes(request.caller(), inode, changes);
-    if (HasErrorCode(result, ErrorCode::kStale)) continue;
-    CO_RETURN_IF_ERROR(result);
-    if (changes.has_mode()) request.mount().kernel_acls.InvalidateAcls(inode);
-    co_return {};
-  }
-  co_return MakeError(ErrorCode::kStale, "name={:?} is no longer a directory", name);
-}
-
 // A shard keeps only a regular file after its last name. The attributes of any other type remain in
 // this mount, and the kernel has checked the caller's rights. A call by path restarts instead.
 Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
@@ -237,18 +215,10 @@ Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
   if (!HasErrorCode(result, ErrorCode::kStale)) co_return result;
   const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
   std::optional<pb::Attributes> attributes = mount.reported_attributes.Find(inode);
-  if (!attributes || S_ISREG(attributes->mode())) co_return result;
-  const ThreadRecord& thread = request.thread();
-  if (IsChangeByDescriptor(call)) {
-    ApplyAttributeChanges(request.caller(), changes,
-                          std::max(mount.runtime.GetWallTimeNs(), attributes->ctime_ns() + 1),
-                          *attributes);
-  } else {
-    if (!thread.IsRestarted(KernelClock::now()) || thread.found_directory_id != inode)
-      co_return result;
-    if (!co_await IsChangeOfName(request, call, thread.found_directory_name)) co_return result;
-    CO_RETURN_IF_ERROR(co_await ChangeSuccessorDirectory(request, changes));
-  }
+  if (!IsChangeByDescriptor(call) || !attributes || S_ISREG(attributes->mode())) co_return result;
+  ApplyAttributeChanges(request.caller(), changes,
+                        std::max(mount.runtime.GetWallTimeNs(), attributes->ctime_ns() + 1),
+                        *attributes);
   attributes->set_link_count(0);
   co_return *attributes;
 }

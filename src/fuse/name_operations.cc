@@ -121,8 +121,6 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   request.thread().has_looked_up_destination = is_destination;
   request.thread().found_file = node;
   request.thread().found_directory_name = attributes && !is_file ? name : "";
-  request.thread().found_directory_id = InodeId{attributes && !is_file ? attributes->inode() : 0};
-  request.thread().found_directory_parent = parent.inode();
   if (is_file || !attributes)
     request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
   if (is_destination) {

@@ -47,17 +47,6 @@ constexpr auto kPathCalls = std::to_array<PathCall>({
 #endif
 });
 
-constexpr auto kAttributeChanges = std::to_array<PathCall>({
-    {SYS_fchmodat, Effect::kLookUp, 1},
-    {SYS_fchownat, Effect::kLookUp, 1},
-    {SYS_utimensat, Effect::kLookUp, 1},
-#ifdef SYS_chmod
-    {SYS_chmod, Effect::kLookUp, 0},
-    {SYS_chown, Effect::kLookUp, 0},
-    {SYS_lchown, Effect::kLookUp, 0},
-#endif
-});
-
 const PathCall* FindPathCall(const SystemCall& call) {
   const auto* path_call = std::ranges::find(kPathCalls, call.number, &PathCall::number);
   return path_call == kPathCalls.end() ? nullptr : path_call;
@@ -151,15 +140,6 @@ Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, Sy
   for (const std::filesystem::path& path : *paths)
     names.insert(names.end(), path.begin(), path.end());
   co_return names;
-}
-
-Task<bool> IsChangeOfName(Request& request, SystemCall call, std::string name) {
-  const auto* change = std::ranges::find(kAttributeChanges, call.number, &PathCall::number);
-  if (change == kAttributeChanges.end()) co_return false;
-  const auto paths = co_await ReadPaths(request, *change, call, kRequiredPathReadTimeout);
-  if (!paths) co_return false;
-  const std::filesystem::path& path = paths->front();
-  co_return (path.has_filename() ? path : path.parent_path()).filename() == name;
 }
 
 Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call) {

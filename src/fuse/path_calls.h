@@ -20,9 +20,6 @@ bool MayCreateFile(const SystemCall& call);
 // not be read, and nullopt after a timeout.
 Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call);
 
-// Returns whether `call` changes attributes by a path whose last component is `name`.
-Task<bool> IsChangeOfName(Request& request, SystemCall call, std::string name);
-
 // Returns false only if `call` certainly follows no "..".
 Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call);
 

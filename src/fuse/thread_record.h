@@ -82,10 +82,8 @@ class ThreadRecord {
   bool has_restarted_since_open = false;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.
-  InodeId found_directory_id{};
-  InodeId found_directory_parent{};
-  bool has_found_symlink = false;   // In its last lookup that found no directory.
-  uint64_t page_watch_version = 0;  // At the last read.
+  bool has_found_symlink = false;                   // In its last lookup that found no directory.
+  uint64_t page_watch_version = 0;                  // At the last read.
   uint64_t page_read_count = 0;
   KernelNode outdated_ancestor = 0;        // See DirectoryMover::CheckRenameAncestors.
   KernelNode found_file = 0;               // In its last lookup.
