@@ -3,4 +3,5 @@
 **Found by** the checker, in one of two runs of `test_running_client_evicted` on the code of f7433cc. It concerned one rarely changed file,
 in a run of 46,371 calls and 20 evictions of running mounts.
 
-The cause is unknown, and so is whether it is in the mount or in the checker. No fix was tried.
+One `SEEK_END` on an evicted mount returned 2^62 for a file of 27,000 bytes. It probably overlapped the eviction, and read the size that
+the mount gives the kernel for an evicted descriptor. That cause is not confirmed, and no fix was tried.
