@@ -1,7 +1,16 @@
-# A history beside repeated evictions was not linearizable (open)
+# `SEEK_END` returned 2^62 beside an eviction
 
-**Found by** the checker, in one of two runs of `test_running_client_evicted` on the code of f7433cc. It concerned one rarely changed file,
-in a run of 46,371 calls and 20 evictions of running mounts.
+**Found by** the checker, in `test_running_client_evicted`: one `SEEK_END` of 46,371 calls returned 2^62 for a file of 27,000 bytes.
+A run of `test_random_faults` failed on the same key, but its history was not kept.
 
-One `SEEK_END` on an evicted mount returned 2^62 for a file of 27,000 bytes. It probably overlapped the eviction, and read the size that
-the mount gives the kernel for an evicted descriptor. That cause is not confirmed, and no fix was tried.
+**Cause.** `lseek` returns the kernel's cached size, which the mount raises to 2^62 for an evicted descriptor
+(see evicted-descriptor-end-of-file.md). The mount checked for an eviction only when the getattr arrived. The request then waited
+for the rejoining and was answered. The raise could also overtake a thread that had its reply but had not run yet.
+
+**Fix.** The handle is checked directly before the reply. Both ways to the evicted size, the notification and the reply to a permission
+check, first wait until the last seeking thread has used its reply. The lock probe, which can prove that, now works on an evicted node too.
+
+**Test.** `test_mount_eviction_seeks.py`. Its three cases failed before.
+
+**Cost.** The reply to a seek is no longer written by another thread. The evicted size comes about 10 ms later if the last seeking thread is busy,
+and up to 5 s later if neither `/proc` nor the probe gives a proof.

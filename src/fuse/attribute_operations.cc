@@ -18,10 +18,8 @@ constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
 // After this time, a stat whose path is still unread also fetches the directory's times.
 constexpr Duration kTimesFetchDelay = 20ms;
 
-// Returns false if the kernel no longer waits.
-Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
-                               const pb::Attributes& attributes) {
-  co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
+// Call after KernelSizes::PrepareAttributesReply. Returns false if the kernel no longer waits.
+bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {
   request.mount().page_cache.RecordSizeReply(node.inode(), attributes.size(), request.thread_id());
   request.mount().reported_attributes.Record(attributes);
   struct stat values = ToStat(attributes);
@@ -29,7 +27,26 @@ Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
     values.st_blksize = kContendedDirectoryIoSize;
   if (request.is_mutation() && !request.is_answered())
     request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
-  co_return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
+  return request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
+}
+
+Task<bool> ReplyWithAttributes(Request& request, KernelNode node,
+                               const pb::Attributes& attributes) {
+  co_await request.mount().kernel_sizes.PrepareAttributesReply(node, attributes.size());
+  co_return SendAttributes(request, node, attributes);
+}
+
+// lseek returns the cached size, which an eviction during any earlier wait has made wrong.
+Task<Status> ReplyToGetattr(Request& request, KernelNode node, const pb::Attributes& attributes,
+                            std::optional<FileHandle> seeking_file) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  co_await kernel_sizes.PrepareAttributesReply(node, attributes.size());
+  if (seeking_file) {
+    CO_RETURN_IF_ERROR(request.client().GetInodeId(*seeking_file));
+    kernel_sizes.RecordSeekingThread(node, request.thread_id());
+  }
+  SendAttributes(request, node, attributes);
+  co_return {};
 }
 
 // Runs before the attributes of `directory` are read, and returns the freshness that they need.
@@ -97,22 +114,25 @@ Task<bool> TryReplyToEvictedPermissionCheck(Request& request, KernelNode node,
   const FileNodes& file_nodes = request.mount().file_nodes;
   if (file_nodes.CheckNotEvicted(node)) co_return false;
   const Result<SystemCall> call = co_await ReadSystemCall(request, node.inode());
-  if (!call || !IsPermissionCheck(*call) || file_nodes.CheckNotEvicted(node)) co_return false;
+  if (!call || !IsPermissionCheck(*call)) co_return false;
+  co_await request.mount().kernel_sizes.WaitForSeekingThread(node);
+  if (file_nodes.CheckNotEvicted(node)) co_return false;
   struct stat values = ToStat(attributes);
   values.st_size = KernelSizes::kEvictedSize;
   request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
   co_return true;
 }
 
-Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool is_seek) {
+Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node,
+                                        std::optional<FileHandle> seeking_file) {
   const auto attributes = co_await ReadAttributes(request, node);
   if (attributes && co_await TryReplyToEvictedPermissionCheck(request, node, *attributes))
     co_return {};
   if (attributes) {
-    co_await (is_seek ? PrepareSeekReply(request, node, attributes->size())
-                      : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));
-    co_await ReplyWithAttributes(request, node, *attributes);
-    co_return {};
+    co_await (seeking_file
+                  ? PrepareSeekReply(request, node, attributes->size())
+                  : request.mount().kernel_sizes.PrepareStatReply(node, attributes->size()));
+    co_return co_await ReplyToGetattr(request, node, *attributes, seeking_file);
   }
   // An eviction deletes the unlinked files, whose last reported size may be outdated.
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
@@ -121,16 +141,19 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node, bool 
     co_return std::unexpected(attributes.error());
   }
   last_attributes->set_link_count(0);
-  co_await ReplyWithAttributes(request, node, *last_attributes);
-  co_return {};
+  co_return co_await ReplyToGetattr(request, node, *last_attributes, seeking_file);
 }
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
   CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
-  request.AllowThreadedReply();
-  const bool is_seek = file_info != nullptr;  // stat sends no handle.
-  if (is_seek) CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
-  co_return co_await ReplyWithCurrentAttributes(request, node, is_seek);
+  std::optional<FileHandle> seeking_file;
+  if (file_info == nullptr) {  // stat sends no handle.
+    request.AllowThreadedReply();
+  } else {
+    CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+    seeking_file = FileHandle{file_info->fh};
+  }
+  co_return co_await ReplyWithCurrentAttributes(request, node, seeking_file);
 }
 
 // Before fallocate and copy_file_range, the kernel clears the setuid and setgid bits with the
@@ -232,7 +255,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
   mount.kernel_sizes.RecordLockAcquisition(node);
   if (IsSetIdRemovalByWriter(request, node.inode(), changes)) {
     CO_RETURN_IF_ERROR(co_await ClearSetIdBits(mount.client, node.inode()));
-    co_return co_await ReplyWithCurrentAttributes(request, node, /*is_seek=*/false);
+    co_return co_await ReplyWithCurrentAttributes(request, node, /*seeking_file=*/std::nullopt);
   }
   if (changes.has_size()) {
     // A mode here only removes set-ID bits. The shard does that too, without needing owner rights.
@@ -291,9 +314,9 @@ Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, s
 // A `value` of nullopt removes the attribute.
 Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
                          std::optional<std::string> value, int flags) {
+  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));  // The lock probe needs this for any node.
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   const InodeId inode = node.inode();
-  CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   MountState& mount = request.mount();
   request.RefreshCaller();
   // The kernel removes the capabilities with the credentials of a caller who changes the content or

@@ -229,6 +229,20 @@ Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
   co_await WaitForNotifications(node, kWorkerDeadlockTimeout);  // lseek locks no page.
 }
 
+void KernelSizes::RecordSeekingThread(KernelNode node, pid_t thread_id) {
+  if (OpenNode* state = FindNode(node))
+    state->seek_reply = std::make_shared<ChangeReply>(thread_id, /*holds_inode_lock=*/true);
+}
+
+// The thread reads the cached size after it has dropped the pages of an outdated one.
+Task<> KernelSizes::WaitForSeekingThread(KernelNode node) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || !state->seek_reply) co_return;
+  const std::shared_ptr<ChangeReply> reply = state->seek_reply;
+  co_await reply->WaitForStage(runtime_, ChangeReply::Stage::kPagesZeroed,
+                               [&] { StartLockProbe(node, reply); });
+}
+
 bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
   const OpenNode* state = FindNode(node);
   return state != nullptr && state->sizes.possible.HasValueAbove(size);
@@ -388,6 +402,7 @@ Task<> KernelSizes::RaiseToEvictedSize(KernelNode node) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
   co_await DropAllPages(node);
+  co_await WaitForSeekingThread(node);
   if (!state.is_evicted) co_return;
   state.padding_offsets.clear();
   co_await RaiseSize(node, kEvictedSize);

@@ -91,6 +91,9 @@ class KernelSizes {
   Task<> PrepareStatReply(KernelNode node, uint64_t size);
   // Call before it for the getattr of lseek, which then returns the cached size.
   Task<> PrepareSeekReply(KernelNode node, uint64_t size);
+  // Call directly before that reply, and the second before the kernel is told kEvictedSize.
+  void RecordSeekingThread(KernelNode node, pid_t thread_id);
+  Task<> WaitForSeekingThread(KernelNode node);
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
   // Returns the last size that the kernel was told for an open node.
@@ -150,6 +153,7 @@ class KernelSizes {
     PendingOperations delayed_replies;   // Those in PrepareChangeReply.
     uint64_t operation_count = 0;        // The last key of those two.
     Semaphore drop_mutex{1};             // A locked page then blocks only one worker.
+    std::shared_ptr<ChangeReply> seek_reply;  // The last one.
     bool is_evicted = false;
     bool has_read_pages = false;
     absl::btree_set<uint64_t> padding_offsets;
