@@ -34,8 +34,11 @@ constexpr Duration kMembershipChangeTimeout = 10s;
 // etcd refuses to join if the membership changes between its addition and its start, so members
 // join one at a time. This key names the latest one to begin, as "<previous id> <peer URL>".
 constexpr const char* kJoinLockKey = "member-join-lock";
-// Limits the wait for a lock holder that has failed.
+// The holder appends this to the value after a failed attempt, if another member is waiting.
+constexpr const char* kJoinLockReleaseSuffix = " released";
+// Limits the wait for a lock holder that has failed. Each write of the key restarts it.
 constexpr Duration kJoinLockTimeout = 20s;
+constexpr Duration kJoinLockRenewalInterval = 5s;
 constexpr Duration kMaxWaitForFollowers = 10s;
 constexpr Duration kMaxWaitForElection = 15s;
 // A member does not answer for up to this long while it executes etcd.
@@ -303,9 +306,10 @@ class MemberAdmission {
         co_return InitialCluster{"new", ListPeerUrls(etcd_nodes_), token_.value_or(0)};
       }
       was_bootstrap_allowed = is_bootstrap_allowed;
+      const bool is_peer_waiting = std::ranges::any_of(peers, &PeerState::has_no_data);
       for (const PeerState& peer : peers) {
         if (!IsReplacementRequired(peer)) continue;
-        const Result<InitialCluster> joined = co_await ReplaceMember(peer.node);
+        const Result<InitialCluster> joined = co_await ReplaceMember(peer.node, is_peer_waiting);
         if (joined) co_return joined;
         if (joined.error().code == ErrorCode::kBusy) break;
         LOG(kWarning, "replacement through {} failed: {}", peer.node->name, joined.error().message);
@@ -389,8 +393,27 @@ class MemberAdmission {
                       }));
   }
 
+  // Fails with kVersionMismatch unless the lock key still has `lock_revision_`.
+  Task<Status> WriteJoinLock(const NodeConfig* node, std::string value) {
+    const auto store = CreateEtcdStore(runtime_, network_, {node->address});
+    const ConsensusStore::Transaction transaction{.guard_key = kJoinLockKey,
+                                                  .guard_revision = lock_revision_,
+                                                  .puts = {{kJoinLockKey, value}}};
+    const TimePoint start_time = runtime_.GetTime();
+    CO_ASSIGN_OR_RETURN(lock_revision_, co_await store->Commit(transaction));
+    lock_value_ = std::move(value);
+    lock_revision_time_ = start_time;
+    co_return {};
+  }
+
+  // Precedes each step of a join, so that the lock does not time out during the step.
+  Task<Status> RenewJoinLock(const NodeConfig* node) {
+    if (runtime_.GetTime() - lock_revision_time_ < kJoinLockRenewalInterval) co_return {};
+    co_return co_await WriteJoinLock(node, lock_value_);
+  }
+
   // Returns the state of `node` as of the acquisition. Fails with kBusy while another member joins.
-  Task<Result<PeerState>> AcquireJoinLock(const NodeConfig* node) {
+  Task<Result<PeerState>> AcquireJoinLock(const NodeConfig* node, bool is_peer_waiting) {
     const auto store = CreateEtcdStore(runtime_, network_, {node->address});
     const std::string key = kJoinLockKey;
     CO_ASSIGN_OR_RETURN(const auto entries,
@@ -400,21 +423,30 @@ class MemberAdmission {
     if (peer.members.empty()) co_return MakeError(ErrorCode::kUnavailable, "no member list");
     const auto [previous_id, holder_url] =
         std::pair<std::string, std::string>(absl::StrSplit(lock.value, ' '));
-    // A member that fails after each acquisition must not extend the deadline.
-    if (std::exchange(lock_holder_url_, holder_url) != holder_url) {
-      lock_deadline_ = runtime_.GetTime() + kJoinLockTimeout;
+    if (std::exchange(lock_revision_, lock.revision) != lock.revision) {
+      lock_revision_time_ = runtime_.GetTime();
     }
     const bool has_holder_joined = std::ranges::any_of(peer.members, [&](const Member& member) {
       return member.peer_url == holder_url && member.has_run &&
              std::to_string(member.id) != previous_id;
     });
-    if (!has_holder_joined && holder_url != peer_url_ && runtime_.GetTime() < lock_deadline_) {
-      co_return MakeError(ErrorCode::kBusy, "{} is joining", holder_url);
+    if (!entries.empty() && !has_holder_joined &&
+        runtime_.GetTime() - lock_revision_time_ < kJoinLockTimeout) {
+      const bool is_released = lock.value.ends_with(kJoinLockReleaseSuffix);
+      if (holder_url != peer_url_ && !is_released) {
+        co_return MakeError(ErrorCode::kBusy, "{} is joining", holder_url);
+      }
+      // A member that fails after each acquisition must not starve the others.
+      if (holder_url == peer_url_ && is_peer_waiting) {
+        if (!is_released) {
+          CO_RETURN_IF_ERROR(co_await WriteJoinLock(node, lock.value + kJoinLockReleaseSuffix));
+        }
+        co_return MakeError(ErrorCode::kBusy, "the join lock is released to another member");
+      }
     }
     const Member* const member = FindOwnMember(peer);
     const std::string value = fmt::format("{} {}", member == nullptr ? 0 : member->id, peer_url_);
-    CO_RETURN_IF_ERROR(co_await store->Commit(
-        {.guard_key = key, .guard_revision = lock.revision, .puts = {{key, value}}}));
+    CO_RETURN_IF_ERROR(co_await WriteJoinLock(node, value));
     co_return peer;
   }
 
@@ -438,8 +470,8 @@ class MemberAdmission {
     }
   }
 
-  Task<Result<InitialCluster>> ReplaceMember(const NodeConfig* node) {
-    CO_ASSIGN_OR_RETURN(const PeerState peer, co_await AcquireJoinLock(node));
+  Task<Result<InitialCluster>> ReplaceMember(const NodeConfig* node, bool is_peer_waiting) {
+    CO_ASSIGN_OR_RETURN(const PeerState peer, co_await AcquireJoinLock(node, is_peer_waiting));
     for (const Member& member : peer.members) {
       // A member that has moved to another address keeps its name.
       const bool is_own = member.peer_url == peer_url_ || member.name == node_.name;
@@ -449,13 +481,16 @@ class MemberAdmission {
         if (client_.FindNode(member) != nullptr) continue;
         if (!co_await client_.HasStalePeerUrl(member)) continue;
       }
+      CO_RETURN_IF_ERROR(co_await RenewJoinLock(node));
       const Json removal = {{"ID", std::to_string(member.id)}};
       CO_RETURN_IF_ERROR(co_await client_.SendRequest(peer.node->address,
                                                       "/v3/cluster/member/remove", removal.dump()));
       LOG(kInfo, "removed the previous etcd member_id={:x} of {}", member.id, member.name);
     }
+    CO_RETURN_IF_ERROR(co_await RenewJoinLock(node));
     // A later update could fall between this member's addition and its start.
     CO_RETURN_IF_ERROR(co_await client_.ReconcileMembers(*peer.node));
+    CO_RETURN_IF_ERROR(co_await RenewJoinLock(node));
     const Json addition = {{"peerURLs", Json::array({peer_url_})}};
     CO_ASSIGN_OR_RETURN(const std::string body,
                         co_await client_.SendRequest(peer.node->address, "/v3/cluster/member/add",
@@ -469,6 +504,10 @@ class MemberAdmission {
       cluster.peer_urls.push_back(member.peer_url);
     }
     co_await WaitForFollowers(cluster, response.value("/member/ID"_json_pointer, ""));
+    // Other errors do not prevent the start, because the quorum may now need this member.
+    const Status renewal = co_await RenewJoinLock(node);
+    if (HasErrorCode(renewal, ErrorCode::kVersionMismatch))
+      co_return std::unexpected(renewal.error());
     co_return cluster;
   }
 
@@ -481,8 +520,9 @@ class MemberAdmission {
   const uint64_t nonce_ = runtime_.GetRandom(kGaugeModulus);
   std::optional<uint64_t> token_;
   std::map<const NodeConfig*, TimePoint> answer_times_;  // Of each peer's latest answer.
-  std::string lock_holder_url_;
-  TimePoint lock_deadline_ = runtime_.GetTime();  // Passed while the lock key is absent.
+  int64_t lock_revision_ = 0;     // The latest that this member has read or written.
+  TimePoint lock_revision_time_;  // When it first read, or began to write, that revision.
+  std::string lock_value_;        // Of this member's latest write.
 };
 
 }  // namespace
