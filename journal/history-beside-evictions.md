@@ -10,7 +10,7 @@ for the rejoining and was answered. The raise could also overtake a thread that 
 **Fix.** The handle is checked directly before the reply. Both ways to the evicted size, the notification and the reply to a permission
 check, first wait until the last seeking thread has used its reply. The lock probe, which can prove that, now works on an evicted node too.
 
-**Test.** `test_mount_eviction_seeks.py`. Its three cases failed before.
+**Test.** `test_mount_eviction_caches.py`. Its three cases with a seek failed before.
 
 **Cost.** The reply to a seek is no longer written by another thread. The evicted size comes about 10 ms later if the last seeking thread is busy,
 and up to 5 s later if neither `/proc` nor the probe gives a proof.

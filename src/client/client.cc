@@ -88,7 +88,7 @@ bool Client::HasReadGrant(const pb::Attributes& attributes) {
          supervisor_->instance().namespace_reader().HasAttributesGrant(attributes);
 }
 
-void Client::SetEvictionHandler(std::function<void()> handler) {
+void Client::SetEvictionHandler(std::function<void(std::shared_ptr<void>)> handler) {
   supervisor_->options().on_eviction = std::move(handler);
 }
 

@@ -46,7 +46,8 @@ class Client {
   // Client itself does not apply them; see paths.h.
   const PathProtections& path_protections() const;
   // `handler`, which may be null, runs at each eviction, once all open files have become unusable.
-  void SetEvictionHandler(std::function<void()> handler);
+  // The client confirms that its caches are dropped once no copy of `guard` is left.
+  void SetEvictionHandler(std::function<void(std::shared_ptr<void> guard)> handler);
 
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name,

@@ -61,9 +61,9 @@ struct ClientOptions {
   std::string mount_point;                 // Shown by `client list`; empty for a library client.
   uint64_t data_cache_bytes = 512 * kMiB;  // Allocated lazily. Also bounds the readahead.
   size_t max_grant_count = 65536;          // Above it, the least recently used are released.
-  std::function<void()> on_eviction;       // See Client::SetEvictionHandler.
-  std::function<void(InodeId)> on_read_release;  // See Client::SetReadReleaseHandler.
-  std::function<bool()> has_queued_requests;     // See Client::SetRequestQueueProbe.
+  std::function<void(std::shared_ptr<void>)> on_eviction;  // See Client::SetEvictionHandler.
+  std::function<void(InodeId)> on_read_release;            // See Client::SetReadReleaseHandler.
+  std::function<bool()> has_queued_requests;               // See Client::SetRequestQueueProbe.
   DirectoryObserver* directory_observer = nullptr;
   KernelCacheObserver* kernel_cache_observer = nullptr;  // Needs a mount_point.
   PageReleaseHandler release_pages;                      // See Client::SetPageReleaseHandler.

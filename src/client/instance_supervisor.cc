@@ -21,7 +21,9 @@ std::unexpected<Error> MakeOtherHistoryError() {
 }
 
 // Best effort: without it, the shard waits until the lease expires.
-Task<> SendConfirmation(RpcClient rpc, ShardId shard_id, Address address) {
+Task<> SendConfirmation(RpcClient rpc, ShardId shard_id, Address address,
+                        std::shared_ptr<Event> caches_dropped) {
+  co_await caches_dropped->Wait();
   pb::ConfirmEvictionRequest request;
   request.set_shard(ToInteger(shard_id));
   std::ignore = co_await rpc.Call(metadata_methods::kConfirmEviction, address, request);
@@ -134,14 +136,17 @@ Task<> InstanceSupervisor::ReplaceEvictedInstances() {
     kEvictionCount.Increment();
     pool_.runtime().ReachTracePoint("client.evicted");
     CancelOperations();
-    if (options_.on_eviction) options_.on_eviction();
+    const auto caches_dropped = std::make_shared<Event>();
+    std::shared_ptr<void> guard(nullptr, [caches_dropped](void*) { caches_dropped->Set(); });
+    if (options_.on_eviction) options_.on_eviction(guard);
+    guard.reset();
     instance_->ReportEviction();
     if (should_stop) {
       instance_->context().map_follower.SetSuspended(true);
       instance_changed_.NotifyAll();
       co_return;
     }
-    if (!has_other_history) ConfirmEviction();
+    if (!has_other_history) ConfirmEviction(caches_dropped);
     while (true) {
       const Status status = co_await StartInstance();
       if (HasErrorCode(status, ErrorCode::kUnauthenticated)) {
@@ -168,12 +173,13 @@ void InstanceSupervisor::CancelOperations() {
   for (auto& [handle, file] : files_) file.reset();
 }
 
-void InstanceSupervisor::ConfirmEviction() {
+void InstanceSupervisor::ConfirmEviction(const std::shared_ptr<Event>& caches_dropped) {
   const InstanceContext& context = instance_->context();
   for (const ShardId shard_id : instance_->sessions().ListActiveShards()) {
     if (!context.map_follower.map().CheckShardExists(shard_id)) continue;
     const Address& address = context.map_follower.map().FindShard(shard_id)->active().address();
-    if (!address.empty()) confirmations_.Spawn(SendConfirmation(context.rpc, shard_id, address));
+    if (!address.empty())
+      confirmations_.Spawn(SendConfirmation(context.rpc, shard_id, address, caches_dropped));
   }
 }
 

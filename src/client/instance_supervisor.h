@@ -106,7 +106,7 @@ class InstanceSupervisor {
   Task<Status> StartInstance();
   Task<> ReplaceEvictedInstances();
   void CancelOperations();
-  void ConfirmEviction();
+  void ConfirmEviction(const std::shared_ptr<Event>& caches_dropped);
 
   ConnectionPool& pool_;
   ClientOptions options_;

@@ -118,7 +118,8 @@ Task<bool> TryReplyToEvictedPermissionCheck(Request& request, KernelNode node,
   co_await request.mount().kernel_sizes.WaitForSeekingThread(node);
   if (file_nodes.CheckNotEvicted(node)) co_return false;
   struct stat values = ToStat(attributes);
-  values.st_size = KernelSizes::kEvictedSize;
+  if (request.mount().kernel_sizes.NeedsEvictedSize(node))
+    values.st_size = KernelSizes::kEvictedSize;
   request.Reply(fuse_reply_attr, &values, /*attr_timeout=*/0.0);
   co_return true;
 }

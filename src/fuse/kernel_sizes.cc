@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "fuse/caller.h"
+#include "fuse/open_flags.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -20,8 +21,6 @@ constexpr Duration kMinPageReadLockDuration = 50ms;
 // For a refresh whose getattr may wait for the page of the calling read.
 constexpr Duration kPageReadRefreshTimeout = 1s;
 
-bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
-
 }  // namespace
 
 // Removes the sizes from before another client's writes. Without a writer, no append has taken one.
@@ -29,6 +28,7 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
                                      int open_flags, pid_t thread_id) {
   OpenNode& state = AcquireNode(node);
   state.opening_threads[file] = thread_id;
+  if (IsReadable(open_flags)) ++state.reader_count;
   if (!IsWritable(open_flags)) co_return;
   // The reply to a copy discards the target's pages with their stores.
   const std::shared_ptr<ChangeReply>& reply = state.sizes.change_reply;
@@ -47,15 +47,21 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
 
 void KernelSizes::RecordClose(KernelNode node, FileHandle file, int open_flags) {
   open_nodes_.at(node.id).opening_threads.erase(file);
+  if (IsReadable(open_flags)) --open_nodes_.at(node.id).reader_count;
   if (IsWritable(open_flags)) --open_nodes_.at(node.id).writer_count;
   ReleaseNode(node);
 }
 
-void KernelSizes::SetEvicted(KernelNode node, bool is_evicted) {
+void KernelSizes::SetEvicted(KernelNode node, bool is_evicted, std::shared_ptr<void> guard) {
   OpenNode* state = FindNode(node);
   if (state == nullptr || std::exchange(state->is_evicted, is_evicted) || !is_evicted) return;
   state->sizes.may_have_evicted_size = true;
-  if (!is_stopped_) notifications_.Spawn(RaiseToEvictedSize(node));
+  if (!is_stopped_) notifications_.Spawn(RaiseToEvictedSize(node, std::move(guard)));
+}
+
+bool KernelSizes::NeedsEvictedSize(KernelNode node) {
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && state->is_evicted && state->reader_count > 0;
 }
 
 Task<bool> KernelSizes::MayHaveEvictedSize(KernelNode node) {
@@ -398,12 +404,13 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
 }
 
 // The drop waits for the page reads in progress, and no later one succeeds.
-Task<> KernelSizes::RaiseToEvictedSize(KernelNode node) {
+Task<> KernelSizes::RaiseToEvictedSize(KernelNode node, std::shared_ptr<void> guard) {
+  const absl::Cleanup release_guard = [&] { guard.reset(); };
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
   co_await DropAllPages(node);
   co_await WaitForSeekingThread(node);
-  if (!state.is_evicted) co_return;
+  if (!NeedsEvictedSize(node)) co_return;
   state.padding_offsets.clear();
   co_await RaiseSize(node, kEvictedSize);
 }

@@ -42,8 +42,11 @@ class KernelSizes {
   Task<> PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size, int open_flags,
                           pid_t thread_id);
   void RecordClose(KernelNode node, FileHandle file, int open_flags);
-  // Call whenever the result of FileNodes::CheckNotEvicted may have changed.
-  void SetEvicted(KernelNode node, bool is_evicted);
+  // Call whenever the result of FileNodes::CheckNotEvicted may have changed. Keeps `guard` until
+  // the kernel no longer answers from the node's cached pages and size.
+  void SetEvicted(KernelNode node, bool is_evicted, std::shared_ptr<void> guard = nullptr);
+  // Only a reader needs kEvictedSize, at which RLIMIT_FSIZE gives an appender SIGXFSZ.
+  bool NeedsEvictedSize(KernelNode node);
   // If the first returns true for a reopened node, refresh its size and then call the second.
   Task<bool> MayHaveEvictedSize(KernelNode node);
   void RecordRestoredSize(KernelNode node);
@@ -137,6 +140,7 @@ class KernelSizes {
     }
 
     uint32_t open_count = 0;
+    uint32_t reader_count = 0;
     uint32_t writer_count = 0;
     absl::btree_map<FileHandle, pid_t> opening_threads;
     uint32_t held_read_count = 0;  // The page reads that wait for RefreshSize.
@@ -169,7 +173,7 @@ class KernelSizes {
   void StartRaise(KernelNode node, uint64_t size, bool should_drop_pages);
   Task<> SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
                    std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent);
-  Task<> RaiseToEvictedSize(KernelNode node);
+  Task<> RaiseToEvictedSize(KernelNode node, std::shared_ptr<void> guard);
   Task<> DropAllPages(KernelNode node);
   Task<> RaiseSize(KernelNode node, uint64_t size);
   Task<> DropPaddedPagesAndRaise(KernelNode node, uint64_t size);

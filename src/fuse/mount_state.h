@@ -34,8 +34,9 @@ struct MountState {
     client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
     client.SetDirectoryObserver(&kernel_acls);
-    client.SetEvictionHandler([this] {
-      for (const KernelNode node : file_nodes.RecordEviction()) kernel_sizes.SetEvicted(node, true);
+    client.SetEvictionHandler([this](const std::shared_ptr<void>& guard) {
+      for (const KernelNode node : file_nodes.RecordEviction())
+        kernel_sizes.SetEvicted(node, true, guard);
       page_cache.RecordEviction();
       kernel_cache_updater.RecordEviction();
     });

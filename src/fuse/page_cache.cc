@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "fuse/caller.h"
+#include "fuse/open_flags.h"
 #include "fuse/tail_restorer.h"
 #include "fuse/watched_file.h"
 #include "map/map_follower.h"
@@ -32,8 +33,6 @@ using ContentVersion = std::pair<uint64_t, int64_t>;  // With the mtime of uncom
 ContentVersion GetContentVersion(const pb::Attributes& attributes) {
   return {attributes.content_version(), attributes.mtime_ns()};
 }
-
-bool IsReadable(int open_flags) { return (open_flags & O_ACCMODE) != O_WRONLY; }
 
 // Each record takes a descriptor.
 PageWatch::Limits GetWatchLimits() {

@@ -1,0 +1,135 @@
+"""The kernel's cached size and pages of an evicted descriptor give no wrong answer."""
+
+import errno
+import fcntl
+import os
+import subprocess
+import sys
+import termios
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from threading import Barrier
+
+import pytest
+
+from harness import Cluster, Mount, wait_until
+from harness.delayed_replies import delay_reply, requires_reply_delays
+from harness.waiting import DEFAULT_TIMEOUT_S
+from test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, pause_mount
+from test_mount_eviction import evict_mount, get_errno
+
+CONTENT = b"content"
+THREAD_COUNT = 4
+EVICTION_COUNT = 8
+CACHED_FILE_SIZE = 256 << 20  # Prolongs the drop of its pages.
+LIMITED_APPEND_SCRIPT = """
+import os, resource, sys
+resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, 1 << 40))
+try:
+    os.write(1, b"x")
+except OSError as error:
+    sys.exit(error.errno)
+"""
+
+shows_evicted_size = pytest.mark.xfail(
+    reason="the kernel uses its cached size without a request", raises=AssertionError, strict=False
+)
+
+
+def test_seeks_during_an_eviction_give_the_size_or_eio(cluster: Cluster) -> None:
+    def seek_until_evicted(descriptor: int) -> None:
+        barrier.wait()
+        with pytest.raises(OSError) as error:
+            while True:
+                assert os.lseek(descriptor, 0, os.SEEK_END) == len(CONTENT)
+        assert error.value.errno == errno.EIO
+
+    mount = cluster.mount()
+    paths = [mount / f"file-{index}" for index in range(THREAD_COUNT)]
+    barrier = Barrier(THREAD_COUNT + 1, timeout=DEFAULT_TIMEOUT_S)
+    for path in paths:
+        path.write_bytes(CONTENT)
+    for _ in range(EVICTION_COUNT):
+        with ThreadPoolExecutor(THREAD_COUNT) as executor, ExitStack() as stack:
+            files = [stack.enter_context(open(path, "rb", 0)) for path in paths]
+            seeks = [executor.submit(seek_until_evicted, file.fileno()) for file in files]
+            barrier.wait()
+            evict_mount(cluster, mount)
+            for seek in seeks:
+                seek.result(DEFAULT_TIMEOUT_S)
+
+
+@requires_reply_delays
+@pytest.mark.parametrize("should_check_access", [False, True])
+def test_eviction_does_not_change_the_size_of_an_answered_seek(
+    cluster: Cluster, should_check_access: bool
+) -> None:
+    def seek_to_end() -> int:
+        return os.lseek(file.fileno(), 0, os.SEEK_END)
+
+    def evict_and_check_access() -> None:
+        evict_mount(cluster, mount)
+        if should_check_access:
+            assert os.access(f"/proc/self/fd/{file.fileno()}", os.R_OK)
+
+    mount = cluster.mount()
+    (mount / "file").write_bytes(CONTENT)
+    with open(mount / "file", "rb", 0) as file, ThreadPoolExecutor(1) as executor:
+        with delay_reply(seek_to_end, "fuse_file_llseek", pause_mount(mount)) as seek:
+            eviction = executor.submit(evict_and_check_access)
+            wait([eviction], 2 * BLOCKED_CALL_DURATION_S)
+        eviction.result()
+        assert seek.result() == len(CONTENT)
+
+
+@pytest.mark.parametrize("offset", [CACHED_FILE_SIZE - 1, CACHED_FILE_SIZE])
+def test_change_waits_until_an_evicted_mount_has_dropped_its_cache(
+    cluster: Cluster, offset: int
+) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    with (
+        open(first / "file", "wb", 0) as writer,
+        open(second / "file", "rb", 0) as reader,
+        open(os.devnull, "wb") as sink,
+        open(os.memfd_create("copy"), "r+b", 0) as copy,
+    ):
+        writer.truncate(CACHED_FILE_SIZE)
+        assert os.sendfile(sink.fileno(), reader.fileno(), 0, CACHED_FILE_SIZE) == CACHED_FILE_SIZE
+        instance_ids = wait_until(lambda: cluster.list_instance_ids(second.path), "it is listed")
+        cluster.run("client", "evict", *instance_ids)
+        os.pwrite(writer.fileno(), b"x", offset)
+        error = get_errno(lambda: os.sendfile(copy.fileno(), reader.fileno(), offset, 1))
+        assert error == errno.EIO or os.pread(copy.fileno(), 1, 0) == b"x"
+
+
+def evict_with_updated_kernel(cluster: Cluster, mount: Mount) -> None:
+    """Return once another client's change has waited for the evicted instance."""
+    evict_mount(cluster, mount)
+    with open(cluster.mount() / "file", "ab") as file:
+        file.write(CONTENT)
+
+
+@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=shows_evicted_size)])
+def test_evicted_append_gives_eio_under_a_file_size_limit(cluster: Cluster, mode: str) -> None:
+    mount = cluster.mount()
+    with open(mount / "file", mode, 0) as file:
+        file.write(CONTENT)
+        evict_with_updated_kernel(cluster, mount)
+        assert os.access(f"/proc/self/fd/{file.fileno()}", os.W_OK)
+        process = subprocess.run([sys.executable, "-c", LIMITED_APPEND_SCRIPT], stdout=file)
+        assert process.returncode == errno.EIO
+        with open(f"/proc/self/fd/{file.fileno()}", "ab", 0) as reopened:
+            reopened.write(b"y")
+            assert reopened.tell() == 2 * len(CONTENT) + 1
+    assert (mount / "file").read_bytes() == 2 * CONTENT + b"y"
+
+
+@shows_evicted_size
+def test_evicted_descriptor_reports_no_false_count_of_unread_bytes(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    (mount / "file").write_bytes(CONTENT)
+    with open(mount / "file", "rb", 0) as file:
+        evict_with_updated_kernel(cluster, mount)
+        count = bytearray(4)
+        error = get_errno(lambda: fcntl.ioctl(file, termios.FIONREAD, count))
+        assert error == errno.EIO or int.from_bytes(count, sys.byteorder) == 2 * len(CONTENT)
