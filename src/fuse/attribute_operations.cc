@@ -5,6 +5,7 @@
 #include "fuse/entry_replies.h"
 #include "fuse/operations.h"
 #include "fuse/path_calls.h"
+#include "fuse/restarted_change.h"
 #include "protocol/acl.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
@@ -238,8 +239,12 @@ Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
   auto result = co_await mount.client.SetAttributes(request.caller(), inode, changes);
   if (!HasErrorCode(result, ErrorCode::kStale)) co_return result;
   const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+  if (!IsChangeByDescriptor(call)) {
+    CO_RETURN_IF_ERROR(co_await CheckNameOfDeletedInode(request, inode, call));
+    co_return result;
+  }
   std::optional<pb::Attributes> attributes = mount.reported_attributes.Find(inode);
-  if (!IsChangeByDescriptor(call) || !attributes || S_ISREG(attributes->mode())) co_return result;
+  if (!attributes || S_ISREG(attributes->mode())) co_return result;
   ApplyAttributeChanges(request.caller(), changes,
                         std::max(mount.runtime.GetWallTimeNs(), attributes->ctime_ns() + 1),
                         *attributes);

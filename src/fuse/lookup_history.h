@@ -46,6 +46,7 @@ class LookupHistory {
 
   void RecordFile(KernelNode node) { last_.node_id = node.id; }
 
+  const Lookup& last() const { return last_; }
   const Lookup& previous() const { return previous_; }
 
  private:

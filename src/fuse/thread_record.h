@@ -79,6 +79,7 @@ class ThreadRecord {
   RequestTrace trace;
   std::optional<AppliedCopy> applied_copy;
   std::unique_ptr<CreateConflict> create_conflict;
+  std::optional<size_t> stale_change_hash;  // See restarted_change.h.
   bool has_restarted_since_open = false;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.
