@@ -33,6 +33,11 @@ class KernelAcls final : public DirectoryObserver {
       session_.InvalidateAttributes(entry->second);
   }
 
+  void RecordEviction() {
+    for (const auto& [inode, node_id] : std::exchange(cached_nodes_, {}))
+      session_.InvalidateAttributes(node_id);
+  }
+
  private:
   void HandleGrantRelease(const GrantKey& key) override {
     if (key.capability == pb::CAPABILITY_PERMISSIONS) InvalidateAcls(key.inode_id);

@@ -37,6 +37,7 @@ struct MountState {
     client.SetEvictionHandler([this](const std::shared_ptr<void>& guard) {
       for (const KernelNode node : file_nodes.RecordEviction())
         kernel_sizes.SetEvicted(node, true, guard);
+      kernel_acls.RecordEviction();
       page_cache.RecordEviction();
       kernel_cache_updater.RecordEviction();
     });

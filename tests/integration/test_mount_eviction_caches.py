@@ -1,4 +1,4 @@
-"""The kernel's cached size and pages of an evicted descriptor give no wrong answer."""
+"""The kernel's cached sizes, pages and ACLs from before an eviction give no wrong answer."""
 
 import errno
 import fcntl
@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import termios
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from threading import Barrier
@@ -13,6 +14,7 @@ from threading import Barrier
 import pytest
 
 from harness import Cluster, Mount, wait_until
+from harness.acl import ACCESS_ACL, encode_user_acl
 from harness.delayed_replies import delay_reply, requires_reply_delays
 from harness.waiting import DEFAULT_TIMEOUT_S
 from test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, pause_mount
@@ -22,6 +24,7 @@ CONTENT = b"content"
 THREAD_COUNT = 4
 EVICTION_COUNT = 8
 CACHED_FILE_SIZE = 256 << 20  # Prolongs the drop of its pages.
+CONTENTION_DURATION_S = 1.5  # After a change, a shard grants no caching for less than this.
 LIMITED_APPEND_SCRIPT = """
 import os, resource, sys
 resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, 1 << 40))
@@ -133,3 +136,19 @@ def test_evicted_descriptor_reports_no_false_count_of_unread_bytes(cluster: Clus
         count = bytearray(4)
         error = get_errno(lambda: fcntl.ioctl(file, termios.FIONREAD, count))
         assert error == errno.EIO or int.from_bytes(count, sys.byteorder) == 2 * len(CONTENT)
+
+
+def test_eviction_ends_the_cached_acl_of_a_closed_file(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    old_acl, new_acl = encode_user_acl([1000], 6), encode_user_acl([1001], 6)
+    (first / "file").touch()
+    os.setxattr(first / "file", ACCESS_ACL, old_acl)
+    with ExitStack() as stack:
+        descriptor = os.open(second / "file", os.O_PATH)
+        stack.callback(os.close, descriptor)
+        path = f"/proc/self/fd/{descriptor}"
+        time.sleep(CONTENTION_DURATION_S)
+        assert os.getxattr(path, ACCESS_ACL) == os.getxattr(path, ACCESS_ACL) == old_acl
+        evict_mount(cluster, second)
+        os.setxattr(first / "file", ACCESS_ACL, new_acl)
+        assert os.getxattr(path, ACCESS_ACL) == new_acl
