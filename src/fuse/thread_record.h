@@ -80,6 +80,7 @@ class ThreadRecord {
   std::optional<AppliedCopy> applied_copy;
   std::unique_ptr<CreateConflict> create_conflict;
   std::optional<size_t> stale_change_hash;  // See restarted_change.h.
+  std::optional<InodeId> stale_open_inode;  // Set if its last open found an outdated node.
   bool has_restarted_since_open = false;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import signal
 import subprocess
 import sys
 import termios
@@ -152,3 +153,32 @@ def test_eviction_ends_the_cached_acl_of_a_closed_file(cluster: Cluster) -> None
         evict_mount(cluster, second)
         os.setxattr(first / "file", ACCESS_ACL, new_acl)
         assert os.getxattr(path, ACCESS_ACL) == new_acl
+
+
+@pytest.mark.parametrize("eviction_count", [1, 2])
+def test_open_beside_evictions_gives_no_estale(cluster: Cluster, eviction_count: int) -> None:
+    """A lease holds each attempt of the open between its lookup and its request."""
+
+    def acquire_lease() -> int:
+        descriptor = os.open(mount / "file", os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)  # Ignored by default.
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        return descriptor
+
+    mount = cluster.mount()
+    (cluster.mount() / "file").write_bytes(CONTENT)
+    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+        lease = acquire_lease()
+        opening = executor.submit(get_errno, lambda: os.close(os.open(mount / "file", os.O_WRONLY)))
+        for index in range(eviction_count):
+            wait_until(
+                lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "the open waits"
+            )
+            evict_mount(cluster, mount)
+            previous_lease, lease = lease, acquire_lease()
+            if index == eviction_count - 1:
+                fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+            fcntl.fcntl(previous_lease, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        assert opening.result() == (None if eviction_count == 1 else errno.EIO)
+        assert executor.submit((mount / "file").read_bytes).result() == CONTENT
