@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/quotas/usage_table.h"
 #include "protocol/limits.h"
 #include "protocol/quota_methods.h"
 #include "runtime/for_each.h"
@@ -291,7 +292,9 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   const uint64_t new_quota_id = is_removal ? quota.parent_id() : quota.id();
   TreeAssigner assigner(shard_, is_removal ? quota.id() : quota.parent_id(), new_quota_id);
   CO_ASSIGN_OR_RETURN(const auto root, co_await FetchDirectory(shard_, quota.id()));
-  bool is_partly_assigned = root && root->quota_id() == new_quota_id;
+  // After a rollback, file_count may be wrong, and inodes outside the tree may have the quota.
+  const bool should_reset_count = is_removal && shard_.map().rollback_count() > 0;
+  bool is_partly_assigned = should_reset_count || (root && root->quota_id() == new_quota_id);
   bool should_audit = false;
   for (std::optional<uint64_t> rename_count;; is_partly_assigned = true) {
     CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage({}));
@@ -316,11 +319,10 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   Status link_status;
   if (is_removal) {
     // A file that has lost its link in the tree, but has one outside, is found only by a scan.
-    QuotaMap removed_quota;
-    removed_quota[quota.id()].set_id(quota.id());
-    CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage(removed_quota));
-    if (usage.GetTotalUsage(quota.id()).file_count() != 0)
+    CO_ASSIGN_OR_RETURN(const int64_t file_count, co_await CollectFileCount(quota.id()));
+    if (file_count != 0)
       CO_RETURN_IF_ERROR(co_await assigner.RunPass(InodeId{quota.id()}, is_partly_assigned));
+    if (should_reset_count) CO_RETURN_IF_ERROR(co_await ResetFileCount(quota.id()));
   } else {
     link_status = co_await CheckLinksAreInTree(quota.id(), assigner);
     if (link_status) link_status = co_await assigner.AssignForeignFiles();
@@ -353,6 +355,25 @@ Task<Status> QuotaAuthority::AssignTree(pb::Quota quota) {
   }
   CO_RETURN_IF_ERROR(co_await StoreQuotas(std::move(quotas)));
   co_return co_await ResetAllowances(quota.id());
+}
+
+Task<Result<int64_t>> QuotaAuthority::CollectFileCount(uint64_t quota_id) {
+  QuotaMap quotas;
+  quotas[quota_id].set_id(quota_id);
+  CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage(std::move(quotas)));
+  co_return usage.GetTotalUsage(quota_id).file_count();
+}
+
+// Only the sum of the shards' rows has a meaning, so one local transaction corrects it.
+Task<Status> QuotaAuthority::ResetFileCount(uint64_t quota_id) {
+  CO_ASSIGN_OR_RETURN(const int64_t file_count, co_await CollectFileCount(quota_id));
+  if (file_count == 0) co_return {};
+  LOG(kWarning, "the removed quota of inode={} had an error of file_count={}", quota_id,
+      file_count);
+  co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    ChargeFiles(transaction, quota_id, -file_count);
+    return {};
+  });
 }
 
 Task<Status> QuotaAuthority::LinkQuota(uint64_t quota_id, std::optional<uint64_t> parent_id,

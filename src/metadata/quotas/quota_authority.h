@@ -52,6 +52,10 @@ class QuotaAuthority {
 
   Task<> AssignPendingTrees();
   Task<Status> AssignTree(pb::Quota quota);
+  // Sums the shards' rows, without nested quotas.
+  Task<Result<int64_t>> CollectFileCount(uint64_t quota_id);
+  // Makes that sum 0. Requires that no inode has `quota_id`.
+  Task<Status> ResetFileCount(uint64_t quota_id);
   // Puts the quota between the other two. The reservations of their streams, which were sized for
   // other limits, end.
   Task<Status> LinkQuota(uint64_t quota_id, std::optional<uint64_t> parent_id,
