@@ -42,7 +42,12 @@ Task<Status> WaitForLockOrInterrupt(Request& request, FileHandle file, const pb:
   co_return status.value_or(MakeError(ErrorCode::kInterrupted, "the lock wait was interrupted"));
 }
 
-Task<Status> SetLock(Request& request, FileHandle file, pb::FileLock lock, bool should_wait) {
+Task<Status> SetLock(Request& request, InodeId inode, FileHandle file, pb::FileLock lock,
+                     bool should_wait) {
+  // A shared lock may replace an exclusive one. Before a flush, the kernel does the writeback
+  // itself.
+  if (lock.type() != pb::FileLock::EXCLUSIVE)
+    co_await request.mount().page_cache.PrepareUnlock(inode);
   // A killed caller has its answer, and its flush may already have queued the last unlock.
   while (!request.is_answered()) {
     const Status status = co_await request.client().SetLock(file, lock);
@@ -60,19 +65,20 @@ Task<Status> SetLock(Request& request, FileHandle file, pb::FileLock lock, bool 
   co_return MakeError(ErrorCode::kInterrupted, "the caller of the lock request was killed");
 }
 
-Task<Status> SetRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
+Task<Status> SetRangeLock(Request& request, fuse_ino_t inode, fuse_file_info* file_info,
                           struct flock* range, int should_wait) {
-  return SetLock(request, FileHandle{file_info->fh}, ToFileLock(*range, file_info->lock_owner),
-                 should_wait != 0);
+  return SetLock(request, InodeId{inode}, FileHandle{file_info->fh},
+                 ToFileLock(*range, file_info->lock_owner), should_wait != 0);
 }
 
-Task<Status> SetFlockLock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,
+Task<Status> SetFlockLock(Request& request, fuse_ino_t inode, fuse_file_info* file_info,
                           int operation) {
   // The kernel may reuse lock_owner for another file before it sends this file's release.
   pb::FileLock lock = MakeWholeFileLock(pb::FileLock::UNLOCK, file_info->fh, /*is_flock=*/true);
   if ((operation & LOCK_SH) != 0) lock.set_type(pb::FileLock::SHARED);
   if ((operation & LOCK_EX) != 0) lock.set_type(pb::FileLock::EXCLUSIVE);
-  return SetLock(request, FileHandle{file_info->fh}, lock, (operation & LOCK_NB) == 0);
+  return SetLock(request, InodeId{inode}, FileHandle{file_info->fh}, lock,
+                 (operation & LOCK_NB) == 0);
 }
 
 Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info,

@@ -475,6 +475,10 @@ Task<> PageCache::WriteBackStores(InodeId inode) {
   }
 }
 
+Task<> PageCache::PrepareUnlock(InodeId inode) {
+  if (!client_.map_follower().map().pool(PoolId::kData).is_full()) co_await WriteBackStores(inode);
+}
+
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
   const FilePointer file = open_files_.at(handle);
   if (!file->IsCurrent())

@@ -1,0 +1,117 @@
+"""An unlock first writes back the stores to the file's mappings, on which SQLite's WAL relies."""
+
+import mmap
+import os
+import sqlite3
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.kernel import requires_shared_mappings
+from harness.mount import Mount
+from test_mount_eviction import evict_mount, start_mapper
+
+pytestmark = requires_shared_mappings
+
+CONNECT = "import sqlite3; database = sqlite3.connect(sys.argv[1], isolation_level=None)"
+INSERT = "database.execute('INSERT INTO samples VALUES (randomblob({size}))')"
+CHILD_STORES_SCRIPT = """
+if os.fork() == 0:
+    for value in range(5):
+        flock(descriptor, LOCK_EX)
+        mapping[0] = value
+        flock(descriptor, LOCK_UN)
+    os._exit(0)
+wait_status = os.wait()[1]
+"""
+# The statement that takes an exclusive lock, and the one that ends it.
+LOCK_STATEMENTS = {
+    "range_unlock": ("lockf(descriptor, LOCK_EX, 1)", "lockf(descriptor, LOCK_UN, 1)"),
+    "range_downgrade": ("lockf(descriptor, LOCK_EX, 1)", "lockf(descriptor, LOCK_SH, 1)"),
+    "flock_unlock": ("flock(descriptor, LOCK_EX)", "flock(descriptor, LOCK_UN)"),
+    "close": ("lockf(descriptor, LOCK_EX, 1)", "os.close(descriptor)"),
+}
+
+
+@contextmanager
+def open_wal_database(
+    remote_path: Path, path: Path
+) -> Iterator[tuple[sqlite3.Connection, Callable[[str], bool]]]:
+    """Yields a connection to `remote_path`, and `run_statement` of a process that uses `path`."""
+    with closing(sqlite3.connect(remote_path, isolation_level=None, timeout=120)) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; CREATE TABLE samples (content)")
+        with start_mapper(path, 0) as run_statement:
+            assert run_statement(CONNECT)
+            yield connection, run_statement
+            assert not run_statement("os._exit(0)")  # A close would run a checkpoint.
+
+
+def count_rows(connection: sqlite3.Connection) -> int:
+    assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    return int(connection.execute("SELECT count(*) FROM samples").fetchone()[0])
+
+
+def fill_data_pool(cluster: Cluster, mount: Mount) -> None:
+    (mount / "filler").write_bytes(bytes(2 << 20))
+    cluster.run("pool", "set-quota", "data", "1MiB")
+    wait_until(lambda: os.statvfs(mount.path).f_bavail == 0, "the shard reports no free space")
+
+
+@pytest.mark.parametrize("lock_kind", LOCK_STATEMENTS)
+def test_store_before_an_unlock_survives_a_mount_crash(cluster: Cluster, lock_kind: str) -> None:
+    mount, remote_path = cluster.mount(), cluster.mount() / "file"
+    remote_path.write_bytes(bytes(mmap.PAGESIZE))
+    lock_statement, unlock_statement = LOCK_STATEMENTS[lock_kind]
+    with start_mapper(mount / "file", 0) as run_statement:
+        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0)")
+        assert run_statement(f"{lock_statement}; mapping[0] = 1; {unlock_statement}")
+        instance_ids = cluster.list_instance_ids(mount.path)
+        mount.kill()
+        cluster.run("client", "evict", *instance_ids, check=False)  # Shortens the next read.
+        assert remote_path.read_bytes()[0] == 1
+
+
+@pytest.mark.parametrize("row_size", [100, 200_000])  # The latter causes a checkpoint.
+def test_sqlite_wal_commits_survive_an_eviction(cluster: Cluster, row_size: int) -> None:
+    mount, remote_mount = cluster.mount(), cluster.mount()
+    with open_wal_database(remote_mount / "db", mount / "db") as (connection, run_statement):
+        for _ in range(30):
+            assert run_statement(INSERT.format(size=row_size))
+        evict_mount(cluster, mount)
+        assert count_rows(connection) == 30
+
+
+def test_unlock_keeps_a_mapping_usable_on_a_full_pool(cluster: Cluster, tmp_path: Path) -> None:
+    """One of the files suffices, because the kernel's own writeback also ends a page grant."""
+    mount, marker = cluster.mount(), tmp_path / "survived"
+    with ExitStack() as stack:
+        statement_runners = []
+        for index in range(3):
+            (path := mount / str(index)).write_bytes(bytes(mmap.PAGESIZE))
+            run_statement = stack.enter_context(start_mapper(path, 0))
+            assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0)")
+            assert run_statement("mapping[0]")
+            statement_runners.append(run_statement)
+        fill_data_pool(cluster, mount)
+        for run_statement in statement_runners:
+            assert run_statement(f"exec({CHILD_STORES_SCRIPT!r})")
+            assert run_statement(f"if wait_status == 0: open({str(marker)!r}, 'w').close()")
+    assert marker.exists()
+
+
+def test_unlock_keeps_a_sparse_mapping_usable_near_a_quota(cluster: Cluster) -> None:
+    """The writebacks exceed any reservation in total, but fill no hole."""
+    directory = cluster.mount() / "tree"
+    directory.mkdir()
+    cluster.run("quota", "set", "tree", "--bytes", "128KiB")
+    (directory / "file").write_bytes(bytes(16384))
+    os.truncate(directory / "file", 32768)
+    with start_mapper(directory / "file", 0) as run_statement:
+        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 16384)")
+        assert run_statement(
+            "for _ in range(20): "
+            "flock(descriptor, LOCK_EX); mapping[:] = bytes(16384); flock(descriptor, LOCK_UN)"
+        )
