@@ -162,6 +162,24 @@ class NodeInstance {
         source_epoch, server_options_.data_directory, epoch, GetAdoptionMarkerPath());
   }
 
+  // Without the reserves for checkpoints and journals, no session opens and no deletion commits.
+  // With an unchanged quota, a full node may be using them, and must start.
+  Status CheckLoweredQuota() const {
+    const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
+    const uint64_t limit = SpaceLimits(options_.quota_bytes).GetLiveLimit(pb::SPACE_CLASS_REPAIR);
+    if (node == nullptr || options_.quota_bytes >= node->quota_bytes() ||
+        store_.GetUsedBytes() <= limit) {
+      return {};
+    }
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "the lowered quota_bytes={} holds at most {} bytes of records, but data_directory={} has "
+        "used_bytes={}; start the node with its previous quota_bytes={}, on a disk that is large "
+        "enough for it, and delete files or add nodes before you lower `quota`",
+        options_.quota_bytes, limit, server_options_.data_directory, store_.GetUsedBytes(),
+        node->quota_bytes());
+  }
+
   Task<Status> CheckDiskMatchesMap() {
     CO_RETURN_IF_ERROR(co_await CheckDiskIsNotFromClone());
     co_return co_await CheckRestoreHasNotOmittedNode();
@@ -212,6 +230,7 @@ class NodeInstance {
       } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
     CO_RETURN_IF_ERROR(co_await CheckDiskMatchesMap());
+    CO_RETURN_IF_ERROR(CheckLoweredQuota());
     service_.MarkDiskAdopted();
     const pb::NodeInfo* node = follower_.map().FindNodeByName(server_options_.name);
     const NodeStarts earlier_starts = node == nullptr ? NodeStarts() : node->starts();
