@@ -91,6 +91,7 @@ Task<Status> SegmentIndex::LoadCheckpoint() {
                       co_await store_->Get(EncodeRowKey(RowKind::kCheckpoint, 0)));
   CO_ASSIGN_OR_RETURN(const auto row, ParseRow<pb::IndexCheckpoint>(value.value_or("")));
   disk_id_ = row.disk_id();
+  detached_records_.LoadFrom(row);
   tail_.checkpoint_lsn = row.lsn();
   for (const uint64_t id : row.tail_container_ids()) {
     tail_.older_container_ids.push_back(ContainerId{id});
@@ -248,6 +249,7 @@ Task<Status> SegmentIndex::WriteUpdates(const LogTail& tail) {
   for (const ContainerId id : tail.older_container_ids) row.add_tail_container_ids(ToInteger(id));
   for (const auto& [authority, id] : max_stored_ids_) row.add_max_segment_ids(ToInteger(id));
   row.set_has_valid_catalog(true);
+  detached_records_.StoreTo(row);
   catalog_.TakeUpdates(updates_);
   stored_usage_.TakeUpdates(updates_);
   std::vector<KeyUpdate> batch = updates_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/index/container_catalog.h"
+#include "storage/index/detached_records.h"
 #include "storage/log/container_log.h"
 
 namespace epochfs {
@@ -118,6 +119,8 @@ class SegmentIndex {
   uint64_t disk_id() const { return disk_id_; }
   void set_disk_id(uint64_t disk_id) { disk_id_ = disk_id; }
   ContainerCatalog& catalog() { return catalog_; }
+  DetachedRecords& detached_records() { return detached_records_; }  // Stored with each checkpoint.
+  const DetachedRecords& detached_records() const { return detached_records_; }
   const UsageTable& usage() const { return usage_; }
   // The memory of the dirty segments, which a checkpoint can free.
   uint64_t dirty_bytes() const { return dirty_bytes_; }
@@ -137,6 +140,7 @@ class SegmentIndex {
   UsageTable usage_;
   StoredUsageTable stored_usage_;
   ContainerCatalog catalog_;
+  DetachedRecords detached_records_;
   // No segment of an authority above this id has a row, which spares new segments the lookup.
   absl::btree_map<ShardId, SegmentId> max_stored_ids_;
   LogTail tail_;

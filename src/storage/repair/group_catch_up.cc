@@ -71,20 +71,35 @@ Task<Status> GroupCatchUp::TryCatchUp(GroupId group_id) {
       const std::vector<NodeId> sources,
       ChooseCatchUpSources(runtime_, node_epoch_.map(), group, node_epoch_.node_id()));
   Status status;
+  const std::vector<SegmentId> local_ids = copier_.ListLocalDetachedSegments(group_id);
+  absl::btree_set<SegmentId> detached_ids(local_ids.begin(), local_ids.end());
   // A source that is down does not keep the others' records from getting another copy.
   for (const NodeId source : sources) {
-    if (Status copied = co_await CopyFromSource(group, source); !copied) status = std::move(copied);
+    if (Status copied = co_await CopyFromSource(group, source, detached_ids); !copied) {
+      status = std::move(copied);
+    }
   }
+  // A trusted source has every acknowledged record in its segments.
+  const auto is_trusted = [&](NodeId source) { return group.HasTrustedMember(source); };
+  if (detached_ids.empty() || std::ranges::any_of(sources, is_trusted)) co_return status;
+  const pb::SpaceClass space_class = ChooseSpaceClass(group, node_epoch_.node_id());
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      detached_ids, kSegmentConcurrency, [&](const SegmentId& segment_id) {
+        return copier_.CopyDetachedRecords(group, segment_id, sources, space_class);
+      }));
   co_return status;
 }
 
-Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId source) {
+Task<Status> GroupCatchUp::CopyFromSource(const ReplicaGroup& group, NodeId source,
+                                          absl::btree_set<SegmentId>& detached_ids) {
   Status corruption;
   ReplicaDifference difference;
   do {
     CO_ASSIGN_OR_RETURN(difference,
                         co_await copier_.ComparePage(group, source, difference.next_segment_id));
     runtime_.ReachTracePoint("storage.page_compared");
+    detached_ids.insert(difference.detached_segment_ids.begin(),
+                        difference.detached_segment_ids.end());
     collector_.AddCandidates(difference.local_only_segments);
     CO_RETURN_IF_ERROR(
         co_await CopySegments(group, source, difference.longer_segments, corruption));

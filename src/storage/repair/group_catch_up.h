@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
 #include "storage/repair/orphan_collector.h"
@@ -38,7 +40,9 @@ class GroupCatchUp {
 
   Task<Status> TryCatchUp(GroupId group_id);
   // Alternates between listing a page and copying it, so its memory is independent of the group.
-  Task<Status> CopyFromSource(const ReplicaGroup& group, NodeId source);
+  // Adds the segments with detached records on `source` to `detached_ids`.
+  Task<Status> CopyFromSource(const ReplicaGroup& group, NodeId source,
+                              absl::btree_set<SegmentId>& detached_ids);
 
   Runtime& runtime_;
   const NodeEpoch& node_epoch_;

@@ -23,6 +23,7 @@ void GroupTracker::Start() {
   });
   std::vector<GroupId> group_ids = follower_.map().ListGroupsOfNode(node_epoch_.node_id());
   for (const auto& [group_id, usage] : store_.usage().groups()) group_ids.push_back(group_id);
+  std::ranges::copy(store_.detached_records().ListGroups(), std::back_inserter(group_ids));
   for (const GroupId group_id : group_ids) UpdateGroup(group_id);
 }
 
@@ -64,6 +65,10 @@ GroupTracker::Action GroupTracker::ChooseAction(const ReplicaGroup& group) const
 
 void GroupTracker::UpdateGroup(GroupId group_id) {
   const ReplicaGroup* group = follower_.map().FindGroup(group_id);
+  if (group == nullptr || ChooseAction(*group) == Action::kCompare ||
+      ChooseAction(*group) == Action::kDelete) {
+    store_.detached_records().DiscardGroup(group_id);
+  }
   if (group == nullptr) {
     groups_.erase(group_id);
     return;

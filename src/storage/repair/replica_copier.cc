@@ -39,7 +39,8 @@ Task<Result<ReplicaDifference>> ReplicaCopier::ComparePage(const ReplicaGroup& g
   };
   // A listed bucket is compared even if an append has made its digests equal since the request.
   for (const auto& [id, segment] : remote.segments) remote.digests[GetBucket(id)] = 0;
-  ReplicaDifference difference{.next_segment_id = remote.next_segment_id};
+  ReplicaDifference difference{.next_segment_id = remote.next_segment_id,
+                               .detached_segment_ids = std::move(remote.detached_segment_ids)};
   SegmentPage page{.next_segment_id = start_id};
   do {
     CO_ASSIGN_OR_RETURN(
@@ -77,6 +78,9 @@ Task<Result<ReplicaCopier::RemotePage>> ReplicaCopier::ListRemoteSegments(const 
     const SegmentId id{info.segment_id()};
     page.segments[id] = {id, info.length(), info.group_version()};
   }
+  for (const uint64_t id : response.detached_segment_ids()) {
+    page.detached_segment_ids.push_back(SegmentId{id});
+  }
   std::copy_n(response.bucket_digests().begin(),
               std::min<size_t>(response.bucket_digests_size(), kBucketCount), page.digests.begin());
   co_return page;
@@ -97,15 +101,53 @@ Task<Status> ReplicaCopier::CopySegment(const ReplicaGroup& group, SegmentSummar
       fetched = co_await FetchRecordFromAnyMember(query);
     CO_ASSIGN_OR_RETURN(const std::vector<Record> records, std::move(fetched));
     if (records.empty()) break;  // The process that listed the segment has deleted it.
-    for (const Record& record : records) {
-      CO_RETURN_IF_ERROR(co_await store_.RetryWhileBlocked([&]() -> Result<CommitPtr> {
-        if (segment->deletion_count() != deletion_count) return nullptr;
-        return store_.Append(*segment, record, space_class, LogKind::kBackground);
-      }));
-    }
-    CO_RETURN_IF_ERROR(co_await WaitForCommit(segment->pending().last_commit));
-    rpc_.runtime().ReachTracePoint("storage.records_copied");
+    CO_RETURN_IF_ERROR(co_await AppendRecords(*segment, deletion_count, records, space_class));
   }
+  co_return {};
+}
+
+Task<Status> ReplicaCopier::CopyDetachedRecords(const ReplicaGroup& group, SegmentId segment_id,
+                                                std::span<const NodeId> sources,
+                                                pb::SpaceClass space_class) {
+  const SegmentKey key{group.group_id, segment_id};
+  CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
+  const uint32_t deletion_count = segment->deletion_count();
+  // The record at offset 0 is never detached, so CopySegment has copied it if any node has it.
+  while (segment->length() > 0 && segment->deletion_count() == deletion_count) {
+    const RecordQuery query{.group = group,
+                            .segment_id = segment_id,
+                            .registered_version = segment->group_version(),
+                            .offset = segment->length(),
+                            .max_count = 1,
+                            .should_include_detached = true};
+    const Semaphore::Permit permit = co_await buffer_.Acquire(kMaxRecordSize);
+    std::vector<Record> records = co_await store_.ReadDetachedRecord(key, query.offset);
+    Status failure;
+    for (const NodeId source : sources) {
+      if (!records.empty()) break;
+      if (Result<std::vector<Record>> fetched = co_await FetchRecords(source, query)) {
+        records = *std::move(fetched);
+      } else if (fetched.error().code != ErrorCode::kCorrupt) {  // CopySegment reports damage.
+        failure = std::unexpected(fetched.error());
+      }
+    }
+    if (records.empty()) co_return failure;
+    CO_RETURN_IF_ERROR(co_await AppendRecords(*segment, deletion_count, records, space_class));
+  }
+  co_return {};
+}
+
+Task<Status> ReplicaCopier::AppendRecords(Segment& segment, uint32_t deletion_count,
+                                          std::span<const Record> records,
+                                          pb::SpaceClass space_class) {
+  for (const Record& record : records) {
+    CO_RETURN_IF_ERROR(co_await store_.RetryWhileBlocked([&]() -> Result<CommitPtr> {
+      if (segment.deletion_count() != deletion_count) return nullptr;
+      return store_.Append(segment, record, space_class, LogKind::kBackground);
+    }));
+  }
+  CO_RETURN_IF_ERROR(co_await WaitForCommit(segment.pending().last_commit));
+  rpc_.runtime().ReachTracePoint("storage.records_copied");
   co_return {};
 }
 
@@ -143,6 +185,7 @@ Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, Rec
   request.set_start_offset(query.offset);
   request.set_max_record_count(query.max_count);
   request.set_should_include_payload(true);
+  request.set_should_include_detached(query.should_include_detached);
   Bytes payload;
   CO_ASSIGN_OR_RETURN(
       const pb::QuerySegmentResponse response,

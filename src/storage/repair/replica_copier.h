@@ -13,6 +13,7 @@ struct ReplicaDifference {
   std::vector<SegmentSummary> longer_segments;  // As the other node has them.
   std::vector<SegmentKey> local_only_segments;  // Truncated if there are very many.
   SegmentId next_segment_id{};                  // Starts the next page; 0 after the last page.
+  std::vector<SegmentId> detached_segment_ids;  // With detached records on the other node.
 };
 
 // Copies records from other storage nodes into the local store. Replicas of a segment differ only
@@ -35,6 +36,13 @@ class ReplicaCopier {
   // member has an intact disk and lacks that record, and otherwise with kCorrupt.
   Task<Status> CopySegment(const ReplicaGroup& group, SegmentSummary target, NodeId source,
                            pb::SpaceClass space_class);
+  // Extends the local segment for as long as this node or one of `sources` has the next record,
+  // in the segment or detached from it.
+  Task<Status> CopyDetachedRecords(const ReplicaGroup& group, SegmentId segment_id,
+                                   std::span<const NodeId> sources, pb::SpaceClass space_class);
+  std::vector<SegmentId> ListLocalDetachedSegments(GroupId group_id) const {
+    return store_.detached_records().ListSegments(group_id);
+  }
   // Replaces the local record at `offset` with the copy of any other member.
   Task<Status> RepairRecord(Segment& segment, uint64_t offset);
 
@@ -46,14 +54,19 @@ class ReplicaCopier {
     uint64_t registered_version;  // The group's version when the segment was registered.
     uint64_t offset;
     uint32_t max_count;
+    bool should_include_detached = false;
   };
 
   struct RemotePage {
     absl::btree_map<SegmentId, SegmentSummary> segments;
     BucketDigests digests{};
     SegmentId next_segment_id{};
+    std::vector<SegmentId> detached_segment_ids;
   };
 
+  // Returns once `records` are synced. Skips them if the segment's deletion count has changed.
+  Task<Status> AppendRecords(Segment& segment, uint32_t deletion_count,
+                             std::span<const Record> records, pb::SpaceClass space_class);
   Task<Result<RemotePage>> ListRemoteSegments(const ReplicaGroup& group, NodeId source,
                                               SegmentId start_id);
   Result<Address> GetAddress(NodeId node_id) const;

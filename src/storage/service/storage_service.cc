@@ -40,6 +40,14 @@ Status CheckReadAccess(Role role, PoolId pool_id) {
                    GetPoolName(pool_id));
 }
 
+void AddRecordInfo(pb::QuerySegmentResponse& response, const Record& record) {
+  pb::RecordInfo& info = *response.add_records();
+  info.set_segment_offset(record.segment_offset);
+  info.set_length(record.payload.size());
+  info.mutable_header()->ParseFromString(record.metadata);
+  info.set_checksum(record.checksum());
+}
+
 void SetResponsePayload(CallContext& context, BytesList payload) {
   context.response_payload = payload.size() > kMaxResponseSliceCount
                                  ? BytesList{Concatenate(payload)}
@@ -121,6 +129,18 @@ Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
   }
   CO_ASSIGN_OR_RETURN(const SegmentPtr segment, co_await store_.LoadSegment(key));
   pb::QuerySegmentResponse response;
+  if (request.should_include_detached() && request.start_offset() >= segment->length()) {
+    const Semaphore::Permit permit = co_await read_buffer_.Acquire(kMaxRecordSize);
+    const std::vector<Record> records =
+        co_await store_.ReadDetachedRecord(key, request.start_offset());
+    // Otherwise the segment is checked again: it may have got the record during the read.
+    if (!records.empty()) {
+      response.set_length(segment->length());
+      AddRecordInfo(response, records.front());
+      if (request.should_include_payload()) context.response_payload = {records.front().payload};
+      co_return response;
+    }
+  }
   response.set_length(segment->length());
   if (request.max_record_count() == 0 || request.start_offset() >= response.length()) {
     co_return response;
@@ -133,11 +153,7 @@ Task<Result<pb::QuerySegmentResponse>> StorageService::QuerySegment(
   BytesList payload;
   for (const Record& record : records) {
     if (record.segment_offset >= response.length()) break;
-    pb::RecordInfo& info = *response.add_records();
-    info.set_segment_offset(record.segment_offset);
-    info.set_length(record.payload.size());
-    info.mutable_header()->ParseFromString(record.metadata);
-    info.set_checksum(record.checksum());
+    AddRecordInfo(response, record);
     if (request.should_include_payload()) payload.push_back(record.payload);
   }
   SetResponsePayload(context, std::move(payload));
@@ -162,10 +178,16 @@ Task<Result<pb::ListSegmentsResponse>> StorageService::ListSegments(
   }
   BucketDigests digests{};
   std::ranges::copy(request.bucket_digests(), digests.begin());
+  pb::ListSegmentsResponse response;
+  // Before the listing: detached records are discarded only after their segments have got them.
+  if (request.start_segment_id() == 0) {
+    for (const SegmentId id : store_.detached_records().ListSegments(group_id)) {
+      response.add_detached_segment_ids(ToInteger(id));
+    }
+  }
   CO_ASSIGN_OR_RETURN(
       const SegmentPage page,
       co_await store_.ListSegments(group_id, SegmentId{request.start_segment_id()}, digests));
-  pb::ListSegmentsResponse response;
   for (const SegmentSummary& segment : page.segments) {
     pb::SegmentInfo& info = *response.add_segments();
     info.set_segment_id(ToInteger(segment.segment_id));

@@ -88,6 +88,12 @@ Task<Status> LocalStore::Recover() {
   if (may_have_lost_records_) {
     runtime_.ReachTracePoint("storage.records_lost");
     damage_.RequestScrub();
+    for (const auto& [key, location] : replay.detached_records) {
+      if (detached_records().AddRecord(key, location)) continue;
+      LOG(kError, "record_count={} after gaps exceeds the limit of {}; dropping the excess",
+          replay.detached_records.size(), DetachedRecords::kMaxRecordCount);
+      break;
+    }
   }
   // The checkpoint that discards the evidence of a loss also stores the new id. Without an index
   // the whole log was replayed, but nothing tells whether a container is missing too.
@@ -133,6 +139,19 @@ Task<Result<SegmentPage>> LocalStore::ListSegments(GroupId group_id, SegmentId s
   co_return page;
 }
 
+Task<std::vector<Record>> LocalStore::ReadDetachedRecord(SegmentKey key, uint64_t offset) {
+  std::vector<Record> records;
+  const std::optional<RecordLocation> location = detached_records().FindRecord(key, offset);
+  if (!location) co_return records;
+  const std::vector<ContainerRange> ranges(1, location->GetEntryRange());
+  const auto entries = co_await container_reader_.ReadRanges(ranges, CachePolicy::kUseCache);
+  if (!entries) co_return records;
+  if (Result<Record> record = DecodeRecord(key, *location, entries->front())) {
+    records.push_back(*std::move(record));
+  }
+  co_return records;
+}
+
 Result<CommitPtr> LocalStore::Append(Segment& segment, const Record& record,
                                      pb::SpaceClass space_class, LogKind log) {
   const uint64_t offset = record.segment_offset;
@@ -174,6 +193,14 @@ Status LocalStore::CheckSpace(const Record& record, pb::SpaceClass space_class) 
   const uint64_t size = record.entry_size() + kIndexBytesPerRecord;
   const bool is_disk_full = is_file_data && IsDiskFull();
   const bool needs_reclamation = NeedsReclamation(size, space_class);
+  // Pinned containers must not block the journal, or the catch-up that unpins them.
+  if (needs_reclamation && !is_file_data && !detached_records().empty() &&
+      GetChargedBytes(space_class) + size <= limits_.GetLiveLimit(space_class) &&
+      !reclaimer_.CanReclaim()) {
+    LOG(kWarning, "discarding the records after gaps to admit {} bytes of {}", size,
+        pb::SpaceClass_Name(space_class));
+    detached_records().DiscardAll();
+  }
   if (is_disk_full || GetChargedBytes(space_class) + size > limits_.GetLiveLimit(space_class) ||
       (needs_reclamation && !reclaimer_.CanReclaim())) {
     if (is_file_data) refused_bytes_ = std::max(refused_bytes_, size);

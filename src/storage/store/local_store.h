@@ -46,6 +46,9 @@ class LocalStore {
   Task<Result<SegmentPage>> ListSegments(GroupId group_id, SegmentId start_id,
                                          const BucketDigests& skipped_digests = {});
   SegmentReader& reader() { return segment_reader_; }
+  DetachedRecords& detached_records() { return index_.detached_records(); }
+  // Returns the detached record at `offset`, or none if it is absent or damaged.
+  Task<std::vector<Record>> ReadDetachedRecord(SegmentKey key, uint64_t offset);
   SegmentDefragmenter& defragmenter() { return defragmenter_; }
 
   // Admits `record` and returns the commit to wait for, which for a duplicate may be null. Fails

@@ -172,6 +172,10 @@ class LogReplay {
     if (deletion_lsn != 0) index_.Delete(*segment, deletion_lsn);
     for (const ScannedEntry& entry : entries) {
       if (entry.fields.lsn <= deletion_lsn) continue;
+      if (entry.fields.segment_offset > segment->length()) {
+        result_.detached_records.emplace_back(segment->key(), GetRecordLocation(entry));
+        continue;
+      }
       index_.PutRecord(*segment, GetRecordLocation(entry), entry.fields.group_version,
                        entry.fields.lsn);
     }

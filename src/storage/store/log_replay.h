@@ -13,6 +13,8 @@ struct ReplayResult {
   bool has_torn_commit = false;
   bool may_have_lost_records = false;        // Entries that were synced are missing or unreadable.
   std::vector<SegmentKey> damaged_segments;  // Only the last commit of each log is verified.
+  // The records that are not in the index because their segments have a gap before them.
+  std::vector<std::pair<SegmentKey, RecordLocation>> detached_records;
 };
 
 // Applies the entries after the index's checkpoint to it, and syncs their containers.

@@ -39,6 +39,7 @@ Task<Status> SpaceReclaimer::ReleaseDeadContainers() {
   std::vector<ContainerId> dead_tail_ids;
   for (const auto& [id, container] : containers_.containers()) {
     if (!container.is_complete() || index_.usage().GetLiveBytes(id) > 0) continue;
+    if (index_.detached_records().IsContainerPinned(id)) continue;
     if (index_.tail().Contains(id)) {
       if (container.header.log == LogKind::kDeletion) continue;
       dead_tail_ids.push_back(id);
@@ -118,6 +119,7 @@ const Container* SpaceReclaimer::ChooseVictim() const {
     if (ratio <= std::max(victim_ratio, GetMinGarbageRatio(container, pressure, now))) continue;
     const auto retry = retry_times_.find(id);
     if (retry != retry_times_.end() && now < retry->second) continue;
+    if (index_.detached_records().IsContainerPinned(id)) continue;
     victim = &container;
     victim_ratio = ratio;
   }
