@@ -15,7 +15,28 @@ from test_cluster import assert_quota_and_file_are_kept, read_etcd_member_ids
 from test_operations import wait_for_problem
 
 
+def wait_for_raft_term(cluster: Cluster, *names: str) -> int:
+    """Wait until each member serves a linearizable read, and return the highest Raft term."""
+    context = create_etcd_tls_context(cluster.key_directory)
+    terms: list[int] = []
+    for name in names:
+        url = f"https://{cluster.get_node(name).address}/v3/kv/range"
+
+        def read_term() -> bool:
+            try:
+                response = fetch_url(url, b'{"key": "AA=="}', context)
+            except OSError:
+                return False
+            terms.append(int(json.loads(response)["header"]["raft_term"]))
+            return True
+
+        wait_until(read_term, f"{name} serves a read", timeout_s=120)
+    return max(terms)
+
+
 def store_quota_and_file(cluster: Cluster) -> None:
+    # `cluster up` returns once three members run, so the other two may have no log yet.
+    wait_for_raft_term(cluster, *cluster.list_node_names("etcd"))
     cluster.run("pool", "set-quota", "data", "1GiB")
     with Client(cluster.config_path) as client, client.open("file", "w") as file:
         file.write("content")

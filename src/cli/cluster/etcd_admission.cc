@@ -224,28 +224,30 @@ class MemberAdmission {
         etcd_nodes_(context.etcd_nodes),
         node_(context.node) {}
 
-  Task<bool> HasQuorumWithoutMember() {
+  // Returns another member on which a linearizable read has succeeded, or nullptr.
+  Task<const NodeConfig*> FindPeerWithQuorum() {
     // Reads fail during an election, which the end of this member's previous process can cause.
     const TimePoint deadline = runtime_.GetDeadline(kMaxWaitForElection);
     Backoff backoff(runtime_, 20ms, 200ms);
     while (runtime_.GetTime() < deadline) {
       std::vector<PeerState> peers = co_await QueryPeers();
       std::erase_if(peers, [](const PeerState& peer) { return peer.members.empty(); });
-      if (peers.size() <= etcd_nodes_.size() / 2) co_return false;  // A read would only time out.
+      if (peers.size() <= etcd_nodes_.size() / 2) co_return nullptr;  // A read would only time out.
       std::vector<Task<Result<std::string>>> reads;
       reads.reserve(peers.size());
       for (const PeerState& peer : peers) {
         reads.push_back(client_.SendRequest(peer.node->address, "/v3/kv/range", kReadRequest));
       }
-      for (const auto& read : co_await WaitForAll(std::move(reads))) {
-        if (read) co_return true;
+      const auto results = co_await WaitForAll(std::move(reads));
+      for (size_t index = 0; index < results.size(); ++index) {
+        if (results[index]) co_return peers[index].node;
       }
       co_await backoff.Wait();
     }
-    co_return false;
+    co_return nullptr;
   }
 
-  Task<Result<bool>> AdmitWithData(EtcdLogPosition position) {
+  Task<Result<bool>> AdmitWithData(EtcdLogPosition position, uint64_t member_id) {
     position.cluster_id %= kGaugeModulus;
     SetGauge(kLogTermMetricName, "The last Raft term of a waiting etcd member.", position.term);
     SetGauge(kLogIndexMetricName, "The last Raft index of a waiting etcd member.", position.index);
@@ -281,7 +283,17 @@ class MemberAdmission {
       const bool are_logs_known =
           answer_count == etcd_nodes_.size() || elapsed > kMaxWaitForAllLogs;
       if (are_logs_known && IsInChosenMajority(peers, position)) co_return true;
-      if (elapsed > kMaxWaitForChosenMajority || co_await HasQuorumWithoutMember()) co_return true;
+      if (elapsed > kMaxWaitForChosenMajority) co_return true;
+      const NodeConfig* const quorum_peer = co_await FindPeerWithQuorum();
+      if (quorum_peer == nullptr) continue;
+      // Unlike the lists in `peers`, this one follows a linearizable read, so it is current.
+      const std::vector<Member> members = (co_await QueryPeer(quorum_peer)).members;
+      if (members.empty()) continue;
+      if (member_id == 0 || std::ranges::count(members, member_id, &Member::id) > 0) co_return true;
+      // etcd panics on every member that applies the attributes of an unknown member id.
+      LOG(kWarning, "the etcd quorum does not list member_id={:x}; {} discards its log", member_id,
+          node_.name);
+      co_return false;
     }
   }
 
@@ -547,11 +559,11 @@ std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes)
 }
 
 Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context) {
-  co_return co_await MemberAdmission(context).HasQuorumWithoutMember();
+  co_return co_await MemberAdmission(context).FindPeerWithQuorum() != nullptr;
 }
 
-Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position) {
-  co_return co_await MemberAdmission(context).AdmitWithData(position);
+Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogSummary log) {
+  co_return co_await MemberAdmission(context).AdmitWithData(log.position, log.member_id);
 }
 
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context) {

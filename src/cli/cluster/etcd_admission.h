@@ -12,7 +12,8 @@
 //  - If the others have a quorum, it discards its data and continues as above.
 //  - So it does if a majority has no data of its cluster, which then cannot have a quorum.
 //  - Otherwise all members compare their logs, and only a bare majority starts, newest log first.
-//    Its election needs the vote of the newest log. The rest start once it has a quorum.
+//    Its election needs the vote of the newest log. The rest start once it has a quorum, or
+//    discard their data if that quorum does not list their ids.
 #pragma once
 
 #include <string>
@@ -47,9 +48,9 @@ std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes)
 // Returns whether a linearizable read succeeds on another member.
 Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context);
 
-// Waits until the member may start with its log, which ends at `position`, and returns true.
+// Waits until the member may start with its `log`, and returns true.
 // Returns false if it must discard the log instead.
-Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogPosition position);
+Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLogSummary log);
 
 // Waits until the member may start without data.
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);

@@ -25,12 +25,14 @@ bool ReadRecord(std::istream& file, pb::EtcdWalRecord& record) {
          record.ParseFromArray(frame.data(), static_cast<int>(size));
 }
 
-void ApplyRecord(const pb::EtcdWalRecord& record, EtcdLogPosition& position) {
+void ApplyRecord(const pb::EtcdWalRecord& record, EtcdLogSummary& summary) {
+  EtcdLogPosition& position = summary.position;
   pb::EtcdWalEntry entry;
   pb::EtcdWalSnapshot snapshot;
   pb::EtcdWalMetadata metadata;
   if (record.type() == pb::EtcdWalRecord::METADATA && metadata.ParseFromString(record.data())) {
     position.cluster_id = metadata.cluster_id();
+    summary.member_id = metadata.member_id();
   } else if (record.type() == pb::EtcdWalRecord::ENTRY && entry.ParseFromString(record.data())) {
     // An entry truncates the log at its index.
     position = {entry.term(), entry.index(), position.cluster_id};
@@ -43,15 +45,15 @@ void ApplyRecord(const pb::EtcdWalRecord& record, EtcdLogPosition& position) {
 
 }  // namespace
 
-Task<Result<EtcdLogPosition>> ReadEtcdLogPosition(Disk& disk, std::string wal_directory) {
+Task<Result<EtcdLogSummary>> ReadEtcdLogSummary(Disk& disk, std::string wal_directory) {
   CO_ASSIGN_OR_RETURN(const auto names, co_await disk.ListDirectory(wal_directory));
-  EtcdLogPosition position;
+  EtcdLogSummary summary;
   for (const std::string& name : names) {
     if (!name.ends_with(".wal")) continue;
     std::ifstream file(std::filesystem::path(wal_directory) / name, std::ios::binary);
-    for (pb::EtcdWalRecord record; ReadRecord(file, record);) ApplyRecord(record, position);
+    for (pb::EtcdWalRecord record; ReadRecord(file, record);) ApplyRecord(record, summary);
   }
-  co_return position;
+  co_return summary;
 }
 
 }  // namespace epochfs

@@ -17,9 +17,14 @@ struct EtcdLogPosition {
   auto operator<=>(const EtcdLogPosition&) const = default;
 };
 
-// Reads the position from the write-ahead log of a stopped member, because etcd itself reports it
+struct EtcdLogSummary {
+  EtcdLogPosition position;
+  uint64_t member_id = 0;  // Of the member that wrote the log. 0 if the record is unreadable.
+};
+
+// Reads the summary from the write-ahead log of a stopped member, because etcd itself reports it
 // only after it has joined a quorum. A file ends at its first torn or unreadable record.
 // Blocks the event loop.
-Task<Result<EtcdLogPosition>> ReadEtcdLogPosition(Disk& disk, std::string wal_directory);
+Task<Result<EtcdLogSummary>> ReadEtcdLogSummary(Disk& disk, std::string wal_directory);
 
 }  // namespace epochfs

@@ -44,9 +44,9 @@ Task<Status> ExecuteEtcdMember(Runtime& runtime, const ClusterConfig& config,
   // A member cannot tell an old copy of its log from the current one, and must not vote with it.
   bool should_keep_data = has_data && !co_await HasQuorumWithoutMember(context);
   if (should_keep_data) {
-    CO_ASSIGN_OR_RETURN(const EtcdLogPosition position,
-                        co_await ReadEtcdLogPosition(runtime.disk(), wal_directory));
-    CO_ASSIGN_OR_RETURN(should_keep_data, co_await AdmitMemberWithData(context, position));
+    CO_ASSIGN_OR_RETURN(const EtcdLogSummary log,
+                        co_await ReadEtcdLogSummary(runtime.disk(), wal_directory));
+    CO_ASSIGN_OR_RETURN(should_keep_data, co_await AdmitMemberWithData(context, log));
   }
   if (has_data && !should_keep_data) {
     CO_RETURN_IF_ERROR(
