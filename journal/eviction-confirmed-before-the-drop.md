@@ -9,4 +9,9 @@ returned overwritten bytes or a false end of file, although the other client's w
 
 **Test.** `test_change_waits_until_an_evicted_mount_has_dropped_its_cache`. Both cases failed before.
 
-**Cost.** Other clients wait for the drops, at most until the lease is over.
+**A regression of that fix,** found by an independent test of it, by a model: in 4 of 96 evictions, other clients waited for the whole lease. A page read
+or a seek repeated its query on the next instance, where it waited for the confirmation, and that for the call's lock. Both now query through their
+handle, which fails at the eviction. The longest wait in 190 such evictions was then 1 s. The test is `test_evicted_call_does_not_wait_for_the_next_instance`.
+
+**Cost.** Other clients wait for the drops, at most until the lease is over. On a read-only mount, which refuses the lock probe, they wait 5 s if
+the last seeking thread is stopped.

@@ -251,6 +251,13 @@ Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> of
       }));
 }
 
+Task<Result<pb::Attributes>> Client::GetOpenFileAttributes(FileHandle file) {
+  return supervisor_->RunQuery(
+      BindFile(*supervisor_, file, [](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.namespace_reader().GetAttributes(open_file->inode().id, Freshness::kExact);
+      }));
+}
+
 Task<Status> Client::AcquirePageGrant(FileHandle file, PageGrantPurpose purpose) {
   return supervisor_->RunMutation(BindFile(
       *supervisor_, file, [this, purpose](ClientInstance& instance, const FilePointer& open_file) {

@@ -54,6 +54,8 @@ class Client {
                                       Freshness freshness = Freshness::kExact);
   Task<Result<pb::Attributes>> GetAttributes(InodeId inode,
                                              Freshness freshness = Freshness::kExact);
+  // Fails with kIo at an eviction, whereas the former waits for the next instance.
+  Task<Result<pb::Attributes>> GetOpenFileAttributes(FileHandle file);
   // Returns whether the exact attributes of `directory` would cost no call to a shard now.
   bool HasTimesGrants(InodeId directory);
   // `observer` may be null.

@@ -68,7 +68,8 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   co_return is_descendant.value_or(false) ? Freshness::kDirectoryPermissions : Freshness::kExact;
 }
 
-Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node) {
+Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
+                                            std::optional<FileHandle> file) {
   MountState& mount = request.mount();
   const InodeId inode = node.inode();
   Freshness freshness = Freshness::kExact;
@@ -77,15 +78,19 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node) {
     co_await mount.directory_mover.MoveOutdatedAncestor(request);
     freshness = co_await PrepareDirectoryReply(request, inode);
   }
-  auto attributes = co_await mount.client.GetAttributes(inode, freshness);
+  const auto get_attributes = [&] {
+    return file ? mount.client.GetOpenFileAttributes(*file)
+                : mount.client.GetAttributes(inode, freshness);
+  };
+  auto attributes = co_await get_attributes();
   if (attributes && mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
     co_await mount.directory_mover.MoveEntry(request, node, InodeId{attributes->parent()});
-    attributes = co_await mount.client.GetAttributes(inode, freshness);
+    attributes = co_await get_attributes();
   }
   while (attributes &&
          !mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) {
     co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
-    attributes = co_await mount.client.GetAttributes(inode, freshness);
+    attributes = co_await get_attributes();
   }
   if (is_directory) co_await mount.create_barrier.PrepareDirectoryReply(request, node);
   co_return attributes;
@@ -127,7 +132,7 @@ Task<bool> TryReplyToEvictedPermissionCheck(Request& request, KernelNode node,
 
 Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node,
                                         std::optional<FileHandle> seeking_file) {
-  const auto attributes = co_await ReadAttributes(request, node);
+  const auto attributes = co_await ReadAttributes(request, node, seeking_file);
   if (attributes && co_await TryReplyToEvictedPermissionCheck(request, node, *attributes))
     co_return {};
   if (attributes) {

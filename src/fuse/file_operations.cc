@@ -199,7 +199,7 @@ Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle fil
     bool is_end_current = true;
     if (GetTotalSize(data) < size) {
       is_end_current = co_await mount.kernel_sizes.PrepareShortPageRead(
-          node, offset + GetTotalSize(data), GetInodePath(mount.mount_point, node));
+          node, file, offset + GetTotalSize(data), GetInodePath(mount.mount_point, node));
     }
     if (!page_read->TakeRepetition() && (is_end_current || read_count >= kMaxShortPageReadCount))
       break;

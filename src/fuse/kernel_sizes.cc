@@ -123,7 +123,7 @@ void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
 // The kernel lowers the cached size to `end_offset`, which can be beyond the file's end. If it
 // skips that, it serves the page's zeros as content. So the true size must be cached first. A statx
 // stores the size and then blocks on this read's page, in order to drop it.
-Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, uint64_t end_offset,
+Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset,
                                              std::string path) {
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
@@ -133,7 +133,7 @@ Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, uint64_t end_offse
     ++state.held_read_count;
     co_await RefreshSize(node, std::move(path), kPageReadRefreshTimeout);
     --state.held_read_count;
-    const auto attributes = co_await client_.GetAttributes(node.inode());
+    const auto attributes = co_await client_.GetOpenFileAttributes(file);
     is_end_current = !attributes || attributes->size() <= end_offset;
   }
   state.sizes.possible.Add(end_offset);
@@ -270,12 +270,11 @@ std::vector<pid_t> KernelSizes::ListOpeningThreads(KernelNode node) {
 }
 
 // The cached last page has zeros after the old size.
-Task<Status> KernelSizes::PrepareCopyReply(KernelNode node) {
-  return FollowCurrentSize(node, /*should_drop_pages=*/true);
-}
+Task<Status> KernelSizes::PrepareCopyReply(KernelNode node) { return FollowCurrentSize(node); }
 
 // Only a read of the last page can be the end of a call, and it replaces that page's content.
-Task<Status> KernelSizes::PreparePageRead(KernelNode node, uint64_t offset, uint64_t length) {
+Task<Status> KernelSizes::PreparePageRead(KernelNode node, FileHandle file, uint64_t offset,
+                                          uint64_t length) {
   OpenNode* state = FindNode(node);
   if (state == nullptr) co_return {};
   state->has_read_pages = true;
@@ -284,13 +283,16 @@ Task<Status> KernelSizes::PreparePageRead(KernelNode node, uint64_t offset, uint
   if (state->sizes.last <= offset || state->sizes.last > offset + length) {
     co_return {};
   }
-  co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/false);
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await client_.GetOpenFileAttributes(file));
+  co_await FollowGrowth(node, attributes.size(), /*should_drop_pages=*/false);
+  co_return {};
 }
 
 Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t last_offset) {
   const OpenNode* state = FindNode(node);
   if (state == nullptr || last_offset < state->sizes.last) co_return {};
-  co_return co_await FollowCurrentSize(node, /*should_drop_pages=*/true);
+  co_return co_await FollowCurrentSize(node);
 }
 
 Task<> KernelSizes::WaitForChangingThread(KernelNode node, ChangeReply::Stage stage) {
@@ -359,10 +361,10 @@ KernelSizes::OpenNode* KernelSizes::FindNode(KernelNode node) {
   return entry == open_nodes_.end() ? nullptr : &entry->second;
 }
 
-Task<Status> KernelSizes::FollowCurrentSize(KernelNode node, bool should_drop_pages) {
+Task<Status> KernelSizes::FollowCurrentSize(KernelNode node) {
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await client_.GetAttributes(node.inode()));
-  co_await FollowGrowth(node, attributes.size(), should_drop_pages);
+  co_await FollowGrowth(node, attributes.size(), /*should_drop_pages=*/true);
   co_return {};
 }
 
@@ -403,7 +405,8 @@ Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_p
   sent->Set();
 }
 
-// The drop waits for the page reads in progress, and no later one succeeds.
+// The drop waits for the page reads in progress, and no later one succeeds. Neither they nor a seek
+// may query the next instance, whose requests can wait for `guard`.
 Task<> KernelSizes::RaiseToEvictedSize(KernelNode node, std::shared_ptr<void> guard) {
   const absl::Cleanup release_guard = [&] { guard.reset(); };
   OpenNode& state = AcquireNode(node);

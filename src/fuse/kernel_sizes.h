@@ -70,7 +70,8 @@ class KernelSizes {
   void RecordSize(KernelNode node, uint64_t size);
   // Call before the reply to a short read into the page cache. `path` is that of GetInodePath.
   // Returns false if the file has meanwhile grown beyond `end_offset`.
-  Task<bool> PrepareShortPageRead(KernelNode node, uint64_t end_offset, std::string path);
+  Task<bool> PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset,
+                                  std::string path);
   // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
   void RecordWrite(KernelNode node, uint64_t end_offset);
   void RecordTruncation(KernelNode node, uint64_t size);
@@ -111,7 +112,7 @@ class KernelSizes {
   // Call before the reply to a copy from the node, so that the next call sees all of the file.
   Task<Status> PrepareCopyReply(KernelNode node);
   // The same for a read into the page cache. Call it before reading the data.
-  Task<Status> PreparePageRead(KernelNode node, uint64_t offset, uint64_t length);
+  Task<Status> PreparePageRead(KernelNode node, FileHandle file, uint64_t offset, uint64_t length);
   // The same before the reply to a direct read which shows that a byte may be at `last_offset`.
   Task<Status> PrepareReadReply(KernelNode node, uint64_t last_offset);
   // Waits until the thread of RecordChangingThread has applied its reply up to `stage`.
@@ -167,7 +168,7 @@ class KernelSizes {
   void ReleaseNode(KernelNode node);
   OpenNode* FindNode(KernelNode node);
   void StartLockProbe(KernelNode node, const std::shared_ptr<ChangeReply>& reply);
-  Task<Status> FollowCurrentSize(KernelNode node, bool should_drop_pages);
+  Task<Status> FollowCurrentSize(KernelNode node);
   // Returns `size` if the cached size is now certainly at least that, and otherwise 0.
   Task<uint64_t> EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages);
   void StartRaise(KernelNode node, uint64_t size, bool should_drop_pages);

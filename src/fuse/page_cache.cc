@@ -403,10 +403,10 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   watch_.RecordLoad(file->inode, range);
   client_.RecordPageRead(file->inode, length);
   if (!file->page_version) {
-    CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(file->inode));
+    CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetOpenFileAttributes(handle));
     if (!file->page_version) file->page_version = GetContentVersion(attributes);
   }
-  CO_RETURN_IF_ERROR(co_await kernel_sizes_.PreparePageRead(file->node, offset, length));
+  CO_RETURN_IF_ERROR(co_await kernel_sizes_.PreparePageRead(file->node, handle, offset, length));
   co_return co_await client_.Read(handle, offset, length);
 }
 

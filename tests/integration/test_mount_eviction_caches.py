@@ -18,7 +18,7 @@ from harness import Cluster, Mount, wait_until
 from harness.acl import ACCESS_ACL, encode_user_acl
 from harness.delayed_replies import delay_reply, requires_reply_delays
 from harness.waiting import DEFAULT_TIMEOUT_S
-from test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, pause_mount
+from test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, pause_mount, pause_servers
 from test_mount_eviction import evict_mount, get_errno
 
 CONTENT = b"content"
@@ -182,3 +182,30 @@ def test_open_beside_evictions_gives_no_estale(cluster: Cluster, eviction_count:
             fcntl.fcntl(previous_lease, fcntl.F_SETLEASE, fcntl.F_UNLCK)
         assert opening.result() == (None if eviction_count == 1 else errno.EIO)
         assert executor.submit((mount / "file").read_bytes).result() == CONTENT
+
+
+@pytest.mark.parametrize("call", ["lseek", "sendfile"])
+def test_evicted_call_does_not_wait_for_the_next_instance(cluster: Cluster, call: str) -> None:
+    """The call holds a lock that the eviction's confirmation needs."""
+
+    def run_call() -> None:
+        while True:
+            if call == "lseek":
+                os.lseek(reader.fileno(), 0, os.SEEK_END)
+            else:
+                os.sendfile(sink.fileno(), reader.fileno(), 0, 1)
+
+    first, second = cluster.mount(), cluster.mount()
+    with (
+        open(first / "file", "ab", 0) as writer,
+        open(second / "file", "rb", 0) as reader,
+        open(os.devnull, "wb") as sink,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        instance_ids = wait_until(lambda: cluster.list_instance_ids(second.path), "it is listed")
+        writer.write(CONTENT)
+        with pause_servers(cluster, "metadata"):
+            result = executor.submit(get_errno, run_call)
+            wait([result], BLOCKED_CALL_DURATION_S)
+            cluster.run("client", "evict", *instance_ids)
+            assert result.result(DEFAULT_TIMEOUT_S) == errno.EIO
