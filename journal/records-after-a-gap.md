@@ -13,7 +13,8 @@ the catch-up gave all of them the longest prefix.
 index's checkpoint row. Their containers are neither released nor compacted. A catch-up without a trusted source first copies the
 prefixes as before. It then extends each segment for which any node lists detached records, one record at a time, from its own disk or
 any source. The result is what the members would have had without the damage. A node discards the list of a group once it is trusted
-in it, or deletes its replica. An undamaged disk has no such list, and a catch-up from a trusted member ignores it.
+in it, or deletes its replica. An undamaged disk has no such list, and a catch-up from a trusted member
+uses it only for a record that is damaged there. An independent test of the fix, by a model, found that this case had hung the record's reads.
 
 **Rejected.** A placeholder for the gap inside the segment, to be repaired like a damaged record. The gap may span several records of
 unknown sizes, which the digests count, and the node would report a length that it does not have. That would also change the ordinary
@@ -26,5 +27,5 @@ case of one damaged disk.
 - The records after one that no node has are still lost, because a segment cannot have a gap.
 - An index rebuild cannot tell that a whole container is missing, so it keeps no list unless it finds other damage.
 
-**Tests.** The three cases of `test_records_after_a_gap.py` fail without the fix. `DetachedRecordsTest` covers the pins.
+**Tests.** The cases of `test_records_after_a_gap.py` fail without the fix. `DetachedRecordsTest` covers the pins.
 **Cost:** three new optional fields, and none at run time without damage. An earlier release ignores the fields.

@@ -198,6 +198,7 @@ Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecords(NodeId source, Rec
 
 Task<Result<std::vector<Record>>> ReplicaCopier::FetchRecordFromAnyMember(RecordQuery query) {
   query.max_count = 1;
+  query.should_include_detached = true;
   ErrorCode code = ErrorCode::kCorrupt;
   std::vector<NodeId> sources(query.group.node_ids.begin(), query.group.node_ids.end());
   std::ranges::copy(query.group.former_node_ids, std::back_inserter(sources));
