@@ -1,6 +1,5 @@
 """Open bugs of lock holders whose mount fails. Each test asserts the correct behavior."""
 
-import errno
 import os
 import subprocess
 
@@ -98,28 +97,3 @@ def test_store_before_an_unlock_on_a_congested_mount_survives_a_crash(cluster: C
         mount.kill()
         cluster.run("client", "evict", *instance_ids, check=False)  # Shortens the next read.
         assert remote_path.read_bytes() == b"\1"
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(reason="writebacks of allocated pages consume the reservation", strict=False)
-def test_unlock_keeps_allocated_pages_usable_at_a_quota(cluster: Cluster) -> None:
-    """Before each store, another file takes all the quota that the mapped one has not reserved."""
-    directory = cluster.mount() / "tree"
-    directory.mkdir()
-    cluster.run("quota", "set", "tree", "--bytes", "4MiB")
-    (directory / "file").write_bytes(bytes(131072))
-    os.truncate(directory / "file", 1 << 30)
-    with (
-        start_mapper(directory / "file", 0) as run_statement,
-        open(directory / "filler", "ab", buffering=0) as filler,
-    ):
-        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 131072)")
-        assert run_statement("mapping.madvise(mmap.MADV_RANDOM); mapping[:]")
-        for _ in range(8):
-            for size in (262144, 16384):
-                with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
-                    for _ in range(300):
-                        filler.write(bytes(size))
-            assert run_statement(
-                "flock(descriptor, LOCK_EX); mapping[:] = bytes(131072); flock(descriptor, LOCK_UN)"
-            )

@@ -1,5 +1,6 @@
 """An unlock first writes back the stores to the file's mappings, on which SQLite's WAL relies."""
 
+import errno
 import mmap
 import os
 import sqlite3
@@ -115,3 +116,26 @@ def test_unlock_keeps_a_sparse_mapping_usable_near_a_quota(cluster: Cluster) -> 
             "for _ in range(20): "
             "flock(descriptor, LOCK_EX); mapping[:] = bytes(16384); flock(descriptor, LOCK_UN)"
         )
+
+
+def test_unlock_keeps_allocated_pages_usable_at_a_quota(cluster: Cluster) -> None:
+    """Before each store, another file takes all the quota that the mapped one has not reserved."""
+    directory = cluster.mount() / "tree"
+    directory.mkdir()
+    cluster.run("quota", "set", "tree", "--bytes", "4MiB")
+    (directory / "file").write_bytes(bytes(131072))
+    os.truncate(directory / "file", 1 << 30)
+    with (
+        start_mapper(directory / "file", 0) as run_statement,
+        open(directory / "filler", "ab", buffering=0) as filler,
+    ):
+        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 131072)")
+        assert run_statement("mapping.madvise(mmap.MADV_RANDOM); mapping[:]")
+        for _ in range(8):
+            for size in (262144, 16384):
+                with pytest.raises(OSError, match=os.strerror(errno.EDQUOT)):
+                    for _ in range(300):
+                        filler.write(bytes(size))
+            assert run_statement(
+                "flock(descriptor, LOCK_EX); mapping[:] = bytes(131072); flock(descriptor, LOCK_UN)"
+            )

@@ -225,8 +225,8 @@ Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t
   const uint64_t size = *stream->GetAppendOffset();
   if (offset >= size || data.empty()) co_return {};
   data = data.Slice(0, std::min<uint64_t>(data.size(), size - offset));
-  const uint64_t max_filled_bytes =
-      std::min<uint64_t>(data.size(), size - file->inode().attributes.allocated_bytes());
+  const uint64_t max_filled_bytes = std::min(stream->GetRequiredQuota(offset, data.size()),
+                                             size - file->inode().attributes.allocated_bytes());
   // The stores have already happened, so a quota can refuse only later ones.
   if (!co_await stream->UseReservation(max_filled_bytes)) CloseStream(inode_id);
   CO_RETURN_IF_ERROR(co_await WriteToStream(*file, std::move(used), offset, std::move(data),
