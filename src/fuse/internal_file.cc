@@ -22,6 +22,28 @@ constexpr uint64_t kInternalHandle = UINT64_MAX;
 // Of Linux 6.5, on every architecture.
 constexpr int kCachestatCallNumber = 451;
 
+// The layout of struct cachestat.
+struct PageCounts {
+  uint64_t cached = 0;
+  uint64_t dirty = 0;
+  uint64_t under_writeback = 0;
+  uint64_t evicted = 0;
+  uint64_t recently_evicted = 0;
+};
+
+// A `length` of 0 extends to the end of the file. Returns nullopt if cachestat is unavailable.
+std::optional<PageCounts> ReadPageCounts(int descriptor, uint64_t offset, uint64_t length) {
+  // Unless this process counts as the owner, cachestat sends a request. O_NOATIME has that test
+  // too.
+  if (fcntl(descriptor, F_SETFL, 0) != 0 || fcntl(descriptor, F_SETFL, O_NOATIME) != 0)
+    return std::nullopt;
+  const std::array<uint64_t, 2> offset_and_length{offset, length};
+  PageCounts counts;
+  if (syscall(kCachestatCallNumber, descriptor, &offset_and_length, &counts, 0) != 0)
+    return std::nullopt;
+  return counts;
+}
+
 // A new size or mtime in a reply would drop the file's pages, so the kernel must ignore the reply.
 Task<Result<struct stat>> PrepareIgnoredAttributes(Request& request, KernelNode node) {
   CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(node.inode()));
@@ -193,14 +215,19 @@ Status InternalFile::OpenAt(int directory, const std::string& path, int flags) {
 }
 
 bool InternalFile::MayBeCached(PageRange range) const {
-  // Unless this process counts as the owner, cachestat sends a request. O_NOATIME has that test
-  // too.
-  const int descriptor = descriptor_.get();
-  if (fcntl(descriptor, F_SETFL, 0) != 0 || fcntl(descriptor, F_SETFL, O_NOATIME) != 0) return true;
-  const std::array<uint64_t, 2> offset_and_length{range.lower(), boost::icl::length(range)};
-  std::array<uint64_t, 5> page_counts{};  // The first is that of the cached pages.
-  return syscall(kCachestatCallNumber, descriptor, &offset_and_length, &page_counts, 0) != 0 ||
-         page_counts[0] * getpagesize() == boost::icl::length(range);
+  const auto counts = ReadPageCounts(descriptor_.get(), range.lower(), boost::icl::length(range));
+  return !counts || counts->cached * getpagesize() == boost::icl::length(range);
+}
+
+// Only with all three flags does the kernel start writebacks on a congested mount. The wait also
+// takes a writeback's error from the next close, so it is skipped where possible.
+void InternalFile::FinishWriteback() const {
+  const auto counts = ReadPageCounts(descriptor_.get(), /*offset=*/0, /*length=*/0);
+  if (counts && counts->dirty == 0 && counts->under_writeback == 0) return;
+  // The first attempt writes nothing if it reports the error of an earlier writeback.
+  for (int attempt_index = 0; attempt_index < 2; ++attempt_index) {
+    if (sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0) return;
+  }
 }
 
 // A failure only leaves the pages to the slower writeback of an invalidation.

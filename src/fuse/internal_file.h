@@ -45,6 +45,8 @@ class InternalFile {
   bool MayBeCached(PageRange range) const;
   // These may block on a locked page.
   void StartWriteback(const PageSet& pages) const;
+  // Returns when every page that was dirty or under writeback has been written, or has failed.
+  void FinishWriteback() const;
   void DiscardUnusedPages(PageRange range) const;
   PageReferences ReferencePages(uint64_t offset, size_t length) const;
 

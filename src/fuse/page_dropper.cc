@@ -132,6 +132,12 @@ Task<> PageDropper::StartWriteback(InternalFilePointer file, PageSet pages) {
       [file = std::move(file), pages = std::move(pages)] { file->StartWriteback(pages); });
 }
 
+Task<> PageDropper::FinishWriteback(InternalFilePointer file) {
+  const std::shared_ptr<Event> ended =
+      StartCall(writeback_workers_, [file = std::move(file)] { file->FinishWriteback(); });
+  co_await ended->Wait();
+}
+
 void PageDropper::StartDiscard(InternalFilePointer file, PageRange range) {
   StartCall(workers_, [file = std::move(file), range] { file->DiscardUnusedPages(range); });
 }

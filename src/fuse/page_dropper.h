@@ -33,6 +33,7 @@ class PageDropper {
   // Returns the node that the thread is opening for OpenFile, if any.
   std::optional<KernelNode> FindOpeningNode(pid_t thread_id) const;
   Task<> StartWriteback(InternalFilePointer file, PageSet pages);
+  Task<> FinishWriteback(InternalFilePointer file);
   void StartDiscard(InternalFilePointer file, PageRange range);
   // The result ends before the first page that the kernel has already dropped.
   Task<PageReferences> ReferencePages(InternalFilePointer file, uint64_t offset, size_t length);
@@ -83,6 +84,8 @@ class PageDropper {
   WorkerPool reference_workers_{runtime_, /*max_thread_count=*/256};
   // For FindMappingProcesses, which can block on any process.
   WorkerPool scan_workers_{runtime_, /*max_thread_count=*/64};
+  // For FinishWriteback, which waits for writebacks that need the other pools.
+  WorkerPool writeback_workers_{runtime_, /*max_thread_count=*/64};
   Semaphore writeback_permits_{8};
   TaskScope calls_;
 };

@@ -44,6 +44,10 @@ Task<> WatchedFile::StartWriteback(PageSet pages) {
     co_await part_ended_.Wait();
 }
 
+Task<> WatchedFile::FinishWriteback() const {
+  if (file_) co_await context_.dropper.FinishWriteback(file_);
+}
+
 Task<> WatchedFile::WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
   TaskScope parts;
   for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize)

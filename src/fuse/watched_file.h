@@ -46,6 +46,8 @@ class WatchedFile {
   // Starts concurrent writebacks of the dirty ones among `pages`, and waits until those are
   // referenced.
   Task<> StartWriteback(PageSet pages);
+  // See InternalFile::FinishWriteback.
+  Task<> FinishWriteback() const;
   // Call after the reply to a page read, or at the arrival of a writeback.
   Task<> WatchPages(uint64_t offset, Bytes data, bool is_writeback);
 

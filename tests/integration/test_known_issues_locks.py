@@ -1,6 +1,5 @@
 """Open bugs of lock holders whose mount fails. Each test asserts the correct behavior."""
 
-import os
 import subprocess
 
 import pytest
@@ -76,24 +75,3 @@ def test_evicted_lock_holder_loses_no_update(cluster: Cluster) -> None:
         )
         holder.communicate(b"\n", timeout=DEFAULT_TIMEOUT_S)
     assert int((remote_mount / "counter").read_text()) == (2 if holder.returncode == 0 else 1)
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(reason="a congested mount starts no writeback", strict=False)
-def test_store_before_an_unlock_on_a_congested_mount_survives_a_crash(cluster: Cluster) -> None:
-    """A congestion_threshold of 0 has the effect of 4,096 writebacks of other files."""
-    mount, remote_path = cluster.mount(), cluster.mount() / "file"
-    remote_path.write_bytes(b"\0")
-    script = 'mount -t fusectl none "$0" && echo 0 > "$0/$1/congestion_threshold"'
-    arguments = ["/sys/fs/fuse/connections", str(os.minor(mount.path.stat().st_dev))]
-    command = ["unshare", "--mount", "sh", "-c", script, *arguments]
-    if subprocess.run(command, check=False).returncode != 0:
-        pytest.skip("cannot mount fusectl")
-    with start_mapper(mount / "file", 0) as run_statement:
-        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0)")
-        assert run_statement("lockf(descriptor, LOCK_EX); mapping[0] = 1")
-        assert run_statement("lockf(descriptor, LOCK_UN)")
-        instance_ids = cluster.list_instance_ids(mount.path)
-        mount.kill()
-        cluster.run("client", "evict", *instance_ids, check=False)  # Shortens the next read.
-        assert remote_path.read_bytes() == b"\1"

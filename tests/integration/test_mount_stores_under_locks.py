@@ -4,6 +4,7 @@ import errno
 import mmap
 import os
 import sqlite3
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -139,3 +140,22 @@ def test_unlock_keeps_allocated_pages_usable_at_a_quota(cluster: Cluster) -> Non
             assert run_statement(
                 "flock(descriptor, LOCK_EX); mapping[:] = bytes(131072); flock(descriptor, LOCK_UN)"
             )
+
+
+def test_store_before_an_unlock_on_a_congested_mount_survives_a_crash(cluster: Cluster) -> None:
+    """A congestion_threshold of 0 has the effect of 4,096 writebacks of other files."""
+    mount, remote_path = cluster.mount(), cluster.mount() / "file"
+    remote_path.write_bytes(b"\0")
+    script = 'mount -t fusectl none "$0" && echo 0 > "$0/$1/congestion_threshold"'
+    arguments = ["/sys/fs/fuse/connections", str(os.minor(mount.path.stat().st_dev))]
+    command = ["unshare", "--mount", "sh", "-c", script, *arguments]
+    if subprocess.run(command, check=False).returncode != 0:
+        pytest.skip("cannot mount fusectl")
+    with start_mapper(mount / "file", 0) as run_statement:
+        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0)")
+        assert run_statement("lockf(descriptor, LOCK_EX); mapping[0] = 1")
+        assert run_statement("lockf(descriptor, LOCK_UN)")
+        instance_ids = cluster.list_instance_ids(mount.path)
+        mount.kill()
+        cluster.run("client", "evict", *instance_ids, check=False)  # Shortens the next read.
+        assert remote_path.read_bytes() == b"\1"
