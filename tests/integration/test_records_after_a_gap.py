@@ -109,3 +109,17 @@ def test_record_after_gaps_repairs_a_trusted_member(unstarted_cluster: Cluster) 
     cluster.wait_until_healthy()
     with Client(cluster.config_path) as client:
         assert read_file(client, "/file") == b"".join(RECORDS)
+
+
+@pytest.mark.xfail(reason="a segment cannot have a gap", strict=False)
+def test_file_keeps_the_records_after_one_that_no_disk_has(unstarted_cluster: Cluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
+    append_records(cluster)
+    damage_record_headers(cluster, [[5], [5], [5]])
+    start_storage_nodes(cluster)
+    cluster.start_nodes("metadata-0")
+    accept_losses(cluster, NODE_NAMES)
+    record_size = len(RECORDS[0])
+    with Client(cluster.config_path) as client, client.open_raw("/file", os.O_RDONLY) as file:
+        assert file.pread(record_size, 10 * record_size) == RECORDS[10]
