@@ -11,7 +11,7 @@
 #include "bench/run_context.h"
 #include "bench/workloads/file_content.h"
 #include "cli/command.h"
-#include "fuse/kernel_session.h"
+#include "fuse/session/kernel_session.h"
 
 namespace epochfs {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <filesystem>
 
-#include "fuse/connection_watchdog.h"
-#include "fuse/kernel_probe.h"
-#include "fuse/operations.h"
+#include "fuse/ops/operations.h"
+#include "fuse/session/connection_watchdog.h"
+#include "fuse/session/kernel_probe.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs {

@@ -1,4 +1,4 @@
-#include "fuse/directory_gate.h"
+#include "fuse/names/directory_gate.h"
 
 #include <gtest/gtest.h>
 

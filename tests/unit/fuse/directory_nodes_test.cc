@@ -1,4 +1,4 @@
-#include "fuse/directory_nodes.h"
+#include "fuse/names/directory_nodes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/io_uring_tracker.h"
+#include "fuse/caller/io_uring_tracker.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "fuse/page_gate.h"
+#include "fuse/pages/page_gate.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

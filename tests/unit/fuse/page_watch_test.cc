@@ -1,4 +1,4 @@
-#include "fuse/page_watch.h"
+#include "fuse/pages/page_watch.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "fuse/reply_writers.h"
+#include "fuse/session/reply_writers.h"
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>

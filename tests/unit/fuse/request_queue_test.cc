@@ -1,4 +1,4 @@
-#include "fuse/request_queue.h"
+#include "fuse/session/request_queue.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/size_set.h"
+#include "fuse/cache/size_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/thread_record.h"
+#include "fuse/caller/thread_record.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,24 @@
+// Describes entries to the kernel. Call each function directly after the operation that returned
+// `attributes`.
+//
+// No reply of a mount has a timeout. A timeout starts only when the calling thread runs, and a
+// stopped mount cannot end it, so it could outlast any grant.
+#pragma once
+
+#include "fuse/session/request.h"
+
+namespace epochfs::fuse {
+
+// Keeps the target for the request that follows the lookup. Returns false if the link is deleted.
+Task<bool> TryRetainSymlink(MountState& mount, InodeId inode);
+
+// Describes an entry that is not a directory.
+fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::string& name,
+                               const pb::Attributes& attributes);
+void SendFileEntry(Request& request, const fuse_entry_param& entry);
+
+// Replies with an entry of any type.
+Status ReplyWithEntry(Request& request, KernelNode parent, const std::string& name,
+                      const Result<pb::Attributes>& attributes);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,197 @@
+#include "fuse/cache/kernel_cache_updater.h"
+
+#include <unistd.h>
+
+#include "fuse/mount_state.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kMinDropRetryInterval = 5ms;
+constexpr Duration kMaxDropRetryInterval = 1s;
+constexpr Duration kRefreshRetryInterval = 500ms;
+// A read that already has its page grant can wait for a storage node.
+constexpr Duration kTruncatedReadTimeout = 1s;
+constexpr Duration kTruncatedReadPollInterval = 1ms;
+// The refresh can be blocked on a page whose read waits for the changing client.
+constexpr Duration kEarlierRefreshTimeout = 1s;
+// Continuous changes would otherwise starve a slow read.
+constexpr int kMaxReadRepetitionCount = 3;
+
+}  // namespace
+
+KernelCacheUpdater::KernelCacheUpdater(MountState& mount) : mount_(mount) {
+  mount_.client.SetKernelCacheObserver(this);
+}
+
+KernelCacheUpdater::~KernelCacheUpdater() { mount_.client.SetKernelCacheObserver(nullptr); }
+
+std::shared_ptr<KernelCacheUpdater::PageRead> KernelCacheUpdater::BeginPageRead(InodeId inode,
+                                                                                PageRange range) {
+  const auto entry = page_reads_.emplace(inode, PageRead{.range = range});
+  return {&entry->second,
+          [this, entry](PageRead*) { page_reads_.extract(entry).mapped().ended->Set(); }};
+}
+
+Task<> KernelCacheUpdater::WaitForPageReads(InodeId inode) {
+  std::vector<std::shared_ptr<Event>> reads;
+  for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry)
+    reads.push_back(entry->second.ended);
+  for (const std::shared_ptr<Event>& read : reads) co_await read->Wait();
+}
+
+Task<> KernelCacheUpdater::DropPages(InodeId inode) {
+  co_await RunUntil(mount_.page_cache.DropOutdatedPages(inode), DropPagesAroundReads(inode));
+}
+
+// A drop blocks on the pages of a read. That read can wait for a storage node, or for this mount's
+// own write, which waits for the other client's mount in the same way. So this omits those pages,
+// and has their reads repeated.
+Task<> KernelCacheUpdater::DropPagesAroundReads(InodeId inode) {
+  Event dropped;
+  TaskScope drops;
+  for (Duration interval = kMinDropRetryInterval;
+       !co_await RunUntil(dropped.Wait(), mount_.runtime.Sleep(interval));
+       interval = std::min(2 * interval, kMaxDropRetryInterval)) {
+    PageSet locked_pages;
+    for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry) {
+      PageRead& read = entry->second;
+      if (read.repetition_count == kMaxReadRepetitionCount) continue;
+      read.is_outdated = true;
+      locked_pages += read.range;
+    }
+    if (locked_pages.empty()) continue;
+    drops.Spawn([&, pages = PageSet(GetPageRange(0)) - locked_pages]() -> Task<> {
+      co_await mount_.page_dropper.DropPages(mount_.file_nodes.GetNode(inode), pages);
+      dropped.Set();
+    });
+  }
+}
+
+Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) {
+  const KernelNode node = mount_.file_nodes.GetNode(inode);
+  KernelSizes& kernel_sizes = mount_.kernel_sizes;
+  // An earlier refresh may still zero the last page of its size, which it drops only afterwards.
+  // On a writer's mount, its page read can wait for an own write, and that for the changing client.
+  if (!mount_.file_nodes.FindWritableHandle(inode)) {
+    co_await RunUntil(kernel_sizes.refresher().WaitForEarlierJobs(inode),
+                      mount_.runtime.Sleep(kEarlierRefreshTimeout));
+  }
+  co_await kernel_sizes.WaitForChangingThread(node);
+  const pb::Attributes attributes = get_attributes().attributes;
+  const bool has_new_owner = mount_.reported_attributes.MayHaveOtherOwner(attributes);
+  mount_.session.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
+  co_await kernel_sizes.EnsureSize(node, attributes.size());
+  // No notification lowers the size or sets the owner.
+  if (!has_new_owner && !kernel_sizes.MayExceedSize(node, attributes.size())) co_return;
+  if (!co_await RefreshOpenFile(node, get_attributes)) co_return;
+  if (has_new_owner) mount_.reported_attributes.ConfirmOwner(attributes);
+  if (mount_.page_cache.MayGetStores(inode)) {
+    co_await RunUntil(EndTruncatedReads(node, std::move(get_attributes)),
+                      mount_.runtime.Sleep(kTruncatedReadTimeout));
+  }
+}
+
+// The thread that has lowered the cached size discards all later pages, with any stores, until none
+// is left. It must finish before the file can grow again, but it waits for their reads, and those
+// for the changing client's page grant. See journal/zeroing-after-a-size-reply.md.
+Task<> KernelCacheUpdater::EndTruncatedReads(KernelNode node,
+                                             KnownAttributesGetter get_attributes) {
+  const InodeId inode = node.inode();
+  AttributeRefresher& refresher = mount_.kernel_sizes.refresher();
+  while (refresher.HasRunningJob(inode) || page_reads_.contains(inode)) {
+    co_await refresher.WaitForRunnableJobs(inode);
+    co_await mount_.page_dropper.ReceiveQueuedRequests(node);
+    const KnownAttributes known = get_attributes();
+    const uint64_t size = known.attributes.size();
+    if (!known.includes_own_writes || mount_.kernel_sizes.FindLastSize(node) != size) co_return;
+    std::vector<std::shared_ptr<Condition>> reads;
+    for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry) {
+      const PageRead& read = entry->second;
+      if (read.range.upper() - getpagesize() >= size) reads.push_back(read.truncated);
+    }
+    if (reads.empty()) co_return;
+    for (const std::shared_ptr<Condition>& truncated : reads) truncated->NotifyAll();
+    co_await mount_.runtime.Sleep(kTruncatedReadPollInterval);
+  }
+}
+
+Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {
+  const InodeId inode{attributes.inode()};
+  std::map<uint64_t, bool> may_be_open_by_node_id;
+  if (S_ISFIFO(attributes.mode())) may_be_open_by_node_id[ToInteger(inode)] = true;
+  if (inode == mount_.session.root().inode())
+    may_be_open_by_node_id[mount_.session.root().id] = false;
+  for (const auto& location : mount_.directory_nodes.ListLocations(inode)) {  // An open may follow.
+    if (const auto node = mount_.directory_nodes.FindNode(location))
+      may_be_open_by_node_id[node->id] = false;
+  }
+  for (const auto& [handle, node] : mount_.open_directories) {
+    if (node.inode() == inode) may_be_open_by_node_id[node.id] = true;
+  }
+  for (const auto& [node_id, may_be_open] : may_be_open_by_node_id) {
+    co_await mount_.kernel_sizes.WaitForChangingThread(node_id);
+    if (!mount_.session.InvalidateAttributes(node_id)) continue;
+    AttributeRefresher::Target target{.node = node_id, .should_search_all_processes = may_be_open};
+    if (node_id == mount_.session.root().id) target.path = mount_.mount_point;
+    co_await mount_.kernel_sizes.refresher().RefreshAttributes(std::move(target), nullptr);
+  }
+}
+
+void KernelCacheUpdater::RecordEviction() {
+  absl::flat_hash_set<InodeId> inodes;
+  for (const auto& [handle, node] : mount_.open_directories) inodes.insert(node.inode());
+  for (const InodeId fifo : mount_.reported_attributes.ListRecentFifos()) {
+    if (mount_.session.InvalidateAttributes(ToInteger(fifo))) inodes.insert(fifo);
+  }
+  for (const InodeId inode : inodes) {
+    owner_updates_.Spawn([this, inode]() -> Task<> {
+      const auto attributes =
+          co_await mount_.client.GetAttributes(inode, Freshness::kDirectoryPermissions);
+      if (attributes && mount_.reported_attributes.MayHaveOtherOwner(*attributes))
+        co_await UpdateOwner(*attributes);
+    });
+  }
+}
+
+// The kernel reports no open of a FIFO.
+bool KernelCacheUpdater::MayHaveOpenDirectoryOrFifo(ShardId shard_id) const {
+  return mount_.reported_attributes.HasFifo(shard_id) ||
+         std::ranges::any_of(mount_.open_directories, [shard_id](const auto& entry) {
+           return GetShard(entry.second.inode()) == shard_id;
+         });
+}
+
+// In a deadlock, the shard evicts this mount.
+Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
+                                               KnownAttributesGetter get_attributes) {
+  KernelSizes& kernel_sizes = mount_.kernel_sizes;
+  AttributeRefresher::Target target{.node = node,
+                                    .thread_ids = kernel_sizes.ListOpeningThreads(node),
+                                    .path = GetInodePath(mount_.mount_point, node)};
+  while (true) {
+    using enum AttributeRefresher::Outcome;
+    const auto outcome =
+        co_await kernel_sizes.refresher().RefreshAttributes(target, get_attributes);
+    // The call during which the kernel ignores the replies may wait for the changing client.
+    if (outcome == kIgnored) StartRefreshAfterCall(node);
+    if (outcome != kFailed) co_return outcome == kCached;
+    if (!mount_.file_nodes.IsOpen(node.inode()) || !mount_.file_nodes.CheckNotEvicted(node))
+      co_return false;
+    if (std::exchange(target.should_search_all_processes, true))
+      co_await mount_.runtime.Sleep(kRefreshRetryInterval);
+  }
+}
+
+void KernelCacheUpdater::StartRefreshAfterCall(KernelNode node) {
+  if (lock_probes_.Contains(node.id)) return;
+  deferred_refreshes_.Spawn([this, node, probe = lock_probes_.Begin(node.id)]() mutable -> Task<> {
+    KernelSizes& kernel_sizes = mount_.kernel_sizes;
+    const bool has_call_ended = co_await kernel_sizes.refresher().ProbeInodeLock(
+        node, kernel_sizes.ListOpeningThreads(node));
+    probe.reset();
+    if (has_call_ended && mount_.file_nodes.IsOpen(node.inode())) co_await RefreshOpenFile(node);
+  });
+}
+
+}  // namespace epochfs::fuse

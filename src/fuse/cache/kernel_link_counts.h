@@ -1,0 +1,52 @@
+// Keeps the kernel's link count of a file above 0 for as long as the file has a name.
+//
+// `link` fails with ENOENT, without a request, if that count is 0. After an unlink or a replacing
+// rename, the kernel decrements its count, which may lack another client's link, or already include
+// that removal. See journal/link-after-an-unlink.md.
+#pragma once
+
+#include <list>
+
+#include "fuse/caller/thread_record.h"
+#include "runtime/sync.h"
+
+namespace epochfs::fuse {
+
+struct MountState;
+
+class KernelLinkCounts {
+ public:
+  explicit KernelLinkCounts(MountState& mount) : mount_(mount) {}
+
+  // Call before the reply to a request that has removed a name of `file`. Returns whether
+  // that reply may be threaded. If the call `locks_root`, a mount that is not root's corrects the
+  // count only afterwards.
+  Task<bool> PrepareRemovalReply(pid_t thread_id, KernelNode file, bool locks_root);
+  // Call after that, directly before the reply.
+  void RecordRemovalReply(KernelNode file);
+  // Returns false if a reply to `thread_id` must wait, and then read `attributes` again. May raise
+  // the link count for the mount's own threads.
+  bool TryPrepareReply(pid_t thread_id, pb::Attributes& attributes);
+
+  static constexpr Duration kReplyRetryInterval = 200us;
+
+ private:
+  struct Removal {
+    std::shared_ptr<ThreadRecord> thread;
+    uint64_t request_count = 0;  // Of `thread`.
+    TimePoint refresh_deadline;  // In the past unless a refresh is in progress.
+    std::optional<TimePoint> reply_time;
+    Event refreshed;
+  };
+
+  bool IsPending(const Removal& removal) const;
+  Task<> RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal, bool locks_root);
+
+  MountState& mount_;
+  // The kernel's lock on a file serializes its removals.
+  GenerationalMap<InodeId, std::shared_ptr<Removal>, 3'500> last_removals_;
+  std::list<std::shared_ptr<Removal>> refreshing_removals_;
+  TaskScope refreshes_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,526 @@
+#include "fuse/cache/kernel_sizes.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "fuse/caller/caller.h"
+#include "fuse/ops/open_flags.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A notification may block on a page that stays locked until the calling request is answered.
+constexpr Duration kNotificationTimeout = 200ms;
+constexpr Duration kMinThreadPollInterval = 50us;
+constexpr Duration kMaxThreadPollInterval = 50ms;
+// Distinguishes the lock of a read from the brief ones of a fault or another drop.
+constexpr Duration kMinPageReadLockDuration = 50ms;
+// For a refresh whose getattr may wait for the page of the calling read.
+constexpr Duration kPageReadRefreshTimeout = 1s;
+
+}  // namespace
+
+// Removes the sizes from before another client's writes. Without a writer, no append has taken one.
+Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size,
+                                     int open_flags, pid_t thread_id) {
+  OpenNode& state = AcquireNode(node);
+  state.opening_threads[file] = thread_id;
+  if (IsReadable(open_flags)) ++state.reader_count;
+  if (!IsWritable(open_flags)) co_return;
+  // The reply to a copy discards the target's pages with their stores.
+  const std::shared_ptr<ChangeReply>& reply = state.sizes.change_reply;
+  if ((open_flags & O_ACCMODE) == O_RDWR && !(reply && reply->IsFromThread(thread_id)))
+    co_await WaitForChangingThread(node);
+  if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
+      (!reply || reply->IsFromThread(thread_id) || reply->IsCertainlyApplied())) {
+    // The kernel drops the pages after the reply.
+    const uint64_t min_size = co_await EnforceMinSize(node, size, /*should_drop_pages=*/false);
+    if (state.writer_count == 0 && !state.HasPendingNotification()) {
+      state.sizes.possible.RaiseTo(min_size);
+    }
+  }
+  ++state.writer_count;
+}
+
+void KernelSizes::RecordClose(KernelNode node, FileHandle file, int open_flags) {
+  open_nodes_.at(node.id).opening_threads.erase(file);
+  if (IsReadable(open_flags)) --open_nodes_.at(node.id).reader_count;
+  if (IsWritable(open_flags)) --open_nodes_.at(node.id).writer_count;
+  ReleaseNode(node);
+}
+
+void KernelSizes::SetEvicted(KernelNode node, bool is_evicted, std::shared_ptr<void> guard) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr || std::exchange(state->is_evicted, is_evicted) || !is_evicted) return;
+  state->sizes.may_have_evicted_size = true;
+  if (!is_stopped_) notifications_.Spawn(RaiseToEvictedSize(node, std::move(guard)));
+}
+
+bool KernelSizes::NeedsEvictedSize(KernelNode node) {
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && state->is_evicted && state->reader_count > 0;
+}
+
+Task<bool> KernelSizes::MayHaveEvictedSize(KernelNode node) {
+  OpenNode& state = open_nodes_.at(node.id);
+  if (!state.sizes.may_have_evicted_size) co_return false;
+  co_await state.running_raises.WaitForEnd(0, state.operation_count);
+  co_return true;
+}
+
+void KernelSizes::RecordRestoredSize(KernelNode node) {
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.may_have_evicted_size = state.is_evicted;
+}
+
+void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock) {
+  OpenNode& state = AcquireNode(node);
+  state.sizes.change_reply = std::make_shared<ChangeReply>(thread_id, holds_inode_lock);
+  // A later probe could queue behind a call that waits for a page read.
+  if (thread_id == 0 && state.has_read_pages) StartLockProbe(node, state.sizes.change_reply);
+  ReleaseNode(node);
+}
+
+void KernelSizes::RecordLockAcquisition(KernelNode node) {
+  OpenNode* state = FindNode(node);
+  if (state != nullptr && state->sizes.change_reply)
+    std::exchange(state->sizes.change_reply, nullptr)->RecordLockAcquisition();
+}
+
+void KernelSizes::BeginTruncation(KernelNode node) {
+  OpenNode& state = AcquireNode(node);
+  state.is_size_frozen = true;
+  state.sizes.last = state.min_size;  // The kernel may already have ignored the last reply.
+}
+
+Task<> KernelSizes::EndTruncation(KernelNode node) {
+  open_nodes_.at(node.id).is_size_frozen = false;
+  // A later notification would undo the truncation.
+  co_await WaitForNotifications(node, kNotificationTimeout);
+  ReleaseNode(node);
+}
+
+void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
+  OpenNode& state = AcquireNode(node);
+  // The pending reply would lower the size again, which discards the stores beyond it.
+  const bool overtakes_change =
+      state.writer_count > 0 && state.sizes.possible.HasValueBelow(size) &&
+      state.sizes.change_reply && state.sizes.change_reply->MayBePending();
+  if (HasPaddingBelow(node, size) || state.is_evicted || overtakes_change)
+    session_.InvalidateAttributes(node);
+  if (size < state.raised_size) ++state.decrease_count;
+  state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
+  state.sizes.possible.Add(size);
+  state.min_size = std::min(state.min_size, size);
+  state.ensured_size = std::min(state.ensured_size, size);
+  state.inflated_size.reset();
+  ReleaseNode(node);
+}
+
+// The kernel lowers the cached size to `end_offset`, which can be beyond the file's end. If it
+// skips that, it serves the page's zeros as content. So the true size must be cached first. A statx
+// stores the size and then blocks on this read's page, in order to drop it.
+Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset,
+                                             std::string path) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  bool is_end_current = true;
+  // Under a page grant, every change of the size has passed through this kernel.
+  if (!client_.HasPageGrant(node.inode()) && MayExceedSize(node, end_offset)) {
+    ++state.held_read_count;
+    co_await RefreshSize(node, std::move(path), kPageReadRefreshTimeout);
+    --state.held_read_count;
+    const auto attributes = co_await client_.GetOpenFileAttributes(file);
+    is_end_current = !attributes || attributes->size() <= end_offset;
+  }
+  state.sizes.possible.Add(end_offset);
+  RecordSize(node, std::min(state.sizes.last, end_offset));
+  co_return is_end_current;
+}
+
+void KernelSizes::RecordWrite(KernelNode node, uint64_t end_offset) {
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.last = std::max(state.sizes.last, end_offset);
+  RecordMinSize(node, end_offset);
+}
+
+void KernelSizes::RecordTruncation(KernelNode node, uint64_t size) {
+  OpenNode& state = AcquireNode(node);
+  if (!state.HasPendingNotification()) state.sizes.possible = {};
+  RecordMinSize(node, size);
+  state.padding_offsets.erase(state.padding_offsets.lower_bound(size), state.padding_offsets.end());
+  if (state.has_read_pages) RecordPadding(node, size);
+  ReleaseNode(node);
+}
+
+bool KernelSizes::IsBelowCachedSize(KernelNode node, uint64_t offset) const {
+  return offset < open_nodes_.at(node.id).min_size;
+}
+
+bool KernelSizes::MayBeCachedSize(KernelNode node, uint64_t offset) const {
+  return !IsBelowCachedSize(node, offset) &&
+         open_nodes_.at(node.id).sizes.possible.Contains(offset);
+}
+
+bool KernelSizes::MayCacheWriteEnd(KernelNode node, uint64_t end_offset) const {
+  const SizeSet& sizes = open_nodes_.at(node.id).sizes.possible;
+  return sizes.HasValueBelow(end_offset) && sizes.HasValueAbove(end_offset);
+}
+
+Task<Result<uint64_t>> KernelSizes::RaiseBeyondOffset(KernelNode node, uint64_t offset) {
+  OpenNode& state = AcquireNode(node);  // A killed caller's file may be closed meanwhile.
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await client_.GetAttributes(node.inode()));
+  if (attributes.size() <= offset) {
+    if (state.inflated_size == offset) {
+      co_return MakeError(ErrorCode::kStale, "the cached size={} of inode={} exceeds its size={}",
+                          offset, node.inode(), attributes.size());
+    }
+    state.inflated_size = offset + 1;
+  }
+  co_return co_await EnforceMinSize(node, std::max(attributes.size(), offset + 1),
+                                    /*should_drop_pages=*/true);
+}
+
+Task<uint64_t> KernelSizes::RaiseToFileSize(KernelNode node) {
+  AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const auto attributes = co_await client_.GetAttributes(node.inode());
+  if (!attributes) co_return 0;
+  co_return co_await EnforceMinSize(node, attributes->size(), /*should_drop_pages=*/true);
+}
+
+void KernelSizes::RecordMinSize(KernelNode node, uint64_t min_size) {
+  OpenNode& state = open_nodes_.at(node.id);
+  state.min_size = std::max(state.min_size, min_size);
+  if (state.HasPendingNotification()) {
+    state.sizes.possible.Add(min_size);
+  } else {
+    state.sizes.possible.RaiseTo(min_size);
+  }
+}
+
+// During a truncation, Linux 7.3 limits the size that stat returns to the cached one.
+Task<> KernelSizes::PrepareAttributesReply(KernelNode node, uint64_t size) {
+  if (const OpenNode* state = FindNode(node); state != nullptr && state->is_size_frozen) {
+    co_await FollowGrowth(node, size, /*should_drop_pages=*/true);
+  }
+  co_await DropPaddedPages(node, size);
+  RecordSize(node, size);
+}
+
+// stat returns the size in the reply even if the kernel does not cache it.
+Task<> KernelSizes::PrepareStatReply(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || !state->sizes.possible.HasValueBelow(size)) co_return;
+  if (size > state->ensured_size) StartRaise(node, size, /*should_drop_pages=*/true);
+  if (!state->HasPendingNotification()) co_return;
+  AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await WaitForChangingThread(node);
+  // A notification can block on the page of a read that waits for this reply.
+  if (state->held_read_count == 0) co_await WaitForNotifications(node, kNotificationTimeout);
+}
+
+// The kernel may ignore the reply. A notification that changes nothing does not cause that.
+Task<> KernelSizes::PrepareSeekReply(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  if (state != nullptr && state->sizes.possible.HasValueBelow(size)) {
+    StartRaise(node, size, /*should_drop_pages=*/size > state->sizes.last);
+  }
+  co_await WaitForNotifications(node, kWorkerDeadlockTimeout);  // lseek locks no page.
+}
+
+void KernelSizes::RecordSeekingThread(KernelNode node, pid_t thread_id) {
+  if (OpenNode* state = FindNode(node))
+    state->seek_reply = std::make_shared<ChangeReply>(thread_id, /*holds_inode_lock=*/true);
+}
+
+// The thread reads the cached size after it has dropped the pages of an outdated one.
+Task<> KernelSizes::WaitForSeekingThread(KernelNode node) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || !state->seek_reply) co_return;
+  const std::shared_ptr<ChangeReply> reply = state->seek_reply;
+  co_await reply->WaitForStage(runtime_, ChangeReply::Stage::kPagesZeroed,
+                               [&] { StartLockProbe(node, reply); });
+}
+
+bool KernelSizes::MayExceedSize(KernelNode node, uint64_t size) {
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && state->sizes.possible.HasValueAbove(size);
+}
+
+Task<> KernelSizes::RefreshSize(KernelNode node, std::string path, Duration timeout) {
+  AttributeRefresher::Target target{
+      .node = node, .thread_ids = ListOpeningThreads(node), .path = std::move(path)};
+  co_await RunUntil(refresher_.RefreshAttributes(std::move(target), nullptr),
+                    runtime_.Sleep(timeout));
+}
+
+std::vector<pid_t> KernelSizes::ListOpeningThreads(KernelNode node) {
+  std::vector<pid_t> thread_ids;
+  if (const OpenNode* state = FindNode(node)) {
+    for (const auto& [file, thread_id] : state->opening_threads) thread_ids.push_back(thread_id);
+  }
+  return thread_ids;
+}
+
+// The cached last page has zeros after the old size.
+Task<Status> KernelSizes::PrepareCopyReply(KernelNode node) { return FollowCurrentSize(node); }
+
+// Only a read of the last page can be the end of a call, and it replaces that page's content.
+Task<Status> KernelSizes::PreparePageRead(KernelNode node, FileHandle file, uint64_t offset,
+                                          uint64_t length) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr) co_return {};
+  state->has_read_pages = true;
+  auto& offsets = state->padding_offsets;  // The kernel reads only pages that it lacks.
+  offsets.erase(offsets.lower_bound(offset), offsets.lower_bound(offset + length));
+  if (state->sizes.last <= offset || state->sizes.last > offset + length) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await client_.GetOpenFileAttributes(file));
+  co_await FollowGrowth(node, attributes.size(), /*should_drop_pages=*/false);
+  co_return {};
+}
+
+Task<Status> KernelSizes::PrepareReadReply(KernelNode node, uint64_t last_offset) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || last_offset < state->sizes.last) co_return {};
+  co_return co_await FollowCurrentSize(node);
+}
+
+Task<> KernelSizes::WaitForChangingThread(KernelNode node, ChangeReply::Stage stage) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await state.delayed_replies.WaitForEnd(0, state.operation_count);
+  if (const std::shared_ptr<ChangeReply> reply = state.sizes.change_reply)
+    co_await reply->WaitForStage(runtime_, stage, [&] { StartLockProbe(node, reply); });
+}
+
+void KernelSizes::StartLockProbe(KernelNode node, const std::shared_ptr<ChangeReply>& reply) {
+  if (!reply->TryBeginProbe()) return;
+  notifications_.Spawn([this, node, reply]() -> Task<> {
+    const std::vector<pid_t> thread_ids = ListOpeningThreads(node);  // Only of a regular file.
+    if (!thread_ids.empty() && co_await refresher_.ProbeInodeLock(node, thread_ids)) {
+      reply->RecordLockAcquisition();
+    } else {
+      reply->RecordProbeFailure();
+    }
+  });
+}
+
+Task<> KernelSizes::EnsureSize(KernelNode node, uint64_t size) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr) co_return;
+  LimitDelayedRaises(*state, size);
+  if (state->sizes.possible.HasValueBelow(size))
+    StartRaise(node, size, /*should_drop_pages=*/false);
+  AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await state->running_raises.WaitForEnd(0, state->operation_count);
+}
+
+Task<> KernelSizes::FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages) {
+  if (const OpenNode* state = FindNode(node); state != nullptr && size > state->sizes.last) {
+    StartRaise(node, size, should_drop_pages);
+    if (should_drop_pages) {
+      co_await WaitForNotifications(node, kNotificationTimeout);
+    } else {  // An earlier drop can block on the page of the calling read.
+      co_await WaitForRunningRaises(node, kNotificationTimeout);
+    }
+  }
+}
+
+Task<> KernelSizes::Stop() {
+  is_stopped_ = true;
+  co_await refresher_.Stop();
+  co_await notifications_.Join();
+}
+
+KernelSizes::OpenNode& KernelSizes::AcquireNode(KernelNode node) {
+  OpenNode& state = open_nodes_[node.id];
+  if (++state.open_count == 1) state.sizes = closed_nodes_.Find(node.id).value_or(ReportedSizes{});
+  return state;
+}
+
+void KernelSizes::ReleaseNode(KernelNode node) {
+  const auto entry = open_nodes_.find(node.id);
+  if (--entry->second.open_count > 0) return;
+  closed_nodes_.Store(node.id, entry->second.sizes);
+  open_nodes_.erase(entry);
+}
+
+KernelSizes::OpenNode* KernelSizes::FindNode(KernelNode node) {
+  const auto entry = open_nodes_.find(node.id);
+  return entry == open_nodes_.end() ? nullptr : &entry->second;
+}
+
+Task<Status> KernelSizes::FollowCurrentSize(KernelNode node) {
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
+                      co_await client_.GetAttributes(node.inode()));
+  co_await FollowGrowth(node, attributes.size(), /*should_drop_pages=*/true);
+  co_return {};
+}
+
+Task<uint64_t> KernelSizes::EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages) {
+  const OpenNode& state = open_nodes_.at(node.id);
+  const uint64_t decrease_count = state.decrease_count;
+  session_.InvalidateAttributes(node);  // Makes the kernel ignore the earlier replies.
+  StartRaise(node, size, should_drop_pages);
+  const bool is_raised = co_await WaitForNotifications(node, kNotificationTimeout) && !is_stopped_;
+  co_return (is_raised && state.decrease_count == decrease_count) ? size : 0;
+}
+
+void KernelSizes::StartRaise(KernelNode node, uint64_t size, bool should_drop_pages) {
+  if (is_stopped_) return;
+  OpenNode& state = open_nodes_.at(node.id);
+  state.sizes.possible.Add(size);
+  state.raised_size = std::max(state.raised_size, size);
+  state.ensured_size = size;
+  auto earlier_sent = std::exchange(state.notifications_sent, std::make_shared<Event>());
+  notifications_.Spawn(
+      SendRaise(node, size, should_drop_pages, std::move(earlier_sent), state.notifications_sent));
+}
+
+Task<> KernelSizes::SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
+                              std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent) {
+  OpenNode& state = AcquireNode(node);
+  const uint64_t decrease_count = state.decrease_count;
+  if (should_drop_pages) {
+    const auto delayed_size = state.delayed_raises.insert(state.delayed_raises.end(), size);
+    co_await DropAllPages(node);
+    size = *delayed_size;
+    state.delayed_raises.erase(delayed_size);
+  }
+  if (size > 0) co_await RaiseSize(node, size);
+  if (state.decrease_count == decrease_count) state.sizes.last = std::max(state.sizes.last, size);
+  ReleaseNode(node);
+  if (earlier_sent) co_await earlier_sent->Wait();
+  sent->Set();
+}
+
+// The drop waits for the page reads in progress, and no later one succeeds. Neither they nor a seek
+// may query the next instance, whose requests can wait for `guard`.
+Task<> KernelSizes::RaiseToEvictedSize(KernelNode node, std::shared_ptr<void> guard) {
+  const absl::Cleanup release_guard = [&] { guard.reset(); };
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  co_await DropAllPages(node);
+  co_await WaitForSeekingThread(node);
+  if (!NeedsEvictedSize(node)) co_return;
+  state.padding_offsets.clear();
+  co_await RaiseSize(node, kEvictedSize);
+}
+
+Task<> KernelSizes::DropAllPages(KernelNode node) {
+  const Semaphore::Permit permit = co_await open_nodes_.at(node.id).drop_mutex.Acquire();
+  co_await drop_workers_.RunOnWorker([this, node] { session_.InvalidatePages(node); });
+}
+
+// The notification changes the size before it locks a page.
+Task<> KernelSizes::RaiseSize(KernelNode node, uint64_t size) {
+  OpenNode& state = open_nodes_.at(node.id);
+  const PendingOperations::Guard raise = state.running_raises.Begin(++state.operation_count);
+  // The reply to a setattr or a link would lower the size again.
+  co_await WaitForChangingThread(node);
+  co_await DropPaddedPagesAndRaise(node, size);
+}
+
+// If the reply changed the size, the kernel would later zero the last page after it, even if that
+// page has meanwhile been read with newer bytes.
+Task<> KernelSizes::PrepareChangeReply(KernelNode node, uint64_t size) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  const bool may_get_pages = state.has_read_pages || state.writer_count > 0;
+  if (!may_get_pages || !state.sizes.possible.HasValueBelow(size)) co_return;
+  const PendingOperations::Guard reply = state.delayed_replies.Begin(++state.operation_count);
+  state.sizes.possible.Add(size);
+  co_await DropPaddedPagesAndRaise(node, size);
+}
+
+Task<> KernelSizes::DropPaddedPagesAndRaise(KernelNode node, uint64_t size) {
+  co_await DropPaddedPages(node, size);
+  co_await RunUntilBlocked([this, node, size] { session_.RaiseSize(node, size); },
+                           kMinThreadPollInterval);
+}
+
+// A page that stays locked is being read again. PrepareShortPageRead then sees `size`.
+Task<> KernelSizes::DropPaddedPages(KernelNode node, uint64_t size) {
+  if (!HasPaddingBelow(node, size)) co_return;
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  state.sizes.possible.Add(size);
+  while (HasPaddingBelow(node, size)) {
+    const uint64_t offset = *state.padding_offsets.begin();
+    const auto drop_page = [this, node, offset] {
+      session_.InvalidatePages(node, offset, /*length=*/1);
+    };
+    co_await RunUntil(RunUntilBlocked(drop_page, kMinPageReadLockDuration),
+                      runtime_.Sleep(kWorkerDeadlockTimeout));
+    state.padding_offsets.erase(offset);
+  }
+}
+
+// Under a page grant, the file grows only through this kernel, and the grant's end drops all pages.
+bool KernelSizes::HasPaddingBelow(KernelNode node, uint64_t size) {
+  OpenNode* state = FindNode(node);
+  if (state == nullptr || state->padding_offsets.empty()) return false;
+  if (!client_.HasPageGrant(node.inode())) return *state->padding_offsets.begin() < size;
+  state->padding_offsets.clear();
+  return false;
+}
+
+void KernelSizes::RecordPadding(KernelNode node, uint64_t offset) {
+  OpenNode* state = FindNode(node);
+  if (state != nullptr && offset % getpagesize() != 0 && !client_.HasPageGrant(node.inode()))
+    state->padding_offsets.insert(offset);
+}
+
+Task<> KernelSizes::RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval) {
+  if (is_stopped_) co_return;
+  const auto worker_id = std::make_shared<std::atomic<pid_t>>(0);
+  const auto ended = std::make_shared<Event>();
+  notifications_.Spawn([=, this]() -> Task<> {
+    co_await raise_workers_.RunOnWorker([notify_kernel, worker_id] {
+      *worker_id = gettid();
+      notify_kernel();
+    });
+    ended->Set();
+  });
+  while (!co_await RunUntil(ended->Wait(), runtime_.Sleep(poll_interval))) {
+    if (IsBlockedOnPage(*worker_id)) break;
+    poll_interval = std::min(2 * poll_interval, kMaxThreadPollInterval);
+  }
+}
+
+void KernelSizes::LimitDelayedRaises(OpenNode& state, uint64_t max_size) {
+  for (uint64_t& size : state.delayed_raises) {
+    if (size <= max_size) continue;
+    size = max_size;
+    state.ensured_size = std::min(state.ensured_size, max_size);
+    ++state.decrease_count;
+  }
+}
+
+Task<> KernelSizes::WaitForRunningRaises(KernelNode node, Duration timeout) {
+  OpenNode& state = AcquireNode(node);
+  const absl::Cleanup release_node = [&] { ReleaseNode(node); };
+  if (state.HasPendingNotification())
+    co_await RunUntil(state.running_raises.WaitForEnd(0, state.operation_count),
+                      runtime_.Sleep(timeout));
+}
+
+Task<bool> KernelSizes::WaitForNotifications(KernelNode node, Duration timeout) {
+  const OpenNode* state = FindNode(node);
+  if (state == nullptr || !state->HasPendingNotification()) co_return true;
+  const std::shared_ptr<Event> event = state->notifications_sent;
+  co_return co_await RunUntil(event->Wait(), runtime_.Sleep(timeout));
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,202 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+#include <memory>
+
+#include "base/generational_map.h"
+#include "client/client.h"
+#include "fuse/cache/attribute_refresher.h"
+#include "fuse/cache/change_reply.h"
+#include "fuse/cache/size_set.h"
+#include "fuse/session/kernel_session.h"
+#include "protocol/limits.h"
+#include "runtime/pending_operations.h"
+#include "runtime/system/worker_pool.h"
+
+namespace epochfs::fuse {
+
+// Tracks the size that the kernel has cached for each open file, and raises it when the file has
+// grown through another client. Without any request, the kernel ends copy_file_range, sendfile,
+// splice and asynchronous reads at that size, and makes it the offset of an append. See
+// journal/posix-exceptions.md.
+//
+// The kernel ignores a reply that another one or a notification overtakes, and an append takes its
+// offset some time before its request arrives. So only the possible offsets are known. Only a
+// caller that excludes appends, usually through the kernel's inode lock, may remove any.
+class KernelSizes {
+ public:
+  // The cached size of an evicted node, which no other client's change updates. It makes the kernel
+  // send each read, which then fails. See journal/evicted-descriptor-end-of-file.md.
+  static constexpr uint64_t kEvictedSize = kMaxFileSize;
+
+  KernelSizes(SystemRuntime& runtime, Client& client, const KernelSession& session)
+      : runtime_(runtime), client_(client), session_(session) {}
+
+  AttributeRefresher& refresher() { return refresher_; }
+
+  // Call before the reply to an open or a create.
+  Task<> PrepareOpenReply(KernelNode node, FileHandle file, uint64_t size, int open_flags,
+                          pid_t thread_id);
+  void RecordClose(KernelNode node, FileHandle file, int open_flags);
+  // Call whenever the result of FileNodes::CheckNotEvicted may have changed. Keeps `guard` until
+  // the kernel no longer answers from the node's cached pages and size.
+  void SetEvicted(KernelNode node, bool is_evicted, std::shared_ptr<void> guard = nullptr);
+  // Only a reader needs kEvictedSize, at which RLIMIT_FSIZE gives an appender SIGXFSZ.
+  bool NeedsEvictedSize(KernelNode node);
+  // If the first returns true for a reopened node, refresh its size and then call the second.
+  Task<bool> MayHaveEvictedSize(KernelNode node);
+  void RecordRestoredSize(KernelNode node);
+  // See ChangeReply. Call directly before or after a reply that the kernel still waits for.
+  void RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock = true);
+  // Call at the arrival of a request that holds the inode lock.
+  void RecordLockAcquisition(KernelNode node);
+  // Enclose the change of a setattr request that sets the size. The node need not be open.
+  void BeginTruncation(KernelNode node);
+  Task<> EndTruncation(KernelNode node);
+
+  // A cached last page has zeros after the file's end, which a larger cached size would turn into
+  // content. Call the first with the end of each page read, and the second before reporting `size`.
+  void RecordPadding(KernelNode node, uint64_t offset);
+  Task<> DropPaddedPages(KernelNode node, uint64_t size);
+  // Call before the reply to a link, or to a setattr that leaves the size unchanged.
+  Task<> PrepareChangeReply(KernelNode node, uint64_t size);
+
+  // Call with each reply that makes the kernel replace the cached size. If DropPaddedPages was
+  // needed first, this makes the kernel ignore the reply to a lookup or a getattr.
+  void RecordSize(KernelNode node, uint64_t size);
+  // Call before the reply to a short read into the page cache. `path` is that of GetInodePath.
+  // Returns false if the file has meanwhile grown beyond `end_offset`.
+  Task<bool> PrepareShortPageRead(KernelNode node, FileHandle file, uint64_t end_offset,
+                                  std::string path);
+  // Call after the kernel has accepted the reply to a write or a copy, or to a truncation.
+  void RecordWrite(KernelNode node, uint64_t end_offset);
+  void RecordTruncation(KernelNode node, uint64_t size);
+
+  // These are for a request that holds the inode lock of an open node.
+  bool IsBelowCachedSize(KernelNode node, uint64_t offset) const;
+  bool MayBeCachedSize(KernelNode node, uint64_t offset) const;
+  // Returns whether a write that ends at `end_offset` would add a possible size below another one.
+  bool MayCacheWriteEnd(KernelNode node, uint64_t end_offset) const;
+  // Raises the cached size to the file's size, but at least beyond `offset`, and returns a lower
+  // bound for RecordMinSize. No notification can lower the cached size, so this fails with kStale
+  // if an earlier call has raised it to `offset`, beyond the file's size.
+  Task<Result<uint64_t>> RaiseBeyondOffset(KernelNode node, uint64_t offset);
+  // The same, but never beyond the file's size. Returns 0 if it fails.
+  Task<uint64_t> RaiseToFileSize(KernelNode node);
+  void RecordMinSize(KernelNode node, uint64_t min_size);
+
+  // Call before a reply to getattr or setattr. Includes RecordSize.
+  Task<> PrepareAttributesReply(KernelNode node, uint64_t size);
+  // Call before that for the getattr of stat, after which a program may map or copy `size` bytes.
+  Task<> PrepareStatReply(KernelNode node, uint64_t size);
+  // Call before it for the getattr of lseek, which then returns the cached size.
+  Task<> PrepareSeekReply(KernelNode node, uint64_t size);
+  // Call directly before that reply, and the second before the kernel is told kEvictedSize.
+  void RecordSeekingThread(KernelNode node, pid_t thread_id);
+  Task<> WaitForSeekingThread(KernelNode node);
+  // Returns whether the cached size may be above the file's `size`.
+  bool MayExceedSize(KernelNode node, uint64_t size);
+  // Returns the last size that the kernel was told for an open node.
+  std::optional<uint64_t> FindLastSize(KernelNode node) {
+    const OpenNode* state = FindNode(node);
+    return state != nullptr ? std::optional(state->sizes.last) : std::nullopt;
+  }
+  // Makes the kernel cache the current size and owner, even if the size is lower. See
+  // AttributeRefresher.
+  Task<> RefreshSize(KernelNode node, std::string path, Duration timeout);
+  std::vector<pid_t> ListOpeningThreads(KernelNode node);
+  // Call before the reply to a copy from the node, so that the next call sees all of the file.
+  Task<Status> PrepareCopyReply(KernelNode node);
+  // The same for a read into the page cache. Call it before reading the data.
+  Task<Status> PreparePageRead(KernelNode node, FileHandle file, uint64_t offset, uint64_t length);
+  // The same before the reply to a direct read which shows that a byte may be at `last_offset`.
+  Task<Status> PrepareReadReply(KernelNode node, uint64_t last_offset);
+  // Waits until the thread of RecordChangingThread has applied its reply up to `stage`.
+  Task<> WaitForChangingThread(KernelNode node,
+                               ChangeReply::Stage stage = ChangeReply::Stage::kAttributesStored);
+  // Raises the cached size of an open node if it may be below the file's current `size`, and
+  // keeps earlier notifications from raising it further afterwards. Waits for no page.
+  Task<> EnsureSize(KernelNode node, uint64_t size);
+  // Raises the cached size if `size` exceeds the last that the kernel was told.
+  Task<> FollowGrowth(KernelNode node, uint64_t size, bool should_drop_pages);
+
+  // Call before the session is destroyed, while it still serves requests.
+  Task<> Stop();
+
+ private:
+  struct ReportedSizes {
+    uint64_t last = 0;
+    SizeSet possible;
+    std::shared_ptr<ChangeReply> change_reply;  // The last one, if it may be pending.
+    bool may_have_evicted_size = false;         // `possible` omits kEvictedSize.
+  };
+  struct OpenNode {
+    // A pending notification can restore its size at any later time, so none may be removed.
+    bool HasPendingNotification() const {
+      return notifications_sent && !notifications_sent->is_set();
+    }
+
+    uint32_t open_count = 0;
+    uint32_t reader_count = 0;
+    uint32_t writer_count = 0;
+    absl::btree_map<FileHandle, pid_t> opening_threads;
+    uint32_t held_read_count = 0;  // The page reads that wait for RefreshSize.
+    ReportedSizes sizes;
+    uint64_t min_size = 0;  // Proven under the inode lock, so it does not depend on closed_nodes_.
+    uint64_t raised_size = 0;     // The largest in a notification.
+    uint64_t ensured_size = 0;    // That of the last notification, or of a smaller reply since.
+    uint64_t decrease_count = 0;  // Of the replies with a size below raised_size.
+    std::optional<uint64_t> inflated_size;  // Beyond the file's size; see RaiseBeyondOffset.
+    bool is_size_frozen = false;  // During a truncation, the kernel ignores other replies.
+    std::shared_ptr<Event> notifications_sent;  // Null before the first notification.
+    std::list<uint64_t> delayed_raises;  // The sizes of the notifications that wait for a drop.
+    PendingOperations running_raises;    // The others.
+    PendingOperations delayed_replies;   // Those in PrepareChangeReply.
+    uint64_t operation_count = 0;        // The last key of those two.
+    Semaphore drop_mutex{1};             // A locked page then blocks only one worker.
+    std::shared_ptr<ChangeReply> seek_reply;  // The last one.
+    bool is_evicted = false;
+    bool has_read_pages = false;
+    absl::btree_set<uint64_t> padding_offsets;
+  };
+
+  OpenNode& AcquireNode(KernelNode node);
+  void ReleaseNode(KernelNode node);
+  OpenNode* FindNode(KernelNode node);
+  void StartLockProbe(KernelNode node, const std::shared_ptr<ChangeReply>& reply);
+  Task<Status> FollowCurrentSize(KernelNode node);
+  // Returns `size` if the cached size is now certainly at least that, and otherwise 0.
+  Task<uint64_t> EnforceMinSize(KernelNode node, uint64_t size, bool should_drop_pages);
+  void StartRaise(KernelNode node, uint64_t size, bool should_drop_pages);
+  Task<> SendRaise(KernelNode node, uint64_t size, bool should_drop_pages,
+                   std::shared_ptr<Event> earlier_sent, std::shared_ptr<Event> sent);
+  Task<> RaiseToEvictedSize(KernelNode node, std::shared_ptr<void> guard);
+  Task<> DropAllPages(KernelNode node);
+  Task<> RaiseSize(KernelNode node, uint64_t size);
+  Task<> DropPaddedPagesAndRaise(KernelNode node, uint64_t size);
+  bool HasPaddingBelow(KernelNode node, uint64_t size);
+  // Returns once `notify_kernel` has ended or waits for a page.
+  Task<> RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval);
+  static void LimitDelayedRaises(OpenNode& state, uint64_t max_size);
+  Task<> WaitForRunningRaises(KernelNode node, Duration timeout);
+  // Returns false after the timeout.
+  Task<bool> WaitForNotifications(KernelNode node, Duration timeout);
+
+  SystemRuntime& runtime_;
+  Client& client_;
+  const KernelSession& session_;
+  bool is_stopped_ = false;
+  AttributeRefresher refresher_{runtime_};
+  // A notification must not queue behind workers whose pages stay locked until it is sent.
+  WorkerPool raise_workers_{runtime_, /*max_thread_count=*/1024};
+  WorkerPool drop_workers_{runtime_, /*max_thread_count=*/1024};
+  absl::node_hash_map<uint64_t, OpenNode> open_nodes_;
+  GenerationalMap<uint64_t, ReportedSizes, 14'000> closed_nodes_;
+  TaskScope notifications_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,125 @@
+#include "fuse/caller/active_reads.h"
+
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <bit>
+#include <thread>
+
+#include "base/text_file.h"
+#include "fuse/caller/caller.h"
+#include "fuse/caller/process_mappings.h"
+#include "fuse/caller/read_buffer.h"
+#include "fuse/caller/system_call.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A direct read blocks long before its thread has used this much CPU time.
+constexpr Duration kMaxReadCpuTime = 10ms;
+constexpr Duration kThreadPollInterval = 1ms;
+constexpr int kMaxPollCount = 30'000;  // Outlasts the caller's timeout.
+
+// Returns the calls of those threads that block. /proc does not show that of a runnable thread.
+std::vector<std::pair<pid_t, SystemCall>> ReadBlockedCalls(const std::vector<pid_t>& thread_ids) {
+  std::vector<std::pair<pid_t, SystemCall>> calls;
+  absl::flat_hash_map<pid_t, Duration> start_cpu_times;
+  for (const pid_t thread_id : thread_ids) start_cpu_times[thread_id] = ReadCpuTime(thread_id);
+  for (int poll_count = 0; poll_count < kMaxPollCount && !start_cpu_times.empty(); ++poll_count) {
+    if (poll_count > 0) std::this_thread::sleep_for(kThreadPollInterval);
+    absl::erase_if(start_cpu_times, [&](const auto& entry) {
+      const auto [thread_id, start_cpu_time] = entry;
+      const std::string text =
+          ReadTextFile(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
+      if (text.starts_with("running"))
+        return ReadCpuTime(thread_id) - start_cpu_time > kMaxReadCpuTime;
+      calls.emplace_back(thread_id, ParseSystemCall(text, thread_id, InodeId{}));
+      return true;
+    });
+  }
+  return calls;
+}
+
+// A pipe, a socket and a local disk's page cache copy their data without pinning the buffer.
+bool MayPinBuffer(pid_t thread_id, int descriptor, std::optional<dev_t> ignored_device) {
+  const auto file = ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
+  if (!file || file->device == ignored_device) return false;
+  if (file->mode == 0) return true;  // Another user's FUSE mount hides the type.
+  if (!S_ISREG(file->mode) && !S_ISBLK(file->mode)) return false;
+  if (S_ISREG(file->mode) && major(file->device) == 0) return true;  // Includes FUSE.
+  constexpr std::string_view kField = "\nflags:";
+  const std::string info =
+      ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor)).value_or("");
+  const size_t offset = info.find(kField);
+  return offset != std::string::npos &&
+         (std::strtoul(&info[offset + kField.size()], nullptr, 8) & O_DIRECT) != 0;
+}
+
+// A read from a FUSE mount runs inside io_submit.
+std::vector<iovec> ReadAioBuffers(pid_t thread_id, const SystemCall& call) {
+  std::vector<iovec> buffers;
+  for (const iocb& request : ReadAioRequests(thread_id, call)) {
+    if (request.aio_lio_opcode != IOCB_CMD_PREAD && request.aio_lio_opcode != IOCB_CMD_PREADV)
+      continue;
+    const SystemCall read_call{
+        .number = request.aio_lio_opcode == IOCB_CMD_PREAD ? uint64_t{SYS_read} : SYS_readv,
+        .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes},
+        .is_32_bit = call.is_32_bit};
+    std::ranges::copy(ReadBufferList(thread_id, read_call), std::back_inserter(buffers));
+  }
+  return buffers;
+}
+
+std::vector<iovec> ReadPinnedBuffers(pid_t thread_id, const SystemCall& call,
+                                     std::optional<dev_t> ignored_device) {
+  if (call.type == SystemCall::Type::kAio) return ReadAioBuffers(thread_id, call);
+  if (!IsReadCall(call) ||
+      !MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), ignored_device)) {
+    return {};
+  }
+  return ReadBufferList(thread_id, call);
+}
+
+void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByInode& pages) {
+  const auto address = std::bit_cast<uintptr_t>(buffer.iov_base);
+  const uint64_t start_address = std::max(address, mapping.start_address);
+  const uint64_t end_address = std::min(address + buffer.iov_len, mapping.end_address);
+  if (start_address >= end_address) return;
+  pages[InodeId{mapping.inode_number}] += GetPageRange(
+      mapping.offset + start_address - mapping.start_address, end_address - start_address);
+}
+
+}  // namespace
+
+// A process can use pages that another has loaded, without any request, so this reads all of them.
+PagesByInode FindActiveReadBuffers(dev_t device,
+                                   const absl::flat_hash_set<pid_t>& known_processes) {
+  absl::flat_hash_map<pid_t, pid_t> process_by_thread;
+  std::vector<pid_t> thread_ids;
+  for (const pid_t process_id : ListProcessIds()) {
+    // A known process can lock its mappings during a writeback that waits for this scan.
+    if (!known_processes.contains(process_id) && ReadWritableMappings(process_id, device).empty())
+      continue;
+    for (const pid_t thread_id : ListThreadIds(process_id)) {
+      process_by_thread[thread_id] = process_id;
+      thread_ids.push_back(thread_id);
+    }
+  }
+  PagesByInode pages;
+  for (const auto& [thread_id, call] : ReadBlockedCalls(thread_ids)) {
+    const pid_t process_id = process_by_thread.at(thread_id);
+    std::optional<dev_t> ignored_device;
+    if (known_processes.contains(process_id)) ignored_device = device;
+    const std::vector<iovec> buffers = ReadPinnedBuffers(thread_id, call, ignored_device);
+    if (buffers.empty()) continue;
+    for (const SharedMapping& mapping : ReadWritableMappings(thread_id, device)) {
+      for (const iovec& buffer : buffers) AddBufferPages(buffer, mapping, pages);
+    }
+  }
+  return pages;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,133 @@
+#include "fuse/caller/end_of_file_calls.h"
+
+#include <sys/uio.h>
+
+#include "fuse/caller/io_uring_submissions.h"
+#include "fuse/caller/read_buffer.h"
+#include "fuse/caller/system_call.h"
+#include "fuse/ops/operations.h"
+#include "runtime/compute_on_worker.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// RWF_NOAPPEND of Linux 6.9.
+constexpr int kNoAppendWriteFlag = 0x20;
+// Reading a caller's memory can block on a page fault that waits for its write.
+constexpr Duration kMemoryReadTimeout = 5s;
+
+bool MayHaveNoAppendFlag(pid_t thread_id, const SystemCall& call, InodeId inode, uint64_t offset) {
+  std::vector<WriteSubmission> writes;
+  if (call.type == SystemCall::Type::kAio) {
+    for (const iocb& write : ReadAioRequests(thread_id, call)) {
+      if (write.aio_lio_opcode == IOCB_CMD_PWRITE || write.aio_lio_opcode == IOCB_CMD_PWRITEV) {
+        writes.push_back({.offset = static_cast<uint64_t>(write.aio_offset),
+                          .flags = static_cast<uint32_t>(write.aio_rw_flags)});
+      }
+    }
+  } else {
+    writes = ReadWriteSubmissions(thread_id, inode);
+  }
+  if (writes.empty()) return call.type != SystemCall::Type::kUnknown;
+  return std::ranges::any_of(writes, [offset](const WriteSubmission& write) {
+    return (write.flags & kNoAppendWriteFlag) != 0 &&
+           (write.offset == offset || write.offset == kFilePositionOffset);
+  });
+}
+
+// For a write through a descriptor with O_APPEND, whose `call` is not synchronous. A caller that
+// cannot be inspected counts as appending: C stdio does not repeat a refused append.
+Task<bool> IsAppend(Request& request, SystemCall call, InodeId inode, uint64_t offset) {
+  if (call.type == SystemCall::Type::kUnknown && call.number == SystemCall().number) co_return true;
+  const auto inspect_caller = [=, thread_id = request.thread_id()] {
+    return !MayHaveNoAppendFlag(thread_id, call, inode, offset);
+  };
+  const std::optional<bool> is_append = co_await request.mount().runtime.RunWithTimeout(
+      ComputeOnWorker(request.mount().buffer_readers, inspect_caller), kMemoryReadTimeout);
+  co_return is_append.value_or(false);
+}
+
+Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
+                                                   uint64_t offset) {
+  LogRefusal(request, node.inode(),
+             fmt::format("offset={} is a former end of the file, so it may be an append, and it "
+                         "uses AIO or io_uring, or this mount has no ptrace access to it",
+                         offset));
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  const Result<uint64_t> min_size = co_await kernel_sizes.RaiseBeyondOffset(node, offset);
+  if (!min_size) co_return std::unexpected(min_size.error());
+  if (!request.is_answered()) kernel_sizes.RecordMinSize(node, *min_size);
+  co_return MakeError(ErrorCode::kInterrupted, "offset={} may stand for the end of inode={}",
+                      offset, node.inode());
+}
+
+// Keeps the end of an overwrite from becoming a possible size, which would make the offset of the
+// next sequential write ambiguous.
+Task<> RaiseBeyondWriteEnd(Request& request, KernelNode node, uint64_t end_offset) {
+  KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  if (request.is_answered() || !kernel_sizes.MayCacheWriteEnd(node, end_offset)) co_return;
+  const uint64_t min_size = co_await kernel_sizes.RaiseToFileSize(node);
+  if (!request.is_answered() && min_size > 0) kernel_sizes.RecordMinSize(node, min_size);
+}
+
+Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t size) {
+  if (!request.mount().kernel_sizes.MayBeCachedSize(node, size)) co_return false;
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  if (call.type != SystemCall::Type::kUnknown)
+    co_return call.type != SystemCall::Type::kSynchronous;
+  // Before ftruncate, but not before a rollback, the kernel looks for capabilities to remove.
+  co_return !request.FollowsCapabilityQuery(node.inode());
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
+                                     uint64_t offset, WriteData data, bool has_append_flag) {
+  const KernelSizes& kernel_sizes = request.mount().kernel_sizes;
+  const bool is_below_cached_size = kernel_sizes.IsBelowCachedSize(node, offset);
+  const bool may_be_cached_size = kernel_sizes.MayBeCachedSize(node, offset);
+  const auto write = [&](bool is_append, WriteCondition condition = WriteCondition::kNone) {
+    return request.client().Write(file, is_append ? std::nullopt : std::optional(offset), data,
+                                  condition, &request.caller());
+  };
+  if (!has_append_flag && is_below_cached_size) co_return co_await write(/*is_append=*/false);
+  Result<uint64_t> result =
+      co_await write(/*is_append=*/false, WriteCondition::kAtEndOfExclusiveStream);
+  if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
+
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, node.inode()));
+  if (call.type == SystemCall::Type::kSynchronous) {
+    co_return co_await write(/*is_append=*/(call.write_flags & RWF_APPEND) != 0 ||
+                             (has_append_flag && (call.write_flags & kNoAppendWriteFlag) == 0));
+  }
+  if (has_append_flag) {
+    if (!may_be_cached_size) {
+      co_return MakeError(ErrorCode::kUnsupported, "cannot confirm RWF_NOAPPEND at offset={}",
+                          offset);
+    }
+    if (co_await IsAppend(request, call, node.inode(), offset))
+      co_return co_await write(/*is_append=*/true);
+  }
+  if (!may_be_cached_size) {
+    co_await RaiseBeyondWriteEnd(request, node, offset + data.size());
+    co_return co_await write(/*is_append=*/false);
+  }
+  result = co_await write(/*is_append=*/false, WriteCondition::kAtEnd);
+  if (!HasErrorCode(result, ErrorCode::kVersionMismatch)) co_return result;
+  co_return co_await RefuseAmbiguousOffset(request, node, offset);
+}
+
+Task<Result<pb::Attributes>> TruncateOpenFile(Request& request, FileHandle file, KernelNode node,
+                                              const pb::AttributeChanges& changes) {
+  Client& client = request.client();
+  CO_ASSIGN_OR_RETURN(const bool may_be_rollback,
+                      co_await MayBeRollback(request, node, changes.size()));
+  if (!may_be_rollback) {
+    co_return co_await client.SetAttributes(request.caller(), node.inode(), changes, file);
+  }
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await client.GetAttributes(node.inode()));
+  if (attributes.size() == changes.size()) co_return attributes;
+  co_return co_await RefuseAmbiguousOffset(request, node, changes.size());
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,22 @@
+// Tells a request that means "at the end of the file" from one that names the same offset.
+//
+// The kernel replaces "the end" by its cached size, which another client may have outdated, in an
+// append with RWF_APPEND and in the truncation that rolls back a failed asynchronous write.
+// Only the caller's system call shows the difference. If that cannot be read and the two meanings
+// differ, the request fails with EINTR and no effect. The cached size is raised first, so that a
+// repeated call has only one meaning.
+#pragma once
+
+#include "fuse/session/request.h"
+
+namespace epochfs::fuse {
+
+// `has_append_flag` is the descriptor's O_APPEND, which the flags of pwritev2 override.
+Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNode node,
+                                     uint64_t offset, WriteData data, bool has_append_flag);
+
+// Applies `changes`, which set the size through `file`.
+Task<Result<pb::Attributes>> TruncateOpenFile(Request& request, FileHandle file, KernelNode node,
+                                              const pb::AttributeChanges& changes);
+
+}  // namespace epochfs::fuse

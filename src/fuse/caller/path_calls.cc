@@ -1,0 +1,211 @@
+#include "fuse/caller/path_calls.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdio>
+#include <filesystem>
+
+#include "runtime/compute_on_worker.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr size_t kMaxPathSize = 1024;  // A call with a longer path is not scheduled.
+// Reading a caller's memory can block on a page fault that needs this mount.
+constexpr Duration kPathReadTimeout = 50ms;
+// The same where the timeout fails the call, which a busy machine must not cause.
+constexpr Duration kRequiredPathReadTimeout = 5s;
+
+// What a call does to the entry that its first path names.
+enum class Effect : uint8_t { kLookUp, kOpen, kCreate, kRemove };
+
+struct PathCall {
+  uint64_t number;
+  Effect effect;
+  size_t path_index;             // Of the argument. For kOpen, the flags follow it.
+  size_t second_path_index = 0;  // 0 for none.
+};
+
+// None of these returns attributes.
+constexpr auto kPathCalls = std::to_array<PathCall>({
+    {SYS_faccessat, Effect::kLookUp, 1},   {SYS_faccessat2, Effect::kLookUp, 1},
+    {SYS_readlinkat, Effect::kLookUp, 1},  {SYS_chdir, Effect::kLookUp, 0},
+    {SYS_openat, Effect::kOpen, 1},        {SYS_mkdirat, Effect::kCreate, 1},
+    {SYS_mknodat, Effect::kCreate, 1},     {SYS_symlinkat, Effect::kCreate, 2},
+    {SYS_linkat, Effect::kCreate, 3, 1},   {SYS_unlinkat, Effect::kRemove, 1},
+    {SYS_renameat, Effect::kRemove, 1, 3}, {SYS_renameat2, Effect::kRemove, 1, 3},
+#ifdef SYS_open
+    {SYS_access, Effect::kLookUp, 0},      {SYS_readlink, Effect::kLookUp, 0},
+    {SYS_open, Effect::kOpen, 0},          {SYS_creat, Effect::kCreate, 0},
+    {SYS_mkdir, Effect::kCreate, 0},       {SYS_symlink, Effect::kCreate, 1},
+    {SYS_link, Effect::kCreate, 1},        {SYS_unlink, Effect::kRemove, 0},
+    {SYS_rmdir, Effect::kRemove, 0},       {SYS_rename, Effect::kRemove, 0, 1},
+#endif
+});
+
+const PathCall* FindPathCall(const SystemCall& call) {
+  const auto* path_call = std::ranges::find(kPathCalls, call.number, &PathCall::number);
+  return path_call == kPathCalls.end() ? nullptr : path_call;
+}
+
+// Returns an empty path on any failure.
+std::filesystem::path ReadPath(pid_t thread_id, uint64_t address) {
+  std::array<char, kMaxPathSize> buffer{};
+  const iovec local{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  const iovec remote{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
+  process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+  return std::ranges::count(buffer, '\0') > 0 ? buffer.data() : "";
+}
+
+// For a call whose arguments start with a descriptor and a path. Returns a relative path on
+// failure.
+std::filesystem::path ReadAbsolutePath(pid_t thread_id, const SystemCall& call) {
+  const auto descriptor = static_cast<int>(call.arguments[0]);
+  const std::string link = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", thread_id, link), error) /
+         ReadPath(thread_id, call.arguments[1]);
+}
+
+// Returns nullopt after a timeout.
+Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(Request& request,
+                                                                  PathCall path_call,
+                                                                  SystemCall call,
+                                                                  Duration timeout) {
+  const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
+    std::vector paths{ReadPath(thread_id, call.arguments[path_call.path_index])};
+    if (path_call.second_path_index != 0)
+      paths.push_back(ReadPath(thread_id, call.arguments[path_call.second_path_index]));
+    return paths;
+  };
+  co_return co_await request.mount().runtime.RunWithTimeout(
+      ComputeOnWorker(request.mount().path_readers, read_paths), timeout);
+}
+
+// Judges only by the parent's name, because the call may just pass through `directory`.
+bool MayBeInDirectory(const MountState& mount, const std::filesystem::path& path,
+                      InodeId directory) {
+  if (!path.has_filename()) return false;
+  const std::filesystem::path parent_name = path.parent_path().filename();
+  if (parent_name.empty() || parent_name == ".") return true;
+  if (directory == mount.session.root().inode()) return parent_name == mount.mount_point.filename();
+  return 0 < std::ranges::count(mount.directory_nodes.ListLocations(directory),
+                                parent_name.native(), &DirectoryNodes::Location::second);
+}
+
+}  // namespace
+
+bool IsPermissionCheck(const SystemCall& call) { return FindPathCall(call) != nullptr; }
+
+bool IsChangeByDescriptor(const SystemCall& call) {
+  return call.number == SYS_fchmod || call.number == SYS_fchown ||
+         (call.number == SYS_utimensat && call.arguments[1] == 0);
+}
+
+bool MayBeRename(const SystemCall& call) {
+  if (call.number == SystemCall().number) return true;
+  const PathCall* path_call = FindPathCall(call);
+  return path_call != nullptr && path_call->effect == Effect::kRemove &&
+         path_call->second_path_index != 0;
+}
+
+bool MayBeExclusiveRename(const SystemCall& call) {
+  return call.number == SystemCall().number ||
+         (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0);
+}
+
+bool MayCreateFile(const SystemCall& call) {
+  const PathCall* path_call = FindPathCall(call);
+#ifdef SYS_creat
+  if (call.number == SYS_creat) return true;
+#endif
+  return call.number == SYS_openat2 ||
+         (path_call != nullptr && path_call->effect == Effect::kOpen &&
+          (call.arguments[path_call->path_index + 1] & O_CREAT) != 0);
+}
+
+Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call) {
+  std::vector<std::string> names;
+  if (call.number == SystemCall().number) co_return names;
+  // The path of any other call is its first argument, or follows a descriptor.
+  const PathCall other_call{call.number, Effect::kLookUp, 0, 1};
+  const PathCall* path_call = FindPathCall(call);
+  const auto paths = co_await ReadPaths(request, path_call != nullptr ? *path_call : other_call,
+                                        call, kPathReadTimeout);
+  if (!paths) co_return std::nullopt;
+  for (const std::filesystem::path& path : *paths)
+    names.insert(names.end(), path.begin(), path.end());
+  co_return names;
+}
+
+Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call) {
+  const PathCall* path_call = FindPathCall(call);
+  if (path_call == nullptr || request.thread().has_found_symlink) co_return true;
+  const auto may_have_parent_entry = [](const std::filesystem::path& path) {
+    return path.empty() || std::find(path.begin(), path.end(), "..") != path.end();
+  };
+  const auto paths = co_await ReadPaths(request, *path_call, call, kRequiredPathReadTimeout);
+  co_return !paths || std::ranges::any_of(*paths, may_have_parent_entry);
+}
+
+Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call) {
+  MountState& mount = request.mount();
+  // A link that the kernel has followed back to `directory` may have been removed since.
+  if ((call.number != SYS_newfstatat && call.number != SYS_statx) ||
+      request.thread().has_found_symlink) {
+    co_return false;
+  }
+  const std::filesystem::path path = co_await ComputeOnWorker(
+      mount.path_readers, std::bind_front(ReadAbsolutePath, request.thread_id(), call));
+  // The request for the result directly follows the lookup of the last name. Renames since then may
+  // have made `directory` an ancestor of `path`.
+  if (path.filename() == request.thread().found_directory_name) co_return false;
+  // The start of `path` is the kernel's name of a descriptor, which a remote move may have
+  // outdated.
+  const std::filesystem::path names = path.lexically_relative(mount.mount_point);
+  const auto is_special = [](const auto& name) {
+    return name.empty() || name == "." || name == "..";
+  };
+  if (std::any_of(names.begin(), names.end(), is_special)) co_return false;
+  InodeId parent = mount.session.root().inode();
+  bool is_descendant = false;
+  for (const std::filesystem::path& name : names) {
+    is_descendant |= parent == directory;
+    const auto entry = co_await mount.client.Lookup(request.caller(), parent, name.native(),
+                                                    Freshness::kDirectoryPermissions);
+    if (!entry) co_return is_descendant&& entry.error().code == ErrorCode::kNotFound;
+    if (S_ISLNK(entry->mode())) co_return false;
+    parent = InodeId{entry->inode()};
+  }
+  co_return is_descendant;
+}
+
+Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call) {
+  MountState& mount = request.mount();
+  const PathCall* path_call = FindPathCall(call);
+  if (path_call == nullptr) co_return;
+  const bool is_creation = path_call->effect == Effect::kCreate || MayCreateFile(call);
+  const bool is_removal = path_call->effect == Effect::kRemove;
+  if (!is_creation && !is_removal) co_return;
+
+  const auto paths = co_await ReadPaths(request, *path_call, call, kPathReadTimeout);
+  if (!paths) co_return;
+
+  bool will_change = false;
+  for (const std::filesystem::path& path : *paths) {
+    if (!MayBeInDirectory(mount, path, directory)) continue;
+    const auto entry = co_await mount.client.Lookup(
+        request.caller(), directory, path.filename().native(), Freshness::kDirectoryPermissions);
+    if (&path == paths->data()) {
+      will_change = entry ? is_removal : is_creation && HasErrorCode(entry, ErrorCode::kNotFound);
+    }
+  }
+  if (will_change)
+    request.thread().trace.admission = co_await mount.directory_gate.WaitForAdmission(directory);
+}
+
+}  // namespace epochfs::fuse

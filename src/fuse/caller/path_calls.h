@@ -1,0 +1,35 @@
+// What the system call behind a directory's getattr will do. A permission check and a stat send the
+// same request, so this reads the call from /proc.
+#pragma once
+
+#include "fuse/caller/system_call.h"
+
+namespace epochfs::fuse {
+
+// Returns true only if `call` certainly returns no attributes to its caller.
+bool IsPermissionCheck(const SystemCall& call);
+// Returns true only if `call` certainly changes attributes through a descriptor.
+bool IsChangeByDescriptor(const SystemCall& call);
+// These two are also true if the call could not be read.
+bool MayBeRename(const SystemCall& call);
+bool MayBeExclusiveRename(const SystemCall& call);
+// Returns whether `call` is an open that may have O_CREAT. False if it could not be read.
+bool MayCreateFile(const SystemCall& call);
+
+// Returns the components of the paths in `call`, and possibly other strings: none if the call could
+// not be read, and nullopt after a timeout.
+Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call);
+
+// Returns false only if `call` certainly follows no "..".
+Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call);
+
+// Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
+// attributes of `directory`. It costs several times as much as a getattr, and waits for any page
+// fault on the path, so the caller must be able to cancel it.
+Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemCall& call);
+
+// For the getattr of a contended `directory`; see directory_gate.h. If `call` will change it, loads
+// its names and waits for its admission.
+Task<> PrepareLockedCall(Request& request, InodeId directory, const SystemCall& call);
+
+}  // namespace epochfs::fuse

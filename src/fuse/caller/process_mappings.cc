@@ -1,0 +1,86 @@
+#include "fuse/caller/process_mappings.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include "base/text_file.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Returns the numeric entries of a directory in /proc.
+std::vector<pid_t> ListIds(const std::string& directory) {
+  std::vector<pid_t> ids;
+  for (const std::filesystem::path& path : ListProcEntries(directory)) {
+    if (pid_t id = 0; absl::SimpleAtoi(path.filename().string(), &id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id) {
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(fmt::format("/proc/{}/maps", thread_id)));
+  std::vector<SharedMapping> mappings;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    // START-END PERMISSIONS OFFSET MAJOR:MINOR INODE PATH. The permissions end with 's' or 'p'.
+    const size_t permissions_offset = line.find(' ') + 1;
+    if (line.size() <= permissions_offset + 3 || line[permissions_offset + 3] != 's') continue;
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::ByAnyChar(" :"));
+    const std::pair<absl::string_view, absl::string_view> addresses =
+        absl::StrSplit(fields.front(), '-');
+    SharedMapping mapping{.is_writable = line[permissions_offset + 1] == 'w'};
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    if (fields.size() < 6 || !absl::SimpleHexAtoi(addresses.first, &mapping.start_address) ||
+        !absl::SimpleHexAtoi(addresses.second, &mapping.end_address) ||
+        !absl::SimpleHexAtoi(fields[2], &mapping.offset) ||
+        !absl::SimpleHexAtoi(fields[3], &major_number) ||
+        !absl::SimpleHexAtoi(fields[4], &minor_number) ||
+        !absl::SimpleAtoi(fields[5], &mapping.inode_number)) {
+      continue;
+    }
+    mapping.device = makedev(major_number, minor_number);
+    mappings.push_back(mapping);
+  }
+  return mappings;
+}
+
+std::vector<SharedMapping> ReadWritableMappings(pid_t thread_id, dev_t device) {
+  auto mappings = ReadSharedMappings(thread_id).value_or(std::vector<SharedMapping>());
+  std::erase_if(mappings, [device](const SharedMapping& mapping) {
+    return !mapping.is_writable || mapping.device != device;
+  });
+  return mappings;
+}
+
+std::vector<pid_t> ListProcessIds() { return ListIds("/proc"); }
+
+std::vector<pid_t> ListThreadIds(pid_t process_id) {
+  return ListIds(fmt::format("/proc/{}/task", process_id));
+}
+
+Result<FileIdentity> ReadFileIdentity(const std::string& path) {
+  struct statx file{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &file) != 0)
+    return MakeSystemError(errno, "statx " + path);
+  return FileIdentity{.device = makedev(file.stx_dev_major, file.stx_dev_minor),
+                      .inode_number = file.stx_ino,
+                      .mode = static_cast<mode_t>(file.stx_mode & S_IFMT)};
+}
+
+std::vector<std::filesystem::path> ListProcEntries(const std::string& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+}  // namespace epochfs::fuse

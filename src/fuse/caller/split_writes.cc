@@ -1,0 +1,158 @@
+#include "fuse/caller/split_writes.h"
+
+#include <absl/strings/numbers.h>
+
+#include <climits>
+
+#include "base/text_file.h"
+#include "fuse/caller/write_buffers.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr uint64_t kDefaultRequestPageCount = 256;
+// No request reports the end of an unreadable call, or of its thread.
+constexpr size_t kMaxRemainderCount = 4096;
+
+uint64_t ReadMaxRequestPageCount() {
+  const auto limit = ReadTextFile("/proc/sys/fs/fuse/max_pages_limit");  // Since Linux 6.13.
+  return limit ? std::min(std::stoul(*limit), kDefaultRequestPageCount) : kDefaultRequestPageCount;
+}
+
+// Only a 32-bit program can open a file without O_LARGEFILE, which the 64-bit C library defines as
+// 0.
+uint64_t GetDescriptorSizeLimit([[maybe_unused]] int open_flags) {
+#ifdef __x86_64__
+  constexpr int kLargeFileOpenFlag = 0100000;
+  if ((open_flags & kLargeFileOpenFlag) == 0) return INT32_MAX;
+#endif
+  return UINT64_MAX;
+}
+
+// The kernel shortens a call at RLIMIT_FSIZE, and at the limit of its descriptor.
+std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id, int open_flags) {
+  constexpr std::string_view kName = "Max file size";
+  const auto limits = ReadTextFile(fmt::format("/proc/{}/limits", thread_id));
+  if (!limits || !limits->contains(kName)) return std::nullopt;
+  const size_t start = limits->find_first_not_of(' ', limits->find(kName) + kName.size());
+  uint64_t limit = 0;
+  const bool is_limited =
+      absl::SimpleAtoi(limits->substr(start, limits->find(' ', start) - start), &limit);
+  return std::min(is_limited ? limit : UINT64_MAX, GetDescriptorSizeLimit(open_flags));
+}
+
+}  // namespace
+
+SplitWrites::SplitWrites() : max_request_page_count_(ReadMaxRequestPageCount()) {}
+
+Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(Request& request, InodeId inode,
+                                                                   Transfer transfer, Bytes data,
+                                                                   bool may_be_lazy) {
+  const FileHandle file = transfer.file;
+  const uint64_t offset = transfer.offset;
+  const pid_t thread_id = request.thread_id();
+  if (!MayBeSplit(SystemCall(), data.size()) && !files_[file].remainders.contains(thread_id))
+    co_return PreparedWrite{.data = data};
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
+  if (const auto is_applied = ContinueCall(file, thread_id, call, offset, data.size()))
+    co_return PreparedWrite{.data = *is_applied ? Bytes() : data};
+  if (files_[file].lacks_remainders || !MayBeSplit(call, data.size()))
+    co_return PreparedWrite{.data = data};
+
+  const auto record_unknown_call = [&] {
+    RecordRemainder(file, thread_id, call, {.offset = offset + data.size()});
+    return PreparedWrite{.data = data};
+  };
+  const std::optional<BufferList> buffers =
+      co_await FindWriteBuffers(request, inode, call, transfer, data);
+  if (!buffers) co_return record_unknown_call();
+  uint64_t size = GetBufferListSize(*buffers);
+  if (size <= data.size()) co_return PreparedWrite{.data = data};
+  const std::optional<uint64_t> size_limit = ReadFileSizeLimit(thread_id, transfer.open_flags);
+  if (!size_limit) co_return record_unknown_call();
+  // The kernel also shortens a call to the whole pages below INT_MAX.
+  size = std::min({size, std::max(*size_limit, offset) - offset,
+                   static_cast<uint64_t>(INT_MAX - (INT_MAX % getpagesize()))});
+  if (size <= data.size()) co_return PreparedWrite{.data = data};
+
+  PreparedWrite write = co_await PrepareCall(
+      request, std::make_shared<WriteBufferReader>(request, *buffers, data, size), data, size,
+      may_be_lazy);
+  if (request.is_answered())
+    co_return MakeError(ErrorCode::kInterrupted, "thread_id={} was killed", thread_id);
+  RecordRemainder(file, thread_id, call,
+                  {.offset = offset + data.size(),
+                   .size = size - data.size(),
+                   .is_applied = write.data.size() == size});
+  co_return write;
+}
+
+// A copy is preferred: a lazy write blocks its file while it loads, so it cannot load pages of that
+// file.
+Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(Request& request,
+                                                          std::shared_ptr<WriteBufferReader> reader,
+                                                          Bytes data, uint64_t size,
+                                                          bool may_be_lazy) {
+  Semaphore::Permit memory;
+  // A stalled large write must not delay a call that is barely above one request.
+  if (size > 2 * kMiB) {
+    if (size <= kMaxCopySize) {
+      Task<Semaphore::Permit> acquisition = copy_memory_.Acquire(size);
+      if (!may_be_lazy) {
+        memory = co_await acquisition;
+      } else if (auto permit =
+                     co_await request.mount().runtime.RunWithTimeout(std::move(acquisition), 0s)) {
+        memory = *std::move(permit);
+      }
+    }
+    if (!memory) {
+      co_return PreparedWrite{.data = may_be_lazy ? reader->MakeLazyData(chunk_memory_) : data,
+                              .reader = reader};
+    }
+  }
+  const Result<Bytes> copy = co_await reader->ReadRange(0, size);
+  co_return PreparedWrite{.data = copy.value_or(data), .memory = std::move(memory)};
+}
+
+void SplitWrites::RecordFailure(FileHandle file, pid_t thread_id) {
+  files_[file].remainders.erase(thread_id);
+}
+
+std::optional<bool> SplitWrites::ContinueCall(FileHandle file, pid_t thread_id,
+                                              const SystemCall& call, uint64_t offset,
+                                              size_t size) {
+  const auto entry = files_[file].remainders.extract(thread_id);
+  if (!entry) return std::nullopt;
+  Remainder remainder = entry.mapped();
+  const bool is_other_call = call.type != SystemCall::Type::kUnknown && remainder.call_hash &&
+                             call.ComputeHash() != remainder.call_hash;
+  if (is_other_call || offset != remainder.offset || size > remainder.size.value_or(size))
+    return std::nullopt;
+  remainder.offset += size;
+  if (remainder.size) *remainder.size -= size;
+  if (remainder.size ? *remainder.size > 0 : MayBeSplit(call, size))
+    RecordRemainder(file, thread_id, call, remainder);
+  return remainder.is_applied;
+}
+
+void SplitWrites::RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
+                                  Remainder remainder) {
+  FileState& state = files_[file];
+  if (call.type != SystemCall::Type::kUnknown) remainder.call_hash = call.ComputeHash();
+  if (remainder.size || state.remainders.size() < kMaxRemainderCount) {
+    state.remainders[thread_id] = remainder;
+  } else {
+    state.lacks_remainders = true;
+  }
+}
+
+// Each page of a request has at least one byte. A buffer can start and end with a part of a page.
+bool SplitWrites::MayBeSplit(const SystemCall& call, size_t request_size) const {
+  if (request_size < max_request_page_count_) return false;
+  if (call.type == SystemCall::Type::kUnknown) return true;
+  const uint64_t buffer_count = GetMaxBufferCount(call);
+  return buffer_count > 0 &&
+         (request_size / getpagesize()) + (2 * buffer_count) >= max_request_page_count_;
+}
+
+}  // namespace epochfs::fuse

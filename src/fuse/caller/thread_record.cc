@@ -1,0 +1,35 @@
+#include "fuse/caller/thread_record.h"
+
+#include <utility>
+
+namespace epochfs::fuse {
+namespace {
+
+// Longer than a failover can delay the lookups of a second attempt.
+constexpr Duration kRestartRetentionTime = 10min;
+
+}  // namespace
+
+ThreadRecord::RequestTrace ThreadRecord::BeginRequest(TimePoint now) {
+  if (restart_time_ && now - *restart_time_ > kRestartRetentionTime) FinishRestartedCall();
+  ++request_count_;
+  return std::exchange(trace, {});
+}
+
+bool ThreadRecord::IsRestarted(TimePoint now) const {
+  return restart_time_ && now - *restart_time_ < kRestartTimeout;
+}
+
+void ThreadRecord::FinishRestartedCall() {
+  restart_time_.reset();
+  removed_name_.clear();
+}
+
+std::shared_ptr<ThreadRecord> ThreadTable::GetRecord(pid_t thread_id) {
+  std::shared_ptr<ThreadRecord> record = records_.Find(thread_id).value_or(nullptr);
+  if (!record) record = std::make_shared<ThreadRecord>(thread_id);
+  records_.Store(thread_id, record);
+  return record;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,56 @@
+// Keeps a path walk from invalidating the entry of a file that is being created.
+//
+// From the lookup of an `open` with O_CREAT until the reply to its create, the kernel has a
+// negative entry for the name. A walk that finds it unhashes it without a request, and /proc then
+// shows the new file as deleted. So that lookup waits for the earlier walks, and later walks whose
+// path has the name wait in their getattr of the parent, instead of on its lock. This only delays
+// replies, for a bounded time. See journal/create-beside-a-lookup.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fuse/names/rename_barrier.h"
+
+namespace epochfs::fuse {
+
+struct MountState;
+class Request;
+
+class CreateBarrier {
+ public:
+  explicit CreateBarrier(MountState& mount) : mount_(mount) {}
+
+  // Call before a lookup's ENOENT. Destroy the results of these two at the reply.
+  Task<RenameBarrier::Guard> PrepareNegativeReply(Request& request, KernelNode parent,
+                                                  std::string name);
+  RenameBarrier::Guard BeginCreate(Request& request, KernelNode parent, std::string name);
+  // Call before the reply to a getattr or an ACL read of `directory`. Includes the wait for the
+  // RenameBarrier.
+  Task<> PrepareDirectoryReply(Request& request, KernelNode directory);
+
+ private:
+  struct Creation {
+    std::string name;
+    bool has_create_request = false;  // Otherwise `reply` is that of the lookup.
+    bool is_answered = false;
+    RenameBarrier::Reply reply;
+    TimePoint deadline;
+  };
+
+  RenameBarrier::Guard RecordCreation(Request& request, KernelNode parent, std::string name,
+                                      bool has_create_request);
+  bool IsPending(Creation& creation);
+  // Returns the names that other threads may be creating. Removes the finished creations.
+  std::vector<std::string> ListPendingNames(KernelNode directory, pid_t thread_id);
+
+  MountState& mount_;
+  // The keys are the parent's node id and the thread id.
+  absl::btree_map<std::pair<uint64_t, pid_t>, std::shared_ptr<Creation>> creations_;
+  TimePoint next_expiry_time_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,118 @@
+#include "fuse/names/directory_nodes.h"
+
+#include <algorithm>
+
+namespace epochfs::fuse {
+
+Result<KernelNode> DirectoryNodes::AcquireNode(InodeId directory, const Location& location,
+                                               bool is_private) {
+  auto& nodes = directories_[directory];
+  for (Node& node : nodes) {
+    if (!is_private && node.location == location && IsIndexed(node)) {
+      ++node.lookup_count;
+      return KernelNode(node.id);
+    }
+  }
+  // `nodes` is ordered by id, so the first gap is an unused alias index.
+  uint64_t index = 0;
+  while (index < nodes.size() && nodes[index].id == KernelNode(directory, index).id) ++index;
+  if (index == KernelNode::kAliasCount) {
+    return MakeError(ErrorCode::kIo, "directory={} is in use at {} former locations", directory,
+                     index);
+  }
+  const KernelNode node(directory, index);
+  nodes.insert(nodes.begin() + index, {.id = node.id, .location = location, .lookup_count = 1});
+  if (!is_private) node_ids_by_location_[location] = node.id;
+  return node;
+}
+
+bool DirectoryNodes::ForgetLookups(KernelNode node, uint64_t lookup_count) {
+  const auto directory = directories_.find(node.inode());
+  if (directory == directories_.end()) return false;
+  auto& nodes = directory->second;
+  auto* const entry = std::ranges::find(nodes, node.id, &Node::id);
+  entry->lookup_count -= lookup_count;
+  if (entry->lookup_count > 0) return false;
+  if (IsIndexed(*entry)) RemoveLocation(entry->location);
+  nodes.erase(entry);
+  if (nodes.empty()) directories_.erase(directory);
+  return true;
+}
+
+std::optional<KernelNode> DirectoryNodes::FindNode(const Location& location) const {
+  const auto entry = node_ids_by_location_.find(location);
+  if (entry == node_ids_by_location_.end()) return std::nullopt;
+  return entry->second;
+}
+
+void DirectoryNodes::AddLookup(KernelNode node) {
+  ++std::ranges::find(directories_.at(node.inode()), node.id, &Node::id)->lookup_count;
+}
+
+void DirectoryNodes::RemoveFromIndex(KernelNode node) {
+  const Node& entry = *std::ranges::find(directories_.at(node.inode()), node.id, &Node::id);
+  if (IsIndexed(entry)) RemoveLocation(entry.location);
+}
+
+std::optional<KernelNode> DirectoryNodes::FindOutdatedParent(KernelNode node,
+                                                             InodeId parent) const {
+  const auto directory = directories_.find(node.inode());
+  if (directory == directories_.end()) return std::nullopt;
+  for (const Node& entry : directory->second) {
+    const KernelNode entry_parent = entry.location.first;
+    if (entry.id == node.id && entry_parent.id != 0 && entry_parent.inode() != parent)
+      return entry_parent;
+  }
+  return std::nullopt;
+}
+
+std::vector<KernelNode> DirectoryNodes::ListNodesBelow(KernelNode ancestor, KernelNode node) const {
+  std::vector<KernelNode> nodes;
+  while (node.id != ancestor.id) {
+    const std::optional<KernelNode> parent = FindOutdatedParent(node, /*parent=*/InodeId{});
+    if (!parent || std::ranges::count(nodes, node.id, &KernelNode::id) > 0) return {};
+    nodes.push_back(std::exchange(node, *parent));
+  }
+  return nodes;
+}
+
+void DirectoryNodes::MoveNode(KernelNode node, const Location& new_location, bool is_private) {
+  const auto directory = directories_.find(node.inode());
+  if (directory == directories_.end()) return;
+  for (Node& entry : directory->second) {
+    if (entry.id != node.id) continue;
+    if (IsIndexed(entry)) RemoveLocation(entry.location);
+    entry.location = new_location;
+    if (!is_private) node_ids_by_location_[new_location] = node.id;
+  }
+}
+
+std::vector<DirectoryNodes::Location> DirectoryNodes::FindOutdatedLocations(
+    InodeId directory, InodeId parent, std::string_view name) const {
+  std::vector<Location> locations = ListLocations(directory);
+  std::erase_if(locations, [&](const Location& location) {
+    return KernelNode(location.first).inode() == parent && location.second == name;
+  });
+  return locations;
+}
+
+std::vector<DirectoryNodes::Location> DirectoryNodes::ListLocations(InodeId directory) const {
+  std::vector<Location> locations;
+  if (const auto entry = directories_.find(directory); entry != directories_.end()) {
+    for (const Node& node : entry->second) {
+      if (IsIndexed(node)) locations.push_back(node.location);
+    }
+  }
+  return locations;
+}
+
+bool DirectoryNodes::HasSeveralNodes(InodeId directory) const {
+  const auto entry = directories_.find(directory);
+  return entry != directories_.end() && entry->second.size() > 1;
+}
+
+bool DirectoryNodes::IsIndexed(const Node& node) const {
+  return FindNode(node.location).value_or(0).id == node.id;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,57 @@
+// Keeps the kernel from answering a rename by itself.
+//
+// rename(a, b) looks up a, then b. If another client moves a to b in between, both lookups return
+// one inode, and the kernel reports success without a request, as it does for two hard links. So
+// the second of a thread's consecutive lookups of one file gets another node id for that inode.
+// That alias is never opened. It detaches the name from its users and its bind mounts, so
+// LookUpName avoids it where it can. For directories, see directory_nodes.h.
+//
+// With RENAME_NOREPLACE, the kernel reports EEXIST if it finds both names. So the second lookup
+// gives ENOENT unless they have existed at the same time, which leaves the decision to the shard.
+// Only a rename has consecutive lookups of two names: a path walk sends a getattr before each.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <utility>
+
+#include "fuse/names/kernel_node.h"
+
+namespace epochfs::fuse {
+
+// The last two names that a thread looked up since its last request of another type.
+class LookupHistory {
+ public:
+  struct Lookup {
+    uint64_t parent_node_id = 0;
+    std::string name;
+    uint64_t node_id = 0;  // 0 if the name is missing or a directory.
+    InodeId inode{};       // Of any type. 0 if the name is missing.
+    uint64_t name_change_count = 0;
+    uint64_t start_sequence = 0;  // Of ReportedAttributes.
+  };
+
+  // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
+  void BeginLookup(KernelNode parent, const std::string& name) {
+    if (last_.parent_node_id != parent.id || last_.name != name) previous_ = std::move(last_);
+    last_ = {.parent_node_id = parent.id, .name = name};
+  }
+
+  void RecordEntry(InodeId inode, uint64_t name_change_count, uint64_t start_sequence) {
+    last_.inode = inode;
+    last_.name_change_count = name_change_count;
+    last_.start_sequence = start_sequence;
+  }
+
+  void RecordFile(KernelNode node) { last_.node_id = node.id; }
+
+  const Lookup& last() const { return last_; }
+  const Lookup& previous() const { return previous_; }
+
+ private:
+  Lookup last_;
+  Lookup previous_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,127 @@
+#include "fuse/names/rename_barrier.h"
+
+#include <algorithm>
+
+#include "fuse/caller/caller.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A lookup can wait for an unavailable shard.
+constexpr Duration kBarrierTimeout = 1s;
+constexpr Duration kMinPollInterval = 50us;
+constexpr Duration kMaxPollInterval = 5ms;
+// A thread applies its reply long before it has used this much CPU time.
+constexpr Duration kMaxReplyCpuTime = 2ms;
+// Bounds the wait for an empty request queue on a busy mount.
+constexpr int kMaxQueuePollCount = 3;
+
+}  // namespace
+
+bool RenameBarrier::Reply::CheckApplied() {
+  const pid_t thread_id = thread->thread_id();
+  if (HasNextRequest() || IsBlockedOrExited(thread_id)) return true;
+  const Duration cpu_time = ReadCpuTime(thread_id);
+  if (!start_cpu_time) {
+    start_cpu_time = cpu_time;
+    return false;
+  }
+  return cpu_time == Duration::max() || cpu_time - *start_cpu_time >= kMaxReplyCpuTime;
+}
+
+Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode directory) {
+  // The kernel sends the directory's next rename only after it has applied this one.
+  const std::shared_ptr<Rename> rename = renames_.Find(directory.id).value_or(nullptr);
+  for (Duration delay = kMinPollInterval; rename && renames_.Find(directory.id) == rename;
+       delay = std::min(2 * delay, kMaxPollInterval)) {
+    if (runtime_.GetTime() >= rename->deadline ||
+        (rename->is_answered && rename->reply.CheckApplied())) {
+      renames_.Extract(directory.id);
+      break;
+    }
+    co_await runtime_.Sleep(delay);
+  }
+  RecordStep(std::move(thread), {directory.id, ""});
+}
+
+RenameBarrier::Guard RenameBarrier::BeginLookup(ThreadPointer thread,
+                                                DirectoryNodes::Location location) {
+  const auto lookup = running_lookups_.insert(running_lookups_.end(), std::move(location));
+  return {nullptr, [this, thread = std::move(thread), lookup](void*) {
+            RecordStep(thread, std::move(*lookup));
+            running_lookups_.erase(lookup);
+          }};
+}
+
+Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer thread,
+                                                             DirectoryNodes::Location source) {
+  const auto rename = std::make_shared<Rename>(
+      Rename{.reply = {.thread = thread}, .deadline = runtime_.GetDeadline(kBarrierTimeout)});
+  renames_.Store(source.first, rename);
+  // A blocked thread may wait for a lookup that the mount has yet to receive.
+  int remaining_poll_count = 0;
+  for (Duration delay = kMinPollInterval; runtime_.GetTime() < rename->deadline;
+       delay = std::min(2 * delay, kMaxPollInterval)) {
+    if (PollSteps(thread->thread_id(), source) ||
+        std::ranges::count(running_lookups_, source) > 0) {
+      remaining_poll_count = kMaxQueuePollCount;
+    } else if (remaining_poll_count-- == 0 || !session_.HasQueuedRequests()) {
+      break;
+    }
+    co_await runtime_.Sleep(delay);
+  }
+  co_return Guard(nullptr, [rename](void*) { rename->is_answered = true; });
+}
+
+bool RenameBarrier::HasOtherWalks(pid_t thread_id, KernelNode directory) const {
+  return std::ranges::any_of(last_steps_, [&](const auto& entry) {
+    return entry.first != thread_id && entry.second.location.first == directory.id;
+  });
+}
+
+Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory) {
+  std::vector<Reply> replies;
+  for (auto& [step_thread_id, step] : last_steps_) {
+    if (step.location.first != directory.id || !step.location.second.empty() ||
+        step_thread_id == thread_id || step.is_applied) {
+      continue;
+    }
+    step.is_applied = step.reply.CheckApplied();
+    if (!step.is_applied) replies.push_back(step.reply);
+  }
+  const TimePoint deadline = runtime_.GetDeadline(kBarrierTimeout);
+  for (Duration delay = kMinPollInterval; !replies.empty() && runtime_.GetTime() < deadline;
+       delay = std::min(2 * delay, kMaxPollInterval)) {
+    co_await runtime_.Sleep(delay);
+    std::erase_if(replies, std::mem_fn(&Reply::CheckApplied));
+  }
+}
+
+void RenameBarrier::RecordStep(ThreadPointer thread, DirectoryNodes::Location location) {
+  const TimePoint now = runtime_.GetTime();
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + kBarrierTimeout;
+    absl::erase_if(last_steps_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
+  }
+  const pid_t thread_id = thread->thread_id();
+  last_steps_.insert_or_assign(thread_id, WalkStep{.reply = {.thread = std::move(thread)},
+                                                   .location = std::move(location),
+                                                   .expiry_time = now + kBarrierTimeout});
+}
+
+bool RenameBarrier::PollSteps(pid_t thread_id, const DirectoryNodes::Location& source) {
+  bool has_step = false;
+  absl::erase_if(last_steps_, [&](auto& entry) {
+    WalkStep& step = entry.second;
+    const auto& [parent_id, name] = step.location;
+    if (parent_id != source.first || entry.first == thread_id ||
+        (!name.empty() && name != source.second) || step.reply.HasNextRequest()) {
+      return false;
+    }
+    has_step = true;
+    return step.reply.CheckApplied();
+  });
+  return has_step;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,75 @@
+// Keeps a lookup of a rename's old name from invalidating the renamed entry.
+//
+// The kernel revalidates an entry without its parent's lock. If it applies the ENOENT for the old
+// name after it has moved the entry, it unhashes that under its new name, and getcwd fails. So the
+// reply to a rename waits for the path walks that may have reached the entry. Each walk first sends
+// a getattr for the parent, which meanwhile waits until the entry has moved. This only delays
+// replies, for a bounded time. See journal/rename-beside-a-lookup.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <memory>
+
+#include "fuse/caller/thread_record.h"
+#include "fuse/names/directory_nodes.h"
+#include "fuse/session/kernel_session.h"
+
+namespace epochfs::fuse {
+
+class RenameBarrier {
+ public:
+  using Guard = std::shared_ptr<void>;
+  using ThreadPointer = std::shared_ptr<ThreadRecord>;
+
+  // A reply that its thread may not have applied yet.
+  struct Reply {
+    bool HasNextRequest() const { return thread->request_count() != request_count; }
+    // Also true if the thread is blocked, or has used enough CPU time since the first call.
+    bool CheckApplied();
+
+    ThreadPointer thread;
+    uint64_t request_count = thread->request_count();
+    std::optional<Duration> start_cpu_time;
+  };
+
+  RenameBarrier(Runtime& runtime, const KernelSession& session)
+      : runtime_(runtime), session_(session) {}
+
+  // Call before the reply to a getattr of `directory`.
+  Task<> PrepareDirectoryReply(ThreadPointer thread, KernelNode directory);
+  // Destroy the results of these two after the reply.
+  Guard BeginLookup(ThreadPointer thread, DirectoryNodes::Location location);
+  Task<Guard> PrepareRenameReply(ThreadPointer thread, DirectoryNodes::Location source);
+  // Returns whether the last step of another thread's walk was in `directory`.
+  bool HasOtherWalks(pid_t thread_id, KernelNode directory) const;
+  // Waits until the other threads whose last reply is a getattr of `directory` have passed it.
+  Task<> WaitForEarlierWalks(pid_t thread_id, KernelNode directory);
+
+ private:
+  struct WalkStep {
+    Reply reply;
+    DirectoryNodes::Location location;  // The name is empty for a getattr.
+    TimePoint expiry_time;
+    bool is_applied = false;  // Saves WaitForEarlierWalks from reading /proc again.
+  };
+  struct Rename {
+    Reply reply;
+    TimePoint deadline;
+    bool is_answered = false;
+  };
+
+  void RecordStep(ThreadPointer thread, DirectoryNodes::Location location);
+  // Returns whether the last reply to another thread leads to `source`. Removes the applied ones.
+  bool PollSteps(pid_t thread_id, const DirectoryNodes::Location& source);
+
+  Runtime& runtime_;
+  const KernelSession& session_;
+  std::list<DirectoryNodes::Location> running_lookups_;
+  absl::flat_hash_map<pid_t, WalkStep> last_steps_;
+  TimePoint next_expiry_time_;
+  GenerationalMap<uint64_t, std::shared_ptr<Rename>, 3'500> renames_;  // By the parent's node id.
+};
+
+}  // namespace epochfs::fuse

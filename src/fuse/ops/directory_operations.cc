@@ -1,0 +1,114 @@
+#include <algorithm>
+#include <span>
+
+#include "fuse/ops/operations.h"
+
+namespace epochfs::fuse {
+
+// An open directory. It keeps the last page, because a page can exceed the kernel's buffer.
+struct DirectoryStream {
+  // Returns the entries of `page` after `cookie`.
+  std::span<const DirectoryPage::Entry> GetEntriesAfter(uint64_t cookie) const {
+    return {std::ranges::upper_bound(page.entries, cookie, {}, &DirectoryPage::Entry::cookie),
+            page.entries.end()};
+  }
+  // Cookie 0 is never covered, so that rewinddir shows the current entries.
+  bool CoversCookie(uint64_t cookie) const {
+    return cookie != 0 && cookie >= page_cookie &&
+           (page.is_end || !GetEntriesAfter(cookie).empty());
+  }
+
+  uint64_t page_cookie = 0;  // `page` lists the entries after it.
+  DirectoryPage page;
+  uint64_t last_returned_cookie = 0;
+  InodeId directory{};
+  // Set if the thread that opened the stream looks up entries between two reads, as `ls -l` does.
+  // Prefetching costs two grants per entry, so a listing of names alone must not do it.
+  bool should_prefetch = false;
+};
+
+namespace {
+
+constexpr uint64_t kDotCookie = 1;
+constexpr uint64_t kDotDotCookie = 2;
+// Both kinds of handle are keys of MountState::abandoned_requests.
+constexpr uint64_t kDirectoryHandleBit = uint64_t{1} << 63;
+
+Task<Status> OpenDirectory(Request& request, KernelNode node, fuse_file_info* /*file_info*/) {
+  MountState& mount = request.mount();
+  fuse_file_info file_info{};
+  file_info.fh = kDirectoryHandleBit | ++mount.last_directory_handle;
+  if (request.Reply(fuse_reply_open, &file_info)) {
+    const auto stream =
+        std::make_shared<DirectoryStream>(DirectoryStream{.directory = node.inode()});
+    mount.directory_streams.emplace(file_info.fh, stream);
+    mount.open_directories.emplace(file_info.fh, node);
+    request.thread().directory_stream = stream;
+  }
+  co_return {};
+}
+
+Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
+  request.mount().directory_streams.erase(file_info->fh);
+  request.mount().open_directories.erase(file_info->fh);
+  co_return {};
+}
+
+Task<Result<DirectoryPage>> FetchPage(MountState& mount, InodeId directory, uint64_t cookie,
+                                      bool should_prefetch) {
+  // The kernel checked the permission at open, and a later chmod does not affect the descriptor.
+  auto page = co_await mount.client.ReadDirectory(
+      GetRootCredentials(), directory, cookie > kDotDotCookie ? cookie : 0, should_prefetch);
+  if (HasErrorCode(page, ErrorCode::kStale)) co_return DirectoryPage{.is_end = true};
+  if (page && cookie < kDotDotCookie) {
+    page->entries.insert(page->entries.begin(), {{".", directory, S_IFDIR, kDotCookie},
+                                                 {"..", page->parent, S_IFDIR, kDotDotCookie}});
+  }
+  co_return page;
+}
+
+Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_size, uint64_t cookie,
+                           fuse_file_info* file_info) {
+  const std::shared_ptr<DirectoryStream> stream =
+      request.mount().directory_streams.at(file_info->fh);
+  if (!stream->CoversCookie(cookie)) {
+    CO_ASSIGN_OR_RETURN(stream->page, co_await FetchPage(request.mount(), InodeId{inode}, cookie,
+                                                         stream->should_prefetch));
+    stream->page_cookie = cookie;
+  }
+  const MutableBytes buffer(buffer_size);
+  size_t used_size = 0;
+  for (const DirectoryPage::Entry& entry : stream->GetEntriesAfter(cookie)) {
+    struct stat values{};
+    values.st_ino = ToInteger(entry.inode);
+    values.st_mode = entry.file_type;
+    const size_t entry_size =
+        fuse_add_direntry(nullptr, buffer.data() + used_size, buffer_size - used_size,
+                          entry.name.c_str(), &values, entry.cookie);
+    if (entry_size > buffer_size - used_size) break;
+    used_size += entry_size;
+    stream->last_returned_cookie = entry.cookie;
+  }
+  request.Reply(fuse_reply_buf, buffer.data(), used_size);
+  co_return {};
+}
+
+}  // namespace
+
+void RecordLookupDuringListing(Request& request, InodeId parent) {
+  const std::shared_ptr<DirectoryStream> stream = request.thread().directory_stream.lock();
+  if (!stream || stream->directory != parent) return;
+  // The entries that the kernel has not read yet are fetched again, with their attributes.
+  if (!std::exchange(stream->should_prefetch, true) &&
+      !stream->GetEntriesAfter(stream->last_returned_cookie).empty()) {
+    stream->page = {};
+  }
+}
+
+void BindDirectoryOperations(fuse_lowlevel_ops& operations) {
+  BindHandler<OpenDirectory>(operations.opendir, "opendir");
+  BindHandler<ReadDirectory>(operations.readdir, "readdir");
+  BindHandler<CloseDirectory>(operations.releasedir, "releasedir");
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,285 @@
+#include <fcntl.h>
+
+#include <cstdio>
+
+#include "fuse/cache/entry_replies.h"
+#include "fuse/caller/path_calls.h"
+#include "fuse/names/restarted_create.h"
+#include "fuse/ops/operations.h"
+
+namespace epochfs::fuse {
+namespace {
+
+Task<> CloseAfterRestartTimeout(MountState& mount, FileHandle file) {
+  co_await mount.runtime.Sleep(ThreadRecord::kRestartTimeout);
+  std::ignore = mount.client.Close(file);
+}
+
+// Keeps a file from deletion for the rest of a restarted call. Returns false if it is deleted.
+Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
+  const auto file = co_await mount.client.Open(GetRootCredentials(), inode, O_RDONLY);
+  if (file) mount.delayed_closes.Spawn(CloseAfterRestartTimeout(mount, file->handle));
+  co_return !HasErrorCode(file, ErrorCode::kStale);
+}
+
+// For a lookup that has found the same file as `previous`. See lookup_history.h.
+Task<bool> NeedsAlias(Request& request, const LookupHistory::Lookup& previous) {
+  const InodeId inode = KernelNode(previous.node_id).inode();
+  // A rename changes that count, so both names have then existed at once.
+  const auto attributes = co_await request.client().Lookup(
+      request.caller(), KernelNode(previous.parent_node_id).inode(), previous.name,
+      Freshness::kDirectoryPermissions);
+  if (attributes && InodeId{attributes->inode()} == inode &&
+      attributes->name_change_count() == previous.name_change_count) {
+    co_return false;
+  }
+  co_return MayBeRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall()));
+}
+
+// For a lookup that has found `inode` directly after that of `source`. See lookup_history.h.
+Task<bool> ShouldHideDestination(Request& request, LookupHistory::Lookup source, KernelNode parent,
+                                 const std::string& name, InodeId inode) {
+  if (!MayBeExclusiveRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall())))
+    co_return false;
+  MountState& mount = request.mount();
+  const auto current_source = co_await mount.client.Lookup(
+      request.caller(), KernelNode(source.parent_node_id).inode(), source.name);
+  if (current_source && InodeId{current_source->inode()} == source.inode &&
+      current_source->name_change_count() == source.name_change_count) {
+    co_return false;
+  }
+  // ENOENT would detach an entry that is older than the call from its users and its submounts.
+  const auto destination = co_await mount.client.Lookup(request.caller(), parent.inode(), name);
+  if (!destination || InodeId{destination->inode()} != inode) co_return true;
+  co_return !mount.reported_attributes.HasSameNamesSince(*destination, source.start_sequence)
+      .value_or(mount.directory_nodes.HasNodeAt({parent.id, name}, inode));
+}
+
+void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
+  GetMountState(handle).directory_nodes.ForgetLookups(inode, lookup_count);
+  fuse_reply_none(handle);
+}
+
+Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
+  MountState& mount = request.mount();
+  if (mount.directory_mover.has_moves()) {
+    if (co_await mount.directory_mover.TryReplyToLookup(request, parent, name)) co_return {};
+  }
+  const RenameBarrier::Guard running_lookup =
+      mount.rename_barrier.BeginLookup(request.shared_thread(), {parent.id, name});
+  request.KeepAdmission();
+  RecordLookupDuringListing(request, parent.inode());
+  const auto look_up = [&] {
+    return mount.client.Lookup(request.caller(), parent.inode(), name,
+                               Freshness::kDirectoryPermissions);
+  };
+  const bool is_restarted = request.thread().IsRestarted(KernelClock::now());
+  LookupHistory& history = request.lookup_history();
+  history.BeginLookup(parent, name);
+  // Unrelated threads share the history of the id 0.
+  const bool is_destination = history.previous().inode != InodeId{} && request.thread_id() != 0;
+  const uint64_t start_sequence = mount.reported_attributes.sequence();
+  auto attributes = co_await look_up();
+  while (attributes) {
+    const InodeId inode{attributes->inode()};
+    if (is_destination &&
+        co_await ShouldHideDestination(request, history.previous(), parent, name, inode)) {
+      attributes = MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
+      break;
+    }
+    bool exists = true;
+    if (S_ISLNK(attributes->mode())) exists = co_await TryRetainSymlink(mount, inode);
+    if (is_restarted && S_ISREG(attributes->mode())) exists = co_await TryRetainFile(mount, inode);
+    if (S_ISDIR(attributes->mode())) break;
+    if (exists) {
+      // A reply that raises the cached size later zeroes the last page after it, even newer bytes.
+      if (mount.page_cache.MayHavePages(inode)) {
+        co_await mount.kernel_sizes.FollowGrowth(mount.file_nodes.GetNode(inode),
+                                                 attributes->size(), /*should_drop_pages=*/true);
+      }
+      if (mount.kernel_link_counts.TryPrepareReply(request.thread_id(), *attributes)) break;
+      co_await mount.runtime.Sleep(KernelLinkCounts::kReplyRetryInterval);
+    }
+    attributes = co_await look_up();
+  }
+  // A deleted directory is empty.
+  if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
+  if (request.thread().create_conflict)
+    co_await ApplyCreateConflict(request, parent.inode(), name, attributes);
+  if (attributes) {
+    history.RecordEntry(InodeId{attributes->inode()}, attributes->name_change_count(),
+                        start_sequence);
+  }
+  const bool is_file = attributes && !S_ISDIR(attributes->mode());
+  KernelNode node = is_file ? mount.file_nodes.GetNode(InodeId{attributes->inode()}) : 0;
+  if (is_file) {
+    if (history.previous().node_id == node.id && co_await NeedsAlias(request, history.previous()))
+      node = KernelNode(node.inode(), node.alias_index() + 1);
+    history.RecordFile(node);
+  }
+  request.thread().trace.lookup_history = history;
+  request.thread().has_looked_up_destination = is_destination;
+  request.thread().found_file = node;
+  request.thread().found_directory_name = attributes && !is_file ? name : "";
+  if (is_file || !attributes)
+    request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
+  if (is_destination) {
+    CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckRenameAncestors(
+        request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
+  }
+  RenameBarrier::Guard barrier;
+  if (HasErrorCode(attributes, ErrorCode::kNotFound))
+    barrier = co_await mount.create_barrier.PrepareNegativeReply(request, parent, name);
+  request.AllowThreadedReply();
+  if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
+  fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
+  entry.ino = node.id;
+  SendFileEntry(request, entry);
+  co_return {};
+}
+
+Task<Status> MakeNode(Request& request, KernelNode parent, std::string name, mode_t mode,
+                      dev_t device) {
+  request.BeginDirectoryChange(parent);
+  if ((mode & S_ISGID) != 0) request.RefreshCaller();  // Only a member of the group keeps the bit.
+  const auto attributes =
+      co_await request.client().MakeNode(request.caller(), parent.inode(), name, mode, device);
+  co_return ReplyWithEntry(request, parent, name, attributes);
+}
+
+Task<Status> MakeDirectory(Request& request, KernelNode parent, std::string name, mode_t mode) {
+  return MakeNode(request, parent, std::move(name), mode | S_IFDIR, /*device=*/0);
+}
+
+Task<Status> MakeSymlink(Request& request, std::string target, KernelNode parent,
+                         std::string name) {
+  request.BeginDirectoryChange(parent);
+  const auto attributes =
+      co_await request.client().MakeSymlink(request.caller(), parent.inode(), name, target);
+  co_return ReplyWithEntry(request, parent, name, attributes);
+}
+
+Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
+  auto target = request.mount().reported_attributes.FindSymlinkTarget(InodeId{inode});
+  if (!target) {
+    CO_ASSIGN_OR_RETURN(target, co_await request.client().ReadSymlink(InodeId{inode}));
+  }
+  request.Reply(fuse_reply_readlink, target->c_str());
+  co_return {};
+}
+
+Task<Status> MakeLink(Request& request, KernelNode node, KernelNode parent, std::string name) {
+  CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+  request.BeginDirectoryChange(parent);
+  const auto attributes =
+      co_await request.client().Link(request.caller(), node.inode(), parent.inode(), name);
+  if (attributes)
+    co_await request.mount().kernel_sizes.PrepareChangeReply(node, attributes->size());
+  request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
+  const bool is_applied = !request.is_answered();
+  CO_RETURN_IF_ERROR(ReplyWithEntry(request, parent, name, attributes));
+  if (is_applied)
+    request.mount().reported_attributes.SetMinLinkCount(node.inode(), attributes->link_count());
+  co_return {};
+}
+
+// `file` is 0 if the request has removed no file's name.
+Task<bool> PrepareRemovalReply(Request& request, KernelNode file, KernelNode parent,
+                               KernelNode other_parent) {
+  if (file.id == 0) co_return true;
+  const uint64_t root_id = request.mount().session.root().id;
+  co_return co_await request.mount().kernel_link_counts.PrepareRemovalReply(
+      request.thread_id(), file, /*locks_root=*/parent.id == root_id || other_parent.id == root_id);
+}
+
+Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
+  request.BeginDirectoryChange(parent);
+  const KernelNode file = request.thread().found_file;
+  CO_RETURN_IF_ERROR(co_await request.client().Unlink(request.caller(), parent.inode(), name));
+  if (co_await PrepareRemovalReply(request, file, parent, parent)) request.AllowThreadedReply();
+  request.mount().kernel_link_counts.RecordRemovalReply(file);
+  co_return {};
+}
+
+// Runs `remove`, which removes `target` or replaces it with `source`, and replies if that succeeds.
+// The kernel then treats the directory that it had at `target` as deleted. If another client has
+// moved that one meanwhile, the call must restart, or its users would see it empty. The second
+// attempt has a private node, so it needs no check.
+Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location> source,
+                        DirectoryNodes::Location target,
+                        absl::FunctionRef<Task<Status>(InodeId expected_inode)> remove) {
+  request.BeginDirectoryChange(source.value_or(target).first);
+  DirectoryNodes& nodes = request.mount().directory_nodes;
+  ThreadRecord& thread = request.thread();
+  const bool is_restarted = thread.IsRestartedRemoval(target.second);
+  // The kernel then moves a node that no other lookup gets, instead of the indexed one.
+  const bool is_source_private = source && thread.IsRestartedRemoval(source->second);
+  thread.FinishRestartedCall();
+  thread.has_looked_up_destination = false;
+  const KernelNode target_file = thread.found_file;
+  // Read first, because a concurrent lookup can already show the result of this request.
+  const std::optional<KernelNode> source_node =
+      source && !is_source_private ? nodes.FindNode(*source) : std::nullopt;
+  const KernelNode target_node = nodes.FindNode(target).value_or(0);
+  // With two nodes of the parent, the kernel does not recognize a rename to the same name.
+  const bool is_same_name = source && source->second == target.second &&
+                            KernelNode(source->first).inode() == KernelNode(target.first).inode();
+  if (!is_restarted && is_same_name && target_node.id != 0) {
+    thread.RecordRemoval(target.second);
+    co_return MakeError(ErrorCode::kStale, "name={:?} is renamed to itself", target.second);
+  }
+  const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
+  RenameBarrier::Guard barrier;
+  if (status) {
+    // This comes first, because the barrier would block its path walks.
+    co_await PrepareRemovalReply(request, target_file, target.first, source.value_or(target).first);
+    if (source) {
+      barrier = co_await request.mount().rename_barrier.PrepareRenameReply(request.shared_thread(),
+                                                                           *source);
+    }
+    request.mount().kernel_link_counts.RecordRemovalReply(target_file);
+  }
+  if (status && request.Reply(fuse_reply_err, 0)) {
+    if (!is_same_name) nodes.RemoveLocation(target);
+    if (source_node) nodes.MoveNode(*source_node, target);
+  }
+  if (HasErrorCode(status, ErrorCode::kStale) && !is_restarted) thread.RecordRemoval(target.second);
+  co_return status;
+}
+
+Task<Status> RemoveDirectory(Request& request, KernelNode parent, std::string name) {
+  co_return co_await RunRemoval(request, std::nullopt, {parent.id, name},
+                                [&](InodeId expected_inode) {
+                                  return request.client().RemoveDirectory(
+                                      request.caller(), parent.inode(), name, expected_inode);
+                                });
+}
+
+Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
+                         KernelNode new_parent, std::string new_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
+  }
+  co_return co_await RunRemoval(
+      request, std::pair(parent.id, name), {new_parent.id, new_name}, [&](InodeId expected_inode) {
+        return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),
+                                       new_name, flags != 0, expected_inode);
+      });
+}
+
+}  // namespace
+
+void BindNameOperations(fuse_lowlevel_ops& operations) {
+  operations.forget = ForgetInode;
+  BindHandler<LookUpName>(operations.lookup, "lookup");
+  BindHandler<MakeNode>(operations.mknod, "mknod");
+  BindHandler<MakeDirectory>(operations.mkdir, "mkdir");
+  BindHandler<MakeSymlink>(operations.symlink, "symlink");
+  BindHandler<ReadSymlink>(operations.readlink, "readlink");
+  BindHandler<MakeLink>(operations.link, "link");
+  BindHandler<RemoveLink>(operations.unlink, "unlink");
+  BindHandler<RemoveDirectory>(operations.rmdir, "rmdir");
+  BindHandler<RenameEntry>(operations.rename, "rename");
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,24 @@
+// The request handlers. The kernel stops sending an operation that has none:
+//  - fsyncdir succeeds, which is correct because every reply follows durability.
+//  - readdirplus would save nothing, because the kernel may not cache a file's entry.
+#pragma once
+
+#include "fuse/session/request.h"
+
+namespace epochfs::fuse {
+
+void BindNameOperations(fuse_lowlevel_ops& operations);
+void BindAttributeOperations(fuse_lowlevel_ops& operations);
+void BindDirectoryOperations(fuse_lowlevel_ops& operations);
+void BindFileOperations(fuse_lowlevel_ops& operations);
+void BindWriteOperations(fuse_lowlevel_ops& operations);
+void BindLockOperations(fuse_lowlevel_ops& operations);
+void BindPollOperation(fuse_lowlevel_ops& operations);
+
+// Fails if `transfer` comes from io_uring, and the kernel would give that call a wrong result.
+Task<Status> CheckIoUringTransfer(Request& request, InodeId inode, Transfer transfer);
+
+// If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
+void RecordLookupDuringListing(Request& request, InodeId parent);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,85 @@
+#include "fuse/session/connection_watchdog.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/file_descriptor.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Containers seldom have fusectl in /sys, and only a privileged process can mount it.
+FileDescriptor OpenControlDirectory() {
+  const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
+  if (context.is_valid() && fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0)
+    return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  return FileDescriptor(open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
+}
+
+// The descriptor stays bound to its connection, also when the device number is reused.
+Result<FileDescriptor> OpenAbortFile(const std::string& mount_point) {
+  struct statx root{};
+  if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &root) != 0)
+    return MakeSystemError(errno, "statx " + mount_point);
+  const std::string path = fmt::format("{}/abort", root.stx_dev_minor);
+  const FileDescriptor directory = OpenControlDirectory();
+  if (!directory.is_valid()) return MakeSystemError(errno, "fusectl");
+  FileDescriptor file(openat(directory.get(), path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.is_valid()) return MakeSystemError(errno, "/sys/fs/fuse/connections/" + path);
+  return file;
+}
+
+// A core dump waits for every thread, and until then none of them exits.
+bool IsDumpingCore(const std::string& status_path) {
+  const FileDescriptor file(open(status_path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 16384> status{};
+  return read(file.get(), status.data(), status.size() - 1) > 0 &&
+         std::string_view(status.data()).contains("\nCoreDumping:\t1");
+}
+
+// Makes only async-signal-safe calls. The kernel sends the signal when the parent thread exits.
+[[noreturn]] void AbortAtParentExit(int abort_descriptor, pid_t parent_id,
+                                    const std::string& parent_status_path) {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  // A signal for the mount's process group or name must not end this process too.
+  setsid();
+  prctl(PR_SET_NAME, "fuse-watchdog");
+  prctl(PR_SET_PDEATHSIG, SIGRTMIN);
+  dup2(abort_descriptor, STDIN_FILENO);
+  close_range(STDIN_FILENO + 1, ~0U, 0);
+  const timespec poll_interval{.tv_sec = 1};
+  while (getppid() == parent_id && !IsDumpingCore(parent_status_path) &&
+         sigtimedwait(&signals, nullptr, &poll_interval) != SIGRTMIN) {
+  }
+  _exit(write(STDIN_FILENO, "1", 1) == 1 ? 0 : 1);
+}
+
+}  // namespace
+
+ConnectionWatchdog::~ConnectionWatchdog() {
+  if (child_id_ < 0) return;
+  kill(child_id_, SIGKILL);
+  waitpid(child_id_, nullptr, 0);
+}
+
+Status ConnectionWatchdog::Start(const std::string& mount_point) {
+  ASSIGN_OR_RETURN(const FileDescriptor abort_file, OpenAbortFile(mount_point));
+  const pid_t parent_id = getpid();
+  const std::string status_path = fmt::format("/proc/{}/status", parent_id);
+  child_id_ = fork();
+  if (child_id_ < 0) return MakeSystemError(errno, "fork");
+  if (child_id_ == 0) AbortAtParentExit(abort_file.get(), parent_id, status_path);
+  return {};
+}
+
+}  // namespace epochfs::fuse

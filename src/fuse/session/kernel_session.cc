@@ -1,0 +1,196 @@
+#include "fuse/session/kernel_session.h"
+
+#include <absl/strings/str_join.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/log.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// With the kernel's default of 12, the held readahead of one file would block all other files.
+constexpr unsigned kMaxBackgroundRequestCount = 4096;
+
+void PatchInitReply(const iovec& body) {
+  auto* reply = static_cast<fuse_init_out*>(body.iov_base);
+  reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+  reply->flags2 |= kDirectIoAllowMmap >> 32;
+  // For a buffer of max_write bytes that is not page-aligned. fs.fuse.max_pages_limit caps it.
+  ++reply->max_pages;
+}
+
+// The replies to open and create both end with a fuse_open_out.
+void PatchOpenReply(const iovec& body) {
+  void* body_end = static_cast<char*>(body.iov_base) + body.iov_len;
+  static_cast<fuse_open_out*>(body_end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+}
+
+}  // namespace
+
+void SessionDeleter::operator()(fuse_session* session) const {
+  fuse_session_unmount(session);
+  fuse_session_destroy(session);
+}
+
+Result<SessionPointer> MountSession(const std::string& mount_point, const std::string& option_list,
+                                    const fuse_lowlevel_ops& operations, void* user_data) {
+  fuse_args arguments{};
+  for (const char* argument : {"epochfs", "-o", option_list.c_str()}) {
+    fuse_opt_add_arg(&arguments, argument);
+  }
+  SessionPointer session(fuse_session_new(&arguments, &operations, sizeof(operations), user_data));
+  fuse_opt_free_args(&arguments);
+  // libfuse prints the cause of either failure.
+  if (session == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", option_list);
+  }
+  if (fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
+    return MakeError(ErrorCode::kIo, "cannot mount on {}", mount_point);
+  }
+  if (fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK) != 0) {
+    return MakeSystemError(errno, "fcntl /dev/fuse");
+  }
+  return session;
+}
+
+// FUSE_NOTIFY_STORE raises the size before it copies the data. A null buffer ends it there with
+// EFAULT, so it cannot overwrite a byte of a dirty page.
+Status SendSizeRaise(int device, KernelNode node, uint64_t size) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } message{.header = {.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
+            .store = {.nodeid = node.id, .offset = size - 1, .size = 1}};
+  const std::array parts{iovec{&message, sizeof(message)}, iovec{nullptr, 1}};
+  // The sanitizers' writev would check the buffer. ENOENT means that no size is cached.
+  if (syscall(SYS_writev, device, parts.data(), parts.size()) < 0 && errno != EFAULT &&
+      errno != ENOENT) {
+    return MakeSystemError(errno, "FUSE_NOTIFY_STORE");
+  }
+  return {};
+}
+
+IoVectors ToIoVectors(const BytesList& data) {
+  IoVectors parts;
+  for (const Bytes& bytes : data)
+    parts.push_back({.iov_base = const_cast<char*>(bytes.data()), .iov_len = bytes.size()});
+  return parts;
+}
+
+Status KernelSession::Mount(const std::string& mount_point, const std::vector<std::string>& options,
+                            fuse_lowlevel_ops operations) {
+  operations.init = ConfigureConnection;
+  ASSIGN_OR_RETURN(session_,
+                   MountSession(mount_point, absl::StrJoin(options, ","), operations, this));
+  const int descriptor = fuse_session_fd(session_.get());
+  const fuse_custom_io custom_io{.writev = WriteMessage, .read = ReadMessage};
+  if (const int result = fuse_session_custom_io(session_.get(), &custom_io, descriptor);
+      result != 0) {
+    return MakeSystemError(-result, "fuse_session_custom_io");
+  }
+  return {};
+}
+
+void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connection) {
+  // Without FUSE_CAP_ASYNC_DIO, the parts of a split write run in sequence, so a short count is
+  // exact. Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC changes the cached size under the inode lock.
+  connection->want =
+      FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  // A default ACL replaces the umask, so the shard applies that.
+  connection->want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
+  connection->max_background = kMaxBackgroundRequestCount;
+  connection->congestion_threshold = kMaxBackgroundRequestCount;
+  static_cast<KernelSession*>(session)->patch_next_reply_ = PatchInitReply;
+}
+
+ssize_t KernelSession::ReadMessage(int descriptor, void* buffer, size_t size, void* session) {
+  const ssize_t read_size = read(descriptor, buffer, size);
+  if (read_size <= 0) return read_size;
+  const auto translate_root = [&](uint64_t& node_id) {
+    if (node_id == FUSE_ROOT_ID) node_id = static_cast<KernelSession*>(session)->root_.id;
+  };
+  auto* header = static_cast<fuse_in_header*>(buffer);
+  translate_root(header->nodeid);
+  if (header->opcode == FUSE_RENAME || header->opcode == FUSE_RENAME2)
+    translate_root(reinterpret_cast<fuse_rename_in*>(header + 1)->newdir);
+  return read_size;
+}
+
+ssize_t KernelSession::WriteMessage(int descriptor, iovec* parts, int part_count, void* session) {
+  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
+  // Notifications, which other threads send, have no request id.
+  if (header.unique != 0) {
+    auto& self = *static_cast<KernelSession*>(session);
+    self.dispatcher_.RecordReply(header.unique);
+    const auto patch = std::exchange(self.patch_next_reply_, {});
+    if (patch != nullptr && part_count == 2) patch(parts[1]);
+    if (std::optional<BytesList> data = std::exchange(self.threaded_reply_data_, {})) {
+      self.QueueReply({parts, parts + part_count}, *std::move(data));
+      return header.len;
+    }
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+void KernelSession::QueueReply(std::span<const iovec> parts, BytesList data) {
+  std::string unowned_parts;
+  for (const iovec& part : parts.first(parts.size() - data.size()))
+    unowned_parts.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  data.insert(data.begin(), Bytes::FromString(std::move(unowned_parts)));
+  reply_writers_.QueueReply(fuse_session_fd(session_.get()), data);
+}
+
+bool KernelSession::HasQueuedRequests() const {
+  if (session_ == nullptr) return false;
+  pollfd device{.fd = fuse_session_fd(session_.get()), .events = POLLIN};
+  return poll(&device, 1, /*timeout=*/0) < 0 || (device.revents & POLLIN) != 0;
+}
+
+void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
+
+bool KernelSession::InvalidateAttributes(KernelNode node) const {
+  return fuse_lowlevel_notify_inval_inode(session_.get(), ToKernelId(node), /*off=*/-1,
+                                          /*len=*/0) != -ENOENT;
+}
+
+bool KernelSession::QueueBarrier(KernelNode node) const {
+  return fuse_lowlevel_notify_retrieve(session_.get(), node.id, /*size=*/0, /*offset=*/0,
+                                       /*cookie=*/nullptr) == 0;
+}
+
+void KernelSession::InvalidatePages(KernelNode node, uint64_t offset, uint64_t length) const {
+  fuse_lowlevel_notify_inval_inode(session_.get(), node.id, offset, length);
+}
+
+bool KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
+  const Status status = SendSizeRaise(fuse_session_fd(session_.get()), node, size);
+  if (!status) {
+    LOG(kWarning, "cannot raise the cached size of inode={} to {}: {}", node.inode(), size,
+        status.error().message);
+  }
+  return status.has_value();
+}
+
+void KernelSession::InvalidateEntry(KernelNode parent, const std::string& name) const {
+  fuse_lowlevel_notify_inval_entry(session_.get(), ToKernelId(parent), name.c_str(), name.size());
+}
+
+// Linux 6.12 locks the parent of this notification before it fails with ENOTDIR, which libfuse
+// would print.
+void KernelSession::WaitForInodeLock(KernelNode file) const {
+  struct {
+    fuse_out_header header;
+    fuse_notify_inval_entry_out entry;
+    std::array<char, 8> name;
+  } message{.header = {.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_ENTRY},
+            .entry = {.parent = file.id, .namelen = sizeof(message.name) - 1},
+            .name = {"unnamed"}};
+  std::ignore = write(fuse_session_fd(session_.get()), &message, sizeof(message));
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,93 @@
+#include "fuse/session/request.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kSignalCheckInterval = 100ms;
+
+Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
+                    absl::FunctionRef<Task<Status>(Request&)> handler) {
+  Request request(handle);
+  const auto operation = request.mount().busy_poll_policy.StartOperation();
+  Runtime& runtime = request.mount().runtime;
+  const TimePoint start_time = runtime.GetTime();
+  request.mount().session.reply_writers().RecordRequest(request.thread_id(), start_time);
+  const Status status = co_await handler(request);
+  int error_number = status ? 0 : ToErrno(status.error().code);
+  // The kernel has allowed the call, and repeats it after ESTALE.
+  if ((error_number == EACCES || error_number == EPERM) && request.RefreshCaller())
+    error_number = ESTALE;
+  if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
+  if (error_number == ESTALE) request.thread().RecordRestart(KernelClock::now());
+  request.Reply(fuse_reply_err, error_number);
+  latency.Observe(runtime.GetTime() - start_time);
+}
+
+}  // namespace
+
+Request::Request(fuse_req_t handle)
+    : handle_(handle),
+      mount_(GetMountState(handle)),
+      caller_(mount_.credential_cache.GetCredentials(handle, mount_.runtime.GetTime())) {
+  fuse_req_interrupt_func(handle, HandleInterrupt, this);
+}
+
+bool Request::KeepAdmission() {
+  thread_->trace.admission = previous_trace_.admission;
+  return previous_trace_.admission != DirectoryGate::Admission{};
+}
+
+void Request::BeginDirectoryChange(KernelNode directory) {
+  mount_.session.reply_writers().RecordDirectoryChange();
+  directory_change_ = mount_.directory_gate.BeginChange(
+      directory.inode(), thread_id(), previous_trace_.admission, mount_.dispatcher.queue_delay());
+}
+
+void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {
+  static_cast<Request*>(request)->interrupted_.Set();
+  static_cast<Request*>(request)->ScheduleFatalSignalCheck();
+}
+
+bool Request::RefreshCaller() {
+  if (is_answered()) return false;
+  const std::string previous_caller = caller_.SerializeAsString();
+  mount_.credential_cache.ExpireEntry(handle_);
+  caller_ = mount_.credential_cache.GetCredentials(handle_, mount_.runtime.GetTime());
+  return caller_.SerializeAsString() != previous_caller;
+}
+
+// The check repeats, because the kernel reports only the first signal.
+void Request::ScheduleFatalSignalCheck() {
+  Runtime& runtime = mount_.runtime;
+  runtime.StartTimer(signal_check_timer_, runtime.GetDeadline(kSignalCheckInterval), [this] {
+    if (handle_ == nullptr) return;
+    if (HasFatalSignalPending(fuse_req_ctx(handle_)->pid) &&
+        (!abandonment_handler_ || abandonment_handler_())) {
+      Abandon();
+    } else {
+      ScheduleFatalSignalCheck();
+    }
+  });
+}
+
+void Request::Abandon() {
+  if (is_mutation_) abandonment_guards_.push_back(client().RecordAbandonedMutation());
+  for (const uint64_t file_handle : file_handles_)
+    abandonment_guards_.push_back(mount_.abandoned_requests.Begin(file_handle));
+  Reply(fuse_reply_err, EINTR);
+}
+
+bool IsMutation(std::string_view operation_name) {
+  // An open can truncate.
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"copy_file_range", "create", "fallocate", "link", "mkdir", "mknod", "open", "removexattr",
+       "rename", "rmdir", "setattr", "setxattr", "symlink", "unlink", "write"});
+  return std::ranges::count(kNames, operation_name) > 0;
+}
+
+void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
+                  absl::FunctionRef<Task<Status>(Request&)> handler) {
+  GetMountState(handle).requests.Spawn(ServeRequest(handle, latency, handler));
+}
+
+}  // namespace epochfs::fuse
