@@ -13,4 +13,6 @@ ctest --test-dir "$EPOCHFS_BUILD_DIRECTORY" --parallel "$(nproc)" --output-on-fa
 # Debian's packages install for this interpreter, which may not be the first python3 on PATH.
 python=/usr/bin/python3
 [[ ${EPOCHFS_PRESET:-release} == release ]] || python=$EPOCHFS_BUILD_DIRECTORY/bin/sanitized_python
-"$python" -m pytest --numprocesses="$(nproc)" "$@"
+as_root=()
+((EUID == 0)) || as_root=(sudo --preserve-env) # A writable mount needs root.
+"${as_root[@]}" "$python" -m pytest --numprocesses="$(nproc)" "$@"

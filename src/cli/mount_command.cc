@@ -152,6 +152,7 @@ Status RunMount(const MountArguments& parsed_arguments) {
   MountArguments arguments = parsed_arguments;
   RETURN_IF_ERROR(ApplyOptions(arguments));
   ASSIGN_OR_RETURN(arguments.mount_point, ResolveMountPoint(arguments.mount_point));
+  RETURN_IF_ERROR(CheckMountPrivileges(arguments.options));
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end the mount.
   std::optional<Daemon> daemon;
   if (arguments.should_detach) {

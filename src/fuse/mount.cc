@@ -4,12 +4,21 @@
 
 #include <filesystem>
 
+#include "fuse/caller/privileges.h"
 #include "fuse/ops/operations.h"
 #include "fuse/session/connection_watchdog.h"
 #include "fuse/session/kernel_probe.h"
 #include "runtime/compute_on_worker.h"
 
 namespace epochfs {
+
+Status CheckMountPrivileges(const std::vector<std::string>& fuse_options) {
+  bool is_read_only = false;
+  for (const std::string& option : fuse_options) {
+    if (option == "ro" || option == "rw") is_read_only = option == "ro";
+  }
+  return is_read_only ? Status() : fuse::CheckWritePrivileges();
+}
 
 Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions options,
                         Task<> stop_request) {
@@ -38,6 +47,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.io_uring_tracker = fuse::IoUringTracker(features.io_uring);
   mount.page_cache.set_kernel_features(features);
   mount.mount_point = options.mount_point;
+  mount.has_write_privileges = fuse::CheckWritePrivileges().has_value();
   // The kernel's root keeps its first node, so a lookup that finds it elsewhere gets another one.
   CO_ASSIGN_OR_RETURN(
       const fuse::KernelNode root,

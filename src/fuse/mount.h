@@ -21,6 +21,9 @@ struct MountOptions {
   std::function<void()> on_mounted;
 };
 
+// Fails if `fuse_options` are those of a writable mount, and this process lacks its privileges.
+Status CheckMountPrivileges(const std::vector<std::string>& fuse_options);
+
 // Mounts the started `client`, and serves it until it is unmounted or `stop_request` ends. The file
 // system is unmounted on return. The task must not be cancelled.
 Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions options,

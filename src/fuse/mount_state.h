@@ -53,6 +53,7 @@ struct MountState {
   SystemRuntime& runtime;
   Client& client;
   std::filesystem::path mount_point;
+  bool has_write_privileges = false;  // Without them, no change and no writable open is admitted.
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
                                [this](InodeId inode) { return directory_gate.IsContended(inode); }};
@@ -83,6 +84,7 @@ struct MountState {
   KernelLinkCounts kernel_link_counts{*this};
   DirectoryMover directory_mover{*this};
   TimePoint next_refusal_warning_time;
+  bool has_refused_caller = false;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;
   absl::flat_hash_map<uint64_t, KernelNode> open_directories;  // Both have handles as keys.

@@ -126,8 +126,8 @@ def mounted_directories(shared_mounts: tuple[Mount, Mount]) -> tuple[Path, Path]
 def paths_without_ptrace(
     shared_cluster: Cluster, mounted_directories: tuple[Path, Path]
 ) -> tuple[Path, Path]:
-    """One file's path on an ordinary mount, and on a mount without ptrace access."""
+    """One file's path on an ordinary mount, and on a read-only mount without ptrace access."""
     if os.geteuid() != 0:
         pytest.skip("dropping a capability requires root")
-    mount = shared_cluster.mount(command_prefix=WITHOUT_PTRACE)
+    mount = shared_cluster.mount("-o", "ro", command_prefix=WITHOUT_PTRACE)
     return mounted_directories[0] / "file", mount / mounted_directories[0].name / "file"

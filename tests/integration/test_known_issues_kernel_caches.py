@@ -12,7 +12,6 @@ import pytest
 
 from harness import Cluster
 from harness.io_uring import IORING_OP_READ, run_io_uring
-from harness.system_calls import RWF_NOAPPEND, write_with_aio
 from test_mount_open_files import read_with_sendfile, repeat_calls
 
 Directories = tuple[Path, Path]
@@ -50,21 +49,6 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
         run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
-
-
-@pytest.mark.xfail(
-    reason="the mount cannot read the write's flags", raises=AssertionError, strict=False
-)
-def test_rwf_noappend_without_ptrace_access_does_not_append(
-    paths_without_ptrace: Directories
-) -> None:
-    path, restricted_path = paths_without_ptrace
-    path.write_bytes(b"abc")
-    with open(path, "ab", 0) as other, open(restricted_path, "ab", 0) as file:
-        other.write(b"def")
-        with suppress(OSError):
-            write_with_aio(file.fileno(), b"D", 3, RWF_NOAPPEND)
-    assert path.read_bytes() in (b"abcDef", b"abcdef")
 
 
 @pytest.mark.xfail(

@@ -29,7 +29,7 @@ def test_copy_returns_with_the_size_of_an_overlapping_truncation(cluster: Cluste
 
 @pytest.mark.xfail(reason="no path or descriptor leads the mount to the file", strict=False)
 def test_truncation_reaches_a_detached_mount_without_ptrace_access(cluster: Cluster) -> None:
-    mount, path = cluster.mount(command_prefix=WITHOUT_PTRACE), cluster.mount() / "file"
+    mount, path = cluster.mount("-o", "ro", command_prefix=WITHOUT_PTRACE), cluster.mount() / "file"
     path.write_bytes(b"old")
     with open(mount / "file", "rb") as file:
         subprocess.run(["fusermount3", "-uz", mount.path], check=True)

@@ -22,37 +22,17 @@ from test_mount_eviction import (
 )
 from test_mount_mapping_failures import PAGE_LOCK_SCRIPT, has_blocked_thread
 from test_mount_pinned_pages import (
-    BUFFER_SLICE,
     CONTENT,
     DATA,
     MARGIN,
     MappedFile,
     map_again,
-    store_to_separate_pages,
     sync_and_read_remotely,
 )
 
 pytestmark = requires_shared_mappings
 
 EXIT_TIMEOUT_S = 5
-
-
-@pytest.mark.xfail(reason="the mount cannot see the read, and releases its pages", strict=False)
-def test_read_without_ptrace_access_is_kept_beyond_the_limits(
-    shared_cluster: Cluster, paths_without_ptrace: tuple[Path, Path]
-) -> None:
-    remote_path, path = paths_without_ptrace
-    source_mount = shared_cluster.mount()
-    (source_mount / "source").write_bytes(DATA)
-    with open(path, "w+b", 0) as file:
-        file.truncate(len(CONTENT))
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            target = MappedFile(path, remote_path, file, mapping, source_mount, [])
-            mapping[BUFFER_SLICE] = b"-" * len(DATA)
-            with target.run_during_read():
-                map_again(target)
-                store_to_separate_pages(path.with_name("other"), 2500, b"x")
-            assert sync_and_read_remotely(target) == CONTENT
 
 
 @pytest.mark.xfail(reason="the second read loads a page that the first has pinned", strict=False)

@@ -1,6 +1,5 @@
 """Open wrong answers and waits of a mount's calls. Each test asserts the correct behavior."""
 
-import itertools
 import mmap
 import os
 import subprocess
@@ -12,11 +11,8 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from harness import Cluster, wait_until
-from harness.mount import WITHOUT_FILE_HANDLES
-from test_link_counts import check_unlinks_beside_a_locked_root
 from test_mount_delayed_threads import pause_mount
 from test_mount_large_writes import MIB, UNCOPIED_SIZE, Directories
-from test_mount_moved_directories import get_kernel_path, open_directory, rename_beside_lookups
 from test_mount_open_files import check_changes_beside_page_reads
 
 USER_ID = 1000
@@ -25,20 +21,6 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing privileges r
 
 def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
-
-
-@mark_known_issue("all callers have the thread id 0")
-def test_lookup_of_the_old_name_keeps_the_entry_outside_the_pid_namespace(
-    shared_cluster: Cluster, mounted_directories: Directories
-) -> None:
-    """See journal/rename-beside-a-lookup.md."""
-    mount = shared_cluster.mount(command_prefix=("unshare", "--pid", "--kill-child"))
-    paths = [mount / mounted_directories[0].name / str(index) for index in range(200)]
-    paths[0].mkdir()
-    with open_directory(paths[0]) as descriptor:
-        for source, target in itertools.pairwise(paths):
-            rename_beside_lookups(source, target)
-            assert get_kernel_path(descriptor) == target
 
 
 @mark_known_issue("the kernel checks its cached owner")
@@ -90,14 +72,6 @@ def test_stat_does_not_wait_for_a_stalled_large_write(cluster: Cluster) -> None:
         for _ in range(10):
             time.sleep(0.2)
             assert wait([executor.submit(os.stat, second / "file")], timeout=2).done
-
-
-@mark_known_issue("correcting the link count needs the root's lock")
-def test_unlink_of_an_open_file_does_not_wait_for_the_root_without_file_handles(
-    cluster: Cluster,
-) -> None:
-    """See journal/link-after-an-unlink.md."""
-    check_unlinks_beside_a_locked_root(cluster, WITHOUT_FILE_HANDLES, are_files_open=True)
 
 
 @mark_known_issue("a writer's mount does not wait for its earlier refreshes")

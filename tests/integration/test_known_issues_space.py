@@ -9,7 +9,6 @@ import pytest
 import epochfs
 from harness import Cluster
 from harness.io_uring import IORING_OP_WRITE, run_io_uring
-from harness.mount import WITHOUT_PTRACE
 from test_recovery_on_full_nodes import check_files_of_dead_writer
 from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
 
@@ -19,18 +18,11 @@ from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
     raises=AssertionError,
     strict=False,
 )
-@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability requires root")
-@pytest.mark.parametrize("has_ptrace", [True, False], ids=["io_uring", "without_ptrace"])
-def test_unidentified_large_write_applies_completely_or_not_at_all(
-    unstarted_cluster: Cluster, has_ptrace: bool
-) -> None:
+def test_large_io_uring_write_applies_completely_or_not_at_all(unstarted_cluster: Cluster) -> None:
     unstarted_cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
-    path = unstarted_cluster.mount(command_prefix=() if has_ptrace else WITHOUT_PTRACE) / "file"
+    path = unstarted_cluster.mount() / "file"
     with path.open("wb", buffering=0) as file, suppress(OSError):
-        if has_ptrace:
-            run_io_uring(IORING_OP_WRITE, 0, file.fileno(), bytearray(64 * MIB), 0)
-        else:
-            file.write(bytes(64 * MIB))
+        run_io_uring(IORING_OP_WRITE, 0, file.fileno(), bytearray(64 * MIB), 0)
     assert path.stat().st_size in (0, 64 * MIB)
 
 

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -81,13 +80,9 @@ def test_stat_of_a_split_directory_ends_beside_continuous_removals(cluster: Clus
 
 
 def check_link_beside_an_unlink(
-    cluster: Cluster,
-    old_name: str,
-    open_flags: int = os.O_RDONLY,
-    command_prefix: Sequence[str] = (),
+    cluster: Cluster, old_name: str, open_flags: int = os.O_RDONLY
 ) -> None:
-    first = cluster.mount(command_prefix=command_prefix)
-    second, paused = cluster.mount(), cluster.mount()
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
     for name in ("old", "new"):
         (first / name).mkdir()
     (first / old_name).touch()
@@ -118,7 +113,6 @@ def test_link_finds_a_file_that_another_client_linked_during_an_unlink(cluster: 
     check_link_beside_an_unlink(cluster, "old/file")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can open a file by its handle")
 @pytest.mark.parametrize(
     ("old_name", "open_flags"),
     [("file", os.O_RDONLY), ("old/file", os.O_PATH)],
@@ -175,11 +169,9 @@ def test_link_follows_an_unlink_that_overlapped_a_stat(mounted_directories: Dire
         run_race(link_and_unlink, *[lambda: os.fstat(file.fileno())] * 4)
 
 
-def check_unlinks_beside_a_locked_root(
-    cluster: Cluster, command_prefix: Sequence[str] = (), are_files_open: bool = False
-) -> None:
-    first = cluster.mount(command_prefix=command_prefix)
-    second, paused = cluster.mount(), cluster.mount()
+@pytest.mark.parametrize("are_files_open", [False, True], ids=["closed", "open"])
+def test_unlink_does_not_wait_for_the_root(cluster: Cluster, are_files_open: bool) -> None:
+    first, second, paused = cluster.mount(), cluster.mount(), cluster.mount()
     (first / "data").mkdir()
     names = [str(index) for index in range(20)]  # Waits of 1 s each would outlast a lease.
     for name in names:
@@ -198,7 +190,3 @@ def check_unlinks_beside_a_locked_root(
         for name in names:
             os.unlink(name, dir_fd=directory)
         assert not creation.done()
-
-
-def test_unlink_of_a_closed_file_does_not_wait_for_the_root(cluster: Cluster) -> None:
-    check_unlinks_beside_a_locked_root(cluster)

@@ -167,8 +167,8 @@ def test_seek_to_the_end_is_exact_after_a_late_size_notification(
         "DELAY_MARKER_PATH": str(marker_path),
         "DELAYED_SIZE": "1000",
     }
-    first = cluster.mount()
-    second = cluster.mount(environment=environment, command_prefix=command_prefix)
+    first, options = cluster.mount(), ["-o", "ro"] if command_prefix else []
+    second = cluster.mount(*options, environment=environment, command_prefix=command_prefix)
     (first / "file").touch()
     third = cluster.mount()
     with open(second / "file", "rb", 0) as reader, ThreadPoolExecutor(2) as writers:

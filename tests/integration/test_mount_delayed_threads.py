@@ -337,35 +337,6 @@ def test_thread_that_starves_after_its_change_delays_no_other_client(cluster: Cl
         assert any(duration_s < MAX_UNDELAYED_CALL_DURATION_S for duration_s in durations_s)
 
 
-@pytest.mark.parametrize(
-    "delay_s",
-    [
-        BLOCKED_CALL_DURATION_S,
-        pytest.param(
-            STARVATION_DURATION_S,
-            marks=pytest.mark.xfail(reason="the wait for the inode lock times out", strict=False),
-        ),
-    ],
-)
-def test_delayed_reply_outside_the_pid_namespace_restores_no_old_size(
-    cluster: Cluster, delay_s: float
-) -> None:
-    """The kernel would discard the stores beyond that size."""
-    first = cluster.mount(command_prefix=("unshare", "--pid", "--kill-child"))
-    path, paused = cluster.mount() / "file", cluster.mount()
-    path.write_bytes(b"old")
-    with (
-        open(os.open(first / "file", os.O_WRONLY), "wb") as file,
-        open(paused / "file", "rb"),
-        ThreadPoolExecutor() as executor,
-    ):
-        with delay_reply(lambda: os.fchown(file.fileno(), -1, 0), "setattr", pause_mount(paused)):
-            extension = executor.submit(os.truncate, path, 100_000)
-            wait([extension], delay_s)
-        extension.result()
-        assert get_cached_size(file.fileno()) == 100_000
-
-
 def get_cached_uid(descriptor: int) -> int:
     path = f"/proc/{os.getpid()}/fd/{descriptor}"
     return int(subprocess.check_output(["stat", "-L", "--cached=always", "--format=%u", path]))

@@ -167,16 +167,18 @@ def test_calls_keep_and_show_the_appends_of_another_mount(
         assert os.pread(file.fileno(), 10, 0) == buffer[:1] + b"B" + buffer[2:] + b"d"
 
 
-def test_mount_without_ptrace_access_overwrites_nothing(paths_without_ptrace: Paths) -> None:
-    _, path = paths_without_ptrace
-    for open_flags in (0, os.O_DIRECT, os.O_NONBLOCK, os.O_DIRECT | os.O_NONBLOCK):
-        for submission_flags in (0, IOSQE_ASYNC):
-            check_writes_at_file_position(path, open_flags, submission_flags)
-            path.unlink()
-    with open_file(path, os.O_NONBLOCK) as file:
-        assert select.select([file], [file], [file], 0) == ([file], [file], [])
-        assert file.write(b"abc") == 3
-        assert run_io_uring(IORING_OP_READ, 0, file.fileno(), bytearray(10), offset=0) == 3
+@with_each_submission_mode
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["default", "direct"])
+def test_read_without_ptrace_access_advances_the_position_or_fails(
+    paths_without_ptrace: Paths, open_flags: int, submission_flags: int
+) -> None:
+    path, restricted_path = paths_without_ptrace
+    path.write_bytes(b"abcdef")
+    with FileIO(os.open(restricted_path, os.O_RDONLY | open_flags)) as file:
+        batch = [
+            Submission(IORING_OP_READ, submission_flags, file.fileno(), bytearray(3), FILE_POSITION)
+        ]
+        assert (*run_io_uring_batch(batch), file.tell()) in [(3, 3), (-errno.EOPNOTSUPP, 0)]
 
 
 @pytest.mark.parametrize("options", ["--direct=0", "--direct=1", "--direct=1 --registerfiles"])

@@ -26,7 +26,7 @@ def test_probe_works_without_root(shared_cluster: Cluster) -> None:
     for owned_path in (path, shared_cluster.key_directory, *shared_cluster.key_directory.iterdir()):
         os.chown(owned_path, user_id, user_id)
     prefix = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
-    mount = Mount(path, shared_cluster.spawn("mount", path, command_prefix=prefix))
+    mount = Mount(path, shared_cluster.spawn("mount", path, "-o", "ro", command_prefix=prefix))
     try:
         mount.wait_until_mounted()
     finally:

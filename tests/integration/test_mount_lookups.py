@@ -18,10 +18,10 @@ from test_known_issues_kernel_caches import Directories, run_race
 def test_lookup_of_two_hard_links_detaches_neither(
     paths_without_ptrace: tuple[Path, Path], mount_index: int
 ) -> None:
-    first = paths_without_ptrace[mount_index]
+    writable_path, first = paths_without_ptrace[0], paths_without_ptrace[mount_index]
     second = first.with_name("second")
-    first.touch()
-    os.link(first, second)
+    writable_path.touch()
+    os.link(writable_path, writable_path.with_name("second"))
     directory = os.open(first.parent, os.O_DIRECTORY)
     with second.open() as file:
         for path in (first, second, first, second):

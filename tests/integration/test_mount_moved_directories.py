@@ -31,9 +31,19 @@ def get_kernel_path(descriptor: int) -> Path:
     return Path(os.readlink(f"/proc/self/fd/{descriptor}"))
 
 
-@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
-def test_parent_follows_a_remote_move(paths_without_ptrace: Directories, mount_index: int) -> None:
-    first, second = paths_without_ptrace[1 - mount_index], paths_without_ptrace[mount_index]
+def test_parent_follows_a_remote_move_without_ptrace_access(
+    paths_without_ptrace: Directories,
+) -> None:
+    first, second = paths_without_ptrace
+    (first / "old/work").mkdir(parents=True)
+    with open_directory(second / "old/work") as descriptor:
+        (first / "old/work").rename(first / "renamed")
+        assert os.stat("..", dir_fd=descriptor).st_ino == first.stat().st_ino
+        assert get_kernel_path(descriptor) == second / "renamed"
+
+
+def test_parent_follows_a_remote_move(mounted_directories: Directories) -> None:
+    first, second = mounted_directories
     (first / "old/work").mkdir(parents=True)
     with open_directory(second / "old/work") as descriptor:
         (first / "old/work").rename(first / "renamed")

@@ -5,7 +5,6 @@ import os
 import random
 import resource
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -187,10 +186,7 @@ for user_id in range({USER_ID}, {USER_ID} + 200):
 
 
 @requires_root
-@each_refresh_method
-def test_new_owner_can_change_the_mode_of_an_open_directory_or_fifo(
-    cluster: Cluster, command_prefix: tuple[str, ...]
-) -> None:
+def test_new_owner_can_change_the_mode_of_an_open_directory_or_fifo(cluster: Cluster) -> None:
     script = f"""
 import os, sys
 descriptor = os.open(sys.argv[2], os.O_RDONLY | os.O_NONBLOCK)
@@ -200,7 +196,7 @@ for user_id in range({USER_ID}, {USER_ID} + 2):
     os.fchmod(descriptor, 0o755)
     os.seteuid(0)
 """
-    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    first, second = cluster.mount(), cluster.mount()
     os.mkdir(first / "directory")
     os.mkfifo(first / "fifo")
     for name in "directory", "fifo", ".":
@@ -209,15 +205,12 @@ for user_id in range({USER_ID}, {USER_ID} + 2):
 
 
 @requires_root
-@each_refresh_method
-def test_owner_of_an_open_directory_or_fifo_is_updated_after_an_eviction(
-    cluster: Cluster, command_prefix: tuple[str, ...]
-) -> None:
+def test_owner_of_an_open_directory_or_fifo_is_updated_after_an_eviction(cluster: Cluster) -> None:
     def try_fchmod(descriptor: int) -> bool:
         script = f"import os; os.seteuid({USER_ID}); os.fchmod({descriptor}, 0o755)"
         return subprocess.call([sys.executable, "-c", script], pass_fds=[descriptor]) == 0
 
-    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    first, second = cluster.mount(), cluster.mount()
     os.mkdir(first / "directory")
     os.mkfifo(first / "fifo")
     names = "directory", "fifo"
@@ -280,11 +273,8 @@ def test_truncation_reaches_a_mount_whose_root_is_locked(cluster: Cluster) -> No
 
 
 @requires_root
-@each_refresh_method
-def test_truncation_reaches_a_locked_root_after_another_opener(
-    cluster: Cluster, command_prefix: tuple[str, ...]
-) -> None:
-    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+def test_truncation_reaches_a_locked_root_after_another_opener(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
     (first / "file").write_bytes(b"abcdef")
     with open(first / "file", "ab", 0) as other, open(second / "file", "rb", 0) as file:
         subprocess.run(["cat", second / "file"], stdout=subprocess.DEVNULL, check=True)
@@ -294,35 +284,14 @@ def test_truncation_reaches_a_locked_root_after_another_opener(
 
 
 @requires_root
-@each_refresh_method
-def test_truncation_reaches_a_locked_root_after_the_openers_exit(
-    cluster: Cluster, command_prefix: tuple[str, ...]
-) -> None:
-    path, mount = cluster.mount() / "file", cluster.mount(command_prefix=command_prefix)
+def test_truncation_reaches_a_locked_root_after_the_openers_exit(cluster: Cluster) -> None:
+    path, mount = cluster.mount() / "file", cluster.mount()
     path.write_bytes(b"abcdef")
     with ThreadPoolExecutor(1) as executor:
         descriptor = executor.submit(os.open, mount / "file", os.O_RDONLY).result()
     with open(descriptor, "rb"), open(path, "ab", 0) as other, lock_root(mount, cluster.mount()):
         other.truncate(2)
         assert get_cached_size(descriptor) == 2
-
-
-@requires_root
-def test_truncation_waits_for_a_locked_root_if_no_process_has_a_descriptor(
-    cluster: Cluster
-) -> None:
-    path, mount = cluster.mount() / "file", cluster.mount(command_prefix=WITHOUT_FILE_HANDLES)
-    path.write_bytes(b"abcdef")
-    sender, receiver = socket.socketpair()
-    with sender, receiver, open(path, "ab", 0) as other, ThreadPoolExecutor(1) as executor:
-        with open(mount / "file", "rb") as file:
-            socket.send_fds(sender, [b"x"], [file.fileno()])
-        with lock_root(mount, cluster.mount()):
-            truncation = executor.submit(other.truncate, 2)
-            assert not wait([truncation], timeout=2).done
-        truncation.result()
-        with open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", 0) as received:
-            assert get_cached_size(received.fileno()) == 2
 
 
 @requires_root
@@ -335,7 +304,8 @@ def test_parallel_truncations_lower_the_cached_sizes(
         os.truncate(first / f"file{index}", 1)
         return get_cached_size(files[index].fileno())
 
-    first, second = cluster.mount(), cluster.mount(command_prefix=command_prefix)
+    options = ["-o", "ro"] if command_prefix else []
+    first, second = cluster.mount(), cluster.mount(*options, command_prefix=command_prefix)
     with ExitStack() as stack:
         limits = resource.getrlimit(resource.RLIMIT_NOFILE)
         stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)

@@ -282,8 +282,8 @@ def test_page_that_is_loaded_again_during_the_read_gives_sigbus(target: MappedFi
     target.signals.clear()
 
 
-def test_aio_read_without_ptrace_access_is_kept(paths_without_ptrace: tuple[Path, Path]) -> None:
-    remote_path, path = paths_without_ptrace
+def test_aio_read_beside_remote_reads_is_kept(mounted_directories: tuple[Path, Path]) -> None:
+    remote_path, path = (directory / "file" for directory in mounted_directories)
     content = random.Random(1).randbytes(16 << 20)
     remote_path.with_name("source").write_bytes(content)
     with open(path.with_name("source"), "rb") as source, open(path, "w+b") as file:

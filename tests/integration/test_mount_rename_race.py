@@ -65,12 +65,10 @@ def check_rename_noreplace_without_a_source(first: Path, second: Path) -> None:
 
 
 @pytest.mark.parametrize("create_entry", [Path.touch, Path.mkdir])
-@pytest.mark.parametrize("mount_index", [0, 1], ids=["with_ptrace", "without_ptrace"])
 def test_rename_noreplace_without_a_source_gives_enoent(
-    paths_without_ptrace: tuple[Path, Path], mount_index: int, create_entry: Callable[[Path], None]
+    mounted_directories: tuple[Path, Path], create_entry: Callable[[Path], None]
 ) -> None:
-    first, second = paths_without_ptrace[1 - mount_index], paths_without_ptrace[mount_index]
-    first.mkdir()
+    first, second = mounted_directories
     create_entry(first / "a")
     check_rename_noreplace_without_a_source(first, second)
 

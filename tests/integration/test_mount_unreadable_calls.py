@@ -221,34 +221,14 @@ def test_failed_write_keeps_the_appends_of_another_mount(mounted_directories: Di
     assert (first / "file").read_bytes() == b"acknowledged"
 
 
-def test_write_from_an_invalid_address_truncates_nothing(paths_without_ptrace: Directories) -> None:
-    path, restricted_path = paths_without_ptrace
+def test_write_from_an_invalid_address_truncates_nothing(mounted_directories: Directories) -> None:
+    path, second_path = (directory / "file" for directory in mounted_directories)
     unreadable_page = mmap.mmap(-1, mmap.PAGESIZE)
     address = ctypes.c_void_p(get_address(unreadable_page))
     check_result(libc.mprotect(address, mmap.PAGESIZE, 0))
-    with open(path, "ab", 0) as other, open_descriptor(restricted_path, os.O_DIRECT) as file:
+    with open(path, "ab", 0) as other, open_descriptor(second_path, os.O_DIRECT) as file:
         other.write(b"acknowledged")
         with pytest.raises(OSError) as error:
             run_aio(IOCB_CMD_PWRITE, file, unreadable_page, offset=0, flags=0)
         assert error.value.errno == errno.EFAULT
     assert path.read_bytes() == b"acknowledged"
-
-
-def test_mount_without_ptrace_access_is_correct_for_callers_that_retry(
-    paths_without_ptrace: Directories,
-) -> None:
-    """Python repeats a call after EINTR."""
-    path, restricted_path = paths_without_ptrace
-    with open(path, "ab", 0) as other, open_descriptor(restricted_path) as file:
-        other.write(b"removed")
-        assert libc.ftruncate(file, 0) == 0  # Without a retry.
-        other.write(b"abc")
-        assert libc.write(file, b"X", 1) == -1 and ctypes.get_errno() == errno.EINTR
-        other.write(b"def")
-        os.pwritev(file, [b"g"], 0, os.RWF_APPEND)
-        other.write(b"hij")
-        os.pwrite(file, b"H", 7)
-        assert path.read_bytes() == b"abcdefgHij"
-        other.truncate(8)
-        os.pwrite(file, b"k", 10)
-    assert path.read_bytes() == b"abcdefgH\0\0k"

@@ -1,14 +1,10 @@
 """A write that faults in its buffer holds the inode lock before it sends a request."""
 
-import os
 import subprocess
 import sys
 
-import pytest
-
 from harness import Cluster
 from harness.kernel import requires_shared_mappings
-from harness.mount import WITHOUT_PTRACE
 
 # The fault on the source needs the page grant that the target's mount has kept for the truncation.
 SCRIPT = """
@@ -22,12 +18,8 @@ os.pwrite(target, memoryview(source_mapping)[:3], 20_000)
 
 
 @requires_shared_mappings
-@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability requires root")
-@pytest.mark.parametrize("command_prefix", [(), WITHOUT_PTRACE], ids=["ptrace", "no_ptrace"])
-def test_write_from_a_mapping_after_a_truncation_causes_no_eviction(
-    cluster: Cluster, command_prefix: tuple[str, ...]
-) -> None:
-    target = cluster.mount(command_prefix=command_prefix) / "file"
+def test_write_from_a_mapping_after_a_truncation_causes_no_eviction(cluster: Cluster) -> None:
+    target = cluster.mount() / "file"
     source = cluster.mount() / "file"
     target.write_bytes(bytes(20_000))
     subprocess.run([sys.executable, "-c", SCRIPT, target, source], check=True, timeout=60)

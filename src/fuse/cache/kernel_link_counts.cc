@@ -14,46 +14,32 @@ constexpr uint32_t kMinLinkCountBeforeRemoval = 2;
 // A thread that is still running this long after its reply has presumably left the call.
 constexpr Duration kDecrementTimeout = 100ms;
 // The kernel ignores a reply that another change of its inode has overtaken.
-constexpr int kMaxRefreshLookupCount = 32;
+constexpr int kMaxFetchCount = 32;
 
-void LookUpUntilLinkCountIsRaised(const std::string& path) {
-  struct statx attributes{};
-  for (int count = 0; count < kMaxRefreshLookupCount; ++count) {
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_NLINK,
-              &attributes) != 0 ||
-        attributes.stx_nlink >= kMinLinkCountBeforeRemoval) {
-      return;
-    }
-  }
-}
-
-// Returns false if this process may not open a file by its node id.
-bool TryFetchUntilLinkCountIsRaised(const AttributeRefresher& refresher, KernelNode node) {
+void FetchUntilLinkCountIsRaised(const AttributeRefresher& refresher, KernelNode node) {
   const FileDescriptor file = refresher.OpenNode(node);
   struct statx attributes{};
   const auto read_link_count = [&](int flags) {
     return statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_NLINK, &attributes) == 0;
   };
-  for (int count = 0; count < kMaxRefreshLookupCount; ++count) {
+  for (int count = 0; count < kMaxFetchCount; ++count) {
     if (!read_link_count(AT_STATX_FORCE_SYNC) || !read_link_count(AT_STATX_DONT_SYNC) ||
         attributes.stx_nlink >= kMinLinkCountBeforeRemoval) {
       break;
     }
   }
-  return file.is_valid();
 }
 
 }  // namespace
 
-Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode file,
-                                                 bool locks_root) {
+Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode file) {
   if (mount_.client.HasRemovedLastLink(file.inode())) co_return true;
   const auto removal = std::make_shared<Removal>();
   removal->thread = mount_.threads.GetRecord(thread_id);
   last_removals_.Store(file.inode(), removal);
   const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
   if (min_link_count < kMinLinkCountBeforeRemoval) {
-    refreshes_.Spawn(RefreshLinkCount(file, removal, locks_root));
+    refreshes_.Spawn(RefreshLinkCount(file, removal));
     co_await RunUntil(removal->refreshed.Wait(), mount_.runtime.Sleep(kRootLockTimeout));
   }
   mount_.reported_attributes.SetMinLinkCount(
@@ -98,23 +84,13 @@ bool KernelLinkCounts::IsPending(const Removal& removal) const {
          !IsSleepingOrExited(removal.thread->thread_id());
 }
 
-Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal,
-                                          bool locks_root) {
+Task<> KernelLinkCounts::RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal) {
   removal->refresh_deadline = mount_.runtime.GetDeadline(kRootLockTimeout);
   const auto entry = refreshing_removals_.insert(refreshing_removals_.end(), removal);
   const auto attributes = co_await mount_.client.GetAttributes(file.inode());
-  bool is_current = !attributes || attributes->link_count() == 0;
-  if (!is_current) {
-    const auto fetch_link_count = [this, file] {
-      return TryFetchUntilLinkCountIsRaised(mount_.kernel_sizes.refresher(), file);
-    };
-    is_current = co_await ComputeOnWorker(mount_.path_walkers, fetch_link_count);
-  }
-  // A lookup can wait for the root's lock, which would be too slow for every closed file.
-  if (!is_current && mount_.file_nodes.IsOpen(file.inode())) {
-    if (locks_root) removal->refreshed.Set();
+  if (attributes && attributes->link_count() > 0) {
     co_await mount_.path_walkers.RunOnWorker(
-        std::bind_front(LookUpUntilLinkCountIsRaised, GetInodePath(mount_.mount_point, file)));
+        [this, file] { FetchUntilLinkCountIsRaised(mount_.kernel_sizes.refresher(), file); });
   }
   refreshing_removals_.erase(entry);
   removal->refresh_deadline = {};

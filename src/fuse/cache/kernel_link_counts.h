@@ -19,9 +19,8 @@ class KernelLinkCounts {
   explicit KernelLinkCounts(MountState& mount) : mount_(mount) {}
 
   // Call before the reply to a request that has removed a name of `file`. Returns whether
-  // that reply may be threaded. If the call `locks_root`, a mount that is not root's corrects the
-  // count only afterwards.
-  Task<bool> PrepareRemovalReply(pid_t thread_id, KernelNode file, bool locks_root);
+  // that reply may be threaded.
+  Task<bool> PrepareRemovalReply(pid_t thread_id, KernelNode file);
   // Call after that, directly before the reply.
   void RecordRemovalReply(KernelNode file);
   // Returns false if a reply to `thread_id` must wait, and then read `attributes` again. May raise
@@ -40,7 +39,7 @@ class KernelLinkCounts {
   };
 
   bool IsPending(const Removal& removal) const;
-  Task<> RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal, bool locks_root);
+  Task<> RefreshLinkCount(KernelNode file, std::shared_ptr<Removal> removal);
 
   MountState& mount_;
   // The kernel's lock on a file serializes its removals.

@@ -26,6 +26,7 @@ void ThreadRecord::FinishRestartedCall() {
 }
 
 std::shared_ptr<ThreadRecord> ThreadTable::GetRecord(pid_t thread_id) {
+  if (thread_id == 0) return std::make_shared<ThreadRecord>(thread_id);
   std::shared_ptr<ThreadRecord> record = records_.Find(thread_id).value_or(nullptr);
   if (!record) record = std::make_shared<ThreadRecord>(thread_id);
   records_.Store(thread_id, record);

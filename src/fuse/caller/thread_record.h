@@ -19,8 +19,8 @@ struct DirectoryStream;
 // Unlike the runtime's clock, it stops during a system suspension, as the calling threads do.
 using KernelClock = std::chrono::steady_clock;
 
-// Everything that a mount keeps about one calling thread between its requests. All threads outside
-// the mount's PID namespace have the id 0 and share a record. Times are of KernelClock.
+// Everything that a mount keeps about one calling thread between its requests. Times are of
+// KernelClock.
 class ThreadRecord {
  public:
   // Bounds the time between two requests of a restarted call.
@@ -101,6 +101,7 @@ class ThreadRecord {
 // Keeps the records of the most recently active threads, because no request reports an exit.
 class ThreadTable {
  public:
+  // All threads outside the mount's PID namespace have the id 0, which always gets a new record.
   std::shared_ptr<ThreadRecord> GetRecord(pid_t thread_id);
 
  private:

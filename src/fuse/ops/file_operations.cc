@@ -35,13 +35,13 @@ Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags)
   // A restart without a lookup, however long it took, has kept a node from before an eviction.
   const bool keeps_node = thread.has_restarted_since_open && thread.found_file.id != node.id;
   const bool is_restarted = keeps_node || thread.IsRestarted(KernelClock::now());
-  // The kernel restarts only once. Unrelated threads share the record of the id 0.
+  // The kernel restarts only once.
   const bool is_last_attempt = std::exchange(thread.stale_open_inode, {}) == node.inode();
   if (Status status = mount.file_nodes.RecordOpen(node, file, flags, is_restarted); !status) {
     thread.found_file = 0;
     if (keeps_node || is_last_attempt) {
       status.error().code = ErrorCode::kIo;
-    } else if (request.thread_id() != 0) {
+    } else {
       thread.stale_open_inode = node.inode();
     }
     return status;

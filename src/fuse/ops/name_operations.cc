@@ -76,8 +76,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const bool is_restarted = request.thread().IsRestarted(KernelClock::now());
   LookupHistory& history = request.lookup_history();
   history.BeginLookup(parent, name);
-  // Unrelated threads share the history of the id 0.
-  const bool is_destination = history.previous().inode != InodeId{} && request.thread_id() != 0;
+  const bool is_destination = history.previous().inode != InodeId{};
   const uint64_t start_sequence = mount.reported_attributes.sequence();
   auto attributes = co_await look_up();
   while (attributes) {
@@ -184,19 +183,17 @@ Task<Status> MakeLink(Request& request, KernelNode node, KernelNode parent, std:
 }
 
 // `file` is 0 if the request has removed no file's name.
-Task<bool> PrepareRemovalReply(Request& request, KernelNode file, KernelNode parent,
-                               KernelNode other_parent) {
+Task<bool> PrepareRemovalReply(Request& request, KernelNode file) {
   if (file.id == 0) co_return true;
-  const uint64_t root_id = request.mount().session.root().id;
-  co_return co_await request.mount().kernel_link_counts.PrepareRemovalReply(
-      request.thread_id(), file, /*locks_root=*/parent.id == root_id || other_parent.id == root_id);
+  co_return co_await request.mount().kernel_link_counts.PrepareRemovalReply(request.thread_id(),
+                                                                            file);
 }
 
 Task<Status> RemoveLink(Request& request, KernelNode parent, std::string name) {
   request.BeginDirectoryChange(parent);
   const KernelNode file = request.thread().found_file;
   CO_RETURN_IF_ERROR(co_await request.client().Unlink(request.caller(), parent.inode(), name));
-  if (co_await PrepareRemovalReply(request, file, parent, parent)) request.AllowThreadedReply();
+  if (co_await PrepareRemovalReply(request, file)) request.AllowThreadedReply();
   request.mount().kernel_link_counts.RecordRemovalReply(file);
   co_return {};
 }
@@ -231,8 +228,8 @@ Task<Status> RunRemoval(Request& request, std::optional<DirectoryNodes::Location
   const Status status = co_await remove(is_restarted ? InodeId{} : target_node.inode());
   RenameBarrier::Guard barrier;
   if (status) {
-    // This comes first, because the barrier would block its path walks.
-    co_await PrepareRemovalReply(request, target_file, target.first, source.value_or(target).first);
+    // This comes first, because the barrier would block its open of the root.
+    co_await PrepareRemovalReply(request, target_file);
     if (source) {
       barrier = co_await request.mount().rename_barrier.PrepareRenameReply(request.shared_thread(),
                                                                            *source);

@@ -1,5 +1,7 @@
 #include "fuse/session/request.h"
 
+#include "fuse/ops/open_flags.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -41,6 +43,19 @@ void Request::BeginDirectoryChange(KernelNode directory) {
   mount_.session.reply_writers().RecordDirectoryChange();
   directory_change_ = mount_.directory_gate.BeginChange(
       directory.inode(), thread_id(), previous_trace_.admission, mount_.dispatcher.queue_delay());
+}
+
+Status Request::CheckMayInspectCaller(std::string_view operation_name) {
+  const bool is_read_only = operation_name == "open" && !IsWritable(open_flags_);
+  if (is_writeback_ || (thread_id() != 0 && (is_read_only || mount_.has_write_privileges)))
+    return {};
+  const std::string_view reason =
+      thread_id() == 0
+          ? "its process is outside the PID namespace of this mount; mount in the host's"
+          : "this mount was started read-only and without privileges; mount it again with sudo";
+  if (!std::exchange(mount_.has_refused_caller, true))
+    LOG(kWarning, "refusing operation={} of uid={}: {}", operation_name, caller_.uid(), reason);
+  return MakeError(ErrorCode::kAccessDenied, "{}", reason);
 }
 
 void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {

@@ -36,9 +36,15 @@ class Request {
   template <typename Argument>
   void RecordFileHandle(Argument argument) {
     if constexpr (std::is_same_v<Argument, fuse_file_info*>) {
-      if (argument != nullptr) file_handles_.push_back(argument->fh);
+      if (argument == nullptr) return;
+      file_handles_.push_back(argument->fh);
+      is_writeback_ = argument->writepage != 0;
+      open_flags_ = argument->flags;
     }
   }
+  // Call after those two, for a mutation. Fails with kAccessDenied if the mount cannot inspect the
+  // caller, and so could give it a wrong result. A writeback has no caller, and always passes.
+  Status CheckMayInspectCaller(std::string_view operation_name);
   // `handler` runs before a fatal signal ends the call, and prevents that by returning false.
   void SetAbandonmentHandler(std::function<bool()> handler) {
     abandonment_handler_ = std::move(handler);
@@ -86,6 +92,8 @@ class Request {
   std::optional<BytesList> threaded_reply_data_;
   DirectoryGate::Guard directory_change_;
   bool is_mutation_ = false;
+  bool is_writeback_ = false;
+  int open_flags_ = 0;
   absl::InlinedVector<uint64_t, 2> file_handles_;
   std::vector<PendingOperations::Guard> abandonment_guards_;
   std::function<bool()> abandonment_handler_;
@@ -105,6 +113,8 @@ bool IsMutation(std::string_view operation_name);
 void StartRequest(fuse_req_t handle, const LatencyHistogram& latency,
                   absl::FunctionRef<Task<Status>(Request&)> handler);
 
+inline Task<Status> ReturnStatus(Status status) { co_return status; }
+
 // Converts a first argument that is a node id to its inode id, unless `Handler` takes a KernelNode.
 template <auto Handler, typename First, typename... Rest>
 Task<Status> CallHandler(Request& request, First first, Rest... rest) {
@@ -121,10 +131,15 @@ template <auto Handler, typename... Arguments>
 void BindHandler(void (*&callback)(fuse_req_t, Arguments...), const char* operation_name) {
   static const LatencyHistogram kLatency = MakeRequestHistogram(operation_name);
   static const bool kIsMutation = IsMutation(operation_name);
+  static const std::string_view kName = operation_name;
   callback = [](fuse_req_t handle, Arguments... arguments) {
     StartRequest(handle, kLatency, [&](Request& request) {
-      if (kIsMutation) request.MarkAsMutation();
       (request.RecordFileHandle(arguments), ...);
+      if (kIsMutation) {
+        request.MarkAsMutation();
+        if (Status status = request.CheckMayInspectCaller(kName); !status)
+          return ReturnStatus(std::move(status));
+      }
       return CallHandler<Handler>(request, arguments...);
     });
   };

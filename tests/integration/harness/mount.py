@@ -8,7 +8,7 @@ from pathlib import Path
 from harness.program import DeferredCommand
 from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
-# A command prefix.
+# Command prefixes, which only a read-only mount accepts.
 WITHOUT_PTRACE = ("setpriv", "--bounding-set=-sys_ptrace")
 # Like a mount by another user than root, it cannot call open_by_handle_at.
 WITHOUT_FILE_HANDLES = ("setpriv", "--bounding-set=-dac_read_search")

@@ -27,5 +27,12 @@ TEST(ThreadRecordTest, RestartedRemovalOutlastsAFailoverButNotAnHour) {
   EXPECT_FALSE(thread.IsRestartedRemoval("name"));
 }
 
+TEST(ThreadTableTest, ThreadsOutsideThePidNamespaceShareNoRecord) {
+  ThreadTable threads;
+  for (const pid_t thread_id : {0, 1}) threads.GetRecord(thread_id)->RecordRestart(kStartTime);
+  EXPECT_FALSE(threads.GetRecord(0)->IsRestarted(kStartTime));
+  EXPECT_TRUE(threads.GetRecord(1)->IsRestarted(kStartTime));
+}
+
 }  // namespace
 }  // namespace epochfs::fuse
