@@ -7,8 +7,8 @@ import pytest
 from harness import Cluster
 from harness.kernel import requires_shared_mappings
 from harness.waiting import DEFAULT_TIMEOUT_S
-from test_mount_eviction import evict_mount, start_mapper
-from test_mount_stores_under_locks import INSERT, count_rows, fill_data_pool, open_wal_database
+from test_mount_eviction import evict_mount
+from test_mount_stores_under_locks import INSERT, count_rows, open_wal_database
 
 # Replaces SQLite's fcntl, to send SIGKILL to `mount_pid` before the unlock of the WAL write lock.
 KILL_BEFORE_UNLOCK_SCRIPT = """
@@ -42,22 +42,6 @@ def test_sqlite_wal_commit_survives_a_crash_before_its_unlock(cluster: Cluster) 
         assert run_statement(INSERT.format(size=1))
         mount.kill()
         assert count_rows(connection) == 2
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(reason="an unlock on a full pool writes nothing back", strict=False)
-def test_store_before_an_unlock_on_a_full_pool_survives_an_eviction(cluster: Cluster) -> None:
-    mount, remote_path = cluster.mount(), cluster.mount() / "file"
-    remote_path.write_bytes(b"\0")
-    with start_mapper(mount / "file", 0) as run_statement:
-        assert run_statement("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
-        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0); mapping[0]")
-        fill_data_pool(cluster, mount)
-        assert run_statement(
-            "flock(descriptor, LOCK_EX); mapping[0] = 1; flock(descriptor, LOCK_UN)"
-        )
-        evict_mount(cluster, mount)
-        assert remote_path.read_bytes() == b"\1"
 
 
 @pytest.mark.xfail(reason="only the descriptors from before the eviction fail", strict=False)

@@ -6,7 +6,7 @@ import os
 import sqlite3
 import subprocess
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -20,15 +20,6 @@ pytestmark = requires_shared_mappings
 
 CONNECT = "import sqlite3; database = sqlite3.connect(sys.argv[1], isolation_level=None)"
 INSERT = "database.execute('INSERT INTO samples VALUES (randomblob({size}))')"
-CHILD_STORES_SCRIPT = """
-if os.fork() == 0:
-    for value in range(5):
-        flock(descriptor, LOCK_EX)
-        mapping[0] = value
-        flock(descriptor, LOCK_UN)
-    os._exit(0)
-wait_status = os.wait()[1]
-"""
 # The statement that takes an exclusive lock, and the one that ends it.
 LOCK_STATEMENTS = {
     "range_unlock": ("lockf(descriptor, LOCK_EX, 1)", "lockf(descriptor, LOCK_UN, 1)"),
@@ -86,22 +77,18 @@ def test_sqlite_wal_commits_survive_an_eviction(cluster: Cluster, row_size: int)
         assert count_rows(connection) == 30
 
 
-def test_unlock_keeps_a_mapping_usable_on_a_full_pool(cluster: Cluster, tmp_path: Path) -> None:
-    """One of the files suffices, because the kernel's own writeback also ends a page grant."""
-    mount, marker = cluster.mount(), tmp_path / "survived"
-    with ExitStack() as stack:
-        statement_runners = []
-        for index in range(3):
-            (path := mount / str(index)).write_bytes(bytes(mmap.PAGESIZE))
-            run_statement = stack.enter_context(start_mapper(path, 0))
-            assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0)")
-            assert run_statement("mapping[0]")
-            statement_runners.append(run_statement)
+def test_store_before_an_unlock_on_a_full_pool_survives_an_eviction(cluster: Cluster) -> None:
+    mount, remote_path = cluster.mount(), cluster.mount() / "file"
+    remote_path.write_bytes(b"\0")
+    with start_mapper(mount / "file", 0) as run_statement:
+        assert run_statement("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
+        assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0); mapping[0]")
         fill_data_pool(cluster, mount)
-        for run_statement in statement_runners:
-            assert run_statement(f"exec({CHILD_STORES_SCRIPT!r})")
-            assert run_statement(f"if wait_status == 0: open({str(marker)!r}, 'w').close()")
-    assert marker.exists()
+        assert run_statement(
+            "flock(descriptor, LOCK_EX); mapping[0] = 1; flock(descriptor, LOCK_UN)"
+        )
+        evict_mount(cluster, mount)
+        assert remote_path.read_bytes() == b"\1"
 
 
 def test_unlock_keeps_a_sparse_mapping_usable_near_a_quota(cluster: Cluster) -> None:

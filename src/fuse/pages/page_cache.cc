@@ -476,14 +476,10 @@ Task<> PageCache::WriteBackStores(InodeId inode) {
 }
 
 Task<> PageCache::PrepareUnlock(InodeId inode) {
-  const auto is_pool_full = [this] {
-    return client_.map_follower().map().pool(PoolId::kData).is_full();
-  };
-  if (is_pool_full()) co_return;
   co_await WriteBackStores(inode);
   // On a congested mount, the kernel has skipped those writebacks or still queues them.
   const FilePointer file = FindFile(inode);
-  if (file && file->NeedsGrant() && !is_pool_full()) co_await file->watched_file.FinishWriteback();
+  if (file && file->NeedsGrant()) co_await file->watched_file.FinishWriteback();
 }
 
 Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {

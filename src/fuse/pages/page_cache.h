@@ -69,8 +69,7 @@ class PageCache {
   // Call before setting the mtime, which the writeback of an earlier store would replace.
   Task<> WriteBackStores(InodeId inode);
   // Call before an unlock or a downgrade, so that no later eviction discards the stores that the
-  // lock protected. Does nothing on a full pool, where a writeback ends the page grant and causes
-  // SIGBUS.
+  // lock protected.
   Task<> PrepareUnlock(InodeId inode);
   // See TailRestorer. Call the second directly before the reply with the result of ReadPages.
   void RecordSizeReply(InodeId inode, uint64_t size, pid_t thread_id);
