@@ -28,6 +28,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   fuse::BindDirectoryOperations(operations);
   fuse::BindFileOperations(operations);
   fuse::BindWriteOperations(operations);
+  fuse::BindSpaceOperations(operations);
   fuse::BindLockOperations(operations);
   fuse::BindPollOperation(operations);
   fuse::InterceptInternalRequests(operations);

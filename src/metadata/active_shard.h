@@ -48,8 +48,9 @@ class ActiveShard : public ShardServices {
   LockTable locks_{shard_};
   FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
   ExtentPurger purger_{shard_, inodes_, deletions_, compactor_};
+  SpaceUsageService space_usage_service_{shard_, executor_};
   FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_,
-                        deletions_,     compactor_,    purger_};
+                        deletions_,     compactor_,    purger_,  space_usage_service_};
   UnclosedFiles unclosed_files_{shard_, inodes_, capabilities_, executor_};
   StreamReclaimer reclaimer_{shard_, inodes_, streams_, unclosed_files_};
   SessionMonitor monitor_{shard_, sessions_, capabilities_};
@@ -62,7 +63,6 @@ class ActiveShard : public ShardServices {
                             executor_,      locks_,  capabilities_.holder_checks()};
   MountRefreshService mount_refresh_service_{shard_.runtime, inodes_, capabilities_, executor_};
   SegmentReferenceService segment_reference_service_{shard_, inodes_};
-  SpaceUsageService space_usage_service_{shard_, executor_};
   NamespaceService namespace_service_{shard_,        inodes_, executor_,
                                       capabilities_, files_,  allowances_};
   QuotaService quota_service_{shard_,   inodes_,     capabilities_,

@@ -50,6 +50,10 @@ inline constexpr Method<pb::RemoveRequest, pb::EmptyResponse> kRemove{{332, "Rem
 inline constexpr Method<pb::RenameRequest, pb::RenameResponse> kRename{{333, "Rename", kCallers}};
 inline constexpr Method<pb::SetAttributesRequest, pb::InodeResponse> kSetAttributes{
     {334, "SetAttributes", kCallers}};
+// SetAttributes with an allocation. A server of 0.2.0 refuses the method, but would ignore the
+// field.
+inline constexpr Method<pb::SetAttributesRequest, pb::InodeResponse> kAllocate{
+    {355, "Allocate", kCallers}};
 inline constexpr Method<pb::SetXattrRequest, pb::EmptyResponse> kSetXattr{
     {335, "SetXattr", kCallers}};
 inline constexpr Method<pb::OpenStreamRequest, pb::OpenStreamResponse> kOpenStream{

@@ -241,9 +241,8 @@ def test_unsupported_calls_return_the_errno_for_a_fallback(
     first, _ = mounted_directories
     expect_unsupported = partial(pytest.raises, OSError, match=os.strerror(errno.EOPNOTSUPP))
     with open(first / "file", "wb") as file, open(first / "other", "w+b") as other:
-        for mode in (0, calls.FALLOC_FL_KEEP_SIZE, calls.FALLOC_FL_ZERO_RANGE):
-            with expect_unsupported():
-                calls.fallocate(file.fileno(), mode, 0, MIB)
+        with expect_unsupported():
+            calls.fallocate(file.fileno(), calls.FALLOC_FL_COLLAPSE_RANGE, 0, MIB)
         with expect_unsupported():
             fcntl.ioctl(file, FICLONE, other.fileno())
     with expect_unsupported():

@@ -21,7 +21,14 @@ from harness import Cluster
 from harness.acl import ACCESS_ACL, DEFAULT_ACL, draw_acl, read_acls
 from harness.kernel import KERNEL_VERSION, SUPPORTS_SHARED_MAPPINGS
 from harness.quota import assert_usage_matches_walk
-from harness.system_calls import RENAME_NOREPLACE, punch_hole, renameat2
+from harness.system_calls import (
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_ZERO_RANGE,
+    RENAME_NOREPLACE,
+    fallocate,
+    punch_hole,
+    renameat2,
+)
 
 OPERATION_COUNT = 3000
 DESCRIPTOR_COUNT = 4
@@ -130,6 +137,8 @@ class Operation:
         range_lock_type = generator.choice([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK])
         acl_name = generator.choice([ACCESS_ACL, DEFAULT_ACL])
         acl = draw_acl(generator, USER_IDS)
+        fallocate_mode = generator.choice([0, FALLOC_FL_KEEP_SIZE])
+        fallocate_mode |= generator.choice([0, FALLOC_FL_ZERO_RANGE])
         held = descriptors.get(self.descriptor_index, 1 << 30)  # The default gives EBADF.
 
         def apply_to_file(flags: int, function: Callable[..., object], *arguments: Any) -> object:
@@ -165,6 +174,9 @@ class Operation:
             keeps_bits = KERNEL_VERSION <= (6, 1) and offset >= os.fstat(held).st_size
             if not (keeps_bits and has_set_id_bits(held)):
                 punch_hole(held, offset, size)
+
+        def allocate_range(file: int) -> None:
+            fallocate(file, fallocate_mode, offset, size)
 
         def set_and_get_mtime() -> int:
             os.utime(path, ns=(0, offset * 1_000_000_007))
@@ -203,6 +215,8 @@ class Operation:
             "seek_end": (1, lambda: os.lseek(held, 0, os.SEEK_END)),
             "ftruncate": (1, lambda: os.ftruncate(held, offset)),
             "punch_hole": (1, punch_hole_in_held_file),
+            "fallocate": (3, lambda: apply_to_file(os.O_WRONLY | self.flags, allocate_range)),
+            "fallocate_held": (2, lambda: allocate_range(held)),
             "flock": (2, set_flock_lock),
             "range_lock": (2, lambda: set_range_lock(held, range_lock_type, offset, size)),
             "describe": (4, lambda: describe_entry(path)),
@@ -262,7 +276,8 @@ def draw_operation(generator: random.Random, uses_acls: bool) -> Operation:
 
 @pytest.fixture
 def local_directory() -> Iterator[Path]:
-    with tempfile.TemporaryDirectory() as directory:  # Other users cannot reach tmp_path.
+    # Other users cannot reach tmp_path. TMPDIR may be a tmpfs, which lacks FALLOC_FL_ZERO_RANGE.
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         yield Path(directory)
 
 

@@ -283,9 +283,14 @@ class FileModelWorkload final : public Workload {
         changes.set_hole_offset(offset);
         changes.set_hole_length(length);
       }
+      if (!changes.has_size() && length % 2 == 0) {  // FALLOC_FL_ZERO_RANGE.
+        changes.mutable_allocation()->set_offset(offset);
+        changes.mutable_allocation()->set_length(length);
+      }
       CO_ASSIGN_OR_RETURN(const InodeId inode_id, client.GetInodeId(handle));
       CO_RETURN_IF_ERROR(co_await client.SetAttributes(GetSuperuser(), inode_id, changes, handle));
       if (changes.has_size()) content.resize(offset);
+      if (changes.has_allocation()) content.resize(std::max(content.size(), offset + length));
       const uint64_t hole_end = std::min(offset + changes.hole_length(), content.size());
       for (uint64_t index = offset; index < hole_end; ++index) content[index] = '\0';
       co_return {};

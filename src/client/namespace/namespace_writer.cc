@@ -100,8 +100,9 @@ Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const Entry
 Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesRequest request) {
   const InodeReference inode = cache_.GetInode(InodeId{request.inode()});
   const bool has_content_change = HasContentChange(request.changes());
-  const bool has_size_or_owner =
-      request.changes().has_size() || request.changes().has_uid() || request.changes().has_gid();
+  const bool has_size_or_owner = request.changes().has_size() ||
+                                 request.changes().has_allocation() ||
+                                 request.changes().has_uid() || request.changes().has_gid();
   const uint64_t shared_change_count = inode->shared_change_count;
   const bool is_change_of_open_file = IsChangeOfOpenFile(request);
   if (is_change_of_open_file) co_await file_writer_.FinishPreviousClose(inode->id);
@@ -143,7 +144,16 @@ Task<Result<pb::Attributes>> NamespaceWriter::SendAttributes(InodeReference inod
                                                              pb::SetAttributesRequest request) {
   PendingMutation mutation(cache_, sessions_.GetSession(inode->id));
   mutation.DeclareChangedInode(inode);
-  CO_RETURN_IF_ERROR(co_await mutation.Send(metadata_methods::kSetAttributes, request));
+  const bool is_allocation = request.changes().has_allocation();
+  const auto reply = co_await mutation.Send(
+      is_allocation ? metadata_methods::kAllocate : metadata_methods::kSetAttributes, request);
+  // After EOPNOTSUPP, posix_fallocate would write zeros over the writes of other clients.
+  if (is_allocation && HasErrorCode(reply, ErrorCode::kUnsupported)) {
+    co_return MakeError(ErrorCode::kIo,
+                        "fallocate needs the metadata server of shard={} to run 0.3.0 or later",
+                        GetShard(inode->id));
+  }
+  CO_RETURN_IF_ERROR(reply);
   if (inode->attributes.split_count() > 0) {
     // This fails if another client has already removed the directory.
     auto attributes = co_await reader_.GatherAttributes(*inode, Freshness::kExact);

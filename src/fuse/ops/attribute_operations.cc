@@ -7,13 +7,11 @@
 #include "fuse/names/restarted_change.h"
 #include "fuse/ops/operations.h"
 #include "protocol/acl.h"
-#include "protocol/limits.h"
 #include "protocol/permissions.h"
 
 namespace epochfs::fuse {
 namespace {
 
-constexpr uint64_t kStatfsBlockSize = 4 * kKiB;
 // The C library sizes the buffer of readdir by st_blksize, and each read takes the lock.
 constexpr blksize_t kContendedDirectoryIoSize = 512 * kKiB;
 // After this time, a stat whose path is still unread also fetches the directory's times.
@@ -381,19 +379,6 @@ Task<Status> RemoveXattr(Request& request, KernelNode node, std::string name) {
   return ChangeXattr(request, node, std::move(name), std::nullopt, /*flags=*/0);
 }
 
-Task<Status> GetSpaceUsage(Request& request, fuse_ino_t /*inode*/) {
-  CO_ASSIGN_OR_RETURN(const SpaceUsage usage, co_await request.client().GetSpaceUsage());
-  struct statvfs values{};
-  values.f_bsize = kStatfsBlockSize;
-  values.f_frsize = kStatfsBlockSize;
-  values.f_blocks = usage.total_bytes / kStatfsBlockSize;
-  values.f_bfree = usage.available_bytes / kStatfsBlockSize;
-  values.f_bavail = values.f_bfree;
-  values.f_namemax = kMaxNameLength;
-  request.Reply(fuse_reply_statfs, &values);
-  co_return {};
-}
-
 }  // namespace
 
 void BindAttributeOperations(fuse_lowlevel_ops& operations) {
@@ -403,7 +388,6 @@ void BindAttributeOperations(fuse_lowlevel_ops& operations) {
   BindHandler<ListXattrs>(operations.listxattr, "listxattr");
   BindHandler<SetXattr>(operations.setxattr, "setxattr");
   BindHandler<RemoveXattr>(operations.removexattr, "removexattr");
-  BindHandler<GetSpaceUsage>(operations.statfs, "statfs");
 }
 
 }  // namespace epochfs::fuse

@@ -12,6 +12,7 @@ void BindAttributeOperations(fuse_lowlevel_ops& operations);
 void BindDirectoryOperations(fuse_lowlevel_ops& operations);
 void BindFileOperations(fuse_lowlevel_ops& operations);
 void BindWriteOperations(fuse_lowlevel_ops& operations);
+void BindSpaceOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
 void BindPollOperation(fuse_lowlevel_ops& operations);
 

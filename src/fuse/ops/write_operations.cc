@@ -146,35 +146,11 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
   co_return {};
 }
 
-// Every write takes new space, so no mode that promises to reserve space is supported.
-Task<Status> PunchHole(Request& request, KernelNode node, int mode, uint64_t offset,
-                       uint64_t length, fuse_file_info* file_info) {
-  if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
-    co_return MakeError(ErrorCode::kUnsupported, "unsupported fallocate mode={:#x}", mode);
-  }
-  const FileHandle file{file_info->fh};
-  request.mount().kernel_sizes.RecordLockAcquisition(node);
-  const auto grant =
-      co_await request.mount().page_cache.RetainGrantForHole(node.inode(), file, offset, length);
-  CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
-                      co_await request.mount().page_cache.BeginChange(file, offset, length));
-  const auto zeroing = request.mount().page_cache.BeginZeroing(node.inode());
-  pb::AttributeChanges changes;
-  changes.set_hole_offset(offset);
-  changes.set_hole_length(length);
-  CO_RETURN_IF_ERROR(
-      co_await request.client().SetAttributes(request.caller(), node.inode(), changes, file));
-  if (request.Reply(fuse_reply_err, 0))
-    request.mount().kernel_sizes.RecordChangingThread(node, request.thread_id());
-  co_return {};
-}
-
 }  // namespace
 
 void BindWriteOperations(fuse_lowlevel_ops& operations) {
   BindHandler<WriteFile>(operations.write, "write");
   BindHandler<CopyFileRange>(operations.copy_file_range, "copy_file_range");
-  BindHandler<PunchHole>(operations.fallocate, "fallocate");
   operations.retrieve_reply = [](fuse_req_t handle, void* /*cookie*/, fuse_ino_t /*inode*/,
                                  off_t /*offset*/, fuse_bufvec* /*data*/) {
     GetMountState(handle).page_dropper.RecordBarrier();

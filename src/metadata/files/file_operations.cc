@@ -3,17 +3,46 @@
 #include <unistd.h>
 
 #include "metadata/files/extent_purger.h"
+#include "metadata/files/extent_table.h"
 #include "metadata/files/file_compactor.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
+#include "metadata/files/space_usage_service.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unreadable_ranges.h"
 #include "protocol/permissions.h"
+#include "stream/extent_map.h"
 
 namespace epochfs {
 namespace {
 
 constexpr std::string_view kWriteTokenPurpose = "write-token";
+// Bounds the rows that one allocation reads.
+constexpr size_t kMaxCountedExtentCount = 4096;
+
+// Returns the bytes of the range that no extent covers. After kMaxCountedExtentCount extents, it
+// returns a lower bound, for which the rest of the range has as many of the file's bytes as it can.
+Result<uint64_t> CountHoleBytes(Transaction& transaction, const pb::StoredInode& inode,
+                                uint64_t offset, uint64_t length) {
+  const uint64_t end_offset = std::min(offset + length, inode.attributes().size());
+  if (offset >= end_offset) return length;
+  ASSIGN_OR_RETURN(
+      const std::vector<pb::Extent> extents,
+      ListExtents(transaction, inode.content(), offset, end_offset, kMaxCountedExtentCount));
+  uint64_t covered_bytes = 0;
+  for (const pb::Extent& extent : extents)
+    covered_bytes += ClipExtent(extent, offset, end_offset).length();
+  if (extents.size() == kMaxCountedExtentCount)
+    covered_bytes += end_offset - std::min(end_offset, GetEndOffset(extents.back()));
+  return length - std::min(covered_bytes, inode.attributes().allocated_bytes());
+}
+
+uint64_t GetSizeAfterChanges(uint64_t size, const pb::AttributeChanges& changes) {
+  if (changes.has_size()) return changes.size();
+  const pb::Allocation& allocation = changes.allocation();
+  return allocation.should_keep_size() ? size
+                                       : std::max(size, allocation.offset() + allocation.length());
+}
 
 }  // namespace
 
@@ -45,17 +74,37 @@ Status FileOperations::CreateFile(Transaction& transaction, RequestContext& requ
   return {};
 }
 
+Status FileOperations::CheckAllocation(Transaction& transaction, InstanceId instance_id,
+                                       const pb::StoredInode& inode,
+                                       const pb::Allocation& allocation,
+                                       QuotaAdmission& admission) {
+  ASSIGN_OR_RETURN(const uint64_t hole_bytes,
+                   CountHoleBytes(transaction, inode, allocation.offset(), allocation.length()));
+  if (hole_bytes == 0) return {};
+  RETURN_IF_ERROR(streams_.CheckSpace());
+  RETURN_IF_ERROR(space_usage_.CheckAvailableBytes(transaction, hole_bytes));
+  auto unreserved_bytes = static_cast<int64_t>(hole_bytes);
+  if (const HeldGrant* grant = capabilities_.FindGrant(
+          instance_id, MakeStreamKey(InodeId{inode.attributes().inode()}))) {
+    ASSIGN_OR_RETURN(const auto stream,
+                     StreamTable::FindStream(transaction, StreamId{grant->sequence}));
+    if (stream) unreserved_bytes -= stream->reserved_bytes();
+  }
+  if (unreserved_bytes <= 0) return {};
+  return admission.CheckAllowance(transaction, inode.quota_id(), unreserved_bytes,
+                                  /*file_count=*/0);
+}
+
 Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& inode,
                                      const pb::AttributeChanges& changes) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   RETURN_IF_ERROR(UpdateUnreadableRanges(inode, changes));
-  const bool is_resized = changes.has_size() && changes.size() != attributes.size();
-  if (!is_resized && changes.hole_length() == 0) return {};
-  const uint64_t old_allocated_bytes = attributes.allocated_bytes();
   const uint64_t old_size = attributes.size();
-  if (is_resized && changes.size() < old_size) {
-    if (changes.size() > 0)
-      RETURN_IF_ERROR(purger_.HideLargeRange(transaction, inode, changes.size(), old_size));
+  const uint64_t size = GetSizeAfterChanges(old_size, changes);
+  if (size == old_size && changes.hole_length() == 0) return {};
+  const uint64_t old_allocated_bytes = attributes.allocated_bytes();
+  if (size < old_size) {
+    if (size > 0) RETURN_IF_ERROR(purger_.HideLargeRange(transaction, inode, size, old_size));
   } else if (const uint64_t offset = changes.hole_offset();
              changes.hole_length() > 0 && offset < old_size) {
     const uint64_t end_offset = offset + std::min(changes.hole_length(), old_size - offset);
@@ -63,7 +112,7 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
   }
   attributes.set_content_version(attributes.content_version() + 1);
   ContentEditor editor(transaction, deletions_, inode);
-  if (is_resized) RETURN_IF_ERROR(editor.SetSize(changes.size()));
+  if (size != old_size) RETURN_IF_ERROR(editor.SetSize(size));
   RETURN_IF_ERROR(editor.PunchHole(changes.hole_offset(), changes.hole_length()));
   editor.FlushChanges();
   if (attributes.allocated_bytes() < old_allocated_bytes) {

@@ -10,28 +10,35 @@ class DeletionQueue;
 class ExtentPurger;
 class FileCompactor;
 class OrphanTable;
+class QuotaAdmission;
+class SpaceUsageService;
 class StreamTable;
 
 class FileOperations {
  public:
   FileOperations(const Keyring& keyring, CapabilityTable& capabilities, StreamTable& streams,
                  OrphanTable& orphans, DeletionQueue& deletions, FileCompactor& compactor,
-                 ExtentPurger& purger)
+                 ExtentPurger& purger, SpaceUsageService& space_usage)
       : keyring_(keyring),
         capabilities_(capabilities),
         streams_(streams),
         orphans_(orphans),
         deletions_(deletions),
         compactor_(compactor),
-        purger_(purger) {}
+        purger_(purger),
+        space_usage_(space_usage) {}
 
   // Stores the new regular file `inode` with InodeTable::Store, and fills entry.state, stream and
   // write_token of `response`. The caller does not call DescribeInode.
   Status CreateFile(Transaction& transaction, RequestContext& request, pb::StoredInode& inode,
                     bool should_open_stream, pb::EntryResponse& response);
 
-  // Applies the size and the hole of `changes`, if any, to the regular file `inode`. The caller
-  // revokes its readers and writers first, and afterwards sets its times and stores it.
+  // Checks the pool and the quota for pb::Allocation. The caller revokes the other writers first.
+  Status CheckAllocation(Transaction& transaction, InstanceId instance_id,
+                         const pb::StoredInode& inode, const pb::Allocation& allocation,
+                         QuotaAdmission& admission);
+  // Applies the size, hole and allocation of `changes`, if any, to the regular file `inode`. The
+  // caller revokes its readers and writers first, and afterwards sets its times and stores it.
   Status ChangeContent(Transaction& transaction, pb::StoredInode& inode,
                        const pb::AttributeChanges& changes);
 
@@ -54,6 +61,7 @@ class FileOperations {
   DeletionQueue& deletions_;
   FileCompactor& compactor_;
   ExtentPurger& purger_;
+  SpaceUsageService& space_usage_;
 };
 
 }  // namespace epochfs

@@ -35,6 +35,14 @@ Task<> SpaceUsageService::Run() {
   }
 }
 
+Status SpaceUsageService::CheckAvailableBytes(Transaction& transaction, uint64_t bytes) {
+  if (shard_.runtime.GetTime() >= next_refresh_time_)
+    return transaction.RetryAfter(RefreshUsageIfStale());
+  if (!usage_ || bytes <= usage_->available_bytes()) return {};
+  return MakeError(ErrorCode::kNoSpace, "bytes={} exceed available_bytes={} of the data pool",
+                   bytes, usage_->available_bytes());
+}
+
 Task<> SpaceUsageService::RefreshUsageIfStale() {
   const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
   if (shard_.runtime.GetTime() < next_refresh_time_) co_return;

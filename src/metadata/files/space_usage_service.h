@@ -15,6 +15,8 @@ class SpaceUsageService {
   static void RegisterMethods(const ShardRoutes<SpaceUsageService>& routes);
   // Keeps a recent reply at hand for an outage. Runs until it is cancelled.
   Task<> Run();
+  // Fails with kNoSpace if the data pool is known to have less than `bytes` available.
+  Status CheckAvailableBytes(Transaction& transaction, uint64_t bytes);
 
  private:
   Task<Result<pb::SpaceUsageResponse>> GetSpaceUsage(CallContext& call,

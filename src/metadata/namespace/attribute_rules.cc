@@ -33,6 +33,21 @@ Status ValidateSymlinkTarget(std::string_view target) {
   return {};
 }
 
+Status CheckAllocationRange(const pb::AttributeChanges& changes) {
+  const pb::Allocation& allocation = changes.allocation();
+  if (allocation.length() == 0 || changes.has_size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "an allocation needs a positive length and no size; length={} has_size={}",
+                     allocation.length(), changes.has_size());
+  }
+  if (allocation.offset() > kMaxFileSize ||
+      allocation.length() > kMaxFileSize - allocation.offset()) {
+    return MakeError(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the limit of {}",
+                     allocation.offset(), allocation.length(), kMaxFileSize);
+  }
+  return {};
+}
+
 Status CheckContentChange(const pb::Attributes& attributes, const pb::AttributeChanges& changes) {
   if (!S_ISREG(attributes.mode())) {
     return MakeError(
@@ -44,7 +59,7 @@ Status CheckContentChange(const pb::Attributes& attributes, const pb::AttributeC
     return MakeError(ErrorCode::kFileTooLarge, "size={} exceeds the limit of {}", changes.size(),
                      kMaxFileSize);
   }
-  return {};
+  return changes.has_allocation() ? CheckAllocationRange(changes) : Status();
 }
 
 Status CheckOwnerChange(const pb::Credentials& caller, const pb::Attributes& attributes,

@@ -81,11 +81,12 @@ Status AddCapabilityRemovalRecord(Transaction& transaction, pb::StoredInode& ino
 }  // namespace
 
 Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coordinator,
+                                                                QuotaAdmission& admission,
                                                                 CallContext& call,
                                                                 pb::SetAttributesRequest& request) {
-  const auto body = [this, &coordinator, &request](Transaction& transaction,
-                                                   RequestContext& context,
-                                                   pb::InodeResponse& response) -> Status {
+  const auto body = [this, &coordinator, &admission, &request](
+                        Transaction& transaction, RequestContext& context,
+                        pb::InodeResponse& response) -> Status {
     const InodeId inode_id{request.inode()};
     const pb::AttributeChanges& changes = request.changes();
     pb::StoredInode inode;
@@ -104,6 +105,10 @@ Task<Result<pb::InodeResponse>> AttributeService::SetAttributes(Coordinator& coo
       RevokeCachedAttributes(context.revocations, attributes);
       if (S_ISREG(attributes.mode())) context.revocations.RevokeWriters(inode_id);
       RETURN_IF_ERROR(context.revocations.CheckReleased(transaction));
+      if (changes.has_allocation()) {
+        RETURN_IF_ERROR(files_.CheckAllocation(transaction, context.instance_id(), inode,
+                                               changes.allocation(), admission));
+      }
       plan.record().set_type(pb::FeedRecord::SETATTR);
       plan.record().set_inode(request.inode());
       pb::Attributes changed = attributes;

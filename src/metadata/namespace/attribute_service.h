@@ -6,6 +6,7 @@
 namespace epochfs {
 
 class FileOperations;
+class QuotaAdmission;
 
 // Serves the requests for the attributes and extended attributes of one inode.
 class AttributeService {
@@ -15,7 +16,8 @@ class AttributeService {
       : inodes_(inodes), executor_(executor), capabilities_(capabilities), files_(files) {}
 
   // `coordinator` takes the change to the other partitions of a split directory.
-  Task<Result<pb::InodeResponse>> SetAttributes(Coordinator& coordinator, CallContext& call,
+  Task<Result<pb::InodeResponse>> SetAttributes(Coordinator& coordinator, QuotaAdmission& admission,
+                                                CallContext& call,
                                                 pb::SetAttributesRequest& request);
   Task<Result<pb::GetXattrResponse>> GetXattr(CallContext& call, pb::GetXattrRequest& request);
   Task<Result<pb::EmptyResponse>> SetXattr(Coordinator& coordinator, CallContext& call,

@@ -33,6 +33,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
   routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
   routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
+  routes.Add(metadata_methods::kAllocate, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kSetXattr, &NamespaceService::SetXattr);
   routes.Select(&NamespaceService::attributes_)
       .Add(metadata_methods::kGetXattr, &AttributeService::GetXattr);
@@ -199,7 +200,8 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
 Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& call,
                                                                 pb::SetAttributesRequest& request) {
   Coordinator coordinator(context_, inodes_, steps_, decisions_);
-  co_return co_await attributes_.SetAttributes(coordinator, call, request);
+  QuotaAdmission admission(allowances_);
+  co_return co_await attributes_.SetAttributes(coordinator, admission, call, request);
 }
 
 Task<Result<pb::EmptyResponse>> NamespaceService::SetXattr(CallContext& call,
