@@ -11,6 +11,8 @@ inline constexpr Role kCallers = Role::kClient | Role::kAdmin;
 
 // See pb::PollSessionRequest::is_passive.
 inline constexpr Duration kPassivePollDuration = 2min;
+// See pb::OpenSessionResponse::takeover_epoch.
+inline constexpr Duration kWriterConfirmationValidity = 1500ms;
 
 // Sessions.
 inline constexpr Method<pb::OpenSessionRequest, pb::OpenSessionResponse> kOpenSession{
@@ -24,8 +26,14 @@ inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kCloseSession{
     {303, "CloseSession", kCallers, Priority::kUrgent}};
 inline constexpr Method<pb::ConfirmEvictionRequest, pb::EmptyResponse> kConfirmEviction{
     {304, "ConfirmEviction", kCallers, Priority::kUrgent}};
+// An empty query, for pb::ResponseHeader::is_writer_confirmed.
+inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kConfirmWriter{
+    {306, "ConfirmWriter", kCallers, Priority::kUrgent}};
 
 // Queries.
+// See pb::RenameResponse::is_deferred.
+inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kWaitForShards{
+    {309, "WaitForShards", kCallers}};
 inline constexpr Method<pb::LookupRequest, pb::EntryResponse> kLookup{{310, "Lookup", kCallers}};
 inline constexpr Method<pb::GetInodeRequest, pb::InodeResponse> kGetInode{
     {311, "GetInode", kCallers}};
