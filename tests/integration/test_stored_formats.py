@@ -26,7 +26,7 @@ from stored_cluster import (
     install_stored_state,
 )
 
-RELEASES = ["0.1.0", "7726553"]
+RELEASES = ["0.1.0", "7726553", "0.2.0"]
 
 
 @pytest.fixture(scope="module", params=RELEASES)
