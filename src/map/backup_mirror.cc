@@ -71,6 +71,7 @@ Task<Result<pb::PutBackupRecordsResponse>> BackupMirror::PutRecords(
     if (stored.GetVersion(key) == record.version()) continue;
     stored.Add(key, record.version(), record.value());
     stored.set_lineage(lineage);
+    stored.RaiseFeatureLevel(received.feature_level());
     files.emplace_back(std::move(path), stored.ToMessage().SerializeAsString());
   }
   for (auto& [path, content] : files) {

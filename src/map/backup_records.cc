@@ -6,9 +6,6 @@
 namespace epochfs {
 namespace {
 
-// Version 2 adds the lineage and fields of the map, which a restore of version 1 would erase.
-constexpr uint32_t kBackupFormatVersion = 2;
-
 uint32_t ComputeChecksum(const pb::BackupRecord& record) {
   return ComputeCrc32c(record.value(),
                        ComputeCrc32c(fmt::format("{}/{}", record.key(), record.version())));
@@ -26,9 +23,9 @@ void BackupRecordSet::Add(ShardId key, uint64_t version, std::string value) {
 }
 
 Status BackupRecordSet::Merge(const pb::BackupRecords& message) {
-  if (message.format_version() == 0 || message.format_version() > kBackupFormatVersion) {
+  if (!kBackupFormats.IsKnown(message.format_version())) {
     return MakeError(ErrorCode::kCorrupt, "backup has format_version={}; expected 1 to {}",
-                     message.format_version(), kBackupFormatVersion);
+                     message.format_version(), kBackupFormats.GetHighestVersion());
   }
   for (const pb::BackupRecord& record : message.records()) {
     if (record.checksum() != ComputeChecksum(record) ||
@@ -42,6 +39,7 @@ Status BackupRecordSet::Merge(const pb::BackupRecords& message) {
   if (message.has_lineage() && epochfs::GetCommitNumber(message.lineage()) >= GetCommitNumber()) {
     lineage_ = message.lineage();
   }
+  RaiseFeatureLevel(kBackupFormats.GetLevel(message.format_version()));
   for (const pb::BackupRecord& record : message.records()) {
     Add(ShardId{record.key()}, record.version(), record.value());
   }
@@ -50,7 +48,7 @@ Status BackupRecordSet::Merge(const pb::BackupRecords& message) {
 
 pb::BackupRecords BackupRecordSet::ToMessage() const {
   pb::BackupRecords message;
-  message.set_format_version(kBackupFormatVersion);
+  message.set_format_version(kBackupFormats.GetVersion(feature_level_));
   for (const auto& [key, record] : records_) *message.add_records() = record;
   if (lineage_) {
     *message.mutable_lineage() = *lineage_;

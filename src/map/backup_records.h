@@ -3,13 +3,18 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <optional>
 
+#include "base/feature_level.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/map_state.pb.h"
 
 namespace epochfs {
+
+// Version 2 adds the lineage and fields of the map, which a restore of version 1 would erase.
+inline constexpr FormatVersions kBackupFormats{.at_level_1 = 2};
 
 // Keeps the newest record of each key.
 class BackupRecordSet {
@@ -26,6 +31,10 @@ class BackupRecordSet {
   void set_lineage(pb::Lineage lineage) { lineage_ = std::move(lineage); }
   uint64_t GetCommitNumber() const;
 
+  // The highest of the merged messages. It selects the format version of ToMessage.
+  FeatureLevel feature_level() const { return feature_level_; }
+  void RaiseFeatureLevel(FeatureLevel level) { feature_level_ = std::max(feature_level_, level); }
+
   const Records& records() const { return records_; }
   // Returns 0 for a missing key.
   uint64_t GetVersion(ShardId key) const;
@@ -33,6 +42,7 @@ class BackupRecordSet {
  private:
   Records records_;
   std::optional<pb::Lineage> lineage_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
 };
 
 }  // namespace epochfs

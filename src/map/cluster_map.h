@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "map/instance_set.h"
@@ -18,10 +19,8 @@ namespace epochfs {
 class Runtime;
 
 // Version 2 adds keys, whose revocations a reader of version 1 would ignore.
-inline constexpr uint32_t kMapFormatVersion = 2;
-constexpr bool IsKnownMapFormat(uint32_t version) {
-  return version >= 1 && version <= kMapFormatVersion;
-}
+inline constexpr FormatVersions kMapFormats{.at_level_1 = 2};
+inline constexpr uint32_t kMapFormatVersion = kMapFormats.GetHighestVersion();
 
 // What differs between two maps: entries that were added, modified or removed. The maps may be any
 // number of epochs apart. The id lists are sorted and have no duplicates.
@@ -61,6 +60,9 @@ class ClusterMap {
   pb::MapDelta ComputeDeltaFrom(const ClusterMap& base) const;
 
   Epoch epoch() const { return epoch_; }
+  // Every live process supports this level, and none may use a higher one. A shard must use
+  // ShardContext::feature_level instead.
+  FeatureLevel feature_level() const { return feature_level_; }
 
   // Random, and set in epoch 1, so it differs after etcd has started empty. A restore keeps it.
   // It is 0 if a release before 0.2.0 created the cluster.
@@ -152,6 +154,7 @@ class ClusterMap {
   void RemoveGroup(GroupId group_id);
 
   Epoch epoch_{};
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   uint64_t history_id_ = 0;
   uint64_t rollback_count_ = 0;
   std::vector<pb::RestoreInfo> restores_;

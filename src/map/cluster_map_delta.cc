@@ -162,7 +162,7 @@ std::string ClusterMap::SerializeSnapshot() const {
 
 pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
   pb::MapDelta delta;
-  delta.set_format_version(kMapFormatVersion);
+  delta.set_format_version(kMapFormats.GetVersion(feature_level_));
   delta.set_epoch(ToInteger(epoch_));
   delta.set_history_id(history_id_);
   delta.set_rollback_count(rollback_count_);
@@ -185,7 +185,7 @@ pb::MapDelta ClusterMap::ComputeDeltaFrom(const ClusterMap& base) const {
 }
 
 Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
-  if (!IsKnownMapFormat(delta.format_version()) || Epoch{delta.epoch()} <= epoch_) {
+  if (!kMapFormats.IsKnown(delta.format_version()) || Epoch{delta.epoch()} <= epoch_) {
     return MakeError(
         ErrorCode::kCorrupt,
         "map delta has format_version={} and epoch={}; expected 1 to {} and an epoch after {}",
@@ -208,6 +208,7 @@ Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
 Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
   RETURN_IF_ERROR(ValidateDelta(delta));
   epoch_ = Epoch{delta.epoch()};
+  feature_level_ = kMapFormats.GetLevel(delta.format_version());
   history_id_ = delta.history_id();
   rollback_count_ = delta.rollback_count();
   if (!delta.restores().empty()) restores_.assign(delta.restores().begin(), delta.restores().end());

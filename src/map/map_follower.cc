@@ -121,6 +121,7 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
                                                        bool should_send_activity) {
   pb::WatchMapRequest request;
   request.set_known_epoch(ToInteger(epoch()));
+  request.set_feature_level(ToInteger(kHighestFeatureLevel));
   request.set_max_wait_ms(max_wait / 1ms);
   *request.mutable_description() = options_.description;
   if (should_send_activity) {

@@ -115,6 +115,12 @@ inline constexpr uint32_t kMaxShardsPerServer = 16;
 inline constexpr Method<pb::AddShardsRequest, pb::AddShardsResponse> kAddShards{
     {134, "AddShards", Role::kServer | Role::kAdmin}};
 
+// Raises the feature level. Idempotent. Fails with kBusy, and names them, if a server that is up or
+// a live instance has a lower one. kRegisterInstance then refuses such callers with kUnsupported.
+inline constexpr Duration kMaxUpgradeDuration = 20s;
+inline constexpr Method<pb::UpgradeClusterRequest, pb::UpgradeClusterResponse> kUpgradeCluster{
+    {139, "UpgradeCluster", Role::kServer | Role::kAdmin}};
+
 // Bounds the map, which every client holds. Revoked keys count until their names are used again.
 inline constexpr size_t kMaxKeyCount = 20'000;
 

@@ -1,5 +1,7 @@
 #include "map/map_relay.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace epochfs {
 namespace {
 
@@ -40,6 +42,7 @@ Task<Result<pb::MapUpdate>> MapRelay::WatchMap(const CallContext& context,
                         kMaxActivitySize);
   }
   if (context.instance_id != InstanceId{}) RecordWatcher(context, request);
+  const absl::Cleanup end_poll = [&] { RecordEndOfPoll(context); };
   const Epoch known_epoch{request.known_epoch()};
   const TimePoint deadline =
       runtime_.GetTime() + std::min<Duration>(request.max_wait_ms() * 1ms, kMaxWatchDuration);
@@ -58,6 +61,8 @@ pb::ListWatchersResponse MapRelay::ListWatchers(const pb::ListWatchersRequest& r
   for (const auto& [instance_id, watcher] : watchers_) {
     pb::ListWatchersResponse::Watcher& entry = *response.add_watchers();
     if (request.should_describe()) entry = watcher.info;
+    if (request.should_describe() && watcher.running_poll != nullptr)
+      entry.set_is_poll_cancelled(watcher.running_poll->is_cancelled);
     if (watcher.activity_expiry_time < runtime_.GetTime()) entry.clear_activity();
     entry.set_instance_id(ToInteger(instance_id));
   }
@@ -72,12 +77,21 @@ void MapRelay::RecordWatcher(const CallContext& context, const pb::WatchMapReque
   *watcher.info.mutable_description() = request.description();
   watcher.info.set_key_name(context.key->label.GetDisplayName());
   watcher.info.set_key_fingerprint(context.key->fingerprint);
+  watcher.info.set_feature_level(request.feature_level());
+  watcher.running_poll = &context;
   watcher.expiry_time = runtime_.GetTime() + kWatcherLifetime;
   if (!request.has_activity()) return;
   *watcher.info.mutable_activity() = request.activity();
   watcher.activity_expiry_time = runtime_.GetDeadline(kActivityLifetime);
   watcher.activity_deadline.reset();
   activity_received_.NotifyAll();
+}
+
+void MapRelay::RecordEndOfPoll(const CallContext& context) {
+  const auto entry = watchers_.find(context.instance_id);
+  if (entry == watchers_.end() || entry->second.running_poll != &context) return;
+  entry->second.running_poll = nullptr;
+  entry->second.info.set_is_poll_cancelled(context.is_cancelled);
 }
 
 bool MapRelay::IsActivityRequested(InstanceId instance_id) const {

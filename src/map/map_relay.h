@@ -29,6 +29,7 @@ class MapRelay {
  private:
   struct Watcher {
     pb::ListWatchersResponse::Watcher info;
+    const CallContext* running_poll = nullptr;  // The latest one.
     TimePoint expiry_time;
     TimePoint activity_expiry_time;
     // Set while a request for the activity is unanswered.
@@ -36,6 +37,7 @@ class MapRelay {
   };
 
   void RecordWatcher(const CallContext& context, const pb::WatchMapRequest& request);
+  void RecordEndOfPoll(const CallContext& context);
   void RemoveEndedWatchers();
   bool IsActivityRequested(InstanceId instance_id) const;
   // Asks each client for its activity, and waits briefly for the answers.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/feature_level.h"
 #include "base/log.h"
 #include "map/leader_redirect.h"
 #include "runtime/backoff.h"
@@ -22,7 +23,9 @@ MapServiceClient::MapServiceClient(ConnectionPool& pool, std::vector<Address> ma
 }
 
 Task<Result<Registration>> MapServiceClient::RegisterInstance(Duration timeout) {
-  auto result = co_await Call(kRegisterInstance, {}, timeout);
+  pb::RegisterInstanceRequest request;
+  request.set_feature_level(ToInteger(kHighestFeatureLevel));
+  auto result = co_await Call(kRegisterInstance, std::move(request), timeout);
   if (HasErrorCode(result, ErrorCode::kBlocklisted))
     result.error().code = ErrorCode::kUnauthenticated;
   CO_ASSIGN_OR_RETURN(const auto response, std::move(result));

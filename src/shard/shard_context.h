@@ -33,6 +33,17 @@ struct ShardContext {
   const JournalManifest& journal_manifest;
 
   const ClusterMap& map() const { return map_follower.map(); }
+
+  // The level of the data that the shard may write. It follows the map's once the shard has stored
+  // that, so that an earlier release refuses the data.
+  FeatureLevel feature_level() const { return journal_manifest.feature_level(); }
+  // Like CheckFeatureLevel, but the body runs again if only the map has `level` so far.
+  Status RequireFeatureLevel(Transaction& transaction, FeatureLevel level,
+                             std::string_view feature) const {
+    if (feature_level() >= level) return {};
+    RETURN_IF_ERROR(CheckFeatureLevel(map().feature_level(), level, feature));
+    return transaction.RetryAfter(journal_manifest.WaitForFeatureLevel(level));
+  }
 };
 
 // The services of one activation of a shard. Created once the store is recovered and the

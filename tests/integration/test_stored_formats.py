@@ -135,7 +135,7 @@ def test_stored_inodes_get_paths(cluster: Cluster, content_directory: Path) -> N
 @pytest.mark.parametrize(
     ("key", "log_pattern", "message"),
     [
-        (b"head", "map-*", "etcd has format_version=99; expected 1 to 3"),
+        (b"head", "map-*", "etcd has format_version=99; expected 1 to 4"),
         (b"manifest/0", "metadata-*", "the journal has format_version=99; expected 1"),
     ],
 )

@@ -198,6 +198,7 @@ BackupKeys ListBackupKeys(const MapServiceState& state) {
 BackupRecordSet EncodeBackup(const MapServiceState& state, const BackupKeys& keys) {
   BackupRecordSet records;
   records.set_lineage(state.lineage);
+  records.RaiseFeatureLevel(state.map.feature_level());
   for (const ShardId key : keys) {
     if (key == kMapServiceAuthority) {
       pb::MapBackup backup;

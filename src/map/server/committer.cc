@@ -17,6 +17,7 @@ const LatencyHistogram kCommitLatency("epochfs_map_commit_seconds",
 
 StateStore::Batch BuildBatch(const MapServiceState& state, const BackupRecordSet& changed_records) {
   StateStore::Batch batch;
+  batch.feature_level = state.map.feature_level();
   batch.head.set_epoch(ToInteger(state.map.epoch()));
   *batch.head.mutable_counters() = state.counters;
   *batch.head.mutable_lineage() = state.lineage;

@@ -83,6 +83,11 @@ void MapEditor::SetHistoryId(uint64_t history_id) {
   map_.history_id_ = history_id;
 }
 
+void MapEditor::SetFeatureLevel(FeatureLevel level) {
+  StartEdit();
+  map_.feature_level_ = level;
+}
+
 void MapEditor::IncrementRollbackCount() {
   StartEdit();
   ++map_.rollback_count_;
@@ -103,7 +108,7 @@ pb::MapDelta MapEditor::TakeDelta() {
   const Edits edits = std::move(StartEdit());
   edits_.reset();
   pb::MapDelta delta;
-  delta.set_format_version(kMapFormatVersion);
+  delta.set_format_version(kMapFormats.GetVersion(map_.feature_level_));
   delta.set_epoch(next_epoch());
   delta.set_history_id(map_.history_id_);
   delta.set_rollback_count(map_.rollback_count_);

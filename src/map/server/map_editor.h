@@ -38,6 +38,7 @@ class MapEditor {
   void AddShard();
   pb::ShardAssignment& EditShard(ShardId shard_id);
   void SetHistoryId(uint64_t history_id);
+  void SetFeatureLevel(FeatureLevel level);
   void IncrementRollbackCount();
   void PutKey(const pb::KeyInfo& key);
   // Ignores InstanceId{0} and an instance that is blocklisted already.

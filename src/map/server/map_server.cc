@@ -153,6 +153,7 @@ class MapServer::Impl {
     pb::ServerVersion response;
     response.set_name(server_options_.name);
     response.set_software_version(server_options_.software_version);
+    response.set_feature_level(ToInteger(kHighestFeatureLevel));
     response.set_is_etcd_unreachable(
         term_ == nullptr && rpc_.runtime().GetTime() > last_etcd_read_time_ + kEtcdSilenceTimeout);
     co_return response;
@@ -195,6 +196,7 @@ class MapServer::Impl {
     rpc_.runtime().ReachTracePoint("map.leader_elected");
     if (committer.history().epoch() == Epoch{}) {
       committer.editor().SetHistoryId(1 + rpc_.runtime().GetRandom(UINT64_MAX));
+      committer.editor().SetFeatureLevel(options_.feature_level);
       for (uint32_t index = 0; index < options_.shard_count; ++index) {
         committer.editor().AddShard();
         committer.EditManifest(ShardId{index});

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "base/units.h"
 #include "rpc/rpc_client.h"
 
@@ -22,7 +23,8 @@ struct MonitoredPeer {
 using EtcdMemberReconciler = std::function<Task<Result<std::vector<std::string>>>()>;
 
 struct MapServerOptions {
-  uint32_t shard_count = 1;  // Used only to create the first map.
+  uint32_t shard_count = 1;                           // Used only to create the first map.
+  FeatureLevel feature_level = kHighestFeatureLevel;  // The same.
   // How long a storage node is down before its groups are repaired on other nodes.
   Duration repair_delay = 60s;
   std::vector<MonitoredPeer> peers;

@@ -85,6 +85,7 @@ Task<> MirrorWriter::ReplaceFailingTargets() {
 
 void MirrorWriter::Update(const ClusterMap& map, const BackupRecordSet& changed_records) {
   if (changed_records.lineage()) records_.set_lineage(*changed_records.lineage());
+  records_.RaiseFeatureLevel(changed_records.feature_level());
   for (const auto& [key, record] : changed_records.records()) {
     records_.Add(key, record.version(), record.value());
     for (auto& [instance_id, target] : targets_) target.is_current = false;
@@ -158,6 +159,7 @@ Task<> MirrorWriter::RunSender(Candidate candidate, Target& target) {
   Backoff backoff(runtime, 20ms, kMaxRetryDelay);
   while (true) {
     BackupRecordSet missing;
+    missing.RaiseFeatureLevel(records_.feature_level());
     if (records_.lineage()) missing.set_lineage(*records_.lineage());
     for (const auto& [key, record] : records_.records()) {
       if (target.stored_versions[key] < record.version())

@@ -10,7 +10,7 @@ namespace {
 
 // Covers every key below. Versions 1 and 2 are those of the map. Version 3 adds the lineage and
 // fields of the map, which a leader of version 2 would erase.
-constexpr uint32_t kStateFormatVersion = 3;
+constexpr FormatVersions kStateFormats{.at_level_1 = 3};
 
 constexpr const char* kStateBegin = "epochfs/state/";
 constexpr const char* kStateEnd = "epochfs/state0";
@@ -107,9 +107,9 @@ Task<Result<MapServiceState>> StateStore::Load(MapHistory& history) {
     uint32_t shard_id = 0;
     if (key == kHeadKey) {
       if (!head.ParseFromString(value)) co_return MakeCorruptionError(key);
-      if (head.format_version() == 0 || head.format_version() > kStateFormatVersion) {
+      if (!kStateFormats.IsKnown(head.format_version())) {
         co_return MakeError(ErrorCode::kUnsupported, "etcd has format_version={}; expected 1 to {}",
-                            head.format_version(), kStateFormatVersion);
+                            head.format_version(), kStateFormats.GetHighestVersion());
       }
     } else if (key.starts_with(kManifestPrefix)) {
       if (!absl::SimpleAtoi(key.substr(kManifestPrefix.size()), &shard_id) ||
@@ -168,7 +168,7 @@ Task<Status> StateStore::Write(Batch batch) {
     transaction_bytes += put.second.size();
     transaction.puts.push_back(std::move(put));
   }
-  batch.head.set_format_version(kStateFormatVersion);
+  batch.head.set_format_version(kStateFormats.GetVersion(batch.feature_level));
   batch.head.set_is_digest_stored(true);
   is_digest_stored_ = true;
   transaction.puts.emplace_back(kHeadKey, batch.head.SerializeAsString());

@@ -19,6 +19,7 @@ class StateStore {
   // A serialized copy of what has changed, so that the state may change during the write.
   struct Batch {
     pb::MapHeadRecord head;
+    FeatureLevel feature_level = FeatureLevel::kLevel1;
     std::vector<std::pair<ShardId, std::string>> manifests;
     std::string map_record;  // The delta or snapshot of head.epoch, if that epoch is new.
     bool is_snapshot = false;

@@ -7,11 +7,13 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/feature_level.h"
 #include "shard/shard_store.h"
 
 namespace epochfs {
 
-inline constexpr uint32_t kJournalFormatVersion = 4;
+inline constexpr FormatVersions kJournalFormats{.at_level_1 = 4};
+inline constexpr uint32_t kJournalFormatVersion = kJournalFormats.GetHighestVersion();
 
 enum class UpdateType : uint8_t {
   kPut = 1,

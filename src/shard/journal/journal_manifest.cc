@@ -18,8 +18,7 @@ Task<Result<pb::ShardManifest>> ReadManifest(const ShardWriter& writer) {
 
 Result<pb::JournalManifest> ParseBody(const pb::ShardManifest& manifest) {
   ASSIGN_OR_RETURN(auto body, ParseValue<pb::JournalManifest>(manifest.body()));
-  if (!manifest.body().empty() &&
-      (body.format_version() == 0 || body.format_version() > kJournalFormatVersion)) {
+  if (!manifest.body().empty() && !kJournalFormats.IsKnown(body.format_version())) {
     return MakeError(ErrorCode::kUnsupported, "the journal has format_version={}; expected 1 to {}",
                      body.format_version(), kJournalFormatVersion);
   }
@@ -55,6 +54,7 @@ Task<Result<PreviousWriter>> JournalManifest::TakeOver(Salvage salvage) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(const pb::JournalManifest body, ParseBody(*manifest));
+    feature_level_ = kJournalFormats.GetLevel(body.format_version());
     if (!recovery_start_time_) recovery_start_time_ = writer_.runtime().GetTime();
     Result<PreviousWriter> previous_writer = co_await RecoverJournal(*manifest, body);
     if (!previous_writer) {
@@ -76,6 +76,10 @@ Task<Result<PreviousWriter>> JournalManifest::TakeOver(Salvage salvage) {
     writer_.runtime().ReachTracePoint("shard.takeover_committed");
     co_return previous_writer;
   }
+}
+
+Task<> JournalManifest::WaitForFeatureLevel(FeatureLevel level) const {
+  while (feature_level_ < level) co_await committed_.Wait();
 }
 
 Duration JournalManifest::GetRecoveryDuration() const {
@@ -251,7 +255,8 @@ Task<Status> JournalManifest::SwapManifest() {
   CO_ASSIGN_OR_RETURN(const pb::ShardManifest manifest, co_await ReadManifest(writer_));
   pb::JournalManifest body;
   *body.mutable_image() = BuildImage();
-  body.set_format_version(kJournalFormatVersion);
+  const FeatureLevel level = std::max(feature_level_, writer_.storage.map().feature_level());
+  body.set_format_version(kJournalFormats.GetVersion(level));
   body.set_writer_instance_id(ToInteger(writer_.instance_id()));
   body.set_committed_sequence(last_sequence_);
   body.set_writer_address(writer_.address);
@@ -270,6 +275,8 @@ Task<Status> JournalManifest::SwapManifest() {
     finished_segment_ids_.erase(segment.segment_id);
   }
   deletions_.Spawn(DeleteSegments(std::move(unreferenced), response.is_mirrored()));
+  feature_level_ = level;
+  committed_.NotifyAll();
   co_return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/feature_level.h"
 #include "map/map_service_client.h"
 #include "proto/journal.pb.h"
 #include "shard/journal/journal_takeovers.h"
@@ -70,6 +71,10 @@ class JournalManifest {
   // Returns by how many bytes compaction has shortened the journal from `offset` on.
   uint64_t GetCompactionSavings(uint64_t offset) const;
 
+  // The committed manifest's. Each Commit raises it to the map's.
+  FeatureLevel feature_level() const { return feature_level_; }
+  Task<> WaitForFeatureLevel(FeatureLevel level) const;
+
   uint64_t journal_id() const { return journal_id_; }
   const google::protobuf::RepeatedField<uint64_t>& rollback_offsets() const {
     return rollback_offsets_;
@@ -95,6 +100,8 @@ class JournalManifest {
   Task<> DeleteSegments(std::vector<SegmentLocation> segments, bool is_mirrored);
 
   const ShardWriter& writer_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
+  mutable Condition committed_;
   uint64_t journal_id_ = 0;
   pb::Checkpoint checkpoint_;
   uint64_t begin_offset_ = 0;

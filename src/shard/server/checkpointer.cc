@@ -63,6 +63,9 @@ Task<> Checkpointer::WaitUntilDue() {
   const TimePoint due_time = runtime_.GetDeadline(kMaxInterval);
   while (true) {
     co_await runtime_.WaitUntil(manifest.write_added(), runtime_.GetDeadline(1s));
+    // This task makes every commit of the manifest, because none may overlap an upload.
+    if (manifest.feature_level() < shard_.writer.storage.map().feature_level())
+      co_await manifest.Commit(manifest.checkpoint(), manifest.begin_offset());
     const uint64_t new_bytes = manifest.end_offset() - manifest.checkpoint().journal_offset();
     if (shard_.space.IsCheckpointDue() || new_bytes >= max_interval_bytes_ ||
         manifest.last_sequence() >= due_sequence || manifest.extent_count() >= kMaxExtentCount ||

@@ -160,9 +160,11 @@ Task<Result<pb::ShardImage>> ShardHost::FollowJournal(const pb::FollowJournalReq
   if (activation_ == nullptr || !activation_->is_serving()) {
     co_return ShardRouter::MakeInactiveError(shard_id_);
   }
-  if (request.format_version() < kJournalFormatVersion) {
+  if (const uint32_t version =
+          kJournalFormats.GetVersion(server_.map_follower.map().feature_level());
+      request.format_version() < version) {
     co_return MakeError(ErrorCode::kUnsupported, "the journal of shard={} has format_version={}",
-                        shard_id_, kJournalFormatVersion);
+                        shard_id_, version);
   }
   co_return co_await activation_->FollowJournal(request.position());
 }
