@@ -18,6 +18,8 @@ ReplicaGroup DecodeGroup(const pb::GroupTable& table, int row) {
     group.node_ids[index] = NodeId{table.node_ids(element)};
     group.former_node_ids[index] = NodeId{table.former_node_ids(element)};
     group.member_states[index] = static_cast<MemberState>(table.member_states(element));
+    group.former_trust_flags[index] =
+        std::ranges::binary_search(table.trusted_former_indexes(), static_cast<uint32_t>(element));
   }
   return group;
 }
@@ -29,10 +31,15 @@ Status ValidateGroups(const ClusterMap& map, const pb::MapDelta& delta) {
   const auto is_valid_state = [](uint32_t state) {
     return state <= ToInteger(MemberState::kReindexed);
   };
+  const auto is_former_member = [&](uint32_t element) {
+    return element < member_count && table.former_node_ids(static_cast<int>(element)) != 0;
+  };
   if (table.versions_size() != row_count || table.retired_flags_size() != row_count ||
       table.node_ids_size() != member_count || table.former_node_ids_size() != member_count ||
       table.member_states_size() != member_count ||
-      !std::ranges::all_of(table.member_states(), is_valid_state)) {
+      !std::ranges::all_of(table.member_states(), is_valid_state) ||
+      !std::ranges::is_sorted(table.trusted_former_indexes()) ||
+      !std::ranges::all_of(table.trusted_former_indexes(), is_former_member)) {
     return MakeError(ErrorCode::kCorrupt, "map delta has a malformed table of {} groups",
                      row_count);
   }
@@ -117,6 +124,7 @@ void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta) {
   table.add_versions(group.version);
   table.add_retired_flags(group.is_retired);
   for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (group.former_trust_flags[index]) table.add_trusted_former_indexes(table.node_ids_size());
     table.add_node_ids(ToInteger(group.node_ids[index]));
     table.add_former_node_ids(ToInteger(group.former_node_ids[index]));
     table.add_member_states(ToInteger(group.member_states[index]));

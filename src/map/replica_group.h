@@ -52,6 +52,9 @@ struct ReplicaGroup {
   // NodeId{0}. It can serve reads of committed ranges.
   GroupMembers former_node_ids{};
   std::array<MemberState, kReplicaCount> member_states{};
+  // For each index, true if the former member was trusted when it was replaced, and has not started
+  // since. No segment is registered while a group has a former member, so it is still complete.
+  std::array<bool, kReplicaCount> former_trust_flags{};
   bool is_retired = false;  // It gets no new segment, and leaves the map once it is empty.
 
   std::optional<size_t> FindMemberIndex(NodeId node_id) const {
