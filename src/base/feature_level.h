@@ -21,7 +21,7 @@ inline constexpr FeatureLevel kHighestFeatureLevel = FeatureLevel::kLevel2;
 constexpr FeatureLevel DecodeFeatureLevel(uint32_t value) {
   if (value == 0) return FeatureLevel::kLevel1;
   return value < ToInteger(kHighestFeatureLevel) ? static_cast<FeatureLevel>(value)
-                                                          : kHighestFeatureLevel;
+                                                 : kHighestFeatureLevel;
 }
 
 // Fails with kUnsupported, and names `feature` and `epochfs cluster upgrade`, if `cluster_level` is

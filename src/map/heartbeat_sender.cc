@@ -1,5 +1,6 @@
 #include "map/heartbeat_sender.h"
 
+#include "base/feature_level.h"
 #include "base/log.h"
 #include "runtime/disk.h"
 
@@ -29,6 +30,7 @@ Task<Status> HeartbeatSender::Run() {
     pb::HeartbeatRequest request = build_request_();
     FillDiskReport(runtime, *request.mutable_disk());
     request.set_response_delay_ns(response_delay.count());
+    request.set_feature_level(ToInteger(kHighestFeatureLevel));
     const TimePoint send_time = runtime.GetTime();
     const Result<pb::HeartbeatResponse> response =
         co_await client_.Call(kHeartbeat, std::move(request), kHeartbeatTimeout);

@@ -58,8 +58,9 @@ class MapFollower {
   Task<Status> WaitForEpoch(Epoch epoch, Duration timeout);
   // Waits for any newer epoch, without a fetch. Returns false after `timeout`.
   Task<bool> WaitForChange(Duration timeout);
-  // Asks another source for a newer map, in the background. Call it when a server does not answer
-  // or answers kWrongServer: that server may be the source of the long poll. Calls are coalesced.
+  // Asks the other sources for a newer map until one answers, in the background. Call it when a
+  // server does not answer or answers kWrongServer: that server may be the source of the long poll.
+  // Calls are coalesced.
   void Refresh();
 
   // Applies an update that arrived with another reply. Old epochs in it are ignored.
@@ -84,6 +85,9 @@ class MapFollower {
   // Asks one of a few storage nodes, unless it has done so recently.
   void FetchFromStorageNode();
   Task<> RunLongPoll();
+  // Moves the long poll to each map server that is elected, even while the last leader is silent.
+  void StartElectionWatches();
+  Task<> WatchElections(Address map_address);
   Task<> RunFetches();
   Task<> FetchUpdate(Address source);
 
@@ -98,6 +102,8 @@ class MapFollower {
   size_t first_node_index_ = 0;  // Random.
   size_t node_fetch_count_ = 0;
   size_t next_source_index_ = 0;
+  size_t watched_source_count_ = 0;
+  size_t remaining_fetch_count_ = 0;  // Of the current Refresh, until a source answers.
   size_t waiter_count_ = 0;
   bool is_refresh_requested_ = false;
   bool is_suspended_ = false;
@@ -106,6 +112,7 @@ class MapFollower {
   Condition resumed_;
   TaskScope long_poll_;
   TaskScope fetches_;
+  TaskScope election_watches_;
 };
 
 }  // namespace epochfs

@@ -31,9 +31,14 @@ inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBack
 inline constexpr Method<pb::GetMapSummaryRequest, pb::MapSummary> kGetMapSummary{
     {105, "GetMapSummary", Role::kServer}};
 
-// Served by every map server. Tells the leader whether this one can reach a silent server.
+// Served by every server. Tells the leader whether this one can reach a silent server.
 inline constexpr Method<pb::ProbeServerRequest, pb::ProbeServerResponse> kProbeServer{
     {104, "ProbeServer", Role::kServer, Priority::kUrgent}};
+
+// Served by every map server. Answers once it leads in a term other than known_term_id, or after
+// max_wait_ms, which is limited to kMaxWatchDuration.
+inline constexpr Method<pb::WatchTermRequest, pb::WatchTermResponse> kWatchTerm{
+    {106, "WatchTerm", kAnyRole, Priority::kUrgent}};
 
 // Served by every map server. The map has the versions of the other servers.
 inline constexpr Method<pb::GetServerVersionRequest, pb::ServerVersion> kGetServerVersion{
@@ -116,8 +121,9 @@ inline constexpr Method<pb::AddShardsRequest, pb::AddShardsResponse> kAddShards{
     {134, "AddShards", Role::kServer | Role::kAdmin}};
 
 // Raises the feature level. Idempotent. Fails with kBusy, and names them, if a server that is up or
-// a live instance has a lower one. kRegisterInstance then refuses such callers with kUnsupported.
-inline constexpr Duration kMaxUpgradeDuration = 20s;
+// a live instance has a lower one. Afterwards, kRegisterInstance gives such callers
+// kUnauthenticated. An attempt needs a timeout of kMaxUpgradeDuration.
+inline constexpr Duration kMaxUpgradeDuration = 2 * kMaxWatchDuration;
 inline constexpr Method<pb::UpgradeClusterRequest, pb::UpgradeClusterResponse> kUpgradeCluster{
     {139, "UpgradeCluster", Role::kServer | Role::kAdmin}};
 

@@ -34,6 +34,7 @@ class MapServiceClient {
   // Calls a method of map_methods.h. Finds the leader and retries transient failures; after
   // `timeout` it fails with kUnavailable, and the request may have been executed.
   // `attempt_timeout` doubles each time that it expires, so retries do not flood a slow leader.
+  // An attempt ends early if another map server is elected.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(const Method<Request, Response>& method, Request request,
                               Duration timeout = kDefaultTimeout,
@@ -62,6 +63,8 @@ class MapServiceClient {
   Task<Status> CallLeader(const MethodInfo& method, const google::protobuf::MessageLite& request,
                           google::protobuf::MessageLite& response, Duration timeout,
                           Duration attempt_timeout);
+  // Returns once a map server other than the one at `excluded_index` is the leader, and selects it.
+  Task<> SelectOtherLeader(size_t excluded_index);
   template <typename Request>
   Task<Result<Registration>> StartServer(const Method<Request, pb::StartServerResponse>& method,
                                          Request request);
