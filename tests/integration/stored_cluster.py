@@ -179,6 +179,10 @@ def install_stored_state(content_directory: Path, cluster: Cluster) -> None:
     for path in (content_directory / "nodes").iterdir():
         shutil.rmtree(cluster.directory / "nodes" / path.name)
         shutil.copytree(path, cluster.directory / "nodes" / path.name)
+    # Since 0.2.0, the data has a cluster id, which the server key must have too.
+    if id_path := next(content_directory.glob("nodes/storage-0/cluster-*"), None):
+        key_path = cluster.key_directory / "server.key"
+        key_path.write_text(f"{id_path.name.split('-')[1]}:{key_path.read_text()}")
 
 
 def start_from_archive(cluster: Cluster, name: str, temporary_directory: Path) -> None:

@@ -176,6 +176,7 @@ def test_stored_cluster_starts_after_its_lost_server_key_is_replaced(
     check_content(cluster, content_directory)
 
 
+@pytest.mark.parametrize("content_directory", ["0.1.0", "7726553"], indirect=True)
 def test_node_adopts_its_previous_disk_only_on_request(
     cluster: Cluster, content_directory: Path
 ) -> None:
