@@ -22,6 +22,7 @@ Equal group counts do not help a new node in a small cluster: it gets its full c
 groups, and no data moves. Two balancers, by count and by bytes, would undo each other's moves. So
 counts only decide which groups are created, and only a gap in utilization moves one. A move can
 duplicate another group's members; the duplicate is retired and the missing set is created again.
+A pool at its limit of groups [also moves by count](bounded-map.md).
 
 ## Reports by bytes written
 

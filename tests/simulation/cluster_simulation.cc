@@ -103,7 +103,11 @@ Task<> ClusterSimulation::RunRound(Client& crashing_client) {
   SpawnSteps(tasks);
   tasks.Spawn(RunStepsUntilCrash(crashing_client));
   if (should_add_shards_) tasks.Spawn(faults_.AddShardsDuringFault());
-  if (random_.DrawInteger(4) == 0) tasks.Spawn(faults_.InjectStorageLoss());
+  if (should_change_membership_) {
+    tasks.Spawn(faults_.InjectFailuresDuringMove());
+  } else if (random_.DrawInteger(4) == 0) {
+    tasks.Spawn(faults_.InjectStorageLoss());
+  }
   for (uint64_t fault_count = random_.DrawInteger(6); fault_count > 0; --fault_count) {
     const Duration max_delay = random_.DrawInteger(4) == 0 ? 3s : Duration(20ms);
     co_await simulator_.driver().Sleep(random_.DrawDuration({0s, max_delay}));

@@ -22,6 +22,8 @@ class ClusterSimulation {
                                                   std::string_view trace_point);
   // Makes each round add shards.
   void EnableShardAdditions() { should_add_shards_ = true; }
+  // Makes each round change the storage nodes, instead of a storage loss.
+  void EnableMembershipChanges() { should_change_membership_ = true; }
 
  private:
   void CheckAuditEvent(const SimulatedProcess& process, const AuditEvent& event);
@@ -47,6 +49,7 @@ class ClusterSimulation {
   FaultInjector faults_{cluster_, fixture_.clients(), feed_.process()};
   Workloads workloads_;
   bool should_add_shards_ = false;
+  bool should_change_membership_ = false;
   bool is_healed_ = false;
   std::map<const SimulatedProcess*, uint64_t> eviction_counts_;
   std::map<uint64_t, Epoch> barrier_epochs_;  // The highest that was granted, by inode.

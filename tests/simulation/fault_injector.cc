@@ -477,16 +477,25 @@ Task<> FaultInjector::RepairTwoStoppedNodes() {
 
 Task<> FaultInjector::ReplaceStorageNode() {
   SimulatedProcess& old_node = DrawElement(nodes_);
-  SimulatedProcess& new_node = cluster_.AddNode({.quota_bytes = GetNodeQuota()});
-  for (auto* list : {&nodes_, &servers_, &processes_}) list->push_back(&new_node);
+  AddStorageNode();
   CO_ASSERT_OK(co_await ChangeNode(old_node, pb::ChangeNodeRequest::DRAIN));
-  const NodeId node_id{cluster_.map().FindNodeByName(old_node.name())->node_id()};
+  co_await RemoveDrainedNode(old_node);
+}
+
+SimulatedProcess& FaultInjector::AddStorageNode() {
+  SimulatedProcess& node = cluster_.AddNode({.quota_bytes = GetNodeQuota()});
+  for (auto* list : {&nodes_, &servers_, &processes_}) list->push_back(&node);
+  return node;
+}
+
+Task<> FaultInjector::RemoveDrainedNode(SimulatedProcess& node) {
+  const NodeId node_id{cluster_.map().FindNodeByName(node.name())->node_id()};
   CO_ASSERT_TRUE(co_await simulator_.WaitUntil(
       [&] { return cluster_.map().CountGroupsNeedingNode(node_id) == 0; }, kAdministrationTimeout));
   // A start after the removal would add the node again.
-  for (auto* list : {&nodes_, &servers_, &processes_}) std::erase(*list, &old_node);
-  old_node.Crash();
-  const Status status = co_await ChangeNode(old_node, pb::ChangeNodeRequest::REMOVE);
+  for (auto* list : {&nodes_, &servers_, &processes_}) std::erase(*list, &node);
+  node.Crash();
+  const Status status = co_await ChangeNode(node, pb::ChangeNodeRequest::REMOVE);
   if (!HasErrorCode(status, ErrorCode::kNotFound)) EXPECT_OK(status);  // kNotFound answers a retry.
 }
 

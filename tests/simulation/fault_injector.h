@@ -22,6 +22,9 @@ class FaultInjector {
   // Destroys the data of up to two storage nodes of a healthy cluster, or replaces one, and waits
   // for the repair. Only transient faults may overlap with it.
   Task<> InjectStorageLoss();
+  // Drains, replaces, adds or repairs a storage node of a healthy cluster, and makes up to two
+  // nodes fail while a group moves. Only transient faults may overlap with it.
+  Task<> InjectFailuresDuringMove();
   // Adds one or two shards while a pool is full, or stops a server at one step of the addition.
   Task<> AddShardsDuringFault();
 
@@ -91,6 +94,19 @@ class FaultInjector {
   Task<> EraseStorageDiskDuringRepair();
   Task<> RepairTwoStoppedNodes();
   Task<> ReplaceStorageNode();
+  SimulatedProcess& AddStorageNode();
+  Task<> RemoveDrainedNode(SimulatedProcess& node);
+
+  // These are in membership_faults.cc.
+  Task<> FailDuringDrain();
+  Task<> FailDuringReplacement();
+  Task<> FailDuringRebalancing();
+  Task<> FailDuringRepair();
+  // Runs `change`, and makes nodes fail until two have, with `failed_nodes`. Expects that every
+  // group becomes available without them, and then restarts them.
+  Task<> FailNodesDuring(Task<> change, std::vector<SimulatedProcess*> failed_nodes = {});
+  // Returns the members and former members of a group that moves, or all nodes after a timeout.
+  Task<std::vector<SimulatedProcess*>> WaitForMove();
 
   // Pauses `process` after a random number of its wake-ups, and resumes it at a random time during
   // `fault`. Counting wake-ups instead of time makes the pause fall into its bursts of work.

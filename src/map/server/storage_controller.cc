@@ -42,7 +42,7 @@ void StorageController::Reconcile() {
     }
   } else if (now >= next_rebalancing_time_) {
     next_rebalancing_time_ = now + kRebalancingDelay;
-    RebalanceData(runtime_, editor_, usage_);
+    RebalanceGroups(runtime_, editor_, usage_);
   }
   usage_.UpdateFullFlags(editor_);
   if (now >= next_progress_mark_time_) {

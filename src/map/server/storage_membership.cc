@@ -17,12 +17,17 @@ void RecordStart(const pb::StartStorageNodeRequest& request, pb::NodeInfo& node)
   start.set_start_id(request.start_id());
 }
 
-// Stops relying on the copies that the node kept of groups in which it was replaced.
-void RemoveFormerMember(MapEditor& editor, NodeId node_id) {
-  editor.map().ForEachGroup([&](ReplicaGroup group) {
-    if (!group.HasFormerMember(node_id)) return;
-    std::ranges::replace(group.former_node_ids, node_id, NodeId{});
-    editor.PutGroup(group);
+// Stops trusting the copies that the node kept of groups in which it was replaced. Unless
+// `is_disk_intact`, the node is no longer their former member.
+void RevokeFormerTrust(MapEditor& editor, NodeId node_id, bool is_disk_intact) {
+  editor.map().ForEachGroup([&](const ReplicaGroup& current) {
+    ReplicaGroup group = current;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (group.former_node_ids[index] != node_id) continue;
+      group.former_trust_flags[index] = false;
+      if (!is_disk_intact) group.former_node_ids[index] = NodeId{};
+    }
+    if (group != current) editor.PutGroup(group);
   });
 }
 
@@ -37,7 +42,7 @@ void RevokeTrust(MapEditor& editor, NodeId node_id, MemberState disk_state) {
     group.version = editor.next_epoch();
     editor.PutGroup(group);
   });
-  if (disk_state != MemberState::kRestarted) RemoveFormerMember(editor, node_id);
+  RevokeFormerTrust(editor, node_id, /*is_disk_intact=*/disk_state == MemberState::kRestarted);
 }
 
 // The node may have checked its disk against an outdated map.
@@ -80,7 +85,7 @@ Status DeclareNodeLost(MapEditor& editor, const pb::NodeInfo& node) {
   pb::NodeInfo& edited = editor.EditNode(NodeId{node.node_id()});
   edited.set_is_lost(true);
   if (edited.membership() == pb::NodeInfo::IN) edited.set_membership(pb::NodeInfo::OUT);
-  RemoveFormerMember(editor, NodeId{node.node_id()});
+  RevokeFormerTrust(editor, NodeId{node.node_id()}, /*is_disk_intact=*/false);
   return {};
 }
 
@@ -203,8 +208,7 @@ void ApplyStorageReport(MapEditor& editor, NodeId node_id, const pb::StorageRepo
     const std::optional<size_t> index = current->FindMemberIndex(node_id);
     if (!index || current->HasTrustedMember(node_id)) continue;
     ReplicaGroup group = *current;
-    group.member_states[*index] = MemberState::kTrusted;
-    if (group.AreAllMembersTrusted()) group.former_node_ids = {};
+    TrustMember(group, *index);
     editor.PutGroup(group);
   }
 }

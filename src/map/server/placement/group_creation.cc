@@ -1,16 +1,12 @@
 #include "map/server/placement/group_creation.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+
+#include "map/server/placement/group_targets.h"
 
 namespace epochfs {
 namespace {
 
-// Groups per node of mean quota, indexed by PoolId.
-constexpr std::array<double, kPoolCount> kGroupsPerNode = {64, 16, 16};
-// Larger clusters get fewer groups per node, which bounds the size of the map.
-constexpr double kFullDensityNodeCount = 1000;
-constexpr double kMinGroupsPerNode = 10;  // Every group of a six-node cluster.
 constexpr double kExcessFactor = 1.5;
 constexpr size_t kMinUsableGroupCount = 4;
 // Indexed by PoolId. Rebalancing moves whole groups, so it could not spread a single one.
@@ -29,19 +25,13 @@ GroupMembers SortMembers(GroupMembers node_ids) {
 class PoolPlanner {
  public:
   PoolPlanner(Runtime& runtime, MapEditor& editor, PoolId pool_id, const NodeList& eligible_nodes)
-      : runtime_(runtime), editor_(editor), pool_id_(pool_id), eligible_nodes_(eligible_nodes) {
-    const auto node_count = static_cast<double>(eligible_nodes.size());
-    active_group_count_ =
-        std::ranges::count(editor.map().groups(pool_id), false, &ReplicaGroup::is_retired);
-    double total_quota = 0;
-    for (const pb::NodeInfo* node : eligible_nodes) total_quota += GetWeight(*node);
-    const double total_target =
-        kGroupsPerNode[ToInteger(pool_id)] * std::min(node_count, kFullDensityNodeCount);
-    for (const pb::NodeInfo* node : eligible_nodes) {
-      loads_[NodeId{node->node_id()}].target =
-          std::max(kMinGroupsPerNode, total_target * GetWeight(*node) / total_quota);
-    }
-  }
+      : runtime_(runtime),
+        editor_(editor),
+        pool_id_(pool_id),
+        eligible_nodes_(eligible_nodes),
+        loads_(ComputeGroupTargets(pool_id, eligible_nodes)),
+        active_group_count_(
+            std::ranges::count(editor.map().groups(pool_id), false, &ReplicaGroup::is_retired)) {}
 
   void CountGroupsAndRetireDuplicates() {
     for (const ReplicaGroup& group : editor_.map().groups(pool_id_)) {
@@ -73,6 +63,25 @@ class PoolPlanner {
     }
   }
 
+  // A retired group that serves instead of a new one keeps the map from growing.
+  void ReactivateGroups() {
+    const auto needs_group = [&](NodeId node_id) {
+      return usable_group_count_ < kMinUsableGroupCount || GetLoadRatio(node_id) < 1;
+    };
+    for (ReplicaGroup group : editor_.map().groups(pool_id_)) {
+      if (!group.is_retired || !group.AreAllMembersTrusted() || !AreEligible(group.node_ids) ||
+          std::ranges::none_of(group.node_ids, needs_group) ||
+          member_sets_.contains(SortMembers(group.node_ids))) {
+        continue;
+      }
+      runtime_.ReachTracePoint("map.group_reactivated");
+      group.is_retired = false;
+      editor_.PutGroup(group);
+      CountGroup(group.node_ids);
+      ++active_group_count_;
+    }
+  }
+
   void CreateGroups() {
     NodeList open_nodes = eligible_nodes_;
     // Each round adds at most one group per node, which spreads the partners evenly.
@@ -101,18 +110,12 @@ class PoolPlanner {
   }
 
  private:
-  struct NodeLoad {
-    double target = 0;
-    int group_count = 0;
-  };
+  double GetLoadRatio(NodeId node_id) const { return loads_.at(node_id).GetRatio(); }
 
-  static double GetWeight(const pb::NodeInfo& node) {
-    return static_cast<double>(node.quota_bytes()) + 1;
-  }
-
-  double GetLoadRatio(NodeId node_id) const {
-    const NodeLoad& load = loads_.at(node_id);
-    return load.group_count / load.target;
+  // The limit yields if few groups are usable, as after nodes were added to a full cluster.
+  bool MayAddGroup() const {
+    return editor_.map().groups(pool_id_).size() < GetGroupLimit(editor_.map(), pool_id_) ||
+           usable_group_count_ < (eligible_nodes_.size() - 1) / 2;
   }
 
   bool AreEligible(const GroupMembers& node_ids) const {
@@ -122,9 +125,9 @@ class PoolPlanner {
   // Only its device class makes a node ineligible that is in and writable.
   bool HasOtherDeviceClass(const ReplicaGroup& group) const {
     return std::ranges::any_of(group.node_ids, [&](NodeId node_id) {
+      if (loads_.contains(node_id)) return false;
       const pb::NodeInfo& node = *editor_.map().FindNode(node_id);
-      return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, pool_id_) &&
-             !loads_.contains(node_id);
+      return node.membership() == pb::NodeInfo::IN && IsNodeWritable(node, pool_id_);
     });
   }
 
@@ -154,6 +157,7 @@ class PoolPlanner {
   }
 
   bool CreateGroupWith(const pb::NodeInfo& first, const NodeList& candidates) {
+    if (!MayAddGroup()) return false;
     const size_t pair_count = candidates.size() * candidates.size();
     size_t pair_index = runtime_.GetRandom(pair_count);
     for (size_t attempt = 0; attempt < std::min(pair_count, kMaxPairAttemptCount); ++attempt) {
@@ -177,11 +181,11 @@ class PoolPlanner {
   MapEditor& editor_;
   PoolId pool_id_;
   const NodeList& eligible_nodes_;
-  absl::flat_hash_map<NodeId, NodeLoad> loads_;    // Of eligible nodes.
+  absl::flat_hash_map<NodeId, GroupLoad> loads_;   // Of eligible nodes.
   absl::flat_hash_set<GroupMembers> member_sets_;  // Of active groups, each sorted.
   size_t usable_group_count_ = 0;                  // Active groups of eligible nodes only.
   GroupMembers usable_members_{};                  // Of one of those groups.
-  size_t active_group_count_ = 0;
+  size_t active_group_count_;
 };
 
 }  // namespace
@@ -191,6 +195,7 @@ void CreateAndRetireGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
   PoolPlanner planner(runtime, editor, pool_id, eligible_nodes);
   planner.CountGroupsAndRetireDuplicates();
   planner.RetireExcessGroups();
+  planner.ReactivateGroups();
   planner.CreateGroups();
   planner.CreateDuplicateGroups();
 }

@@ -7,9 +7,6 @@
 namespace epochfs {
 namespace {
 
-// The groups of one pool that a node copies at once.
-constexpr int kMaxIncomingGroupCount = 4;
-
 const Counter kRepairCount("epochfs_map_member_replacements_total",
                            "Group members replaced for repair or draining.");
 
@@ -18,6 +15,9 @@ class PoolRepairer {
  public:
   PoolRepairer(Runtime& runtime, MapEditor& editor, PoolId pool_id, const NodeList& eligible_nodes)
       : runtime_(runtime), editor_(editor), map_(editor.map()), eligible_nodes_(eligible_nodes) {
+    for (const auto& [node_id, node] : map_.nodes()) {
+      if (node.membership() == pb::NodeInfo::IN) domains_[node_id] = node.failure_domain();
+    }
     for (const ReplicaGroup& group : map_.groups(pool_id)) {
       for (size_t index = 0; index < kReplicaCount; ++index) {
         NodeLoad& load = loads_[group.node_ids[index]];
@@ -25,6 +25,17 @@ class PoolRepairer {
         if (group.member_states[index] == MemberState::kIncomplete) ++load.incoming_count;
       }
     }
+  }
+
+  // A quick test that no member needs a repair: all are trusted, in, and in different domains.
+  bool IsSettled(const ReplicaGroup& group) const {
+    std::array<std::string_view, kReplicaCount> domains;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const auto entry = domains_.find(group.node_ids[index]);
+      if (entry == domains_.end() || std::ranges::count(domains, entry->second) > 0) return false;
+      domains[index] = entry->second;
+    }
+    return group.AreAllMembersTrusted();
   }
 
   // `group` refers into the map, so it shows each edit.
@@ -57,8 +68,12 @@ class PoolRepairer {
   bool ShouldReinstateFormerMember(const ReplicaGroup& group, size_t index) const {
     const pb::NodeInfo* former = map_.FindNode(group.former_node_ids[index]);
     if (former == nullptr || !former->is_up()) return false;
-    // The only intact copy returns whatever its failure domain is. A later repair corrects that.
-    if (!map_.IsGroupRecoverable(group)) return true;
+    // The only intact or the only available copy returns whatever its failure domain is. A later
+    // repair corrects that.
+    if (!map_.IsGroupRecoverable(group) ||
+        (group.former_trust_flags[index] && map_.CountAvailableReplicas(group) == 0)) {
+      return true;
+    }
     if (group.member_states[index] != MemberState::kIncomplete ||
         !CanReplaceMember(map_, group, index, *former))
       return false;
@@ -102,6 +117,7 @@ class PoolRepairer {
   const ClusterMap& map_;
   const NodeList& eligible_nodes_;
   absl::flat_hash_map<NodeId, NodeLoad> loads_;
+  absl::flat_hash_map<NodeId, std::string_view> domains_;  // Of the nodes that are in.
 };
 
 }  // namespace
@@ -110,6 +126,7 @@ void RepairGroups(Runtime& runtime, MapEditor& editor, PoolId pool_id,
                   const NodeList& eligible_nodes) {
   PoolRepairer repairer(runtime, editor, pool_id, eligible_nodes);
   for (const ReplicaGroup& group : editor.map().groups(pool_id)) {
+    if (repairer.IsSettled(group)) continue;
     for (size_t index = 0; index < kReplicaCount; ++index) repairer.RepairMember(group, index);
   }
 }

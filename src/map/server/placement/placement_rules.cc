@@ -68,18 +68,38 @@ bool AreAllMembersLost(const ClusterMap& map, const ReplicaGroup& group) {
 }
 
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id) {
-  // No segment is registered while a group has a former member, so that member's copy is complete.
-  const bool is_former_member = group.former_node_ids[index] == node_id;
-  if (is_former_member) group.former_node_ids[index] = NodeId{};
-  if (group.HasIntactMember(group.node_ids[index]) &&
-      !editor.map().FindNode(group.node_ids[index])->is_lost()) {
-    group.former_node_ids[index] = group.node_ids[index];
+  const ClusterMap& map = editor.map();
+  NodeId& former_id = group.former_node_ids[index];
+  bool& is_former_trusted = group.former_trust_flags[index];
+  const bool is_reinstated = former_id == node_id;
+  const bool is_trusted = is_reinstated && is_former_trusted;
+  if (is_reinstated) {
+    former_id = NodeId{};
+    is_former_trusted = false;
+  }
+  const NodeId replaced_id = group.node_ids[index];
+  // An index has one former member, and an available one is worth more than a failed successor.
+  const bool keeps_former_member = is_former_trusted && map.FindNode(former_id)->is_up() &&
+                                   !map.IsReplicaAvailable(group, index);
+  if (group.HasIntactMember(replaced_id) && !map.FindNode(replaced_id)->is_lost() &&
+      !keeps_former_member) {
+    former_id = replaced_id;
+    // A leader of release 0.2.0 would not clear the flag at the node's next start.
+    is_former_trusted =
+        group.HasTrustedMember(replaced_id) && map.feature_level() >= FeatureLevel::kLevel2;
   }
   group.node_ids[index] = node_id;
-  group.member_states[index] =
-      is_former_member ? MemberState::kRestarted : MemberState::kIncomplete;
+  group.member_states[index] = is_reinstated ? MemberState::kRestarted : MemberState::kIncomplete;
+  if (is_trusted) TrustMember(group, index);
   group.version = editor.next_epoch();
   editor.PutGroup(group);
+}
+
+void TrustMember(ReplicaGroup& group, size_t index) {
+  group.member_states[index] = MemberState::kTrusted;
+  if (!group.AreAllMembersTrusted()) return;
+  group.former_node_ids = {};
+  group.former_trust_flags = {};
 }
 
 }  // namespace epochfs

@@ -8,6 +8,9 @@ namespace epochfs {
 
 using NodeList = std::vector<const pb::NodeInfo*>;
 
+// The groups of one pool that a node copies at once.
+inline constexpr int kMaxIncomingGroupCount = 4;
+
 // Counts the failure domains of the nodes that satisfy `predicate`.
 size_t CountFailureDomains(const ClusterMap& map,
                            absl::FunctionRef<bool(const pb::NodeInfo&)> predicate);
@@ -36,7 +39,11 @@ NodeList ListAwaitedNodes(const ClusterMap& map, const ReplicaGroup& group);
 // True if every member of the group has been declared lost.
 bool AreAllMembersLost(const ClusterMap& map, const ReplicaGroup& group);
 
-// Makes `node_id` an untrusted member at `index`. The replaced member keeps its data.
+// Makes `node_id` the member at `index`. It is untrusted, unless it is a trusted former member. The
+// replaced member keeps its data.
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id);
+
+// Marks the member at `index` as trusted. Once all are, the group has no former members.
+void TrustMember(ReplicaGroup& group, size_t index);
 
 }  // namespace epochfs

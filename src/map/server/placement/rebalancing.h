@@ -6,9 +6,14 @@
 
 namespace epochfs {
 
-// Pairs the most utilized nodes with the least utilized, and moves one data group within each
-// pair whose utilization differs by more than a fifth of the quota. Does nothing while any data
-// group lacks a replica, so repair has priority and one round of moves ends before the next starts.
-void RebalanceData(Runtime& runtime, MapEditor& editor, const UsageTracker& usage);
+// Starts one round of moves in each pool in which no group lacks a replica. So repair has priority,
+// and a round ends before the next starts.
+//
+// By bytes: pairs the most utilized nodes with the least utilized, and moves one data group within
+// each pair whose utilization differs by more than a fifth of the quota.
+// By count: in a pool at its GetGroupLimit, moves groups to the nodes that have too few.
+//
+// No move makes its destination more utilized than its source, so neither kind undoes the other.
+void RebalanceGroups(Runtime& runtime, MapEditor& editor, const UsageTracker& usage);
 
 }  // namespace epochfs
