@@ -1,4 +1,4 @@
-# A dead node beside full ones stalls the feed archiver (open)
+# A dead node beside full ones stalls the feed archiver
 
 **Found by** an independent test of the fixes for full nodes, by a model, in 4 of 4 clusters.
 
@@ -8,4 +8,8 @@
 **Cause, from metrics and reading.** The archiver's stream resends to the dead node's group, because every other group has a node that refused.
 The attempt never ends, so the archive does not count as refused.
 
-No fix was tried. The expected failure is the long scenario in `test_known_issues_archiver.py`.
+**Fix.** A writer abandons a stalled segment with a node that is down once any node has refused the write, or the map shows its pool as full. Its
+request for the next segment then decides between waiting and `kNoSpace`, as it does without a dead node. A segment that is only slow is kept,
+because abandoning it would duplicate its records on nodes that are short of space.
+
+**Tests.** `FullNodesWriterTest`, and the long scenario in `test_feed_backlog_beside_dead_nodes.py`, in which 0.2.0 left 4 calls pending after 25 s.

@@ -9,9 +9,9 @@
 **Fix.** For the data pool, a node with space counts until it is out or lost. The metadata pool is unchanged: its flag protects the
 journal's reserve on the full nodes, which do receive its writes in such an outage.
 
-**Test.** `UsageAfterOutageTest.SpaceOfADownNodeCountsUntilItIsOut` fails without the fix.
+**Test.** `UsageAfterOutageTest.SpaceOfADownNodeCountsForTheTimeOfARestart` fails without the fix.
 
-**Cost.** If that node stays down, writes wait for the repair delay before they fail.
+**Cost.** If that node stays down, writes waited for the repair delay before they failed. That wait is now [limited](bounded-wait-for-space.md).
 
 ## The writer had its own rule
 

@@ -16,7 +16,7 @@ returned or space was freed.
 Fix: a write above 2 MiB is committed at its shard before it returns, so no recovery copies it. That costs one journal commit for
 each such write, which also waits for a failover of the shard. Test: `test_recovery_on_full_nodes.py`.
 
-Still open: the last writes of many files can exceed the reserve together, and so can a large write whose writer dies between its
+Appends [stay in place](appends-kept-in-place.md) if there is no space. Still open for overwrites: the last writes of many files can exceed the reserve together, and so can a large write whose writer dies between its
 last record and its commit. Committing such a write in place is unsafe. The absent member may lack it, and the loss of the two others
 would then destroy the acknowledged bytes that it replaced. Dropping it is unsafe too, since it may have been acknowledged. A higher
 space class would take the reserve of checkpoints.

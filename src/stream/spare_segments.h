@@ -51,6 +51,7 @@ class SpareSegments {
   // A node that refused a record for lack of space makes its segments unusable until the stream
   // makes progress again.
   void AddFullNode(NodeId node_id) { full_nodes_.push_back(node_id); }
+  bool has_full_nodes() const { return !full_nodes_.empty(); }
   void ClearFullNodes() {
     full_nodes_.clear();
     required_status_ = {};

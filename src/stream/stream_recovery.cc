@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "map/cluster_map.h"
 #include "runtime/backoff.h"
 #include "stream/storage_methods.h"
 #include "stream/stream_writer.h"
@@ -96,6 +97,17 @@ Task<Result<std::vector<StoredPart>>> ListParts(StorageClient& storage, NodeId n
   co_return parts;
 }
 
+// A leader of release 0.2.0 does not make a full node catch up on its return.
+bool WillAbsentMemberCatchUp(const ClusterMap& map, const GroupMembers& members,
+                             const FenceResult& fence) {
+  return map.feature_level() >= FeatureLevel::kLevel2 && fence.nodes.size() == kReplicaCount - 1 &&
+         std::ranges::any_of(members, [&](NodeId node_id) {
+           const pb::NodeInfo* node = map.FindNode(node_id);
+           return std::ranges::count(fence.nodes, node_id) == 0 && node != nullptr &&
+                  !node->is_up() && node->is_full();
+         });
+}
+
 // Fences at least one trusted replica, and returns the records that every fenced replica has.
 Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
                                                       const pb::SegmentGrant& segment) {
@@ -104,7 +116,8 @@ Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
   if (group == nullptr) co_return std::vector<StoredPart>{};
   const pb::QuerySegmentRequest query =
       MakeFenceQuery(storage, SegmentId{segment.segment_id()}, *group);
-  const FenceResult fence = co_await FenceReplicas(storage, query, group->node_ids);
+  const GroupMembers members = group->node_ids;
+  const FenceResult fence = co_await FenceReplicas(storage, query, members);
   Result<std::vector<StoredPart>> parts = MakeError(
       ErrorCode::kUntrusted, "no trusted replica of group_id={} answered", segment.group_id());
   for (const NodeId node_id : fence.nodes) {
@@ -112,6 +125,7 @@ Task<Result<std::vector<StoredPart>>> TryFenceSegment(StorageClient& storage,
     if (!parts) continue;
     for (StoredPart& part : *parts) {
       part.has_all_replicas = fence.nodes.size() == kReplicaCount;
+      part.will_have_all_replicas = WillAbsentMemberCatchUp(storage.map(), members, fence);
     }
     break;
   }
@@ -151,25 +165,37 @@ Result<uint64_t> ValidateAcknowledgedSequence(const RecoveryRequest& request,
   return request.committed_sequence;
 }
 
-// Returns the extents that may have fewer than three replicas. Every trusted replica reports the
-// copy that made a write acknowledged, so a part without another copy is that one.
-std::vector<pb::Extent*> ListTailExtents(std::vector<std::vector<StoredPart>>& parts_by_write,
-                                         uint64_t acknowledged_sequence) {
-  std::vector<pb::Extent*> extents;
+// The extents that may have fewer than three replicas.
+struct Tail {
+  std::vector<pb::Extent*> required_copies;
+  std::vector<pb::Extent*> optional_copies;  // They may stay in place if there is no space.
+};
+
+// Every trusted replica reports the copy that made a write acknowledged, so a part without another
+// copy is that one.
+Tail FindTail(std::vector<std::vector<StoredPart>>& parts_by_write, uint64_t acknowledged_sequence,
+              std::optional<uint64_t> file_size) {
+  Tail tail;
+  uint64_t end_offset = file_size.value_or(UINT64_MAX);
   for (std::vector<StoredPart>& parts : parts_by_write) {
     for (StoredPart& part : parts) {
-      if (!part.has_all_replicas &&
-          (part.has_other_copy || part.header.sequence() > acknowledged_sequence)) {
-        extents.push_back(&part.extent);
+      const bool is_append = part.extent.offset() >= end_offset;
+      end_offset = std::max(end_offset, part.extent.offset() + part.extent.length());
+      if (part.has_all_replicas ||
+          (!part.has_other_copy && part.header.sequence() <= acknowledged_sequence)) {
+        continue;
       }
+      const bool is_optional = is_append && part.will_have_all_replicas && !part.has_other_copy;
+      (is_optional ? tail.optional_copies : tail.required_copies).push_back(&part.extent);
     }
   }
-  return extents;
+  return tail;
 }
 
 // Copies each of `extents`, which are single records, and makes it refer to its copy.
 Task<Status> RewriteExtents(StorageClient& storage, SegmentAllocator& allocator,
                             const std::vector<pb::Extent*>& extents, pb::SpaceClass space_class) {
+  if (extents.empty()) co_return Status{};
   StreamWriter writer(storage, allocator, kTailCopyStreamId, {}, {.spare_count = 0});
   Semaphore buffer_bytes(8 * kMiB);
   const auto rewrite_extent = [&](pb::Extent* extent) -> Task<Status> {
@@ -232,11 +258,15 @@ Task<Result<std::vector<StreamWrite>>> RecoverStream(StorageClient& storage,
   if (rewrite_allocator != nullptr) {
     CO_ASSIGN_OR_RETURN(const uint64_t acknowledged_sequence,
                         ValidateAcknowledgedSequence(request, assembler));
-    const std::vector<pb::Extent*> tail_extents =
-        ListTailExtents(parts_by_write, acknowledged_sequence);
-    if (!tail_extents.empty()) {
-      CO_RETURN_IF_ERROR(co_await RewriteExtents(storage, *rewrite_allocator, tail_extents,
-                                                 request.tail_space_class));
+    const Tail tail = FindTail(parts_by_write, acknowledged_sequence, request.file_size);
+    CO_RETURN_IF_ERROR(co_await RewriteExtents(storage, *rewrite_allocator, tail.required_copies,
+                                               request.tail_space_class));
+    const Status status = co_await RewriteExtents(storage, *rewrite_allocator, tail.optional_copies,
+                                                  request.tail_space_class);
+    if (HasErrorCode(status, ErrorCode::kNoSpace)) {
+      storage.runtime().ReachTracePoint("stream.tail_kept_in_place");
+    } else {
+      CO_RETURN_IF_ERROR(status);
     }
   }
   kRecoveryCount.Increment();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "proto/storage.pb.h"
@@ -22,6 +23,8 @@ struct RecoveryRequest {
   // An operator has accepted a loss. The result then omits the acknowledged writes that are lost.
   bool should_skip_lost_writes = false;
   pb::SpaceClass tail_space_class = pb::SPACE_CLASS_REPAIR;  // For the copy of the tail.
+  // The committed size of a file. If it is set, the appends in the tail may stay where they are.
+  std::optional<uint64_t> file_size;
 };
 
 // Fences a dead writer's segments and returns the longest gap-free run of complete writes after
@@ -32,6 +35,11 @@ struct RecoveryRequest {
 // granted to this instance. The authority must protect those from collection until the commit, and
 // must not list them in `segments` of a later attempt. If the caller discards the data, it passes
 // nullptr, and nothing is copied.
+//
+// One exception applies if there is no space for that copy. A part of an append stays in place if
+// it has no other copy, two replicas have it, and the third is down and full, which makes it catch
+// up on its return. If the append was acknowledged, that node has it already. Otherwise the loss of
+// the two replicas destroys no acknowledged byte, because an append replaces none.
 //
 // Two runs may return different results: commit one by compare-and-swap before anyone sees it.
 // After an error, nothing has changed and the caller may retry.

@@ -395,10 +395,18 @@ class StreamWriter::Impl {
     if (!ActivateStandby(standby) && spare != nullptr) OpenSpare(spares_.TakeSpare(*spare));
   }
 
+  // Returns whether a lack of space may be why a stalled segment has no alternative.
+  bool MayLackSpace(const pb::SegmentGrant& grant, SegmentHealth health) const {
+    if (spares_.is_pool_full()) return true;
+    return health == SegmentHealth::kDown &&
+           (spares_.has_full_nodes() ||
+            storage_.map().pool(GetPool(GroupId{grant.group_id()})).is_full());
+  }
+
   // Abandons `segment` if it can never accept its records, or if it is stalled and a healthy spare
-  // exists. A stalled segment without an alternative is kept and retried, except in a full pool:
-  // there the repair of its group needs space, and the pending write would block the deletion of
-  // its file.
+  // exists. A stalled segment without an alternative is kept and retried, unless space is short:
+  // the repair of its group needs space too, and the pending write would block the deletion of its
+  // file. The request for the next segment then decides between waiting and kNoSpace.
   Status HandleStall(OpenSegment& segment) {
     SegmentAppender& appender = segment.appender;
     const Status& status = appender.status();
@@ -419,7 +427,8 @@ class StreamWriter::Impl {
     const bool is_unusable =
         health == SegmentHealth::kUnusable || (!status && !IsTransientError(status.error().code));
     const bool is_only_slow = status && health < SegmentHealth::kDown;
-    const bool should_fail = spares_.is_pool_full() && !options_.should_wait_for_space;
+    const bool should_fail =
+        !options_.should_wait_for_space && MayLackSpace(appender.grant(), health);
     if (!is_unusable && !should_fail && !spares_.HasHealthySpare()) {
       spares_.RequestReplacement();
       if (!status && now >= appender.resend_time()) appender.Resend();

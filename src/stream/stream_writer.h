@@ -29,7 +29,7 @@ struct SentLength {
 //
 // A write is acknowledged once all three replicas have synced each of its parts and every earlier
 // write is acknowledged. The writer resends to another group if a replica is slow, down, full or at
-// another group version, and otherwise retries without a time limit unless the pool is full.
+// another group version, and otherwise retries without a time limit unless space is short.
 // A write fails with kIo if, before its acknowledgement, the map shows a loss of a synced part.
 //
 // The first error (kNoSpace, kBlocklisted, or another permanent error of storage or the allocator)

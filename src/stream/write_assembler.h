@@ -15,6 +15,8 @@ struct StoredPart {
   pb::RecordHeader header;
   pb::Extent extent;
   bool has_all_replicas = false;
+  // Two replicas have it, and the third will copy it on its return, because it is down and full.
+  bool will_have_all_replicas = false;
   bool has_other_copy = false;  // In another segment. The writer may have counted either one.
 };
 

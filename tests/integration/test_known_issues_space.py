@@ -26,11 +26,11 @@ def test_large_io_uring_write_applies_completely_or_not_at_all(unstarted_cluster
     assert path.stat().st_size in (0, 64 * MIB)
 
 
-@pytest.mark.xfail(reason="recovery needs space for a copy of each last write", strict=False)
-def test_many_files_of_a_dead_writer_are_readable_with_full_nodes_and_one_down(
+@pytest.mark.xfail(reason="recovery needs space for a copy of each overwrite", strict=False)
+def test_overwritten_files_of_a_dead_writer_are_readable_with_full_nodes_and_one_down(
     unstarted_cluster: Cluster,
 ) -> None:
-    check_files_of_dead_writer(unstarted_cluster, file_count=20, size=2 * MIB)
+    check_files_of_dead_writer(unstarted_cluster, file_count=20, size=2 * MIB, initial_size=2 * MIB)
 
 
 @pytest.mark.xfail(reason="an open file is compacted only on a full pool", strict=True)

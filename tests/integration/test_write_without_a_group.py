@@ -1,19 +1,23 @@
-"""A write waits while no data group is writable. See journal/read-behind-a-waiting-write.md."""
+"""A write waits for a limited time while no data group is writable."""
 
+import errno
 import os
 import re
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from typing import Any
 
 import pytest
 
-from checker.faults import has_problem
+from checker.faults import has_problem, interrupt_nodes
 from epochfs import Client
 from harness import Cluster, wait_until
 from test_space_reclamation import MIB, read_file, try_write_file
+
+MAX_STALL_S = 15  # UsageAfterOutageTest checks it in virtual time.
 
 
 def start_with_one_small_node(cluster: Cluster) -> None:
@@ -49,8 +53,8 @@ def block_writes(cluster: Cluster) -> Iterator[None]:
         filler.result()
 
 
-@pytest.mark.xfail(reason="a stream closes after its writes", raises=AssertionError, strict=False)
-def test_file_is_readable_while_its_append_waits(unstarted_cluster: Cluster) -> None:
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_write_and_read_end_during_the_outage(unstarted_cluster: Cluster, fault: str) -> None:
     cluster = unstarted_cluster
     start_with_one_small_node(cluster)
     with (
@@ -58,11 +62,22 @@ def test_file_is_readable_while_its_append_waits(unstarted_cluster: Cluster) -> 
         open(cluster.mount() / "file", "ab", buffering=0) as file,
         ThreadPoolExecutor(2) as executor,
     ):
-        with block_writes(cluster):
-            executor.submit(file.write, bytes(MIB))
+        file.write(b"acknowledged")
+        while not has_problem(cluster, "node_full"):
+            assert try_write_file(reader, f"/{os.urandom(8).hex()}", bytes(MIB))
+        with interrupt_nodes(cluster, fault, ["storage-1"]):
+            write = executor.submit(file.write, bytes(8 * MIB))
             time.sleep(1)  # An earlier read would not have to revoke a stream with a write.
-            finished_reads, _ = wait([executor.submit(read_file, reader, "/file")], timeout=5)
-    assert finished_reads
+            read = executor.submit(read_file, reader, "/file")
+            calls: list[Future[Any]] = [write, read]
+            pending_calls = wait(calls, timeout=2 * MAX_STALL_S).not_done
+            problems = cluster.get_status()["problems"]
+        assert not pending_calls
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            write.result()
+        assert read.result() == read_file(reader, "/file") == b"acknowledged"
+        assert any(p["code"] == "pool_full" and "storage-1" in p["message"] for p in problems)
+        wait_until(lambda: try_write_file(reader, "/new", b"x"), "the pool has space again")
 
 
 def test_waiting_write_fails_once_the_pool_is_full(unstarted_cluster: Cluster) -> None:

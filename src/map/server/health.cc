@@ -227,13 +227,29 @@ void CheckFailureDomains(const ClusterMap& map, ProblemList& problems) {
       "wait with `epochfs status --wait`: they move while three failure domains have space");
 }
 
+// Returns the nodes of the pool whose return may give it space.
+std::vector<std::string_view> ListDownNodes(const ClusterMap& map, PoolId pool_id) {
+  std::vector<std::string_view> names;
+  for (const pb::NodeInfo* node : map.ListPoolNodes(pool_id)) {
+    if (!node->is_up() && !node->is_lost() && node->membership() != pb::NodeInfo::DRAINING)
+      names.push_back(node->name());
+  }
+  return names;
+}
+
 void CheckPools(const ClusterMap& map, const UsageTracker& usage, ProblemList& problems) {
   for (const PoolId pool_id : kAllPools) {
     const pb::PoolInfo& pool = map.pool(pool_id);
     const std::string_view name = GetPoolName(pool_id);
     const uint64_t used_bytes = usage.GetPoolBytes(pool_id);
     const bool is_near_quota = IsNearlyFull(used_bytes, pool.quota_bytes());
-    if (pool.is_full() || is_near_quota) {
+    if (const auto down_names = ListDownNodes(map, pool_id);
+        pool.is_full() && !is_near_quota && !down_names.empty()) {
+      problems.AddWarning(pb::HealthProblem::POOL_FULL,
+                          fmt::format("pool {} is full at {}, without the nodes that are down: {}",
+                                      name, FormatSize(used_bytes), fmt::join(down_names, ", ")),
+                          fmt::format("start them, delete files, or {}", kAddStorageAdvice));
+    } else if (pool.is_full() || is_near_quota) {
       problems.AddWarning(
           pool.is_full() ? pb::HealthProblem::POOL_FULL : pb::HealthProblem::POOL_NEARLY_FULL,
           fmt::format("pool {} is {}full at {}", name, pool.is_full() ? "" : "nearly ",

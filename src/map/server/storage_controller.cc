@@ -1,5 +1,7 @@
 #include "map/server/storage_controller.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "map/server/placement/group_creation.h"
 #include "map/server/placement/group_repair.h"
@@ -14,6 +16,11 @@ constexpr Duration kRebalancingDelay = 10s;
 // Every client receives each changed node, so these bound the traffic of progress marks.
 constexpr Duration kProgressMarkInterval = 30s;
 constexpr size_t kMaxProgressMarkCount = 32;
+// How long writes that have no other space wait for a node that is down. It covers a restart, and
+// keeps the stall below 15 s together with the heartbeat timeout.
+constexpr Duration kSpaceWaitTimeout = 8s;
+// The same for a node that still sends heartbeats. Its fault took up to 10 s to detect.
+constexpr Duration kFaultyNodeSpaceWaitTimeout = 2s;
 
 }  // namespace
 
@@ -23,12 +30,17 @@ void StorageController::HandleReport(NodeId node_id, const pb::StorageReport& re
       usage_.GetReport(node_id).is_namespace_full() != report.is_namespace_full();
   usage_.RecordReport(node_id, report);
   ApplyStorageReport(editor_, node_id, report);
+  if (const auto entry = space_deadlines_.find(node_id); entry != space_deadlines_.end()) {
+    entry->second =
+        std::min(entry->second, detector_.observed_time() + kFaultyNodeSpaceWaitTimeout);
+  }
   for (const auto& group : report.empty_groups()) RemoveGroupIfEmpty(GroupId{group.group_id()});
   if (has_flag_changed || usage_.IsFullFlagMissing(editor_.map())) usage_.UpdateFullFlags(editor_);
 }
 
 void StorageController::Reconcile() {
   UpdateLiveness();
+  FlagAwaitedNodesAsFull();
   const Duration now = detector_.observed_time();
   const bool have_pool_nodes_changed = usage_.UpdateSsdSpaceFlag(editor_);
   if (have_pool_nodes_changed || placed_edit_count_ != editor_.topology_edit_count()) {
@@ -77,6 +89,31 @@ void StorageController::UpdateLiveness() {
       LOG(kWarning, "repairing the groups of storage node {} on other nodes", node.name());
       editor_.EditNode(node_id).set_membership(pb::NodeInfo::OUT);
     }
+  }
+}
+
+void StorageController::FlagAwaitedNodesAsFull() {
+  const ClusterMap& map = editor_.map();
+  const auto is_awaited = [](const pb::NodeInfo& node) { return !node.is_up() && !node.is_full(); };
+  absl::erase_if(space_deadlines_, [&](const auto& entry) {
+    const pb::NodeInfo* node = map.FindNode(entry.first);
+    return node == nullptr || !is_awaited(*node);
+  });
+  if (std::ranges::none_of(std::views::values(map.nodes()), is_awaited) ||
+      !AreRunningNodesFull(map)) {
+    return;
+  }
+  const Duration now = detector_.observed_time();
+  // No write waits for a node whose return would not give the pool space.
+  const Duration timeout =
+      CountFailureDomains(map, HasFileDataSpace) >= kReplicaCount ? kSpaceWaitTimeout : 0s;
+  for (const auto& [node_id, node] : map.nodes()) {
+    if (!is_awaited(node) ||
+        now < space_deadlines_.try_emplace(node_id, now + timeout).first->second)
+      continue;
+    LOG(kWarning, "storage node {} counts as full until it is up, because the others lack space",
+        node.name());
+    editor_.EditNode(node_id).set_is_full(true);
   }
 }
 

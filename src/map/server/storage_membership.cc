@@ -45,6 +45,22 @@ void RevokeTrust(MapEditor& editor, NodeId node_id, MemberState disk_state) {
   RevokeFormerTrust(editor, node_id, /*is_disk_intact=*/disk_state == MemberState::kRestarted);
 }
 
+// While a full node is down, a recovery may keep an unacknowledged write that only the two other
+// members have (stream_recovery.h). If neither is available, the node stays trusted, and the new
+// version makes it compare its replica with theirs.
+void RequireDataCatchUp(MapEditor& editor, NodeId node_id) {
+  const ClusterMap& map = editor.map();
+  for (ReplicaGroup group : map.groups(PoolId::kData)) {
+    const std::optional<size_t> index = group.FindMemberIndex(node_id);
+    if (!index || !group.HasTrustedMember(node_id)) continue;
+    if (map.CountAvailableReplicas(group) > 1)
+      group.member_states[*index] = MemberState::kRestarted;
+    group.version = editor.next_epoch();
+    editor.PutGroup(group);
+  }
+  RevokeFormerTrust(editor, node_id, /*is_disk_intact=*/true);
+}
+
 // The node may have checked its disk against an outdated map.
 MemberState GetDiskState(const pb::StartStorageNodeRequest& request, const pb::NodeInfo& node) {
   if (request.boot_count() < node.boot_count()) return MemberState::kIncomplete;
@@ -199,7 +215,8 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
 }
 
 void ApplyStorageReport(MapEditor& editor, NodeId node_id, const pb::StorageReport& report) {
-  if (editor.map().FindNode(node_id)->is_full() != report.is_full()) {
+  const pb::NodeInfo& node = *editor.map().FindNode(node_id);
+  if (node.is_up() && node.is_full() != report.is_full()) {
     editor.EditNode(node_id).set_is_full(report.is_full());
   }
   for (const pb::GroupVersion& caught_up : report.caught_up_groups()) {
@@ -221,6 +238,7 @@ void SetNodeUp(MapEditor& editor, NodeId node_id, bool is_up) {
   if (!is_up) return;
   node.set_is_lost(false);
   if (node.membership() == pb::NodeInfo::OUT) node.set_membership(pb::NodeInfo::IN);
+  if (node.is_full()) RequireDataCatchUp(editor, node_id);
 }
 
 Status ChangeStorageNode(MapEditor& editor, NodeId node_id, pb::ChangeNodeRequest::Action action) {

@@ -12,6 +12,7 @@ Result<NodeId> StartStorageNode(MapEditor& editor, const pb::StartStorageNodeReq
                                 InstanceId instance_id);
 
 // Applies the full flag and the caught-up groups of a report from the node's current instance.
+// The flag does not change while the node is down.
 void ApplyStorageReport(MapEditor& editor, NodeId node_id, const pb::StorageReport& report);
 
 void SetNodeUp(MapEditor& editor, NodeId node_id, bool is_up);

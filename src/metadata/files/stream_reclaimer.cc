@@ -59,8 +59,12 @@ void RecordLostWrites(const std::optional<ExtentMap>& final_extents, SegmentId l
 
 Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_epoch) {
   pb::StoredStream stream;
+  uint64_t file_size = 0;
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
     ASSIGN_OR_RETURN(stream, StreamTable::LoadStream(transaction, stream_id));
+    ASSIGN_OR_RETURN(const pb::StoredInode inode,
+                     inodes_.Load(transaction, InodeId{stream.inode()}, LockMode::kNone));
+    file_size = inode.attributes().size();
     return {};
   }));
   pb::CommitStreamRequest commit;
@@ -70,7 +74,8 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
   // A write of a shared stream is acknowledged only by its commit.
   if (stream.capability() == pb::CAPABILITY_EXCLUSIVE_WRITE) {
     commit.set_is_last_close(true);  // UnclosedFiles reports a file that may have readers.
-    CO_RETURN_IF_ERROR(co_await RecoverWrites(stream, blocklist_epoch, commit, final_extents));
+    CO_RETURN_IF_ERROR(
+        co_await RecoverWrites(stream, file_size, blocklist_epoch, commit, final_extents));
   }
   shard_.runtime.ReachTracePoint("eviction.stream_recovered");
 
@@ -92,8 +97,8 @@ Task<Status> StreamReclaimer::ReclaimStream(StreamId stream_id, Epoch blocklist_
   });
 }
 
-Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoch blocklist_epoch,
-                                            pb::CommitStreamRequest& commit,
+Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, uint64_t file_size,
+                                            Epoch blocklist_epoch, pb::CommitStreamRequest& commit,
                                             std::optional<ExtentMap>& final_extents) {
   Semaphore::Permit permit = co_await recovery_permits_.Acquire();
   // A recovery that waits for an unavailable group must not delay the other files.
@@ -106,7 +111,8 @@ Task<Status> StreamReclaimer::RecoverWrites(const pb::StoredStream& stream, Epoc
                           .segments = {stream.segments().begin(), stream.segments().end()},
                           .committed_sequence = stream.committed_sequence(),
                           .blocklist_epoch = blocklist_epoch,
-                          .is_writer_trusted = false};
+                          .is_writer_trusted = false,
+                          .file_size = file_size};
   const bool may_have_lost_writes = StreamTable::MayHaveLostWrites(stream, shard_.map());
   request.should_skip_lost_writes = may_have_lost_writes;
   CO_ASSIGN_OR_RETURN(const std::vector<StreamWrite> writes,

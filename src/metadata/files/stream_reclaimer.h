@@ -24,8 +24,8 @@ class StreamReclaimer {
 
   // Adds the writes after the stream's last commit to `commit`. If the stream may have lost
   // writes, sets `final_extents` to the writes that follow them, or to nullopt if none is lost.
-  Task<Status> RecoverWrites(const pb::StoredStream& stream, Epoch blocklist_epoch,
-                             pb::CommitStreamRequest& commit,
+  Task<Status> RecoverWrites(const pb::StoredStream& stream, uint64_t file_size,
+                             Epoch blocklist_epoch, pb::CommitStreamRequest& commit,
                              std::optional<ExtentMap>& final_extents);
 
   const ShardContext& shard_;

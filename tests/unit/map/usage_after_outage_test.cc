@@ -58,14 +58,49 @@ TEST_F(UsageAfterOutageTest, SpaceIsAvailableWhileWritesWaitForDownNodes) {
   EXPECT_EQ(Call(kGetSpaceUsage).value().available_bytes(), kGiB);
 }
 
-TEST_F(UsageAfterOutageTest, SpaceOfADownNodeCountsUntilItIsOut) {
+TEST_F(UsageAfterOutageTest, SpaceOfADownNodeCountsForTheTimeOfARestart) {
   GetServer("s4").is_full = true;
   GetProcess("s1").Crash();
-  simulator.RunFor(10s);
-  ASSERT_FALSE(GetNode("s1").is_up());
-  EXPECT_FALSE(map().pool(PoolId::kData).is_full());
-  simulator.RunFor(MapServerOptions().repair_delay);
-  EXPECT_TRUE(map().pool(PoolId::kData).is_full());
+  ASSERT_TRUE(WaitForMap([&] { return !GetNode("s1").is_up(); }, 10s));
+  simulator.RunFor(7s);
+  GetProcess("s1").Restart();
+  simulator.RunFor(20s);
+  EXPECT_EQ(map().pool(PoolId::kData).last_full_epoch(), 0);
+}
+
+TEST_F(UsageAfterOutageTest, PoolIsFullWithin15SecondsOfAnOutageAndUntilItsEnd) {
+  const auto is_pool_full = [&] { return map().pool(PoolId::kData).is_full(); };
+  GetServer("s4").is_full = true;
+  GetProcess("s1").Pause();
+  ASSERT_TRUE(WaitForMap(is_pool_full, 15s));
+  ASSERT_OK_AND_ASSIGN(const auto status, Call(kGetClusterStatus));
+  EXPECT_TRUE(std::ranges::any_of(status.problems(), [](const pb::HealthProblem& problem) {
+    return problem.code() == pb::HealthProblem::POOL_FULL && problem.message().ends_with(": s1");
+  }));
+  service.leader()->Crash();
+  EXPECT_FALSE(WaitForMap([&] { return !is_pool_full(); }, 20s));
+  GetProcess("s1").Resume();
+  EXPECT_TRUE(WaitForMap([&] { return !is_pool_full(); }, 10s));
+}
+
+// Such a node keeps reporting that it has space.
+TEST_F(UsageAfterOutageTest, PoolIsFullWithin15SecondsOfADiskHang) {
+  const auto is_pool_full = [&] { return map().pool(PoolId::kData).is_full(); };
+  GetServer("s4").is_full = true;
+  SimulatedProcess& process = GetProcess("s1");
+  process.disk().SetHung(true);
+  process.Spawn([&]() -> Task<> {
+    std::ignore = co_await process.disk().monitor().MeasureOperation(
+        process, process.disk().ReplaceFile("/file", "x"));
+  });
+  ASSERT_TRUE(WaitForMap(is_pool_full, 15s));
+  EXPECT_FALSE(WaitForMap([&] { return !is_pool_full(); }, 20s));
+}
+
+TEST_F(UsageAfterOutageTest, DownNodeIsNotFlaggedWhileThreeOthersHaveSpace) {
+  GetProcess("s1").Crash();
+  simulator.RunFor(30s);
+  EXPECT_FALSE(GetNode("s1").is_full());
 }
 
 }  // namespace

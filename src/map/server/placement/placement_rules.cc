@@ -25,6 +25,17 @@ bool HasFileDataSpace(const pb::NodeInfo& node) {
   return node.membership() == pb::NodeInfo::IN && !node.is_lost() && !node.is_full();
 }
 
+bool AreRunningNodesFull(const ClusterMap& map) {
+  const auto is_running = [](const pb::NodeInfo& node) {
+    return node.is_up() && node.membership() == pb::NodeInfo::IN;
+  };
+  const auto has_space = [&](const pb::NodeInfo& node) {
+    return is_running(node) && !node.is_full();
+  };
+  return CountFailureDomains(map, has_space) < kReplicaCount &&
+         CountFailureDomains(map, is_running) >= kReplicaCount;
+}
+
 bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map) {
   return !map.pool(PoolId::kData).is_full() &&
          map.ChooseWritableGroup(runtime, PoolId::kData) == nullptr;

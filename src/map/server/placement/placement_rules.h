@@ -18,8 +18,13 @@ size_t CountFailureDomains(const ClusterMap& map,
 // Returns the nodes that may receive a group of the pool: in, writable and of its device class.
 NodeList ListEligibleNodes(const ClusterMap& map, PoolId pool_id);
 
-// True if the node has space for file data. One that is down counts until it is out or lost.
+// True if the node has space for file data. One that is down counts until it is out, lost or
+// flagged as full.
 bool HasFileDataSpace(const pb::NodeInfo& node);
+
+// True if the nodes that are up and in span three failure domains, but those with space for file
+// data do not.
+bool AreRunningNodesFull(const ClusterMap& map);
 
 // True if the data pool has no writable group and is not full, so that writes wait.
 bool AreFileWritesBlocked(Runtime& runtime, const ClusterMap& map);

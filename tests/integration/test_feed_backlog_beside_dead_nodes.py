@@ -1,4 +1,4 @@
-"""An open bug of the feed archiver. See journal/archiver-beside-a-dead-node.md."""
+"""Changes fail instead of waiting if a feed backlog fills the nodes and some of them die."""
 
 import errno
 import itertools
@@ -17,7 +17,6 @@ ANSWER_TIMEOUT_S = 25
 
 
 @pytest.mark.long_scenario
-@pytest.mark.xfail(reason="the archiver resends to a dead node", raises=TimeoutError, strict=False)
 def test_truncation_is_refused_beside_a_backlog_and_dead_nodes(unstarted_cluster: Cluster) -> None:
     def rename_until_refused(index: int) -> None:
         with expect_errno(errno.ENOSPC):
