@@ -54,6 +54,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
       const fuse::KernelNode root,
       mount.directory_nodes.AcquireNode(options.root_inode, {}, /*is_private=*/true));
   mount.session.set_root(root);
+  mount.directory_mover.set_root(root.inode());
   CO_RETURN_IF_ERROR(mount.session.Mount(options.mount_point, fuse_options, operations));
   CO_RETURN_IF_ERROR(mount.page_dropper.RecordDevice());
   mount.kernel_sizes.refresher().SetMount(options.mount_point, mount.page_dropper.device());

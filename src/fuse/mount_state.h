@@ -11,10 +11,11 @@
 #include "fuse/cache/kernel_link_counts.h"
 #include "fuse/cache/kernel_sizes.h"
 #include "fuse/caller/caller.h"
+#include "fuse/caller/calling_thread.h"
+#include "fuse/caller/credential_cache.h"
 #include "fuse/caller/io_uring_tracker.h"
 #include "fuse/caller/split_reads.h"
 #include "fuse/caller/split_writes.h"
-#include "fuse/caller/thread_record.h"
 #include "fuse/names/create_barrier.h"
 #include "fuse/names/directory_gate.h"
 #include "fuse/names/directory_mover.h"
@@ -64,26 +65,27 @@ struct MountState {
   WorkerPool path_walkers{runtime, /*max_thread_count=*/16};
   KernelSession session{dispatcher, *this};
   BusyPollPolicy busy_poll_policy{runtime};
-  CredentialCache credential_cache;
-  SystemCallFiles system_call_files;
+  CallerContext callers{runtime, GetProcInspector(), WorkerReference(&path_readers),
+                        WorkerReference(&buffer_readers)};
+  CredentialCache credential_cache{callers.inspector};
   ReportedAttributes reported_attributes;
   KernelAcls kernel_acls{session};
   DirectoryNodes directory_nodes;
   FileNodes file_nodes;
   EntryInvalidator entry_invalidator{runtime, session};
-  ThreadTable threads;
-  RenameBarrier rename_barrier{runtime, session};
-  CreateBarrier create_barrier{*this};
+  RenameBarrier rename_barrier{callers, [this] { return session.HasQueuedRequests(); }};
+  CreateBarrier create_barrier{callers, rename_barrier};
   SplitReads split_reads;
-  SplitWrites split_writes;
+  SplitWrites split_writes{SplitWrites::ReadMaxRequestPageCount()};
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
   PageDropper page_dropper{runtime, session, mount_point};
   PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
   KernelCacheUpdater kernel_cache_updater{*this};
   KernelLinkCounts kernel_link_counts{*this};
-  DirectoryMover directory_mover{*this};
-  TimePoint next_refusal_warning_time;
+  DirectoryMover directory_mover{
+      runtime, client, directory_nodes,
+      std::bind_front(WalkPathOnWorker, WorkerReference(&path_walkers), std::cref(mount_point))};
   bool has_refused_caller = false;
 
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> directory_streams;

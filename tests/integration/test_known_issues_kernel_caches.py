@@ -5,13 +5,12 @@ import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster
-from harness.io_uring import IORING_OP_READ, run_io_uring
 from test_mount_open_files import read_with_sendfile, repeat_calls
 
 Directories = tuple[Path, Path]
@@ -49,19 +48,6 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
         run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
-
-
-@pytest.mark.xfail(
-    reason="Linux 7.3 sends the same request as for read", raises=AssertionError, strict=False
-)
-def test_io_uring_read_without_ptrace_access_advances_the_position(
-    paths_without_ptrace: Directories
-) -> None:
-    path, restricted_path = paths_without_ptrace
-    path.write_bytes(b"abcdef")
-    with open(os.open(restricted_path, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as file:
-        with suppress(OSError):
-            assert run_io_uring(IORING_OP_READ, 0, file.fileno(), bytearray(3), -1) == file.tell()
 
 
 @pytest.mark.xfail(

@@ -3,7 +3,6 @@
 import fcntl
 import os
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -24,22 +23,6 @@ def test_getcwd_follows_a_remote_move(
         context.chdir(second / "old")
         (first / "old").rename(first / "new")
         assert os.getcwd() == str(second / "new")
-
-
-@pytest.mark.xfail(reason="an O_PATH open sends no request", raises=AssertionError, strict=False)
-def test_path_descriptor_has_the_last_size_of_a_removed_file(
-    mounted_directories: Directories,
-) -> None:
-    first, second = mounted_directories
-    (first / "file").touch()
-    descriptor = os.open(second / "file", os.O_PATH)
-    try:
-        (first / "file").write_text("data")
-        (first / "file").unlink()
-        time.sleep(0.5)  # No call shows when the shard deletes the inode.
-        assert os.fstat(descriptor).st_size == 4
-    finally:
-        os.close(descriptor)
 
 
 @pytest.mark.xfail(reason="the kernel translates the id", raises=AssertionError, strict=True)

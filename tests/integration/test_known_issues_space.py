@@ -2,28 +2,13 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 
 import epochfs
 from harness import Cluster
-from harness.io_uring import IORING_OP_WRITE, run_io_uring
 from test_recovery_on_full_nodes import check_files_of_dead_writer
 from test_space_reclamation import CREATE_FLAGS, MIB, try_write_file
-
-
-@pytest.mark.xfail(
-    reason="the kernel splits the call, and returns a short count",
-    raises=AssertionError,
-    strict=False,
-)
-def test_large_io_uring_write_applies_completely_or_not_at_all(unstarted_cluster: Cluster) -> None:
-    unstarted_cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
-    path = unstarted_cluster.mount() / "file"
-    with path.open("wb", buffering=0) as file, suppress(OSError):
-        run_io_uring(IORING_OP_WRITE, 0, file.fileno(), bytearray(64 * MIB), 0)
-    assert path.stat().st_size in (0, 64 * MIB)
 
 
 @pytest.mark.xfail(reason="recovery needs space for a copy of each overwrite", strict=False)

@@ -79,8 +79,8 @@ def test_short_read_of_several_requests_repeats_nothing(
 ) -> None:
     content, buffer = bytearray(random.Random(1).randbytes(file_size)), bytearray(3 * MIB)
     with open_file(mounted_directories[0] / "file", open_flags) as file:
-        for opcode, data in ((IORING_OP_WRITE, content), (IORING_OP_READ, buffer)):
-            assert run_io_uring(opcode, submission_flags, file.fileno(), data, 0) == file_size
+        assert os.pwrite(file.fileno(), content, 0) == file_size
+        assert run_io_uring(IORING_OP_READ, submission_flags, file.fileno(), buffer, 0) == file_size
     assert buffer.startswith(content)
 
 
@@ -168,7 +168,7 @@ def test_calls_keep_and_show_the_appends_of_another_mount(
 
 
 @with_each_submission_mode
-@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["default", "direct"])
+@with_each_open_mode
 def test_read_without_ptrace_access_advances_the_position_or_fails(
     paths_without_ptrace: Paths, open_flags: int, submission_flags: int
 ) -> None:

@@ -1,5 +1,6 @@
 """A lookup leaves other names alone, and its result outlasts a concurrent removal."""
 
+import errno
 import os
 import random
 import stat
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from test_known_issues_kernel_caches import Directories, run_race
 
 
@@ -114,5 +116,28 @@ def test_removed_directory_has_no_xattrs(mounted_directories: Directories) -> No
         assert os.listxattr(descriptor) == []
         with pytest.raises(OSError, match="No data available"):
             os.getxattr(descriptor, "user.name")
+    finally:
+        os.close(descriptor)
+
+
+def test_path_descriptor_of_a_deleted_file_gives_estale_and_no_old_size(
+    mounted_directories: tuple[Path, Path],
+) -> None:
+    def is_stale() -> bool:
+        try:
+            assert os.fstat(descriptor).st_size == 4
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+            return True
+        return False
+
+    first, second = mounted_directories
+    (first / "file").touch()
+    descriptor = os.open(second / "file", os.O_PATH)
+    try:
+        (first / "file").write_text("data")
+        (first / "file").unlink()
+        time.sleep(0.5)  # An fstat before the deletion would tell the mount the last size.
+        wait_until(is_stale, "the shard deletes the inode")
     finally:
         os.close(descriptor)

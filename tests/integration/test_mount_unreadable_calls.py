@@ -12,7 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.io_uring import IORING_OP_WRITE, IOSQE_ASYNC, run_io_uring
+from harness import Mount
+from harness.io_uring import IORING_OP_WRITE, IOSQE_ASYNC, Ring, Submission, run_io_uring
 from harness.system_calls import (
     IOCB_CMD_PWRITE,
     RWF_NOAPPEND,
@@ -22,6 +23,7 @@ from harness.system_calls import (
     run_aio,
     write_with_aio,
 )
+from test_mount_delayed_threads import pause_mount
 
 Directories = tuple[Path, Path]
 
@@ -165,6 +167,22 @@ def test_rwf_noappend_at_a_former_end_does_not_append(
             assert error.value.errno in (errno.EINTR, errno.EOPNOTSUPP)
             assert write_byte(3, 0) == 1
     assert (first / "file").read_bytes() == b"abcdefX"
+
+
+def test_rwf_noappend_does_not_append_after_the_reuse_of_its_entry(
+    shared_mounts: tuple[Mount, Mount], mounted_directories: Directories
+) -> None:
+    first, second = mounted_directories
+    (first / "file").write_bytes(b"abc")
+    with open_descriptor(second / "file", os.O_APPEND) as file, Ring(entry_count=1) as ring:
+        with open(first / "file", "ab") as other:
+            other.write(b"def")
+        append = Submission(IORING_OP_WRITE, IOSQE_ASYNC, file, bytearray(b"X"), 3)
+        with pause_mount(shared_mounts[1]):
+            ring.submit([append._replace(write_flags=RWF_NOAPPEND)])
+            ring.prepare(append)
+        assert ring.wait_for_results()[0] in (-errno.EINTR, -errno.EOPNOTSUPP)
+    assert (first / "file").read_bytes() == b"abcdef"
 
 
 @with_and_without_direct_io

@@ -1,9 +1,7 @@
 #include "fuse/cache/change_reply.h"
 
-#include "base/text_file.h"
+#include "fuse/caller/call_buffers.h"
 #include "fuse/caller/caller.h"
-#include "fuse/caller/read_buffer.h"
-#include "fuse/caller/write_buffers.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -22,9 +20,9 @@ constexpr Duration kProofTimeout = 5s;
 // Returns whether the thread is blocked in a read, a write or a page fault of its program. A write
 // holds the inode lock while it faults in its buffer, before any request, so it blocks the probe.
 bool HasLeftZeroingCall(pid_t thread_id) {
-  const std::string text = ReadTextFile(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
-  const SystemCall call = ParseSystemCall(text, thread_id, InodeId{});
-  return text.starts_with("-1 ") || IsReadCall(call) || GetMaxBufferCount(call) > 0;
+  const auto call = GetProcInspector().ReadSystemCall(thread_id, InodeId{});
+  return call && (call->is_page_fault || call->type == SystemCall::Type::kAio ||
+                  IsReadCall(*call) || IsWriteCall(*call));
 }
 
 }  // namespace

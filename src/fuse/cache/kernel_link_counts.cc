@@ -35,7 +35,7 @@ void FetchUntilLinkCountIsRaised(const AttributeRefresher& refresher, KernelNode
 Task<bool> KernelLinkCounts::PrepareRemovalReply(pid_t thread_id, KernelNode file) {
   if (mount_.client.HasRemovedLastLink(file.inode())) co_return true;
   const auto removal = std::make_shared<Removal>();
-  removal->thread = mount_.threads.GetRecord(thread_id);
+  removal->thread = mount_.callers.threads.GetRecord(thread_id);
   last_removals_.Store(file.inode(), removal);
   const uint32_t min_link_count = mount_.reported_attributes.GetMinLinkCount(file.inode());
   if (min_link_count < kMinLinkCountBeforeRemoval) {
@@ -61,7 +61,7 @@ bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attribut
       return removal->reply_time && mount_.runtime.GetTime() < removal->refresh_deadline;
     };
     return std::ranges::none_of(refreshing_removals_, is_late) ||
-           ReadProcessId(thread_id) == getpid();
+           mount_.callers.inspector.ReadProcessId(thread_id) == getpid();
   }
   if (attributes.link_count() != 1) return true;
   const InodeId inode{attributes.inode()};
@@ -71,7 +71,7 @@ bool KernelLinkCounts::TryPrepareReply(pid_t thread_id, pb::Attributes& attribut
     last_removals_.Extract(inode);
     return true;
   }
-  if (ReadProcessId(thread_id) != getpid()) return false;
+  if (mount_.callers.inspector.ReadProcessId(thread_id) != getpid()) return false;
   attributes.set_link_count(kMinLinkCountBeforeRemoval);
   return true;
 }

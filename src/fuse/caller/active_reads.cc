@@ -1,19 +1,16 @@
 #include "fuse/caller/active_reads.h"
 
 #include <fcntl.h>
-#include <linux/aio_abi.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <bit>
 #include <thread>
 
 #include "base/text_file.h"
+#include "fuse/caller/call_buffers.h"
 #include "fuse/caller/caller.h"
 #include "fuse/caller/process_mappings.h"
-#include "fuse/caller/read_buffer.h"
-#include "fuse/caller/system_call.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -32,11 +29,9 @@ std::vector<std::pair<pid_t, SystemCall>> ReadBlockedCalls(const std::vector<pid
     if (poll_count > 0) std::this_thread::sleep_for(kThreadPollInterval);
     absl::erase_if(start_cpu_times, [&](const auto& entry) {
       const auto [thread_id, start_cpu_time] = entry;
-      const std::string text =
-          ReadTextFile(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
-      if (text.starts_with("running"))
-        return ReadCpuTime(thread_id) - start_cpu_time > kMaxReadCpuTime;
-      calls.emplace_back(thread_id, ParseSystemCall(text, thread_id, InodeId{}));
+      const auto call = GetProcInspector().ReadSystemCall(thread_id, InodeId{});
+      if (!call) return ReadCpuTime(thread_id) - start_cpu_time > kMaxReadCpuTime;
+      calls.emplace_back(thread_id, *call);
       return true;
     });
   }
@@ -61,14 +56,10 @@ bool MayPinBuffer(pid_t thread_id, int descriptor, std::optional<dev_t> ignored_
 // A read from a FUSE mount runs inside io_submit.
 std::vector<iovec> ReadAioBuffers(pid_t thread_id, const SystemCall& call) {
   std::vector<iovec> buffers;
-  for (const iocb& request : ReadAioRequests(thread_id, call)) {
-    if (request.aio_lio_opcode != IOCB_CMD_PREAD && request.aio_lio_opcode != IOCB_CMD_PREADV)
-      continue;
-    const SystemCall read_call{
-        .number = request.aio_lio_opcode == IOCB_CMD_PREAD ? uint64_t{SYS_read} : SYS_readv,
-        .arguments = {request.aio_fildes, request.aio_buf, request.aio_nbytes},
-        .is_32_bit = call.is_32_bit};
-    std::ranges::copy(ReadBufferList(thread_id, read_call), std::back_inserter(buffers));
+  for (const iocb& request : ReadAioRequests(GetProcInspector(), thread_id, call)) {
+    if (const SystemCall read = ToSystemCall(request, call.is_32_bit); IsReadCall(read))
+      std::ranges::copy(ReadBufferList(GetProcInspector(), thread_id, read),
+                        std::back_inserter(buffers));
   }
   return buffers;
 }
@@ -80,7 +71,7 @@ std::vector<iovec> ReadPinnedBuffers(pid_t thread_id, const SystemCall& call,
       !MayPinBuffer(thread_id, static_cast<int>(call.arguments[0]), ignored_device)) {
     return {};
   }
-  return ReadBufferList(thread_id, call);
+  return ReadBufferList(GetProcInspector(), thread_id, call);
 }
 
 void AddBufferPages(const iovec& buffer, const SharedMapping& mapping, PagesByInode& pages) {

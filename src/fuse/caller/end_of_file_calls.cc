@@ -2,57 +2,35 @@
 
 #include <sys/uio.h>
 
-#include "fuse/caller/io_uring_submissions.h"
-#include "fuse/caller/read_buffer.h"
-#include "fuse/caller/system_call.h"
-#include "fuse/ops/operations.h"
-#include "runtime/compute_on_worker.h"
+#include "fuse/caller/call_buffers.h"
 
 namespace epochfs::fuse {
 namespace {
 
 // RWF_NOAPPEND of Linux 6.9.
 constexpr int kNoAppendWriteFlag = 0x20;
-// Reading a caller's memory can block on a page fault that waits for its write.
-constexpr Duration kMemoryReadTimeout = 5s;
 
-bool MayHaveNoAppendFlag(pid_t thread_id, const SystemCall& call, InodeId inode, uint64_t offset) {
-  std::vector<WriteSubmission> writes;
-  if (call.type == SystemCall::Type::kAio) {
-    for (const iocb& write : ReadAioRequests(thread_id, call)) {
-      if (write.aio_lio_opcode == IOCB_CMD_PWRITE || write.aio_lio_opcode == IOCB_CMD_PWRITEV) {
-        writes.push_back({.offset = static_cast<uint64_t>(write.aio_offset),
-                          .flags = static_cast<uint32_t>(write.aio_rw_flags)});
-      }
-    }
-  } else {
-    writes = ReadWriteSubmissions(thread_id, inode);
-  }
-  if (writes.empty()) return call.type != SystemCall::Type::kUnknown;
-  return std::ranges::any_of(writes, [offset](const WriteSubmission& write) {
-    return (write.flags & kNoAppendWriteFlag) != 0 &&
-           (write.offset == offset || write.offset == kFilePositionOffset);
+// For an AIO write through a descriptor with O_APPEND. Its request is in the batch of `call`, which
+// io_uring does not guarantee for its queues.
+bool IsAioAppend(const SystemCall& call, uint64_t offset, CallerInspector& inspector,
+                 pid_t thread_id) {
+  std::vector<iocb> writes = ReadAioRequests(inspector, thread_id, call);
+  std::erase_if(writes, [](const iocb& request) {
+    return !IsWriteCall(ToSystemCall(request, /*is_32_bit=*/false));
   });
-}
-
-// For a write through a descriptor with O_APPEND, whose `call` is not synchronous. A caller that
-// cannot be inspected counts as appending: C stdio does not repeat a refused append.
-Task<bool> IsAppend(Request& request, SystemCall call, InodeId inode, uint64_t offset) {
-  if (call.type == SystemCall::Type::kUnknown && call.number == SystemCall().number) co_return true;
-  const auto inspect_caller = [=, thread_id = request.thread_id()] {
-    return !MayHaveNoAppendFlag(thread_id, call, inode, offset);
-  };
-  const std::optional<bool> is_append = co_await request.mount().runtime.RunWithTimeout(
-      ComputeOnWorker(request.mount().buffer_readers, inspect_caller), kMemoryReadTimeout);
-  co_return is_append.value_or(false);
+  return !writes.empty() && std::ranges::none_of(writes, [offset](const iocb& write) {
+    return (write.aio_rw_flags & kNoAppendWriteFlag) != 0 &&
+           std::cmp_equal(write.aio_offset, offset);
+  });
 }
 
 Task<std::unexpected<Error>> RefuseAmbiguousOffset(Request& request, KernelNode node,
                                                    uint64_t offset) {
-  LogRefusal(request, node.inode(),
-             fmt::format("offset={} is a former end of the file, so it may be an append, and it "
-                         "uses AIO or io_uring, or this mount has no ptrace access to it",
-                         offset));
+  request.LogRefusal(
+      node.inode(),
+      fmt::format("offset={} is a former end of the file, so it may be an append, and it "
+                  "uses AIO or io_uring",
+                  offset));
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
   const Result<uint64_t> min_size = co_await kernel_sizes.RaiseBeyondOffset(node, offset);
   if (!min_size) co_return std::unexpected(min_size.error());
@@ -76,7 +54,7 @@ Task<Result<bool>> MayBeRollback(Request& request, KernelNode node, uint64_t siz
   if (call.type != SystemCall::Type::kUnknown)
     co_return call.type != SystemCall::Type::kSynchronous;
   // Before ftruncate, but not before a rollback, the kernel looks for capabilities to remove.
-  co_return !request.FollowsCapabilityQuery(node.inode());
+  co_return request.previous_trace().capability_query != node.inode();
 }
 
 }  // namespace
@@ -105,8 +83,11 @@ Task<Result<uint64_t>> WriteOrAppend(Request& request, FileHandle file, KernelNo
       co_return MakeError(ErrorCode::kUnsupported, "cannot confirm RWF_NOAPPEND at offset={}",
                           offset);
     }
-    if (co_await IsAppend(request, call, node.inode(), offset))
+    if (call.type == SystemCall::Type::kAio &&
+        (co_await request.InspectMemory(std::bind_front(IsAioAppend, call, offset)))
+            .value_or(false)) {
       co_return co_await write(/*is_append=*/true);
+    }
   }
   if (!may_be_cached_size) {
     co_await RaiseBeyondWriteEnd(request, node, offset + data.size());

@@ -47,9 +47,4 @@ bool IoUringTracker::NeedsInspection(const Transfer& transfer) const {
          polled_files_.contains(transfer.file);
 }
 
-// Many programs open files with O_NONBLOCK alone, so that must not suffice.
-bool IoUringTracker::IsPresumedIoUring(const Transfer& transfer) const {
-  return IsDirect(transfer) || polled_files_.contains(transfer.file);
-}
-
 }  // namespace epochfs::fuse

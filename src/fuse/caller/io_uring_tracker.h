@@ -2,7 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <cstdint>
 
@@ -27,6 +29,12 @@ struct Transfer {
   int open_flags = 0;
   bool is_write = false;
   uint64_t offset = 0;
+
+  // Returns whether this may be the first request of a call with these arguments.
+  bool MayStartAt(uint64_t call_offset, int call_flags) const {
+    return call_offset == offset ||
+           (is_write && ((open_flags & O_APPEND) != 0 || (call_flags & RWF_APPEND) != 0));
+  }
 };
 
 // Finds the requests that may come from an io_uring call whose offset the kernel does not advance,
@@ -44,8 +52,6 @@ class IoUringTracker {
 
   // Returns false if `transfer` is correct whatever its caller is doing.
   bool NeedsInspection(const Transfer& transfer) const;
-  // For a transfer that needs inspection, and whose caller cannot be inspected.
-  bool IsPresumedIoUring(const Transfer& transfer) const;
 
  private:
   // A thread's last transfer.

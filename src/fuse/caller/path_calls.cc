@@ -9,7 +9,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "runtime/compute_on_worker.h"
+#include "fuse/session/request.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -53,37 +53,35 @@ const PathCall* FindPathCall(const SystemCall& call) {
 }
 
 // Returns an empty path on any failure.
-std::filesystem::path ReadPath(pid_t thread_id, uint64_t address) {
+std::filesystem::path ReadPath(CallerInspector& inspector, pid_t thread_id, uint64_t address) {
   std::array<char, kMaxPathSize> buffer{};
-  const iovec local{.iov_base = buffer.data(), .iov_len = buffer.size()};
-  const iovec remote{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
-  process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+  const iovec source{.iov_base = std::bit_cast<void*>(address), .iov_len = buffer.size()};
+  inspector.ReadMemory(thread_id, {&source, 1}, {buffer.data(), buffer.size()});
   return std::ranges::count(buffer, '\0') > 0 ? buffer.data() : "";
 }
 
 // For a call whose arguments start with a descriptor and a path. Returns a relative path on
 // failure.
-std::filesystem::path ReadAbsolutePath(pid_t thread_id, const SystemCall& call) {
-  const auto descriptor = static_cast<int>(call.arguments[0]);
-  const std::string link = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", thread_id, link), error) /
-         ReadPath(thread_id, call.arguments[1]);
+std::filesystem::path ReadAbsolutePath(CallerInspector& inspector, pid_t thread_id,
+                                       const SystemCall& call) {
+  return inspector.ReadDescriptorPath(thread_id, static_cast<int>(call.arguments[0])) /
+         ReadPath(inspector, thread_id, call.arguments[1]);
 }
 
 // Returns nullopt after a timeout.
-Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(Request& request,
+Task<std::optional<std::vector<std::filesystem::path>>> ReadPaths(CallingThread& request,
                                                                   PathCall path_call,
                                                                   SystemCall call,
                                                                   Duration timeout) {
-  const auto read_paths = [path_call, call, thread_id = request.thread_id()] {
-    std::vector paths{ReadPath(thread_id, call.arguments[path_call.path_index])};
+  const auto read_paths = [path_call, call, &inspector = request.inspector(),
+                           thread_id = request.thread_id()] {
+    std::vector paths{ReadPath(inspector, thread_id, call.arguments[path_call.path_index])};
     if (path_call.second_path_index != 0)
-      paths.push_back(ReadPath(thread_id, call.arguments[path_call.second_path_index]));
+      paths.push_back(ReadPath(inspector, thread_id, call.arguments[path_call.second_path_index]));
     return paths;
   };
-  co_return co_await request.mount().runtime.RunWithTimeout(
-      ComputeOnWorker(request.mount().path_readers, read_paths), timeout);
+  co_return co_await request.context().runtime.RunWithTimeout(
+      ComputeOnWorker(request.context().path_readers, read_paths), timeout);
 }
 
 // Judges only by the parent's name, because the call may just pass through `directory`.
@@ -107,14 +105,14 @@ bool IsChangeByDescriptor(const SystemCall& call) {
 }
 
 bool MayBeRename(const SystemCall& call) {
-  if (call.number == SystemCall().number) return true;
+  if (!call.has_number()) return true;
   const PathCall* path_call = FindPathCall(call);
   return path_call != nullptr && path_call->effect == Effect::kRemove &&
          path_call->second_path_index != 0;
 }
 
 bool MayBeExclusiveRename(const SystemCall& call) {
-  return call.number == SystemCall().number ||
+  return !call.has_number() ||
          (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0);
 }
 
@@ -128,9 +126,10 @@ bool MayCreateFile(const SystemCall& call) {
           (call.arguments[path_call->path_index + 1] & O_CREAT) != 0);
 }
 
-Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call) {
+Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& request,
+                                                            SystemCall call) {
   std::vector<std::string> names;
-  if (call.number == SystemCall().number) co_return names;
+  if (!call.has_number()) co_return names;
   // The path of any other call is its first argument, or follows a descriptor.
   const PathCall other_call{call.number, Effect::kLookUp, 0, 1};
   const PathCall* path_call = FindPathCall(call);
@@ -142,7 +141,7 @@ Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, Sy
   co_return names;
 }
 
-Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call) {
+Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call) {
   const PathCall* path_call = FindPathCall(call);
   if (path_call == nullptr || request.thread().has_found_symlink) co_return true;
   const auto may_have_parent_entry = [](const std::filesystem::path& path) {
@@ -160,7 +159,8 @@ Task<bool> IsStatOfDescendant(Request& request, InodeId directory, const SystemC
     co_return false;
   }
   const std::filesystem::path path = co_await ComputeOnWorker(
-      mount.path_readers, std::bind_front(ReadAbsolutePath, request.thread_id(), call));
+      mount.path_readers,
+      std::bind_front(ReadAbsolutePath, std::ref(request.inspector()), request.thread_id(), call));
   // The request for the result directly follows the lookup of the last name. Renames since then may
   // have made `directory` an ancestor of `path`.
   if (path.filename() == request.thread().found_directory_name) co_return false;

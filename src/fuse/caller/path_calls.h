@@ -2,9 +2,11 @@
 // same request, so this reads the call from /proc.
 #pragma once
 
-#include "fuse/caller/system_call.h"
+#include "fuse/caller/calling_thread.h"
 
 namespace epochfs::fuse {
+
+class Request;
 
 // Returns true only if `call` certainly returns no attributes to its caller.
 bool IsPermissionCheck(const SystemCall& call);
@@ -18,10 +20,11 @@ bool MayCreateFile(const SystemCall& call);
 
 // Returns the components of the paths in `call`, and possibly other strings: none if the call could
 // not be read, and nullopt after a timeout.
-Task<std::optional<std::vector<std::string>>> ReadPathNames(Request& request, SystemCall call);
+Task<std::optional<std::vector<std::string>>> ReadPathNames(CallingThread& request,
+                                                            SystemCall call);
 
 // Returns false only if `call` certainly follows no "..".
-Task<bool> MayResolveParentEntry(Request& request, const SystemCall& call);
+Task<bool> MayResolveParentEntry(CallingThread& request, const SystemCall& call);
 
 // Returns true only if `call` is a stat of a path below `directory`, so that it does not return the
 // attributes of `directory`. It costs several times as much as a getattr, and waits for any page

@@ -2,13 +2,10 @@
 #pragma once
 
 #include <sys/types.h>
-#include <sys/uio.h>
 
-#include <bit>
 #include <cstdint>
 #include <filesystem>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -32,17 +29,6 @@ Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id);
 std::vector<SharedMapping> ReadWritableMappings(pid_t thread_id, dev_t device);
 std::vector<pid_t> ListProcessIds();
 std::vector<pid_t> ListThreadIds(pid_t process_id);
-
-// Returns no element if the memory is unreadable. Can block on a page.
-template <typename Element>
-std::vector<Element> ReadProcessArray(pid_t thread_id, uint64_t address, size_t element_count) {
-  std::vector<Element> elements(element_count);
-  const iovec local{.iov_base = elements.data(), .iov_len = element_count * sizeof(Element)};
-  const iovec remote{.iov_base = std::bit_cast<void*>(address), .iov_len = local.iov_len};
-  if (std::cmp_not_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
-    return {};
-  return elements;
-}
 
 struct FileIdentity {
   dev_t device = 0;

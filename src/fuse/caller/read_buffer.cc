@@ -1,31 +1,18 @@
 #include "fuse/caller/read_buffer.h"
 
-#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
-#include <climits>
 #include <string>
-#include <vector>
 
-#include "fuse/caller/process_mappings.h"
-#include "fuse/caller/system_call.h"
-#include "runtime/compute_on_worker.h"
+#include "fuse/caller/call_buffers.h"
 
 namespace epochfs::fuse {
 namespace {
 
 constexpr int kMaxAttemptCount = 100;
-
-// Reads `count` pointers or sizes, which have the word size of the caller of `call`.
-std::vector<uint64_t> ReadWords(pid_t thread_id, const SystemCall& call, uint64_t address,
-                                size_t count) {
-  if (!call.is_32_bit) return ReadProcessArray<uint64_t>(thread_id, address, count);
-  const std::vector<uint32_t> words = ReadProcessArray<uint32_t>(thread_id, address, count);
-  return {words.begin(), words.end()};
-}
 
 // This copy pins the page too, so it counts only once the data can be read back.
 bool StoreInPage(pid_t thread_id, char* address, std::string_view data) {
@@ -47,7 +34,7 @@ bool StoreInPage(pid_t thread_id, char* address, std::string_view data) {
 bool StoreInBuffers(pid_t thread_id, const SystemCall& call, uint64_t skipped_size,
                     std::string_view data) {
   const size_t page_size = getpagesize();
-  for (const iovec& buffer : ReadBufferList(thread_id, call)) {
+  for (const iovec& buffer : ReadBufferList(GetProcInspector(), thread_id, call)) {
     size_t offset = std::min<uint64_t>(skipped_size, buffer.iov_len);
     skipped_size -= offset;
     while (offset < buffer.iov_len && !data.empty()) {
@@ -67,7 +54,8 @@ Task<Result<bool>> StoreInCurrentPages(Request& request, InodeId inode, uint64_t
                                        Bytes data) {
   const pid_t thread_id = request.thread_id();
   CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
-  const std::optional<uint64_t> call_offset = ReadCallOffset(thread_id, call, inode);
+  const std::optional<uint64_t> call_offset =
+      ReadCallOffset(request.inspector(), thread_id, call, inode);
   if (!call_offset || offset < *call_offset) co_return false;
   co_return co_await ComputeOnWorker(request.mount().runtime, [=] {
     return StoreInBuffers(thread_id, call, offset - *call_offset, data.view());
@@ -75,52 +63,6 @@ Task<Result<bool>> StoreInCurrentPages(Request& request, InodeId inode, uint64_t
 }
 
 }  // namespace
-
-bool IsReadCall(const SystemCall& call) {
-  return std::ranges::count(std::array{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2},
-                            call.number) != 0;
-}
-
-bool IsVectorReadCall(const SystemCall& call) {
-  return IsReadCall(call) && call.number != SYS_read && call.number != SYS_pread64;
-}
-
-std::optional<uint64_t> ReadCallOffset(pid_t thread_id, const SystemCall& call, InodeId inode) {
-  if (call.type != SystemCall::Type::kSynchronous || !IsReadCall(call)) return std::nullopt;
-  const bool uses_position =
-      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
-  const auto position = ReadFilePosition(thread_id, static_cast<int>(call.arguments[0]), inode);
-  return position && !uses_position ? call.arguments[3] : position;
-}
-
-std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
-  if (!IsReadCall(call)) return {};
-  void* address = std::bit_cast<void*>(call.arguments[1]);
-  if (!IsVectorReadCall(call)) return {{.iov_base = address, .iov_len = call.arguments[2]}};
-  return ReadIoVectors(thread_id, call, call.arguments[1],
-                       std::min<uint64_t>(call.arguments[2], IOV_MAX));
-}
-
-std::vector<iovec> ReadIoVectors(pid_t thread_id, const SystemCall& call, uint64_t address,
-                                 size_t count) {
-  const std::vector<uint64_t> words = ReadWords(thread_id, call, address, 2 * count);
-  std::vector<iovec> buffers;
-  for (size_t index = 0; index < words.size(); index += 2)
-    buffers.push_back(
-        {.iov_base = std::bit_cast<void*>(words[index]), .iov_len = words[index + 1]});
-  return buffers;
-}
-
-std::vector<iocb> ReadAioRequests(pid_t thread_id, const SystemCall& call) {
-  constexpr uint64_t kMaxAioRequestCount = 65'536;  // The default of fs.aio-max-nr.
-  std::vector<iocb> requests;
-  for (const uint64_t address : ReadWords(thread_id, call, call.arguments[2],
-                                          std::min(call.arguments[1], kMaxAioRequestCount))) {
-    std::ranges::copy(ReadProcessArray<iocb>(thread_id, address, /*element_count=*/1),
-                      std::back_inserter(requests));
-  }
-  return requests;
-}
 
 Task<Status> FillReadBuffer(Request& request, InodeId inode, uint64_t offset, const BytesList& data,
                             absl::FunctionRef<void()> reply) {

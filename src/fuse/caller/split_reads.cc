@@ -1,8 +1,6 @@
 #include "fuse/caller/split_reads.h"
 
-#include "fuse/caller/read_buffer.h"
-#include "fuse/caller/write_buffers.h"
-#include "runtime/compute_on_worker.h"
+#include "fuse/caller/call_buffers.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -12,28 +10,18 @@ namespace {
 constexpr size_t kMinSplitRequestSize = 768 * kKiB;
 // A stalled large read must not delay a call that is barely above one request.
 constexpr uint64_t kMaxUnaccountedSize = 2 * kMiB;
-// The other snapshots can wait for unavailable storage nodes, and a list of buffers for a page.
+// The other snapshots can wait for unavailable storage nodes.
 constexpr Duration kPreparationTimeout = 5s;
 // No request reports a call that an invalid buffer or a fatal signal has ended.
 constexpr Duration kSnapshotTimeout = 30s;
 
 // Returns 0 if the buffers of the read `call` are unreadable.
-Task<uint64_t> ReadCallSize(Request& request, SystemCall call) {
-  const auto read_size = [call, thread_id = request.thread_id()] {
-    return GetBufferListSize(ReadBufferList(thread_id, call));
+Task<uint64_t> ReadCallSize(CallingThread& request, SystemCall call) {
+  const auto read_size = [call](CallerInspector& inspector, pid_t thread_id) {
+    return GetBufferListSize(ReadBufferList(inspector, thread_id, call));
   };
-  if (!IsVectorReadCall(call)) co_return read_size();
-  const std::optional<uint64_t> size = co_await request.mount().runtime.RunWithTimeout(
-      ComputeOnWorker(request.mount().buffer_readers, read_size), kPreparationTimeout);
-  co_return size.value_or(0);
-}
-
-Task<Result<BytesList>> ReadRange(Request& request, InodeId inode, FileHandle file, uint64_t offset,
-                                  uint64_t size) {
-  PageCache& page_cache = request.mount().page_cache;
-  if (page_cache.has_watched_pages())
-    CO_RETURN_IF_ERROR(co_await page_cache.MergeLateStores(inode, offset, size));
-  co_return co_await request.client().Read(file, offset, size);
+  if (!IsVectorCall(call)) co_return read_size(request.inspector(), request.thread_id());
+  co_return (co_await request.InspectMemory(read_size)).value_or(0);
 }
 
 }  // namespace
@@ -51,61 +39,61 @@ BytesList SplitReads::Snapshot::TakePart(size_t size) {
   return part;
 }
 
-Task<Result<BytesList>> SplitReads::ReadPart(Request& request, InodeId inode, FileHandle file,
-                                             uint64_t offset, size_t size) {
-  MountState& mount = request.mount();
+Task<Result<BytesList>> SplitReads::ReadPart(CallingThread& request, File file, uint64_t offset,
+                                             size_t size) {
+  Runtime& runtime = request.context().runtime;
   SnapshotPointer snapshot;
-  if (snapshots_.contains(file))
-    snapshot = co_await ExtractSnapshot(request, inode, file, offset, size);
+  if (snapshots_.contains(file.handle))
+    snapshot = co_await ExtractSnapshot(request, file, offset, size);
   if (!snapshot && size >= kMinSplitRequestSize) {
     // A short result ends the call, which saves the inspection for a small file.
-    const std::optional<pb::Attributes> last_attributes = mount.reported_attributes.Find(inode);
-    if (last_attributes && last_attributes->size() < offset + size) {
-      CO_ASSIGN_OR_RETURN(BytesList data, co_await ReadRange(request, inode, file, offset, size));
+    if (file.get_last_size() < offset + size) {
+      CO_ASSIGN_OR_RETURN(BytesList data, co_await file.read_range(offset, size));
       if (GetTotalSize(data) < size) co_return data;
     }
-    CO_ASSIGN_OR_RETURN(snapshot, co_await ReadSnapshot(request, inode, file, offset, size));
+    CO_ASSIGN_OR_RETURN(snapshot, co_await ReadSnapshot(request, file, offset, size));
   }
-  if (!snapshot) co_return co_await ReadRange(request, inode, file, offset, size);
+  if (!snapshot) co_return co_await file.read_range(offset, size);
 
   BytesList part = snapshot->TakePart(size);
   if (GetTotalSize(part) == size && snapshot->offset < snapshot->end_offset &&
       !request.is_answered()) {
-    mount.runtime.StartTimer(snapshot->expiry_timer, mount.runtime.GetDeadline(kSnapshotTimeout),
-                             [&expired = *snapshot] {
-                               expired.end_offset = expired.offset;
-                               expired.data.clear();
-                               expired.memory.reset();
-                             });
-    snapshots_[file][request.thread_id()] = std::move(snapshot);
+    runtime.StartTimer(snapshot->expiry_timer, runtime.GetDeadline(kSnapshotTimeout),
+                       [&expired = *snapshot] {
+                         expired.end_offset = expired.offset;
+                         expired.data.clear();
+                         expired.memory.reset();
+                       });
+    snapshots_[file.handle][request.thread_id()] = std::move(snapshot);
   }
   co_return part;
 }
 
-Task<Result<SplitReads::SnapshotPointer>> SplitReads::ReadSnapshot(Request& request, InodeId inode,
-                                                                   FileHandle file, uint64_t offset,
+Task<Result<SplitReads::SnapshotPointer>> SplitReads::ReadSnapshot(CallingThread& request,
+                                                                   File file, uint64_t offset,
                                                                    size_t size) {
-  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, inode));
+  CO_ASSIGN_OR_RETURN(const SystemCall call, co_await ReadSystemCall(request, file.inode));
   const uint64_t call_size = co_await ReadCallSize(request, call);
-  if (call_size <= size || ReadCallOffset(request.thread_id(), call, inode) != offset)
+  if (call_size <= size ||
+      ReadCallOffset(request.inspector(), request.thread_id(), call, file.inode) != offset)
     co_return nullptr;
   auto snapshot = std::make_unique<Snapshot>();
   snapshot->call_hash = call.ComputeHash();
   snapshot->call_offset = snapshot->offset = offset;
   snapshot->end_offset = offset + std::min(call_size, kMaxSnapshotSize);
   if (call_size > kMaxUnaccountedSize) {
-    CO_ASSIGN_OR_RETURN(const auto attributes, co_await request.client().GetAttributes(inode));
+    CO_ASSIGN_OR_RETURN(const auto attributes, co_await file.get_attributes());
     const uint64_t data_size = std::min(call_size, std::max(attributes.size(), offset) - offset);
     if (data_size > kMaxSnapshotSize) co_return nullptr;
     if (data_size > kMaxUnaccountedSize) {
-      auto permit = co_await request.mount().runtime.RunWithTimeout(memory_.Acquire(data_size),
-                                                                    kPreparationTimeout);
+      auto permit = co_await request.context().runtime.RunWithTimeout(memory_.Acquire(data_size),
+                                                                      kPreparationTimeout);
       if (!permit) co_return nullptr;
       snapshot->memory = *std::move(permit);
     }
   }
-  CO_ASSIGN_OR_RETURN(const BytesList data, co_await ReadRange(request, inode, file, offset,
-                                                               snapshot->end_offset - offset));
+  CO_ASSIGN_OR_RETURN(const BytesList data,
+                      co_await file.read_range(offset, snapshot->end_offset - offset));
   snapshot->data.assign(data.begin(), data.end());
   // Each later request of the call then gets the end of the file.
   if (GetTotalSize(data) < snapshot->end_offset - offset) snapshot->end_offset = offset + call_size;
@@ -113,17 +101,17 @@ Task<Result<SplitReads::SnapshotPointer>> SplitReads::ReadSnapshot(Request& requ
 }
 
 // The file position changes only at the end of a call, so it tells two equal calls apart.
-Task<SplitReads::SnapshotPointer> SplitReads::ExtractSnapshot(Request& request, InodeId inode,
-                                                              FileHandle file, uint64_t offset,
-                                                              size_t size) {
-  auto entry = snapshots_[file].extract(request.thread_id());
+Task<SplitReads::SnapshotPointer> SplitReads::ExtractSnapshot(CallingThread& request, File file,
+                                                              uint64_t offset, size_t size) {
+  auto entry = snapshots_[file.handle].extract(request.thread_id());
   if (!entry) co_return nullptr;
   SnapshotPointer snapshot = std::move(entry.mapped());
   snapshot->expiry_timer.Cancel();
   if (offset != snapshot->offset || offset + size > snapshot->end_offset) co_return nullptr;
-  const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, file.inode);
   if (call.ComputeHash() != snapshot->call_hash ||
-      ReadCallOffset(request.thread_id(), call, inode) != snapshot->call_offset) {
+      ReadCallOffset(request.inspector(), request.thread_id(), call, file.inode) !=
+          snapshot->call_offset) {
     co_return nullptr;
   }
   co_return snapshot;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <memory>
@@ -9,13 +10,10 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "client/client_types.h"
-#include "runtime/runtime.h"
+#include "fuse/caller/calling_thread.h"
 #include "runtime/sync.h"
 
 namespace epochfs::fuse {
-
-class Request;
-struct SystemCall;
 
 // Makes a call atomic that the kernel splits into several read requests.
 //
@@ -23,9 +21,16 @@ struct SystemCall;
 // snapshot. A call that cannot be inspected is read request by request. See journal/split-reads.md.
 class SplitReads {
  public:
+  struct File {
+    InodeId inode{};
+    FileHandle handle{};
+    absl::FunctionRef<uint64_t()> get_last_size;  // Only a hint.
+    absl::FunctionRef<Task<Result<pb::Attributes>>()> get_attributes;
+    absl::FunctionRef<Task<Result<BytesList>>(uint64_t offset, uint64_t size)> read_range;
+  };
+
   // Returns the data for the direct read `request`.
-  Task<Result<BytesList>> ReadPart(Request& request, InodeId inode, FileHandle file,
-                                   uint64_t offset, size_t size);
+  Task<Result<BytesList>> ReadPart(CallingThread& request, File file, uint64_t offset, size_t size);
   void RecordClose(FileHandle file) { snapshots_.erase(file); }
 
  private:
@@ -46,10 +51,10 @@ class SplitReads {
   using SnapshotPointer = std::unique_ptr<Snapshot>;
 
   // Both return null unless the request at `offset` starts, or continues, a call's snapshot.
-  Task<Result<SnapshotPointer>> ReadSnapshot(Request& request, InodeId inode, FileHandle file,
-                                             uint64_t offset, size_t size);
-  Task<SnapshotPointer> ExtractSnapshot(Request& request, InodeId inode, FileHandle file,
-                                        uint64_t offset, size_t size);
+  Task<Result<SnapshotPointer>> ReadSnapshot(CallingThread& request, File file, uint64_t offset,
+                                             size_t size);
+  Task<SnapshotPointer> ExtractSnapshot(CallingThread& request, File file, uint64_t offset,
+                                        size_t size);
 
   Semaphore memory_{2 * kMaxSnapshotSize};
   absl::flat_hash_map<FileHandle, absl::flat_hash_map<pid_t, SnapshotPointer>> snapshots_;

@@ -1,11 +1,10 @@
 #include "fuse/caller/split_writes.h"
 
-#include <absl/strings/numbers.h>
+#include <unistd.h>
 
 #include <climits>
 
 #include "base/text_file.h"
-#include "fuse/caller/write_buffers.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -13,11 +12,6 @@ namespace {
 constexpr uint64_t kDefaultRequestPageCount = 256;
 // No request reports the end of an unreadable call, or of its thread.
 constexpr size_t kMaxRemainderCount = 4096;
-
-uint64_t ReadMaxRequestPageCount() {
-  const auto limit = ReadTextFile("/proc/sys/fs/fuse/max_pages_limit");  // Since Linux 6.13.
-  return limit ? std::min(std::stoul(*limit), kDefaultRequestPageCount) : kDefaultRequestPageCount;
-}
 
 // Only a 32-bit program can open a file without O_LARGEFILE, which the 64-bit C library defines as
 // 0.
@@ -29,25 +23,16 @@ uint64_t GetDescriptorSizeLimit([[maybe_unused]] int open_flags) {
   return UINT64_MAX;
 }
 
-// The kernel shortens a call at RLIMIT_FSIZE, and at the limit of its descriptor.
-std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id, int open_flags) {
-  constexpr std::string_view kName = "Max file size";
-  const auto limits = ReadTextFile(fmt::format("/proc/{}/limits", thread_id));
-  if (!limits || !limits->contains(kName)) return std::nullopt;
-  const size_t start = limits->find_first_not_of(' ', limits->find(kName) + kName.size());
-  uint64_t limit = 0;
-  const bool is_limited =
-      absl::SimpleAtoi(limits->substr(start, limits->find(' ', start) - start), &limit);
-  return std::min(is_limited ? limit : UINT64_MAX, GetDescriptorSizeLimit(open_flags));
-}
-
 }  // namespace
 
-SplitWrites::SplitWrites() : max_request_page_count_(ReadMaxRequestPageCount()) {}
+uint64_t SplitWrites::ReadMaxRequestPageCount() {
+  const auto limit = ReadTextFile("/proc/sys/fs/fuse/max_pages_limit");  // Since Linux 6.13.
+  return limit ? std::min(std::stoul(*limit), kDefaultRequestPageCount) : kDefaultRequestPageCount;
+}
 
-Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(Request& request, InodeId inode,
-                                                                   Transfer transfer, Bytes data,
-                                                                   bool may_be_lazy) {
+Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(CallingThread& request,
+                                                                   InodeId inode, Transfer transfer,
+                                                                   Bytes data, bool may_be_lazy) {
   const FileHandle file = transfer.file;
   const uint64_t offset = transfer.offset;
   const pid_t thread_id = request.thread_id();
@@ -63,15 +48,17 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(Request& requ
     RecordRemainder(file, thread_id, call, {.offset = offset + data.size()});
     return PreparedWrite{.data = data};
   };
-  const std::optional<BufferList> buffers =
-      co_await FindWriteBuffers(request, inode, call, transfer, data);
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<BufferList> buffers,
+      co_await FindWriteBuffers(request, {inode, transfer, data, call, max_request_page_count_}));
   if (!buffers) co_return record_unknown_call();
   uint64_t size = GetBufferListSize(*buffers);
   if (size <= data.size()) co_return PreparedWrite{.data = data};
-  const std::optional<uint64_t> size_limit = ReadFileSizeLimit(thread_id, transfer.open_flags);
+  const std::optional<uint64_t> size_limit = request.inspector().ReadFileSizeLimit(thread_id);
   if (!size_limit) co_return record_unknown_call();
-  // The kernel also shortens a call to the whole pages below INT_MAX.
-  size = std::min({size, std::max(*size_limit, offset) - offset,
+  // The kernel shortens a call at these two limits, and to the whole pages below INT_MAX.
+  const uint64_t end_offset = std::min(*size_limit, GetDescriptorSizeLimit(transfer.open_flags));
+  size = std::min({size, std::max(end_offset, offset) - offset,
                    static_cast<uint64_t>(INT_MAX - (INT_MAX % getpagesize()))});
   if (size <= data.size()) co_return PreparedWrite{.data = data};
 
@@ -89,7 +76,7 @@ Task<Result<SplitWrites::PreparedWrite>> SplitWrites::PrepareWrite(Request& requ
 
 // A copy is preferred: a lazy write blocks its file while it loads, so it cannot load pages of that
 // file.
-Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(Request& request,
+Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(CallingThread& request,
                                                           std::shared_ptr<WriteBufferReader> reader,
                                                           Bytes data, uint64_t size,
                                                           bool may_be_lazy) {
@@ -100,8 +87,8 @@ Task<SplitWrites::PreparedWrite> SplitWrites::PrepareCall(Request& request,
       Task<Semaphore::Permit> acquisition = copy_memory_.Acquire(size);
       if (!may_be_lazy) {
         memory = co_await acquisition;
-      } else if (auto permit =
-                     co_await request.mount().runtime.RunWithTimeout(std::move(acquisition), 0s)) {
+      } else if (auto permit = co_await request.context().runtime.RunWithTimeout(
+                     std::move(acquisition), 0s)) {
         memory = *std::move(permit);
       }
     }
@@ -144,15 +131,6 @@ void SplitWrites::RecordRemainder(FileHandle file, pid_t thread_id, const System
   } else {
     state.lacks_remainders = true;
   }
-}
-
-// Each page of a request has at least one byte. A buffer can start and end with a part of a page.
-bool SplitWrites::MayBeSplit(const SystemCall& call, size_t request_size) const {
-  if (request_size < max_request_page_count_) return false;
-  if (call.type == SystemCall::Type::kUnknown) return true;
-  const uint64_t buffer_count = GetMaxBufferCount(call);
-  return buffer_count > 0 &&
-         (request_size / getpagesize()) + (2 * buffer_count) >= max_request_page_count_;
 }
 
 }  // namespace epochfs::fuse

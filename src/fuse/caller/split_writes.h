@@ -6,21 +6,17 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "client/client_types.h"
-#include "fuse/caller/io_uring_tracker.h"
+#include "fuse/caller/write_buffers.h"
 #include "runtime/sync.h"
 #include "stream/write_data.h"
 
 namespace epochfs::fuse {
 
-class Request;
-class WriteBufferReader;
-struct SystemCall;
-
 // Makes a call atomic that the kernel splits into several write requests.
 //
 // The first request applies the data of the whole call, which it reads from the caller's memory,
-// and the others are only acknowledged. A call that cannot be read is applied request by request.
-// See journal/split-writes.md.
+// and the others are only acknowledged. A call that cannot be read is applied request by request,
+// or refused if it uses io_uring. See journal/split-writes.md.
 class SplitWrites {
  public:
   struct PreparedWrite {
@@ -29,11 +25,15 @@ class SplitWrites {
     std::shared_ptr<WriteBufferReader> reader;  // Of lazy data.
   };
 
-  SplitWrites();
+  // Returns the most pages that this kernel puts in one request.
+  static uint64_t ReadMaxRequestPageCount();
+
+  explicit SplitWrites(uint64_t max_request_page_count)
+      : max_request_page_count_(max_request_page_count) {}
 
   // Returns what the request with `data` must write. If the result `may_be_lazy`, this never waits
   // for memory.
-  Task<Result<PreparedWrite>> PrepareWrite(Request& request, InodeId inode, Transfer transfer,
+  Task<Result<PreparedWrite>> PrepareWrite(CallingThread& request, InodeId inode, Transfer transfer,
                                            Bytes data, bool may_be_lazy);
   // After an error, the kernel sends no further request of that call.
   void RecordFailure(FileHandle file, pid_t thread_id);
@@ -60,9 +60,11 @@ class SplitWrites {
   void RecordRemainder(FileHandle file, pid_t thread_id, const SystemCall& call,
                        Remainder remainder);
   // Returns all `size` bytes of a call, or only the first request's `data`.
-  Task<PreparedWrite> PrepareCall(Request& request, std::shared_ptr<WriteBufferReader> reader,
+  Task<PreparedWrite> PrepareCall(CallingThread& request, std::shared_ptr<WriteBufferReader> reader,
                                   Bytes data, uint64_t size, bool may_be_lazy);
-  bool MayBeSplit(const SystemCall& call, size_t request_size) const;
+  bool MayBeSplit(const SystemCall& call, size_t request_size) const {
+    return fuse::MayBeSplit(call, request_size, max_request_page_count_);
+  }
 
   uint64_t max_request_page_count_;
   Semaphore copy_memory_{2 * kMaxCopySize};

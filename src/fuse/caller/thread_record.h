@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,11 +15,8 @@ namespace epochfs::fuse {
 
 struct DirectoryStream;
 
-// Unlike the runtime's clock, it stops during a system suspension, as the calling threads do.
-using KernelClock = std::chrono::steady_clock;
-
 // Everything that a mount keeps about one calling thread between its requests. Times are of
-// KernelClock.
+// CallerInspector::ReadClock.
 class ThreadRecord {
  public:
   // Bounds the time between two requests of a restarted call.

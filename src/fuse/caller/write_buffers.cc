@@ -1,69 +1,36 @@
 #include "fuse/caller/write_buffers.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <sys/syscall.h>
+#include <unistd.h>
 
-#include <climits>
-
-#include "fuse/caller/read_buffer.h"
-#include "runtime/compute_on_worker.h"
+#include <algorithm>
 
 namespace epochfs::fuse {
 namespace {
 
-// Another thread of the caller can hold its address space lock while it waits for this write.
-constexpr Duration kMemoryReadTimeout = 5s;
+using FoundBuffers = Result<std::optional<BufferList>>;
+
 // With more, even a small request could be split, and each would have to read its whole batch.
 constexpr uint64_t kMaxAioBufferCount = 32;
 
-bool HasOneBuffer(const SystemCall& call) {
-  return call.number == SYS_write || call.number == SYS_pwrite64;
+// A buffer can start and end with a part of a page.
+bool MayFillRequest(size_t size, uint64_t buffer_count, uint64_t max_page_count) {
+  return (size / getpagesize()) + (2 * buffer_count) >= max_page_count;
 }
 
-BufferList SliceBuffers(const BufferList& buffers, size_t offset, size_t size) {
-  BufferList slices;
-  for (const iovec& buffer : buffers) {
-    const size_t skipped_size = std::min(offset, buffer.iov_len);
-    const size_t length = std::min(buffer.iov_len - skipped_size, size);
-    if (length > 0) slices.push_back({static_cast<char*>(buffer.iov_base) + skipped_size, length});
-    offset -= skipped_size;
-    size -= length;
+bool IsSplitAfter(const BufferList& buffers, const FirstWriteRequest& first) {
+  const size_t page_size = getpagesize();
+  uint64_t page_count = 0;
+  for (const iovec& buffer : SliceBuffers(buffers, 0, first.data.size())) {
+    const size_t page_offset = std::bit_cast<uintptr_t>(buffer.iov_base) % page_size;
+    page_count += (page_offset + buffer.iov_len + page_size - 1) / page_size;
   }
-  return slices;
+  return page_count >= first.max_page_count && GetBufferListSize(buffers) > first.data.size();
 }
 
-bool TryCopyBuffers(pid_t thread_id, const BufferList& buffers, iovec target) {
-  return std::cmp_equal(process_vm_readv(thread_id, &target, 1, buffers.data(), buffers.size(), 0),
-                        target.iov_len);
-}
-
-// Returns the writes of an io_submit `call` that may start with `transfer`. An unreadable list of
-// buffers is empty.
-std::vector<BufferList> ListAioWrites(pid_t thread_id, InodeId inode, const SystemCall& call,
-                                      const Transfer& transfer) {
-  std::vector<BufferList> writes;
-  for (const iocb& write : ReadAioRequests(thread_id, call)) {
-    const bool is_vector = write.aio_lio_opcode == IOCB_CMD_PWRITEV;
-    // Its first request may have had no inspection, so `transfer` may continue it.
-    if (is_vector && write.aio_nbytes > kMaxAioBufferCount) return {};
-    const bool may_append =
-        (transfer.open_flags & O_APPEND) != 0 || (write.aio_rw_flags & RWF_APPEND) != 0;
-    if ((!is_vector && write.aio_lio_opcode != IOCB_CMD_PWRITE) ||
-        (!may_append && std::cmp_not_equal(write.aio_offset, transfer.offset)) ||
-        !ReadFilePosition(thread_id, static_cast<int>(write.aio_fildes), inode)) {
-      continue;
-    }
-    writes.push_back(is_vector
-                         ? ReadIoVectors(thread_id, call, write.aio_buf, write.aio_nbytes)
-                         : BufferList{{std::bit_cast<void*>(write.aio_buf), write.aio_nbytes}});
-  }
-  return writes;
-}
-
-// The kernel runs each write of the batch within io_submit, but no request tells which one.
-std::optional<BufferList> FindAioBuffers(pid_t thread_id, std::vector<BufferList> writes,
-                                         std::string_view data) {
+// The kernel is running one of `writes`, but no request tells which one.
+std::optional<BufferList> SelectWrite(CallerInspector& inspector, pid_t thread_id,
+                                      std::vector<BufferList> writes, std::string_view data) {
   if (writes.empty() || std::ranges::any_of(writes, &BufferList::empty)) return std::nullopt;
   const auto is_split = [&](const BufferList& buffers) {
     return GetBufferListSize(buffers) > data.size();
@@ -71,46 +38,92 @@ std::optional<BufferList> FindAioBuffers(pid_t thread_id, std::vector<BufferList
   if (std::ranges::none_of(writes, is_split)) return BufferList();
   std::string prefix(data.size(), '\0');
   std::erase_if(writes, [&](const BufferList& buffers) {
-    return !TryCopyBuffers(thread_id, SliceBuffers(buffers, 0, prefix.size()),
-                           {prefix.data(), prefix.size()}) ||
+    return inspector.ReadMemory(thread_id, SliceBuffers(buffers, 0, prefix.size()),
+                                {prefix.data(), prefix.size()}) != prefix.size() ||
            prefix != data;
   });
   if (writes.size() != 1) return std::nullopt;
   return writes.front();
 }
 
+// The kernel runs each write of the batch within io_submit.
+FoundBuffers FindAioBuffers(CallerInspector& inspector, pid_t thread_id,
+                            const FirstWriteRequest& first) {
+  std::vector<BufferList> writes;
+  for (const iocb& request : ReadAioRequests(inspector, thread_id, first.call)) {
+    const SystemCall write = ToSystemCall(request, first.call.is_32_bit);
+    if (!IsWriteCall(write)) continue;
+    // Its first request may have had no inspection, so this one may continue it.
+    if (IsVectorCall(write) && request.aio_nbytes > kMaxAioBufferCount) return std::nullopt;
+    if (first.transfer.MayStartAt(request.aio_offset, request.aio_rw_flags) &&
+        inspector.ReadFilePosition(thread_id, static_cast<int>(request.aio_fildes), first.inode)) {
+      writes.push_back(ReadBufferList(inspector, thread_id, write));
+    }
+  }
+  return SelectWrite(inspector, thread_id, std::move(writes), first.data.view());
+}
+
+// Only a write that runs within its submission certainly still has its entry. Any other entry may
+// be that of a finished call, so it can justify a refusal, but never a write of its buffers.
+FoundBuffers FindIoUringBuffers(CallerInspector& inspector, pid_t thread_id,
+                                const FirstWriteRequest& first) {
+  const IoUringQueues queues = inspector.ReadIoUringQueues(thread_id).value_or(IoUringQueues());
+  const bool is_io_uring = first.call.type == SystemCall::Type::kIoUring;
+  if (!is_io_uring && !queues.has_queue) return std::nullopt;
+  const size_t size = first.data.size();
+  bool has_split_entry = false;
+  bool has_complete_entry = false;
+  std::vector<BufferList> unconsumed_writes;
+  for (const auto& [entry, may_be_unconsumed] :
+       FindSubmissions(inspector, thread_id, queues, first.inode, first.transfer)) {
+    BufferList buffers = ReadBufferList(inspector, thread_id, ToSystemCall(entry));
+    has_split_entry |= IsSplitAfter(buffers, first);
+    has_complete_entry |= GetBufferListSize(buffers) == size;
+    if (may_be_unconsumed && is_io_uring && !queues.is_worker)
+      unconsumed_writes.push_back(std::move(buffers));
+  }
+  if (!has_split_entry &&
+      (has_complete_entry || !MayFillRequest(size, kMaxAioBufferCount, first.max_page_count))) {
+    return BufferList();
+  }
+  // Shorter writes of the queue are no evidence that this request ends its call.
+  std::erase_if(unconsumed_writes,
+                [&](const auto& buffers) { return GetBufferListSize(buffers) < size; });
+  if (auto buffers = SelectWrite(inspector, thread_id, unconsumed_writes, first.data.view()))
+    return buffers;
+  return MakeError(ErrorCode::kUnsupported,
+                   "its io_uring write at offset={} may continue after size={}, and would not be "
+                   "atomic; use O_DIRECT without IOSQE_ASYNC, or fewer and smaller buffers",
+                   first.transfer.offset, size);
+}
+
 }  // namespace
 
-uint64_t GetMaxBufferCount(const SystemCall& call) {
-  if (call.type == SystemCall::Type::kAio) return kMaxAioBufferCount;
-  if (call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2)
-    return std::min<uint64_t>(static_cast<uint32_t>(call.arguments[2]), IOV_MAX);
-  return HasOneBuffer(call) ? 1 : 0;
+// Each page of a request has at least one byte.
+bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count) {
+  using enum SystemCall::Type;
+  if (size < max_page_count) return false;
+  if (call.type == kUnknown || call.type == kIoUring) return true;
+  if (call.type == kAio) return MayFillRequest(size, kMaxAioBufferCount, max_page_count);
+  const uint32_t buffer_count = IsVectorCall(call) ? static_cast<uint32_t>(call.arguments[2]) : 1;
+  return IsWriteCall(call) && MayFillRequest(size, buffer_count, max_page_count);
 }
 
-uint64_t GetBufferListSize(const BufferList& buffers) {
-  uint64_t size = 0;
-  for (const iovec& buffer : buffers) size += std::min<uint64_t>(buffer.iov_len, INT_MAX);
-  return size;
-}
-
-Task<std::optional<BufferList>> FindWriteBuffers(Request& request, InodeId inode, SystemCall call,
-                                                 Transfer transfer, Bytes data) {
-  if (call.type == SystemCall::Type::kUnknown) co_return std::nullopt;
-  if (HasOneBuffer(call))
-    co_return BufferList{{std::bit_cast<void*>(call.arguments[1]), call.arguments[2]}};
-  const auto find_buffers = [=, thread_id = request.thread_id()]() -> std::optional<BufferList> {
-    if (call.type == SystemCall::Type::kAio) {
-      return FindAioBuffers(thread_id, ListAioWrites(thread_id, inode, call, transfer),
-                            data.view());
-    }
-    auto buffers = ReadIoVectors(thread_id, call, call.arguments[1], GetMaxBufferCount(call));
-    if (buffers.empty()) return std::nullopt;
-    return buffers;
+Task<FoundBuffers> FindWriteBuffers(CallingThread& request, FirstWriteRequest first) {
+  using enum SystemCall::Type;
+  const auto find_buffers = [first](CallerInspector& inspector, pid_t thread_id) -> FoundBuffers {
+    if (first.call.type == kAio) return FindAioBuffers(inspector, thread_id, first);
+    if (first.call.type != kSynchronous) return FindIoUringBuffers(inspector, thread_id, first);
+    BufferList buffers = ReadBufferList(inspector, thread_id, first.call);
+    return buffers.empty() ? std::nullopt : std::optional(std::move(buffers));
   };
-  const auto buffers = co_await request.mount().runtime.RunWithTimeout(
-      ComputeOnWorker(request.mount().buffer_readers, find_buffers), kMemoryReadTimeout);
-  co_return buffers.value_or(std::nullopt);
+  if (first.call.type == kSynchronous && !IsVectorCall(first.call))
+    co_return find_buffers(request.inspector(), request.thread_id());
+  std::optional<FoundBuffers> buffers = co_await request.InspectMemory(find_buffers);
+  if (!buffers && first.call.type == kIoUring)
+    co_return MakeError(ErrorCode::kInterrupted, "its io_uring queues are unreadable");
+  if (buffers && !*buffers) request.LogRefusal(first.inode, buffers->error().message);
+  co_return std::move(buffers).value_or(std::nullopt);
 }
 
 Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length) {
@@ -118,13 +131,13 @@ Task<Result<Bytes>> WriteBufferReader::ReadRange(size_t offset, size_t length) {
   const MutableBytes data(length);
   for (size_t start = 0; start < length; start += WriteData::kChunkSize) {
     const size_t chunk_size = std::min(WriteData::kChunkSize, length - start);
-    const auto copy_chunk = [=, slices = SliceBuffers(buffers_, offset + start, chunk_size)] {
-      return TryCopyBuffers(thread_id, slices, {data.data() + start, chunk_size});
+    const auto copy_chunk = [=, slices = SliceBuffers(buffers_, offset + start, chunk_size)](
+                                CallerInspector& inspector, pid_t source_id) {
+      return inspector.ReadMemory(source_id, slices, {data.data() + start, chunk_size});
     };
-    const std::optional<bool> is_copied = co_await request_.mount().runtime.RunWithTimeout(
-        ComputeOnWorker(request_.mount().buffer_readers, copy_chunk), kMemoryReadTimeout);
+    const std::optional<size_t> copied_size = co_await request_.InspectMemory(copy_chunk);
     // After the reply, that memory can belong to another program.
-    if (!is_copied.value_or(false) || request_.is_answered()) {
+    if (copied_size != chunk_size || request_.is_answered()) {
       co_return MakeError(WriteData::kLoadErrorCode,
                           "offset={} in the buffers of thread_id={} is unreadable", offset + start,
                           thread_id);

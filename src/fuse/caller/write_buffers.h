@@ -1,33 +1,38 @@
 // Finds and reads the buffers of a write call in the memory of its caller.
 #pragma once
 
-#include <sys/uio.h>
-
 #include <memory>
 #include <optional>
-#include <vector>
 
-#include "fuse/caller/system_call.h"
+#include "fuse/caller/call_buffers.h"
+#include "fuse/caller/calling_thread.h"
 #include "stream/write_data.h"
 
 namespace epochfs::fuse {
 
-using BufferList = std::vector<iovec>;
+// The first request of a write call, which the kernel may continue with others.
+struct FirstWriteRequest {
+  InodeId inode{};
+  Transfer transfer;
+  Bytes data;
+  SystemCall call;
+  uint64_t max_page_count = 0;  // Of a request.
+};
 
-// Returns the most buffers of an atomic write in `call`: 0 if it writes none of its caller.
-uint64_t GetMaxBufferCount(const SystemCall& call);
-uint64_t GetBufferListSize(const BufferList& buffers);
+// Returns false if a request of `size` bytes certainly ends `call`.
+bool MayBeSplit(const SystemCall& call, size_t size, uint64_t max_page_count);
 
-// Returns the buffers of the write that starts with the request's `transfer` and `data`, or nullopt
-// if they are uncertain. May return an empty list if that write ends with this request.
-Task<std::optional<BufferList>> FindWriteBuffers(Request& request, InodeId inode, SystemCall call,
-                                                 Transfer transfer, Bytes data);
+// Returns the buffers of the write that starts with `first`, or nullopt if they are uncertain. May
+// return an empty list if that write ends with this request. Fails with kUnsupported for a split
+// io_uring write whose buffers are uncertain; see journal/split-io-uring-writes.md.
+Task<Result<std::optional<BufferList>>> FindWriteBuffers(CallingThread& request,
+                                                         FirstWriteRequest first);
 
 // Reads the first `size` bytes of `buffers`, of which the kernel has sent `prefix`. A read fails
 // with WriteData::kLoadErrorCode. `request` must outlive the reader.
 class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader> {
  public:
-  WriteBufferReader(Request& request, BufferList buffers, Bytes prefix, size_t size)
+  WriteBufferReader(CallingThread& request, BufferList buffers, Bytes prefix, size_t size)
       : request_(request), buffers_(std::move(buffers)), prefix_(std::move(prefix)), size_(size) {}
 
   Task<Result<Bytes>> ReadRange(size_t offset, size_t length);
@@ -39,7 +44,7 @@ class WriteBufferReader : public std::enable_shared_from_this<WriteBufferReader>
   static Task<Result<Bytes>> LoadChunk(std::weak_ptr<WriteBufferReader> reader, Semaphore* memory,
                                        size_t offset, size_t length);
 
-  Request& request_;
+  CallingThread& request_;
   const BufferList buffers_;
   const Bytes prefix_;
   const size_t size_;

@@ -19,49 +19,49 @@ constexpr Duration kMaxPollInterval = 2ms;
 
 }  // namespace
 
-Task<RenameBarrier::Guard> CreateBarrier::PrepareNegativeReply(Request& request, KernelNode parent,
+Task<RenameBarrier::Guard> CreateBarrier::PrepareNegativeReply(CallingThread& request,
+                                                               KernelNode parent,
                                                                std::string name) {
   // A thread that is alone in its directory does not pay for an inspection.
-  if (!mount_.rename_barrier.HasOtherWalks(request.thread_id(), parent))
+  if (!rename_barrier_.HasOtherWalks(request.thread_id(), parent))
     co_return RecordCreation(request, parent, std::move(name), /*has_create_request=*/false);
-  if (!MayCreateFile((co_await ReadSystemCall(request, parent.inode())).value_or(SystemCall())))
-    co_return nullptr;
+  if (!MayCreateFile(co_await ReadSystemCallOrUnknown(request, parent.inode()))) co_return nullptr;
   RenameBarrier::Guard guard =
       RecordCreation(request, parent, std::move(name), /*has_create_request=*/false);
-  co_await mount_.rename_barrier.WaitForEarlierWalks(request.thread_id(), parent);
+  co_await rename_barrier_.WaitForEarlierWalks(request.thread_id(), parent);
   co_return guard;
 }
 
-RenameBarrier::Guard CreateBarrier::BeginCreate(Request& request, KernelNode parent,
+RenameBarrier::Guard CreateBarrier::BeginCreate(CallingThread& request, KernelNode parent,
                                                 std::string name) {
   return RecordCreation(request, parent, std::move(name), /*has_create_request=*/true);
 }
 
-Task<> CreateBarrier::PrepareDirectoryReply(Request& request, KernelNode directory) {
+Task<> CreateBarrier::PrepareDirectoryReply(CallingThread& request, KernelNode directory) {
   const pid_t thread_id = request.thread_id();
   std::optional<std::vector<std::string>> path_names;
-  const TimePoint deadline = mount_.runtime.GetDeadline(kCreationTimeout);
+  const TimePoint deadline = runtime_.GetDeadline(kCreationTimeout);
   for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
-    co_await mount_.rename_barrier.PrepareDirectoryReply(request.shared_thread(), directory);
+    co_await rename_barrier_.PrepareDirectoryReply(request.shared_thread(), directory);
     const std::vector<std::string> names = ListPendingNames(directory, thread_id);
-    if (names.empty() || request.is_answered() || mount_.runtime.GetTime() >= deadline) co_return;
+    if (names.empty() || request.is_answered() || runtime_.GetTime() >= deadline) co_return;
     if (!path_names) {
-      const auto call = co_await ReadSystemCall(request, directory.inode());
-      path_names = (co_await ReadPathNames(request, call.value_or(SystemCall()))).value_or(names);
+      const SystemCall call = co_await ReadSystemCallOrUnknown(request, directory.inode());
+      path_names = (co_await ReadPathNames(request, call)).value_or(names);
       continue;
     }
     // A create can wait for this mount's own walks.
     if (std::ranges::find_first_of(names, *path_names) == names.end() ||
-        ReadProcessId(thread_id) == getpid()) {
+        inspector_.ReadProcessId(thread_id) == getpid()) {
       co_return;
     }
-    co_await mount_.runtime.Sleep(delay);
+    co_await runtime_.Sleep(delay);
   }
 }
 
-RenameBarrier::Guard CreateBarrier::RecordCreation(Request& request, KernelNode parent,
+RenameBarrier::Guard CreateBarrier::RecordCreation(CallingThread& request, KernelNode parent,
                                                    std::string name, bool has_create_request) {
-  const TimePoint now = mount_.runtime.GetTime();
+  const TimePoint now = runtime_.GetTime();
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kExpiryInterval;
     absl::erase_if(creations_, [this](const auto& entry) { return !IsPending(*entry.second); });
@@ -74,19 +74,19 @@ RenameBarrier::Guard CreateBarrier::RecordCreation(Request& request, KernelNode 
   creations_[{parent.id, request.thread_id()}] = creation;
   return {nullptr, [this, creation](void*) {
             creation->is_answered = true;
-            creation->deadline = mount_.runtime.GetDeadline(kAnsweredCreationTimeout);
+            creation->deadline = runtime_.GetDeadline(kAnsweredCreationTimeout);
           }};
 }
 
 bool CreateBarrier::IsPending(Creation& creation) {
-  if (mount_.runtime.GetTime() >= creation.deadline) return false;
-  if (!creation.is_answered || !creation.reply.CheckApplied()) return true;
+  if (runtime_.GetTime() >= creation.deadline) return false;
+  if (!creation.is_answered || !creation.reply.CheckApplied(inspector_)) return true;
   if (creation.has_create_request || creation.reply.HasNextRequest()) return false;
   // The create may be queued. A thread that waits for the parent's lock repeats its lookup.
   const pid_t thread_id = creation.reply.thread->thread_id();
-  return !IsInUninterruptibleSleepOrExited(thread_id) &&
-         MayCreateFile(
-             ParseSystemCall(mount_.system_call_files.ReadText(thread_id), thread_id, InodeId{}));
+  const ThreadState state = inspector_.ReadState(thread_id);
+  return state != ThreadState::kUninterruptible && state != ThreadState::kExited &&
+         MayCreateFile(inspector_.ReadSystemCall(thread_id, InodeId{}).value_or(SystemCall()));
 }
 
 std::vector<std::string> CreateBarrier::ListPendingNames(KernelNode directory, pid_t thread_id) {

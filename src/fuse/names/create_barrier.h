@@ -17,20 +17,18 @@
 
 namespace epochfs::fuse {
 
-struct MountState;
-class Request;
-
 class CreateBarrier {
  public:
-  explicit CreateBarrier(MountState& mount) : mount_(mount) {}
+  CreateBarrier(CallerContext& callers, RenameBarrier& rename_barrier)
+      : runtime_(callers.runtime), inspector_(callers.inspector), rename_barrier_(rename_barrier) {}
 
   // Call before a lookup's ENOENT. Destroy the results of these two at the reply.
-  Task<RenameBarrier::Guard> PrepareNegativeReply(Request& request, KernelNode parent,
+  Task<RenameBarrier::Guard> PrepareNegativeReply(CallingThread& request, KernelNode parent,
                                                   std::string name);
-  RenameBarrier::Guard BeginCreate(Request& request, KernelNode parent, std::string name);
+  RenameBarrier::Guard BeginCreate(CallingThread& request, KernelNode parent, std::string name);
   // Call before the reply to a getattr or an ACL read of `directory`. Includes the wait for the
   // RenameBarrier.
-  Task<> PrepareDirectoryReply(Request& request, KernelNode directory);
+  Task<> PrepareDirectoryReply(CallingThread& request, KernelNode directory);
 
  private:
   struct Creation {
@@ -41,13 +39,15 @@ class CreateBarrier {
     TimePoint deadline;
   };
 
-  RenameBarrier::Guard RecordCreation(Request& request, KernelNode parent, std::string name,
+  RenameBarrier::Guard RecordCreation(CallingThread& request, KernelNode parent, std::string name,
                                       bool has_create_request);
   bool IsPending(Creation& creation);
   // Returns the names that other threads may be creating. Removes the finished creations.
   std::vector<std::string> ListPendingNames(KernelNode directory, pid_t thread_id);
 
-  MountState& mount_;
+  Runtime& runtime_;
+  CallerInspector& inspector_;
+  RenameBarrier& rename_barrier_;
   // The keys are the parent's node id and the thread id.
   absl::btree_map<std::pair<uint64_t, pid_t>, std::shared_ptr<Creation>> creations_;
   TimePoint next_expiry_time_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "fuse/caller/caller.h"
-
 namespace epochfs::fuse {
 namespace {
 
@@ -18,10 +16,10 @@ constexpr int kMaxQueuePollCount = 3;
 
 }  // namespace
 
-bool RenameBarrier::Reply::CheckApplied() {
+bool RenameBarrier::Reply::CheckApplied(CallerInspector& inspector) {
   const pid_t thread_id = thread->thread_id();
-  if (HasNextRequest() || IsBlockedOrExited(thread_id)) return true;
-  const Duration cpu_time = ReadCpuTime(thread_id);
+  if (HasNextRequest() || inspector.ReadState(thread_id) != ThreadState::kRunning) return true;
+  const Duration cpu_time = inspector.ReadCpuTime(thread_id);
   if (!start_cpu_time) {
     start_cpu_time = cpu_time;
     return false;
@@ -35,7 +33,7 @@ Task<> RenameBarrier::PrepareDirectoryReply(ThreadPointer thread, KernelNode dir
   for (Duration delay = kMinPollInterval; rename && renames_.Find(directory.id) == rename;
        delay = std::min(2 * delay, kMaxPollInterval)) {
     if (runtime_.GetTime() >= rename->deadline ||
-        (rename->is_answered && rename->reply.CheckApplied())) {
+        (rename->is_answered && rename->reply.CheckApplied(inspector_))) {
       renames_.Extract(directory.id);
       break;
     }
@@ -65,7 +63,7 @@ Task<RenameBarrier::Guard> RenameBarrier::PrepareRenameReply(ThreadPointer threa
     if (PollSteps(thread->thread_id(), source) ||
         std::ranges::count(running_lookups_, source) > 0) {
       remaining_poll_count = kMaxQueuePollCount;
-    } else if (remaining_poll_count-- == 0 || !session_.HasQueuedRequests()) {
+    } else if (remaining_poll_count-- == 0 || !has_queued_requests_()) {
       break;
     }
     co_await runtime_.Sleep(delay);
@@ -86,14 +84,14 @@ Task<> RenameBarrier::WaitForEarlierWalks(pid_t thread_id, KernelNode directory)
         step_thread_id == thread_id || step.is_applied) {
       continue;
     }
-    step.is_applied = step.reply.CheckApplied();
+    step.is_applied = step.reply.CheckApplied(inspector_);
     if (!step.is_applied) replies.push_back(step.reply);
   }
   const TimePoint deadline = runtime_.GetDeadline(kBarrierTimeout);
   for (Duration delay = kMinPollInterval; !replies.empty() && runtime_.GetTime() < deadline;
        delay = std::min(2 * delay, kMaxPollInterval)) {
     co_await runtime_.Sleep(delay);
-    std::erase_if(replies, std::mem_fn(&Reply::CheckApplied));
+    std::erase_if(replies, [this](Reply& reply) { return reply.CheckApplied(inspector_); });
   }
 }
 
@@ -119,7 +117,7 @@ bool RenameBarrier::PollSteps(pid_t thread_id, const DirectoryNodes::Location& s
       return false;
     }
     has_step = true;
-    return step.reply.CheckApplied();
+    return step.reply.CheckApplied(inspector_);
   });
   return has_step;
 }

@@ -12,9 +12,8 @@
 #include <list>
 #include <memory>
 
-#include "fuse/caller/thread_record.h"
+#include "fuse/caller/calling_thread.h"
 #include "fuse/names/directory_nodes.h"
-#include "fuse/session/kernel_session.h"
 
 namespace epochfs::fuse {
 
@@ -27,15 +26,18 @@ class RenameBarrier {
   struct Reply {
     bool HasNextRequest() const { return thread->request_count() != request_count; }
     // Also true if the thread is blocked, or has used enough CPU time since the first call.
-    bool CheckApplied();
+    bool CheckApplied(CallerInspector& inspector);
 
     ThreadPointer thread;
     uint64_t request_count = thread->request_count();
     std::optional<Duration> start_cpu_time;
   };
 
-  RenameBarrier(Runtime& runtime, const KernelSession& session)
-      : runtime_(runtime), session_(session) {}
+  // `has_queued_requests` tells whether the kernel has requests that the mount has yet to read.
+  RenameBarrier(CallerContext& callers, std::function<bool()> has_queued_requests)
+      : runtime_(callers.runtime),
+        inspector_(callers.inspector),
+        has_queued_requests_(std::move(has_queued_requests)) {}
 
   // Call before the reply to a getattr of `directory`.
   Task<> PrepareDirectoryReply(ThreadPointer thread, KernelNode directory);
@@ -65,7 +67,8 @@ class RenameBarrier {
   bool PollSteps(pid_t thread_id, const DirectoryNodes::Location& source);
 
   Runtime& runtime_;
-  const KernelSession& session_;
+  CallerInspector& inspector_;
+  std::function<bool()> has_queued_requests_;
   std::list<DirectoryNodes::Location> running_lookups_;
   absl::flat_hash_map<pid_t, WalkStep> last_steps_;
   TimePoint next_expiry_time_;

@@ -5,12 +5,14 @@
 // the call's lookup, ENOENT is what that lookup would have returned then.
 #pragma once
 
-#include "fuse/caller/system_call.h"
+#include "client/client.h"
+#include "fuse/caller/calling_thread.h"
 
 namespace epochfs::fuse {
 
 // Call after each setattr by path that finds `inode` deleted. Fails with kNotFound only if `call`
 // cannot restart again, and the name of its last lookup has certainly been missing since.
-Task<Status> CheckNameOfDeletedInode(Request& request, InodeId inode, const SystemCall& call);
+Task<Status> CheckNameOfDeletedInode(CallingThread& request, Client& client, InodeId inode,
+                                     const SystemCall& call);
 
 }  // namespace epochfs::fuse

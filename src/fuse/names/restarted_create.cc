@@ -1,35 +1,26 @@
 #include "fuse/names/restarted_create.h"
 
-#include "fuse/cache/entry_replies.h"
-#include "fuse/caller/system_call.h"
-
 namespace epochfs::fuse {
 
-Task<bool> TryRecordCreateConflict(Request& request, InodeId parent, std::string_view name,
-                                   const pb::Attributes& attributes) {
-  if (S_ISLNK(attributes.mode()) &&
-      !co_await TryRetainSymlink(request.mount(), InodeId{attributes.inode()})) {
-    co_return false;
-  }
+Task<> RecordCreateConflict(CallingThread& request, InodeId parent, std::string_view name,
+                            const pb::Attributes& attributes) {
   // A later call must not get this entry, so the call must be identifiable and certain to restart.
-  const SystemCall call = (co_await ReadSystemCall(request, parent)).value_or(SystemCall());
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, parent);
   ThreadRecord& thread = request.thread();
   thread.create_conflict.reset();
-  if (call.number != SystemCall().number && !thread.has_restarted_since_open) {
+  if (call.has_number() && !thread.has_restarted_since_open) {
     thread.create_conflict = std::make_unique<ThreadRecord::CreateConflict>(
         parent, std::string(name), attributes, call.ComputeHash());
   }
-  co_return true;
 }
 
-Task<> ApplyCreateConflict(Request& request, InodeId parent, std::string_view name,
+Task<> ApplyCreateConflict(CallingThread& request, InodeId parent, std::string_view name,
                            Result<pb::Attributes>& attributes) {
-  const SystemCall call = (co_await ReadSystemCall(request, parent)).value_or(SystemCall());
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, parent);
   ThreadRecord& thread = request.thread();
   auto conflict = std::exchange(thread.create_conflict, nullptr);
   if (!conflict || conflict->call_hash != call.ComputeHash() ||
-      thread.request_count() > conflict->max_request_count ||
-      !thread.IsRestarted(KernelClock::now())) {
+      thread.request_count() > conflict->max_request_count || !request.IsRestarted()) {
     co_return;
   }
   if (conflict->parent == parent && conflict->name == name) {

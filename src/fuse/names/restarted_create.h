@@ -5,15 +5,15 @@
 // lookup therefore returns what the create has found earlier in the same call.
 #pragma once
 
-#include "fuse/session/request.h"
+#include "fuse/caller/calling_thread.h"
 
 namespace epochfs::fuse {
 
-// Call before that ESTALE. Returns false if the link is already deleted.
-Task<bool> TryRecordCreateConflict(Request& request, InodeId parent, std::string_view name,
-                                   const pb::Attributes& attributes);
+// Call before that ESTALE. The mount must have retained a link's target.
+Task<> RecordCreateConflict(CallingThread& request, InodeId parent, std::string_view name,
+                            const pb::Attributes& attributes);
 // Call with the result of each lookup of a thread that has a create_conflict.
-Task<> ApplyCreateConflict(Request& request, InodeId parent, std::string_view name,
+Task<> ApplyCreateConflict(CallingThread& request, InodeId parent, std::string_view name,
                            Result<pb::Attributes>& attributes);
 
 }  // namespace epochfs::fuse

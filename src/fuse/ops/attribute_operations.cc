@@ -54,7 +54,7 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   MountState& mount = request.mount();
   const bool is_gated = !request.KeepAdmission() && mount.directory_gate.IsContended(directory);
   if (!is_gated && mount.client.HasTimesGrants(directory)) co_return Freshness::kExact;
-  const SystemCall call = (co_await ReadSystemCall(request, directory)).value_or(SystemCall());
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, directory);
   if (is_gated) co_await PrepareLockedCall(request, directory, call);
   if (IsPermissionCheck(call)) co_return Freshness::kDirectoryPermissions;
   const auto fetch_times = [&]() -> Task<> {
@@ -106,7 +106,7 @@ Task<> PrepareSeekReply(Request& request, KernelNode node, uint64_t size) {
         node,
         fmt::format("/proc/{}/fd/{}", request.thread_id(), static_cast<int>(call->arguments[0])),
         kWorkerDeadlockTimeout);
-  } else if (call && call->number == SystemCall().number) {
+  } else if (call && !call->has_number()) {
     co_await kernel_sizes.RefreshSize(node, GetInodePath(request.mount().mount_point, node),
                                       kRootLockTimeout);
   }
@@ -142,7 +142,10 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node,
   // An eviction deletes the unlinked files, whose last reported size may be outdated.
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
   auto last_attributes = request.mount().reported_attributes.Find(node.inode());
-  if (attributes.error().code != ErrorCode::kStale || !last_attributes) {
+  // Another client may have changed a regular file since. A call by path restarts, and its lookup
+  // then retains the file.
+  if (attributes.error().code != ErrorCode::kStale || !last_attributes ||
+      S_ISREG(last_attributes->mode())) {
     co_return std::unexpected(attributes.error());
   }
   last_attributes->set_link_count(0);
@@ -241,9 +244,9 @@ Task<Result<pb::Attributes>> ChangeAttributes(Request& request, InodeId inode,
   MountState& mount = request.mount();
   auto result = co_await mount.client.SetAttributes(request.caller(), inode, changes);
   if (!HasErrorCode(result, ErrorCode::kStale)) co_return result;
-  const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, inode);
   if (!IsChangeByDescriptor(call)) {
-    CO_RETURN_IF_ERROR(co_await CheckNameOfDeletedInode(request, inode, call));
+    CO_RETURN_IF_ERROR(co_await CheckNameOfDeletedInode(request, mount.client, inode, call));
     co_return result;
   }
   std::optional<pb::Attributes> attributes = mount.reported_attributes.Find(inode);

@@ -4,6 +4,7 @@
 
 #include "client/paths.h"
 #include "fuse/cache/entry_replies.h"
+#include "fuse/caller/io_uring_guard.h"
 #include "fuse/caller/read_buffer.h"
 #include "fuse/names/restarted_create.h"
 #include "fuse/ops/operations.h"
@@ -34,7 +35,7 @@ Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags)
   ThreadRecord& thread = request.thread();
   // A restart without a lookup, however long it took, has kept a node from before an eviction.
   const bool keeps_node = thread.has_restarted_since_open && thread.found_file.id != node.id;
-  const bool is_restarted = keeps_node || thread.IsRestarted(KernelClock::now());
+  const bool is_restarted = keeps_node || request.IsRestarted();
   // The kernel restarts only once.
   const bool is_last_attempt = std::exchange(thread.stale_open_inode, {}) == node.inode();
   if (Status status = mount.file_nodes.RecordOpen(node, file, flags, is_restarted); !status) {
@@ -116,8 +117,7 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
                                           mode_t mode, int flags) {
   // A restarted call cannot restart again, so it first waits for a conflicting entry's removal.
   Runtime& runtime = request.mount().runtime;
-  const bool is_restarted =
-      request.thread().has_restarted_since_open && request.thread().IsRestarted(KernelClock::now());
+  const bool is_restarted = request.thread().has_restarted_since_open && request.IsRestarted();
   const TimePoint deadline = runtime.GetDeadline(is_restarted ? kCreateConflictTimeout : 0s);
   while (true) {
     auto file = co_await request.client().Create(request.caller(), parent, name, mode, flags);
@@ -132,7 +132,11 @@ Task<Result<OpenedFile>> CreateOrOpenFile(Request& request, InodeId parent, std:
         co_await runtime.Sleep(kCreateRetryInterval);
         continue;
       }
-      if (!co_await TryRecordCreateConflict(request, parent, name, *existing)) continue;
+      if (S_ISLNK(existing->mode()) &&
+          !co_await TryRetainSymlink(request.mount(), InodeId{existing->inode()})) {
+        continue;
+      }
+      co_await RecordCreateConflict(request, parent, name, *existing);
       co_return MakeError(ErrorCode::kStale, "name={} is not a regular file", name);
     }
     // The kernel makes no check of its own, because it takes the file for a new one.
@@ -212,14 +216,31 @@ Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle fil
   co_return {};
 }
 
+Task<Result<BytesList>> ReadPartOfCall(Request& request, InodeId inode, FileHandle file,
+                                       uint64_t offset, size_t size) {
+  MountState& mount = request.mount();
+  const auto get_attributes = [&] { return mount.client.GetAttributes(inode); };
+  const auto get_last_size = [&] {
+    const std::optional<pb::Attributes> attributes = mount.reported_attributes.Find(inode);
+    return attributes ? attributes->size() : UINT64_MAX;
+  };
+  const auto read_range = [&](uint64_t start, uint64_t length) -> Task<Result<BytesList>> {
+    if (mount.page_cache.has_watched_pages())
+      CO_RETURN_IF_ERROR(co_await mount.page_cache.MergeLateStores(inode, start, length));
+    co_return co_await mount.client.Read(file, start, length);
+  };
+  co_return co_await mount.split_reads.ReadPart(
+      request, {inode, file, get_last_size, get_attributes, read_range}, offset, size);
+}
+
 Task<Status> ReadIntoBuffer(Request& request, KernelNode node, FileHandle file, int open_flags,
                             uint64_t offset, size_t size) {
   MountState& mount = request.mount();
   PageCache& page_cache = mount.page_cache;
-  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(),
+  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, mount.io_uring_tracker, node.inode(),
                                                    {file, open_flags, /*is_write=*/false, offset}));
-  CO_ASSIGN_OR_RETURN(BytesList data, co_await mount.split_reads.ReadPart(request, node.inode(),
-                                                                          file, offset, size));
+  CO_ASSIGN_OR_RETURN(BytesList data,
+                      co_await ReadPartOfCall(request, node.inode(), file, offset, size));
   if (const size_t read_size = GetTotalSize(data); read_size > 0) {
     const uint64_t last_offset = offset + (read_size == size ? size : read_size - 1);
     CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PrepareReadReply(node, last_offset));

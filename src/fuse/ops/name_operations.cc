@@ -33,14 +33,13 @@ Task<bool> NeedsAlias(Request& request, const LookupHistory::Lookup& previous) {
       attributes->name_change_count() == previous.name_change_count) {
     co_return false;
   }
-  co_return MayBeRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall()));
+  co_return MayBeRename(co_await ReadSystemCallOrUnknown(request, inode));
 }
 
 // For a lookup that has found `inode` directly after that of `source`. See lookup_history.h.
 Task<bool> ShouldHideDestination(Request& request, LookupHistory::Lookup source, KernelNode parent,
                                  const std::string& name, InodeId inode) {
-  if (!MayBeExclusiveRename((co_await ReadSystemCall(request, inode)).value_or(SystemCall())))
-    co_return false;
+  if (!MayBeExclusiveRename(co_await ReadSystemCallOrUnknown(request, inode))) co_return false;
   MountState& mount = request.mount();
   const auto current_source = co_await mount.client.Lookup(
       request.caller(), KernelNode(source.parent_node_id).inode(), source.name);
@@ -63,7 +62,12 @@ void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
 Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   MountState& mount = request.mount();
   if (mount.directory_mover.has_moves()) {
-    if (co_await mount.directory_mover.TryReplyToLookup(request, parent, name)) co_return {};
+    const auto send_entry = [&](KernelNode node, const pb::Attributes& attributes) {
+      const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
+      return request.Reply(fuse_reply_entry, &entry);
+    };
+    if (co_await mount.directory_mover.TryReplyToLookup(request, parent, name, send_entry))
+      co_return {};
   }
   const RenameBarrier::Guard running_lookup =
       mount.rename_barrier.BeginLookup(request.shared_thread(), {parent.id, name});
@@ -73,7 +77,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
     return mount.client.Lookup(request.caller(), parent.inode(), name,
                                Freshness::kDirectoryPermissions);
   };
-  const bool is_restarted = request.thread().IsRestarted(KernelClock::now());
+  const bool is_restarted = request.IsRestarted();
   LookupHistory& history = request.lookup_history();
   history.BeginLookup(parent, name);
   const bool is_destination = history.previous().inode != InodeId{};
@@ -123,7 +127,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   if (is_file || !attributes)
     request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
   if (is_destination) {
-    CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckRenameAncestors(
+    CO_RETURN_IF_ERROR(co_await mount.directory_mover.CheckRenameAncestors(
         request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
   }
   RenameBarrier::Guard barrier;

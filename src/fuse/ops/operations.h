@@ -16,9 +16,6 @@ void BindSpaceOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
 void BindPollOperation(fuse_lowlevel_ops& operations);
 
-// Fails if `transfer` comes from io_uring, and the kernel would give that call a wrong result.
-Task<Status> CheckIoUringTransfer(Request& request, InodeId inode, Transfer transfer);
-
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);
 

@@ -1,7 +1,7 @@
 #include <sys/syscall.h>
 
 #include "fuse/caller/end_of_file_calls.h"
-#include "fuse/caller/system_call.h"
+#include "fuse/caller/io_uring_guard.h"
 #include "fuse/ops/operations.h"
 
 namespace epochfs::fuse {
@@ -25,7 +25,7 @@ Task<size_t> TakeAppliedCopy(Request& request, InodeId inode, FileHandle file, u
   const size_t size = std::min(data.size(), copy->data.size());
   if (data.view().substr(0, size) != copy->data.view().substr(0, size)) co_return 0;
   // A signal can end the fallback early.
-  const SystemCall call = (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+  const SystemCall call = co_await ReadSystemCallOrUnknown(request, inode);
   if (call.type != SystemCall::Type::kUnknown && call.number != SYS_copy_file_range) co_return 0;
   if (size < copy->data.size())
     request.thread().applied_copy = {file, offset + size, copy->data.Slice(size)};
@@ -48,7 +48,8 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
     ReplyWithWrittenSize(request, node, offset, data.size());
     co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await CheckIoUringTransfer(request, node.inode(), transfer));
+  CO_RETURN_IF_ERROR(
+      co_await CheckIoUringTransfer(request, mount.io_uring_tracker, node.inode(), transfer));
   CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
                       co_await mount.page_cache.BeginChange(file, offset, write.data.size()));
   const size_t applied_size =

@@ -20,7 +20,7 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
   if ((error_number == EACCES || error_number == EPERM) && request.RefreshCaller())
     error_number = ESTALE;
   if (error_number == EIO) LOG(kWarning, "returning EIO: {}", status.error().message);
-  if (error_number == ESTALE) request.thread().RecordRestart(KernelClock::now());
+  if (error_number == ESTALE) request.RecordRestart();
   request.Reply(fuse_reply_err, error_number);
   latency.Observe(runtime.GetTime() - start_time);
 }
@@ -28,21 +28,22 @@ Task<> ServeRequest(fuse_req_t handle, const LatencyHistogram& latency,
 }  // namespace
 
 Request::Request(fuse_req_t handle)
-    : handle_(handle),
+    : CallingThread(GetMountState(handle).callers, fuse_req_ctx(handle)->pid),
+      handle_(handle),
       mount_(GetMountState(handle)),
-      caller_(mount_.credential_cache.GetCredentials(handle, mount_.runtime.GetTime())) {
+      caller_(ReadCredentials(/*may_be_cached=*/true)) {
   fuse_req_interrupt_func(handle, HandleInterrupt, this);
 }
 
 bool Request::KeepAdmission() {
-  thread_->trace.admission = previous_trace_.admission;
-  return previous_trace_.admission != DirectoryGate::Admission{};
+  thread().trace.admission = previous_trace().admission;
+  return previous_trace().admission != DirectoryGate::Admission{};
 }
 
 void Request::BeginDirectoryChange(KernelNode directory) {
   mount_.session.reply_writers().RecordDirectoryChange();
   directory_change_ = mount_.directory_gate.BeginChange(
-      directory.inode(), thread_id(), previous_trace_.admission, mount_.dispatcher.queue_delay());
+      directory.inode(), thread_id(), previous_trace().admission, mount_.dispatcher.queue_delay());
 }
 
 Status Request::CheckMayInspectCaller(std::string_view operation_name) {
@@ -63,11 +64,19 @@ void Request::HandleInterrupt(fuse_req_t /*handle*/, void* request) {
   static_cast<Request*>(request)->ScheduleFatalSignalCheck();
 }
 
+Credentials Request::ReadCredentials(bool may_be_cached) const {
+  const fuse_ctx& header = *fuse_req_ctx(handle_);
+  const CredentialCache::Key key(header.pid, header.uid, header.gid);
+  if (!may_be_cached) mount_.credential_cache.ExpireEntry(key);
+  Credentials credentials = mount_.credential_cache.GetCredentials(key, mount_.runtime.GetTime());
+  credentials.set_umask(header.umask);
+  return credentials;
+}
+
 bool Request::RefreshCaller() {
   if (is_answered()) return false;
   const std::string previous_caller = caller_.SerializeAsString();
-  mount_.credential_cache.ExpireEntry(handle_);
-  caller_ = mount_.credential_cache.GetCredentials(handle_, mount_.runtime.GetTime());
+  caller_ = ReadCredentials(/*may_be_cached=*/false);
   return caller_.SerializeAsString() != previous_caller;
 }
 
@@ -76,7 +85,7 @@ void Request::ScheduleFatalSignalCheck() {
   Runtime& runtime = mount_.runtime;
   runtime.StartTimer(signal_check_timer_, runtime.GetDeadline(kSignalCheckInterval), [this] {
     if (handle_ == nullptr) return;
-    if (HasFatalSignalPending(fuse_req_ctx(handle_)->pid) &&
+    if (inspector().HasFatalSignalPending(thread_id()) &&
         (!abandonment_handler_ || abandonment_handler_())) {
       Abandon();
     } else {

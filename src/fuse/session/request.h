@@ -14,22 +14,18 @@ namespace epochfs::fuse {
 // As on a local disk, only a fatal signal ends a call early: after any other signal, EINTR would
 // make the caller repeat a mutation that may still take effect. The handler runs to its end in
 // both cases, and a lock wait uses WaitForInterrupt.
-class Request {
+class Request final : public CallingThread {
  public:
   explicit Request(fuse_req_t handle);
-  Request(const Request&) = delete;
-  ~Request() { Reply(fuse_reply_err, EIO); }
+  ~Request() override { Reply(fuse_reply_err, EIO); }
 
   MountState& mount() const { return mount_; }
   Client& client() const { return mount_.client; }
   // Reads the caller's credentials again, and returns whether they have changed. A request must
   // start with this if its call may use a descriptor, because ESTALE restarts only calls by path.
   bool RefreshCaller();
-  const Credentials& caller() const { return caller_; }
-  ThreadRecord& thread() const { return *thread_; }
-  const std::shared_ptr<ThreadRecord>& shared_thread() const { return thread_; }
-  pid_t thread_id() const { return thread_->thread_id(); }
-  bool is_answered() const { return handle_ == nullptr; }
+  const Credentials& caller() const override { return caller_; }
+  bool is_answered() const override { return handle_ == nullptr; }
   bool is_mutation() const { return is_mutation_; }
   // These two tell what must wait for the handler if a fatal signal ends the call early.
   void MarkAsMutation() { is_mutation_ = true; }
@@ -69,26 +65,16 @@ class Request {
   void BeginDirectoryChange(KernelNode directory);
   // Waits until the caller receives any signal.
   Task<> WaitForInterrupt() { return interrupted_.Wait(); }
-  // The calling thread's history. It ends with this request unless the handler stores it again.
-  LookupHistory& lookup_history() { return previous_trace_.lookup_history; }
-  const ThreadRecord::FormerParent& former_parent() const { return previous_trace_.former_parent; }
-  // Hides this request from the thread's next one, which then sees the previous request's trace.
-  void KeepTrace() { thread_->trace = previous_trace_; }
-  // Returns whether the thread's previous request read the file capabilities of `inode`.
-  bool FollowsCapabilityQuery(InodeId inode) const {
-    return previous_trace_.capability_query == inode;
-  }
 
  private:
   static void HandleInterrupt(fuse_req_t handle, void* request);
+  Credentials ReadCredentials(bool may_be_cached) const;
   void ScheduleFatalSignalCheck();
   void Abandon();
 
   fuse_req_t handle_;  // Null once the request is answered.
   MountState& mount_;
   Credentials caller_;
-  std::shared_ptr<ThreadRecord> thread_ = mount_.threads.GetRecord(fuse_req_ctx(handle_)->pid);
-  ThreadRecord::RequestTrace previous_trace_ = thread_->BeginRequest(KernelClock::now());
   std::optional<BytesList> threaded_reply_data_;
   DirectoryGate::Guard directory_change_;
   bool is_mutation_ = false;

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "fuse/caller/caller.h"
+#include "fuse/session/kernel_session.h"
 
 namespace epochfs::fuse {
 namespace {

@@ -13,8 +13,8 @@ IORING_OP_READ, IORING_OP_WRITE = 22, 23
 IORING_ENTER_GETEVENTS = 1
 IOSQE_ASYNC = 0x10
 PARAMETERS_SIZE = 120
-# Of io_uring_params: sq_off.tail, sq_off.array and cq_off.cqes.
-RING_OFFSETS_STRUCT = struct.Struct("<44xI16xI32xI")
+# Of io_uring_params: sq_entries, sq_off.tail, sq_off.array, cq_off.head and cq_off.cqes.
+PARAMETERS_STRUCT = struct.Struct("<I40xI16xI12xI16xI")
 # Of io_uring_sqe: opcode, flags, fd, off, addr, len, rw_flags and user_data.
 SUBMISSION_STRUCT = struct.Struct("<BB2xiqQIIQ24x")
 COMPLETION_STRUCT = struct.Struct("<Qi4x")  # Of io_uring_cqe: user_data and res.
@@ -29,30 +29,74 @@ class Submission(NamedTuple):
     opcode: int
     flags: int
     descriptor: int
-    data: bytearray
+    data: bytearray | memoryview
     offset: int  # -1 is the file position.
     write_flags: int = 0
 
 
+class Ring:
+    """Queues for at most 64 calls at once, which use the entries in turn, as liburing does."""
+
+    def __init__(self, entry_count: int) -> None:
+        parameters = ctypes.create_string_buffer(PARAMETERS_SIZE)
+        self._file = open(call_kernel(SYS_IO_URING_SETUP, entry_count, parameters), "rb", 0)
+        self._queues = mmap.mmap(self._file.fileno(), mmap.PAGESIZE)
+        self._entries = mmap.mmap(self._file.fileno(), mmap.PAGESIZE, offset=IORING_OFF_SQES)
+        fields = PARAMETERS_STRUCT.unpack_from(parameters)
+        self._size, self._tail_offset, array_offset, self._head_offset, self._cqes_offset = fields
+        struct.pack_into(f"<{self._size}I", self._queues, array_offset, *range(self._size))
+        self._submitted_count = self._completed_count = 0
+
+    def __enter__(self) -> "Ring":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._entries.close()
+        self._queues.close()
+        self._file.close()
+
+    def prepare(self, submission: Submission, index: int = 0) -> None:
+        """Fill the entry that is `index` after the next one, without submitting it."""
+        opcode, flags, descriptor, data, offset, write_flags = submission
+        fields = opcode, flags, descriptor, offset, get_address(data), len(data), write_flags
+        number = self._submitted_count + index
+        entry_offset = number % self._size * SUBMISSION_STRUCT.size
+        SUBMISSION_STRUCT.pack_into(self._entries, entry_offset, *fields, number)
+
+    def submit(self, submissions: list[Submission], should_wait: bool = False) -> None:
+        for index, submission in enumerate(submissions):
+            self.prepare(submission, index)
+        count = len(submissions)
+        self._submitted_count += count
+        struct.pack_into("<I", self._queues, self._tail_offset, self._submitted_count)
+        self._enter(count, count if should_wait else 0)
+
+    def _enter(self, submission_count: int, completion_count: int) -> None:
+        arguments = submission_count, completion_count, IORING_ENTER_GETEVENTS, None, None
+        call_kernel(SYS_IO_URING_ENTER, self._file.fileno(), *arguments)
+
+    def wait_for_results(self) -> list[int]:
+        """Return the count or negated errno of each unreported call, in submission order."""
+        numbers = range(self._completed_count, self._submitted_count)
+        self._enter(0, len(numbers))
+        completions = [
+            COMPLETION_STRUCT.unpack_from(
+                self._queues, self._cqes_offset + number % (2 * self._size) * COMPLETION_STRUCT.size
+            )
+            for number in numbers
+        ]
+        self._completed_count = self._submitted_count
+        struct.pack_into("<I", self._queues, self._head_offset, self._completed_count)
+        return [result for _, result in sorted(completions)]
+
+    def run(self, submissions: list[Submission]) -> list[int]:
+        self.submit(submissions, should_wait=True)
+        return self.wait_for_results()
+
+
 def run_io_uring_batch(submissions: list[Submission]) -> list[int]:
-    """Submit at most 64 calls to a new ring. Return the count or negated errno of each."""
-    count = len(submissions)
-    parameters = ctypes.create_string_buffer(PARAMETERS_SIZE)
-    ring = call_kernel(SYS_IO_URING_SETUP, count, parameters)
-    tail_offset, array_offset, completions_offset = RING_OFFSETS_STRUCT.unpack_from(parameters)
-    with (
-        open(ring, "rb", 0),
-        mmap.mmap(ring, mmap.PAGESIZE) as queues,
-        mmap.mmap(ring, mmap.PAGESIZE, offset=IORING_OFF_SQES) as entries,
-    ):
-        for index, (opcode, flags, descriptor, data, offset, write_flags) in enumerate(submissions):
-            fields = opcode, flags, descriptor, offset, get_address(data), len(data), write_flags
-            entries.write(SUBMISSION_STRUCT.pack(*fields, index))
-        struct.pack_into(f"<{count}I", queues, array_offset, *range(count))
-        queues[tail_offset] = count
-        call_kernel(SYS_IO_URING_ENTER, ring, count, count, IORING_ENTER_GETEVENTS, None, None)
-        completions = queues[completions_offset:][:count * COMPLETION_STRUCT.size]
-        return [result for _, result in sorted(COMPLETION_STRUCT.iter_unpack(completions))]
+    with Ring(len(submissions)) as ring:
+        return ring.run(submissions)
 
 
 def run_io_uring(

@@ -1,0 +1,36 @@
+#include "fuse/caller/calling_thread.h"
+
+#include "base/log.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kWarningInterval = 1min;
+constexpr Duration kMinSleepPollInterval = 10us;
+constexpr Duration kMaxSleepPollInterval = 30s;
+
+}  // namespace
+
+void CallingThread::LogRefusal(InodeId inode, std::string_view reason) const {
+  const TimePoint now = context_.runtime.GetTime();
+  if (now < context_.next_refusal_warning_time) return;
+  context_.next_refusal_warning_time = now + kWarningInterval;
+  LOG(kWarning, "refusing a call of thread_id={} on inode={}: {}", thread_id(), inode, reason);
+}
+
+Task<Result<SystemCall>> ReadSystemCall(CallingThread& request, InodeId inode) {
+  for (Duration delay = kMinSleepPollInterval;
+       delay < kMaxSleepPollInterval && !request.is_answered(); delay *= 2) {
+    if (const auto call = request.inspector().ReadSystemCall(request.thread_id(), inode))
+      co_return *call;
+    co_await request.context().runtime.Sleep(delay);
+  }
+  co_return MakeError(ErrorCode::kIo, "thread_id={} does not wait for its request",
+                      request.thread_id());
+}
+
+Task<SystemCall> ReadSystemCallOrUnknown(CallingThread& request, InodeId inode) {
+  co_return (co_await ReadSystemCall(request, inode)).value_or(SystemCall());
+}
+
+}  // namespace epochfs::fuse

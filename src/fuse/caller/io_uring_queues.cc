@@ -1,0 +1,96 @@
+#include "fuse/caller/io_uring_queues.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <map>
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kMaxEntryCount = 65'536;  // The kernel's limit, with entries of twice the size.
+
+struct Ring {
+  uint64_t header_address = 0;
+  uint64_t entries_address = 0;
+  size_t entry_count = 0;
+};
+
+uint64_t ParseHexadecimal(const std::string& text) {
+  return std::strtoull(text.c_str(), nullptr, 16);
+}
+
+// Leaves the unreadable elements zero.
+template <typename Element>
+std::vector<Element> ReadArray(const FileDescriptor& memory, uint64_t address, size_t count) {
+  std::vector<Element> elements(count);
+  std::ignore = pread(memory.get(), elements.data(), count * sizeof(Element), address);
+  return elements;
+}
+
+// The offsets in the header of a ring depend only on the kernel.
+io_uring_params ReadHeaderLayout() {
+  io_uring_params layout{};
+  const FileDescriptor ring(io_uring_setup(/*entries=*/1, &layout));
+  return layout;
+}
+
+// The kernel advances the head of a queue only at the end of the call that submits its entries.
+void MarkUnconsumed(const FileDescriptor& memory, uint64_t header_address,
+                    std::span<IoUringQueues::Submission> submissions) {
+  static const io_uring_params kLayout = ReadHeaderLayout();
+  const auto read_field = [&](uint32_t offset) {
+    return ReadArray<uint32_t>(memory, header_address + offset, 1).front();
+  };
+  const uint32_t head = read_field(kLayout.sq_off.head);
+  const uint32_t unconsumed_count = read_field(kLayout.sq_off.tail) - head;
+  const uint32_t entry_count = read_field(kLayout.sq_off.ring_entries);
+  if (unconsumed_count == 0 || unconsumed_count > entry_count || entry_count > submissions.size())
+    return;
+  // An optional array after the completions maps positions to entries. Its offset is only that of
+  // the default layout, so it merely tells whether any entry may be at another position.
+  const size_t completions_end =
+      kLayout.cq_off.cqes + (read_field(kLayout.cq_off.ring_entries) * sizeof(io_uring_cqe));
+  const auto indexes = ReadArray<uint32_t>(
+      memory, header_address + ((completions_end + kCacheLineSize - 1) & ~(kCacheLineSize - 1)),
+      entry_count);
+  const bool has_array = std::ranges::count(indexes, 0) != entry_count;
+  for (uint32_t position = head; position != head + unconsumed_count; ++position) {
+    const uint32_t index = position % entry_count;
+    submissions[index].may_be_unconsumed = true;
+    if (!has_array || indexes[index] == index) continue;
+    for (auto& submission : submissions) submission.may_be_unconsumed = true;
+    return;
+  }
+}
+
+}  // namespace
+
+std::vector<IoUringQueues::Submission> ReadSubmissions(const FileDescriptor& memory,
+                                                       const std::string& mappings) {
+  std::map<std::string, Ring> rings;  // By inode number.
+  const std::vector<std::string> lines = absl::StrSplit(mappings, '\n');
+  for (const std::string& line : lines) {
+    if (!line.ends_with(" anon_inode:[io_uring]")) continue;
+    // START-END PERMISSIONS OFFSET DEVICE INODE PATH
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const uint64_t address = ParseHexadecimal(fields[0]);
+    const uint64_t size = ParseHexadecimal(fields[0].substr(fields[0].find('-') + 1)) - address;
+    Ring& ring = rings[fields[4]];
+    if (ParseHexadecimal(fields[2]) == IORING_OFF_SQ_RING) ring.header_address = address;
+    if (ParseHexadecimal(fields[2]) != IORING_OFF_SQES) continue;
+    ring.entries_address = address;
+    ring.entry_count = std::min(size / sizeof(io_uring_sqe), kMaxEntryCount);
+  }
+  std::vector<IoUringQueues::Submission> submissions;
+  for (const auto& [inode_number, ring] : rings) {
+    for (const auto& entry :
+         ReadArray<io_uring_sqe>(memory, ring.entries_address, ring.entry_count))
+      submissions.push_back({.entry = entry});
+    MarkUnconsumed(memory, ring.header_address, std::span(submissions).last(ring.entry_count));
+  }
+  return submissions;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,269 @@
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sched.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csignal>
+#include <mutex>
+#include <sstream>
+
+#include "base/file_descriptor.h"
+#include "base/generational_map.h"
+#include "base/text_file.h"
+#include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/io_uring_queues.h"
+#include "fuse/caller/process_mappings.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The fields of /proc/TID/syscall: the number, six arguments, the stack and instruction pointers.
+constexpr size_t kFieldCount = 9;
+constexpr size_t kFlagsFieldIndex = 6;
+constexpr size_t kStackPointerFieldIndex = 7;
+// The descriptors are among the first three arguments. No 32-bit call with one of these numbers
+// accesses a file's content.
+constexpr std::array kSynchronousCalls{
+    SYS_read,     SYS_pread64,  SYS_readv,           SYS_preadv,   SYS_preadv2,
+    SYS_write,    SYS_pwrite64, SYS_writev,          SYS_pwritev,  SYS_pwritev2,
+    SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_ftruncate};
+constexpr size_t kDescriptorArgumentCount = 3;
+
+#ifdef __x86_64__
+// The i386 numbers of the calls that write, with their 64-bit numbers. A 64-bit thread can have a
+// low stack too, but none of its calls with one of these numbers takes a descriptor.
+constexpr auto kWriteCallsOf32BitThreads = std::to_array<std::pair<uint64_t, uint64_t>>({
+    {4, SYS_write},
+    {146, SYS_writev},
+    {181, SYS_pwrite64},
+    {248, SYS_io_submit},
+    {334, SYS_pwritev},
+    {379, SYS_pwritev2},
+});
+#else
+constexpr std::array<std::pair<uint64_t, uint64_t>, 0> kWriteCallsOf32BitThreads{};
+#endif
+
+std::optional<uint64_t> Translate32BitWriteCall(uint64_t number) {
+  for (const auto& [number_32_bit, number_64_bit] : kWriteCallsOf32BitThreads) {
+    if (number == number_32_bit) return number_64_bit;
+  }
+  return std::nullopt;
+}
+
+uint64_t ParseField(const std::string& field) { return std::stoull(field, nullptr, 0); }
+
+// Returns an empty string on failure.
+std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
+  return ReadTextFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+}
+
+// Returns the rest of the line after `label`, or an empty string if `text` has no such label.
+std::string FindValue(const std::string& text, std::string_view label) {
+  const size_t offset = text.find(label);
+  if (offset == std::string::npos) return "";
+  const size_t start = offset + label.size();
+  return text.substr(start, text.find('\n', start) - start);
+}
+
+uint64_t ParseNumber(const std::string& text, std::string_view label, int base = 10) {
+  return std::strtoull(FindValue(text, label).c_str(), nullptr, base);
+}
+
+// `id_map` is the content of /proc/TID/uid_map or gid_map.
+void ParseIdMap(const std::string& id_map,
+                google::protobuf::RepeatedPtrField<pb::IdRange>& ranges) {
+  std::istringstream lines(id_map);
+  for (uint32_t inner_id = 0, first_id = 0, count = 0; lines >> inner_id >> first_id >> count;) {
+    pb::IdRange& range = *ranges.Add();
+    range.set_first_id(first_id);
+    range.set_count(count);
+  }
+}
+
+class ProcInspector final : public CallerInspector {
+ public:
+  TimePoint ReadClock() override { return std::chrono::steady_clock::now(); }
+
+  pid_t ReadProcessId(pid_t thread_id) override {
+    return static_cast<pid_t>(ParseNumber(ReadThreadFile(thread_id, "status"), "\nTgid:"));
+  }
+
+  Credentials ReadGroupsAndIdMaps(pid_t thread_id) override {
+    constexpr uint64_t kFileCapabilities =
+        1U << CAP_CHOWN | 1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH | 1U << CAP_FOWNER;
+    static const std::string kOwnUidMap = ReadTextFile("/proc/self/uid_map").value_or("");
+    const std::string status = ReadThreadFile(thread_id, "status");
+    Credentials credentials;
+    std::istringstream groups(FindValue(status, "\nGroups:"));
+    for (gid_t group = 0; groups >> group;) credentials.add_supplementary_gids(group);
+    // The kernel checks the particular capability.
+    if ((ParseNumber(status, "\nCapEff:", 16) & kFileCapabilities) == 0) return credentials;
+    if (const std::string uid_map = ReadThreadFile(thread_id, "uid_map"); uid_map != kOwnUidMap) {
+      ParseIdMap(uid_map, *credentials.mutable_mapped_uids());
+      ParseIdMap(ReadThreadFile(thread_id, "gid_map"), *credentials.mutable_mapped_gids());
+    }
+    return credentials;
+  }
+
+  // Reading /proc/TID/stat would deadlock with an exec that waits for a flush request.
+  ThreadState ReadState(pid_t thread_id) override {
+    using enum ThreadState;
+    const std::string state = FindValue(ReadThreadFile(thread_id, "status"), "\nState:\t");
+    // The hidepid option of /proc hides live threads too.
+    if (state.empty())
+      return sched_getscheduler(thread_id) < 0 && errno == ESRCH ? kExited : kRunning;
+    if (state[0] == 'S') return kSleeping;
+    if (state[0] == 'D') return kUninterruptible;
+    if (state[0] == 'Z') return kExited;
+    return std::string_view("TtI").contains(state[0]) ? kStopped : kRunning;
+  }
+
+  Duration ReadCpuTime(pid_t thread_id) override {
+    const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/schedstat", thread_id));
+    return text.empty() ? Duration::max() : Duration(ParseNumber(text, ""));
+  }
+
+  bool HasFatalSignalPending(pid_t thread_id) override;
+
+  std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) override {
+    std::istringstream values(FindValue(ReadThreadFile(thread_id, "limits"), "Max file size"));
+    std::string soft_limit;
+    if (!(values >> soft_limit)) return std::nullopt;
+    return soft_limit == "unlimited" ? UINT64_MAX : std::stoull(soft_limit);
+  }
+
+  std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId inode) override {
+    const std::string text = ReadSystemCallText(thread_id);
+    if (text.starts_with("running")) return std::nullopt;
+    return ParseSystemCall(text, thread_id, inode);
+  }
+
+  // The fdinfo of a ring or an epoll instance takes a lock that the caller may hold.
+  std::vector<int> ListDescriptors(pid_t thread_id) override {
+    std::vector<int> descriptors;
+    for (const auto& link : ListProcEntries(fmt::format("/proc/{}/fd", thread_id))) {
+      const int descriptor = std::stoi(link.filename());
+      if (ReadDescriptorPath(thread_id, descriptor).is_absolute())
+        descriptors.push_back(descriptor);
+    }
+    return descriptors;
+  }
+
+  std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
+                                           InodeId inode) override {
+    const std::string info = ReadThreadFile(thread_id, fmt::format("fdinfo/{}", descriptor));
+    if (!info.contains(fmt::format("\nino:\t{}\n", ToInteger(inode)))) return std::nullopt;
+    return ParseNumber(info, "pos:");
+  }
+
+  std::filesystem::path ReadDescriptorPath(pid_t thread_id, int descriptor) override {
+    const std::string link = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
+    std::error_code error;
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", thread_id, link), error);
+  }
+
+  size_t ReadMemory(pid_t thread_id, std::span<const iovec> buffers, iovec target) override {
+    return std::max<ssize_t>(
+        process_vm_readv(thread_id, &target, 1, buffers.data(), buffers.size(), 0), 0);
+  }
+
+  std::optional<IoUringQueues> ReadIoUringQueues(pid_t thread_id) override {
+    const std::string mappings = ReadThreadFile(thread_id, "maps");
+    if (mappings.empty()) return std::nullopt;
+    IoUringQueues queues{.has_queue = mappings.contains(" anon_inode:[io_uring]\n"),
+                         .is_worker = ReadThreadFile(thread_id, "comm").starts_with("iou-wrk-")};
+    // process_vm_readv cannot read a queue on some kernels.
+    const FileDescriptor memory(
+        open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+    if (memory.is_valid()) queues.submissions = ReadSubmissions(memory, mappings);
+    return queues;
+  }
+
+ private:
+  // Keeps the files of the recent threads open, because opening costs more than reading.
+  std::string ReadSystemCallText(pid_t thread_id) {
+    std::array<char, 256> buffer;
+    std::unique_lock lock(mutex_);
+    std::shared_ptr<FileDescriptor> file = system_call_files_.Find(thread_id).value_or(nullptr);
+    lock.unlock();
+    const auto read_file = [&] { return pread(file->get(), buffer.data(), buffer.size(), 0); };
+    ssize_t size = file ? read_file() : -1;
+    if (size < 0) {  // A file stays bound to its thread when another one reuses the id.
+      file = std::make_shared<FileDescriptor>(
+          open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+      size = read_file();
+      lock.lock();
+      system_call_files_.Store(thread_id, file);
+    }
+    return size < 0 ? "" : std::string(buffer.data(), size);
+  }
+
+  SystemCall ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode);
+
+  std::mutex mutex_;
+  GenerationalMap<pid_t, std::shared_ptr<FileDescriptor>, 200> system_call_files_;
+};
+
+bool ProcInspector::HasFatalSignalPending(pid_t thread_id) {
+  const std::string status = ReadThreadFile(thread_id, "status");
+  const auto get_signal_set = [&](std::string_view field) {
+    return ParseNumber(status, field, 16);
+  };
+  const uint64_t unhandled_signals =
+      (get_signal_set("\nSigPnd:") | get_signal_set("\nShdPnd:")) &
+      ~(get_signal_set("\nSigBlk:") | get_signal_set("\nSigIgn:") | get_signal_set("\nSigCgt:"));
+  // A tracer can suppress any other signal. Its process would then repeat a call that takes effect.
+  if (!status.contains("\nTracerPid:\t0\n")) return (unhandled_signals >> (SIGKILL - 1) & 1) != 0;
+  // The kernel converts most unhandled signals to SIGKILL, but not while another signal is pending.
+  return std::ranges::any_of(
+      std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},
+      [&](int signal_number) { return (unhandled_signals >> (signal_number - 1) & 1) != 0; });
+}
+
+SystemCall ProcInspector::ParseSystemCall(const std::string& text, pid_t thread_id, InodeId inode) {
+  using enum SystemCall::Type;
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  if (fields.size() != kFieldCount) return {.is_page_fault = fields.front() == "-1"};
+  // A 32-bit thread, which has other call numbers, has a 32-bit stack pointer.
+  const bool may_be_32_bit = ParseField(fields[kStackPointerFieldIndex]) <= UINT32_MAX;
+  const std::optional<uint64_t> translated_number =
+      may_be_32_bit ? Translate32BitWriteCall(ParseField(fields.front())) : std::nullopt;
+  const uint64_t number = translated_number.value_or(ParseField(fields.front()));
+  const bool is_32_bit = translated_number.has_value();
+  // A worker of io_uring has no instruction pointer, and the arguments of an unrelated call.
+  if (number == SYS_io_uring_enter || ParseField(fields.back()) == 0) return {.type = kIoUring};
+  decltype(SystemCall::arguments) arguments{};
+  std::ranges::transform(std::span(fields).subspan(1, arguments.size()), arguments.begin(),
+                         ParseField);
+  if (number == SYS_io_submit)
+    return {.type = kAio, .arguments = arguments, .is_32_bit = is_32_bit};
+  const auto refers_to_inode = [&](const std::string& argument) {
+    return ReadFilePosition(thread_id, static_cast<int>(ParseField(argument)), inode).has_value();
+  };
+  // The other arguments of a 64-bit call with the same number can be leftovers of earlier calls.
+  const size_t descriptor_count = is_32_bit ? 1 : kDescriptorArgumentCount;
+  SystemCall call;
+  const bool is_synchronous =
+      std::ranges::count(kSynchronousCalls, number) != 0 &&
+      std::ranges::any_of(std::span(fields).subspan(1, descriptor_count), refers_to_inode);
+  if (!is_synchronous && may_be_32_bit) return call;
+  if (is_synchronous) call.type = kSynchronous;
+  if (is_synchronous && number == SYS_pwritev2)
+    call.write_flags = static_cast<int>(ParseField(fields[kFlagsFieldIndex]));
+  call.number = number;
+  call.arguments = arguments;
+  call.is_32_bit = is_32_bit;
+  return call;
+}
+
+}  // namespace
+
+CallerInspector& GetProcInspector() {
+  static auto& inspector = *new ProcInspector;  // Workers can use it during the exit.
+  return inspector;
+}
+
+}  // namespace epochfs::fuse

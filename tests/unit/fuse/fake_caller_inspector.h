@@ -1,0 +1,125 @@
+// Scripted calling threads, for deterministic tests of the races between a mount and its callers.
+#pragma once
+
+#include <climits>
+#include <cstring>
+#include <list>
+#include <map>
+
+#include "fuse/caller/calling_thread.h"
+#include "support/simulation/simulator.h"
+
+namespace epochfs::fuse {
+
+// The memory of every thread is that of the test.
+class FakeCallerInspector final : public CallerInspector {
+ public:
+  struct Thread {
+    ThreadState state = ThreadState::kSleeping;
+    SystemCall call;  // Unless `state` is kRunning.
+    Duration cpu_time{};
+    pid_t process_id = -1;
+    uint64_t file_size_limit = UINT64_MAX;
+    std::map<int, uint64_t> file_positions;  // By descriptor, for any inode.
+    std::optional<IoUringQueues> queues = IoUringQueues();
+    const void* unreadable_address = nullptr;
+  };
+
+  explicit FakeCallerInspector(Runtime& runtime) : runtime_(runtime) {}
+
+  Thread& GetThread(pid_t thread_id) { return threads_[thread_id]; }
+
+  TimePoint ReadClock() override { return runtime_.GetTime(); }
+  pid_t ReadProcessId(pid_t thread_id) override { return threads_[thread_id].process_id; }
+  Credentials ReadGroupsAndIdMaps(pid_t /*thread_id*/) override { return {}; }
+  ThreadState ReadState(pid_t thread_id) override { return threads_[thread_id].state; }
+  Duration ReadCpuTime(pid_t thread_id) override { return threads_[thread_id].cpu_time; }
+  bool HasFatalSignalPending(pid_t /*thread_id*/) override { return false; }
+  std::optional<uint64_t> ReadFileSizeLimit(pid_t thread_id) override {
+    return threads_[thread_id].file_size_limit;
+  }
+  std::optional<SystemCall> ReadSystemCall(pid_t thread_id, InodeId /*inode*/) override {
+    const Thread& thread = threads_[thread_id];
+    return thread.state == ThreadState::kRunning ? std::nullopt : std::optional(thread.call);
+  }
+  std::vector<int> ListDescriptors(pid_t thread_id) override {
+    std::vector<int> descriptors;
+    for (const auto& [descriptor, position] : threads_[thread_id].file_positions)
+      descriptors.push_back(descriptor);
+    return descriptors;
+  }
+  std::optional<uint64_t> ReadFilePosition(pid_t thread_id, int descriptor,
+                                           InodeId /*inode*/) override {
+    const auto& positions = threads_[thread_id].file_positions;
+    return positions.contains(descriptor) ? std::optional(positions.at(descriptor)) : std::nullopt;
+  }
+  std::filesystem::path ReadDescriptorPath(pid_t /*thread_id*/, int /*descriptor*/) override {
+    return {};
+  }
+  size_t ReadMemory(pid_t thread_id, std::span<const iovec> buffers, iovec target) override {
+    const auto unreadable = std::bit_cast<uintptr_t>(threads_[thread_id].unreadable_address);
+    size_t size = 0;
+    for (const iovec& buffer : buffers) {
+      const size_t readable_size = unreadable - std::bit_cast<uintptr_t>(buffer.iov_base);
+      const size_t length = std::min({buffer.iov_len, target.iov_len - size, readable_size});
+      if (buffer.iov_base == nullptr) break;
+      std::memcpy(static_cast<char*>(target.iov_base) + size, buffer.iov_base, length);
+      size += length;
+      if (length < buffer.iov_len) break;
+    }
+    return size;
+  }
+  std::optional<IoUringQueues> ReadIoUringQueues(pid_t thread_id) override {
+    return threads_[thread_id].queues;
+  }
+
+ private:
+  Runtime& runtime_;
+  std::map<pid_t, Thread> threads_;
+};
+
+// Constructing it is the arrival of a request from its thread.
+class FakeRequest final : public CallingThread {
+ public:
+  using CallingThread::CallingThread;
+
+  bool is_answered() const override { return is_killed; }
+  const Credentials& caller() const override { return Credentials::default_instance(); }
+
+  bool is_killed = false;
+};
+
+// Runs each function after `delay`, which stands for a page fault.
+struct FakeWorkers {
+  Task<> RunOnWorker(std::move_only_function<void()> function) const {
+    co_await runtime.Sleep(delay);
+    function();
+  }
+
+  Runtime& runtime;
+  Duration delay{};
+};
+
+class CallerTest : public testing::Test {
+ protected:
+  FakeCallerInspector::Thread& GetThread(pid_t thread_id) {
+    return inspector_.GetThread(thread_id);
+  }
+  Task<> Sleep(Duration duration) { return simulator_.driver().Sleep(duration); }
+  // Returns the address of `path` in a thread's memory.
+  uint64_t StorePath(std::string path) {
+    path.resize(PATH_MAX);
+    return std::bit_cast<uintptr_t>(paths_.emplace_back(std::move(path)).data());
+  }
+
+  Simulator simulator_;
+  FakeCallerInspector inspector_{simulator_.driver()};
+  FakeWorkers workers_{simulator_.driver()};
+  CallerContext callers_{simulator_.driver(), inspector_, WorkerReference(&workers_),
+                         WorkerReference(&workers_)};
+
+ private:
+  std::list<std::string> paths_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,192 @@
+#include "fuse/caller/split_writes.h"
+
+#include <sys/syscall.h>
+
+#include "fake_caller_inspector.h"
+#include "fuse/caller/io_uring_guard.h"
+
+namespace epochfs::fuse {
+namespace {
+
+using enum SystemCall::Type;
+
+constexpr pid_t kWriter = 1;
+constexpr int kDescriptor = 3;
+constexpr FileHandle kFile{1};
+constexpr InodeId kInode{7};
+constexpr uint64_t kMaxPageCount = 256;
+
+class SplitWritesTest : public CallerTest {
+ protected:
+  SplitWritesTest() { writer_.file_positions[kDescriptor] = 0; }
+
+  uint64_t GetAddress() const { return std::bit_cast<uintptr_t>(buffer_); }
+  void BeginCall(uint64_t size) {
+    writer_.call = {
+        .type = kSynchronous, .number = SYS_write, .arguments = {kDescriptor, GetAddress(), size}};
+  }
+  void AddSubmission(uint32_t size, bool may_be_unconsumed, uint64_t offset = 0) {
+    writer_.call = {.type = kIoUring};
+    writer_.queues->has_queue = true;
+    if (!writer_.queues->submissions) writer_.queues->submissions.emplace();
+    io_uring_sqe entry{};
+    io_uring_prep_write(&entry, kDescriptor, buffer_, size, offset);
+    writer_.queues->submissions->push_back({entry, may_be_unconsumed});
+  }
+  // Returns how many bytes the request for that range of the buffer must write.
+  Result<size_t> PrepareWrite(uint64_t offset, size_t size = 0) {
+    request_.emplace(callers_, kWriter);
+    const Bytes data = Bytes::Copy({buffer_ + offset, size == 0 ? part_size_ : size});
+    const Transfer transfer{kFile, kLargeFileFlag, /*is_write=*/true, offset};
+    ASSIGN_OR_RETURN(const SplitWrites::PreparedWrite write,
+                     simulator_.Run(writes_.PrepareWrite(*request_, kInode, transfer, data,
+                                                         /*may_be_lazy=*/false)));
+    return write.data.size();
+  }
+  void RunLater(Duration delay, std::function<void()> action) {
+    tasks_.Spawn([=, this]() -> Task<> {
+      co_await Sleep(delay);
+      action();
+    });
+  }
+
+  static constexpr int kLargeFileFlag = 0100000;
+  const size_t page_size_ = getpagesize();
+  const size_t part_size_ = kMaxPageCount * page_size_;
+  std::string memory_ = std::string(5 * part_size_, 'a');
+  char* const buffer_ =
+      &memory_[page_size_ - (std::bit_cast<uintptr_t>(memory_.data()) % page_size_)];
+  FakeCallerInspector::Thread& writer_ = GetThread(kWriter);
+  std::optional<FakeRequest> request_;
+  SplitWrites writes_{kMaxPageCount};
+  TaskScope tasks_;
+};
+
+TEST_F(SplitWritesTest, FirstRequestWritesTheWholeCallAndAnEqualCallWritesAgain) {
+  BeginCall((2 * part_size_) + 1);
+  for (int call_index = 0; call_index < 2; ++call_index) {
+    EXPECT_EQ(PrepareWrite(0), (2 * part_size_) + 1);
+    EXPECT_EQ(PrepareWrite(part_size_), 0);
+    EXPECT_EQ(PrepareWrite(2 * part_size_, 1), 0);
+  }
+}
+
+TEST_F(SplitWritesTest, CallAfterAFailureIsNotTakenForItsRemainder) {
+  BeginCall(2 * part_size_);
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+  writes_.RecordFailure(kFile, kWriter);
+  EXPECT_EQ(PrepareWrite(part_size_), 2 * part_size_);
+}
+
+TEST_F(SplitWritesTest, OtherCallOfAReusedThreadIdIsNotTakenForTheRemainder) {
+  BeginCall(2 * part_size_);
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+  BeginCall(10);
+  EXPECT_EQ(PrepareWrite(part_size_, 10), 10);
+}
+
+TEST_F(SplitWritesTest, CallEndsAtTheFileSizeLimit) {
+  BeginCall(3 * part_size_);
+  writer_.file_size_limit = part_size_ + 5;
+  EXPECT_EQ(PrepareWrite(0), part_size_ + 5);
+}
+
+TEST_F(SplitWritesTest, CallWithAnUnreadablePartIsWrittenRequestByRequest) {
+  BeginCall(3 * part_size_);
+  writer_.unreadable_address = buffer_ + (2 * part_size_);
+  EXPECT_EQ(PrepareWrite(0), part_size_);
+  writer_.unreadable_address = nullptr;
+  EXPECT_EQ(PrepareWrite(part_size_), part_size_) << "this is no first request";
+}
+
+TEST_F(SplitWritesTest, BufferThatChangesBeforeItsCopyIsNotUsed) {
+  BeginCall(2 * part_size_);
+  workers_.delay = 1s;
+  RunLater(500ms, [this] { buffer_[0] = 'b'; });
+  EXPECT_EQ(PrepareWrite(0), part_size_);
+}
+
+TEST_F(SplitWritesTest, CallerThatIsKilledDuringTheCopyWritesNothing) {
+  BeginCall(2 * part_size_);
+  workers_.delay = 1s;
+  RunLater(500ms, [this] { request_->is_killed = true; });
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kInterrupted);
+}
+
+TEST_F(SplitWritesTest, IoUringWriteWithinItsSubmissionUsesOnlyItsOwnEntry) {
+  AddSubmission(4 * part_size_, /*may_be_unconsumed=*/false);
+  AddSubmission(2 * part_size_, /*may_be_unconsumed=*/true);
+  EXPECT_EQ(PrepareWrite(0), 2 * part_size_);
+  EXPECT_EQ(PrepareWrite(part_size_), 0);
+}
+
+TEST_F(SplitWritesTest, IoUringWriteWithTwoPossibleEntriesIsRefused) {
+  AddSubmission(4 * part_size_, /*may_be_unconsumed=*/true);
+  AddSubmission(2 * part_size_, /*may_be_unconsumed=*/true);
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+}
+
+TEST_F(SplitWritesTest, IoUringWorkerNeverWritesTheBufferOfAnEntry) {
+  AddSubmission(4 * part_size_, /*may_be_unconsumed=*/true);
+  writer_.queues->is_worker = true;
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+  EXPECT_EQ(PrepareWrite(0, page_size_), page_size_) << "this request cannot be a part of it";
+}
+
+TEST_F(SplitWritesTest, FullRequestOfAWorkerNeedsAnEntryOfItsSizeAndNoLongerOne) {
+  AddSubmission(1, /*may_be_unconsumed=*/false);
+  writer_.queues->is_worker = true;
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+  AddSubmission(part_size_, /*may_be_unconsumed=*/false);
+  EXPECT_EQ(PrepareWrite(0), part_size_);
+  AddSubmission(2 * part_size_, /*may_be_unconsumed=*/false);
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+}
+
+TEST_F(SplitWritesTest, IoUringWriteOfManySmallBuffersIsWholeOrRefused) {
+  std::vector<iovec> buffers(1000);
+  for (size_t index = 0; index < buffers.size(); ++index) buffers[index] = {buffer_ + index, 1};
+  AddSubmission(0, /*may_be_unconsumed=*/true);
+  io_uring_prep_writev(&writer_.queues->submissions->back().entry, kDescriptor, buffers.data(),
+                       buffers.size(), /*offset=*/0);
+  EXPECT_EQ(PrepareWrite(0, kMaxPageCount), buffers.size());
+  writer_.queues->is_worker = true;
+  EXPECT_ERROR(PrepareWrite(0, kMaxPageCount), ErrorCode::kUnsupported);
+}
+
+TEST_F(SplitWritesTest, IoUringWriteThatInterruptsAnotherCallIsRefused) {
+  AddSubmission(2 * part_size_, /*may_be_unconsumed=*/true);
+  writer_.call = {.type = kUnknown, .number = SYS_getpid};
+  EXPECT_ERROR(PrepareWrite(0), ErrorCode::kUnsupported);
+}
+
+class IoUringGuardTest : public SplitWritesTest {
+ protected:
+  Status CheckTransfer(bool is_write) {
+    FakeRequest request(callers_, kWriter);
+    return simulator_.Run(
+        CheckIoUringTransfer(request, tracker_, kInode, {kFile, O_NONBLOCK, is_write, 0}));
+  }
+
+  IoUringTracker tracker_{{.polls_before_call = true}};
+};
+
+TEST_F(IoUringGuardTest, UnreadableCallPassesOnlyIfItsProcessHasNoQueue) {
+  EXPECT_OK(CheckTransfer(/*is_write=*/false));
+  writer_.queues->has_queue = true;
+  EXPECT_ERROR(CheckTransfer(/*is_write=*/false), ErrorCode::kUnsupported);
+  writer_.queues.reset();
+  EXPECT_ERROR(CheckTransfer(/*is_write=*/false), ErrorCode::kUnsupported);
+}
+
+TEST_F(IoUringGuardTest, CallAtTheFilePositionIsRefusedBesideOneWithThatOffset) {
+  AddSubmission(1, /*may_be_unconsumed=*/false);
+  EXPECT_OK(CheckTransfer(/*is_write=*/true));
+  AddSubmission(1, /*may_be_unconsumed=*/false, kFilePositionOffset);
+  EXPECT_ERROR(CheckTransfer(/*is_write=*/true), ErrorCode::kUnsupported);
+  writer_.file_positions[kDescriptor] = 5;
+  EXPECT_OK(CheckTransfer(/*is_write=*/true));
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
