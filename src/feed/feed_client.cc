@@ -8,6 +8,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kLeaseRenewalInterval = kConsumerLeaseDuration / 4;
+// An unavailable shard must not delay a close for long. Its lease then expires.
+constexpr Duration kLeaseReleaseTimeout = 1s;
 
 pb::FeedConsumerRequest MakeConsumerRequest(std::string name) {
   pb::FeedConsumerRequest request;
@@ -62,6 +64,18 @@ Task<Result<std::vector<Response>>> FeedClient::CallEveryShard(
     }
   }
   co_return responses;
+}
+
+Task<Status> FeedClient::Close() {
+  lease_renewals_.Cancel();
+  std::vector<Task<Result<pb::FeedConsumerResponse>>> releases;
+  for (const auto& [name, shard_id] : std::exchange(renewed_leases_, {})) {
+    pb::FeedConsumerRequest request = MakeConsumerRequest(name);
+    request.set_shard_id(ToInteger(shard_id));
+    releases.push_back(Call(kReleaseConsumerLease, std::move(request)));
+  }
+  co_await rpc_.runtime().RunWithTimeout(WaitForAll(std::move(releases)), kLeaseReleaseTimeout);
+  co_return co_await map_service_->EndInstance();
 }
 
 Task<Status> FeedClient::RegisterConsumer(std::string name, bool is_temporary) {
@@ -131,6 +145,7 @@ Task<> FeedClient::HoldLease(std::string name, ShardId shard_id) {
 }
 
 Task<> FeedClient::RunLeaseRenewal(std::string name, ShardId shard_id) {
+  renewed_leases_.emplace(name, shard_id);
   pb::FeedConsumerRequest request = MakeConsumerRequest(std::move(name));
   request.set_shard_id(ToInteger(shard_id));
   while (true) {

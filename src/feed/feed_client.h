@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,8 +32,9 @@ class FeedClient {
   static Task<Result<std::unique_ptr<FeedClient>>> Connect(
       ConnectionPool& pool, std::vector<Address> map_addresses,
       Duration retry_timeout = kDefaultRetryTimeout);
-  // Ends the instance. Without this call, the map service ends it later.
-  Task<Status> Close() { return map_service_->EndInstance(); }
+  // Releases the leases and ends the instance. Without this call, both expire later.
+  // No other call may be in progress or follow.
+  Task<Status> Close();
 
   // Shards are numbered from 0. The count can grow at every suspension.
   uint32_t shard_count() const { return map_follower_.map().shard_count(); }
@@ -88,6 +90,7 @@ class FeedClient {
   MapFollower map_follower_;
   StorageClient storage_;
   std::map<std::pair<std::string, ShardId>, uint64_t> lease_ids_;  // Including lost leases.
+  std::set<std::pair<std::string, ShardId>> renewed_leases_;       // Also those of HoldLease.
   TaskScope lease_renewals_;
 };
 

@@ -50,6 +50,10 @@ inline constexpr Method<pb::ReadFeedRequest, pb::ReadFeedResponse> kReadFeed{
 inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kRenewConsumerLease{
     {506, "RenewConsumerLease", kFeedRoles}};
 
+// Ends the consumer's lease early if the caller holds it.
+inline constexpr Method<pb::FeedConsumerRequest, pb::FeedConsumerResponse> kReleaseConsumerLease{
+    {508, "ReleaseConsumerLease", kFeedRoles}};
+
 // See feed/server/clock_exchange.h.
 inline constexpr Method<pb::ExchangeClockRequest, pb::ExchangeClockResponse> kExchangeClock{
     {507, "ExchangeClock", Role::kServer}};

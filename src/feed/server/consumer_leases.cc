@@ -31,6 +31,17 @@ void ConsumerLeases::RenewLease(const std::string& consumer_name, InstanceId ins
   }
 }
 
+void ConsumerLeases::ReleaseLease(const std::string& consumer_name, InstanceId instance_id) {
+  const auto entry = leases_.find(consumer_name);
+  if (entry == leases_.end() || entry->second.holder_id != instance_id) return;
+  leases_.erase(entry);
+  lease_released_.NotifyAll();
+}
+
+Task<> ConsumerLeases::WaitForRelease(Runtime& runtime, TimePoint deadline) {
+  co_await runtime.WaitUntil(lease_released_, deadline);
+}
+
 void ConsumerLeases::RetainLeases(std::span<const pb::FeedCursor> cursors) {
   std::erase_if(leases_, [&](const auto& entry) {
     return std::ranges::count(cursors, entry.first, &pb::FeedCursor::consumer_name) == 0;

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "feed/feed_methods.h"
+#include "runtime/runtime.h"
 
 namespace epochfs {
 
@@ -23,6 +24,10 @@ class ConsumerLeases {
   void AcquireLease(const std::string& consumer_name, InstanceId instance_id, TimePoint now);
   // Has no effect unless `instance_id` is the holder.
   void RenewLease(const std::string& consumer_name, InstanceId instance_id, TimePoint now);
+  // The same, and it wakes WaitForRelease.
+  void ReleaseLease(const std::string& consumer_name, InstanceId instance_id);
+  // Returns at the release of any lease, or at `deadline`.
+  Task<> WaitForRelease(Runtime& runtime, TimePoint deadline);
   // Removes the lease of each consumer that is not in `cursors`.
   void RetainLeases(std::span<const pb::FeedCursor> cursors);
 
@@ -33,6 +38,7 @@ class ConsumerLeases {
   };
 
   std::map<std::string, Lease> leases_;
+  Condition lease_released_;
 };
 
 }  // namespace epochfs

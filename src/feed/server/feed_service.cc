@@ -91,6 +91,7 @@ void FeedService::RegisterMethods(const ShardRoutes<FeedService>& routes) {
   routes.Add(kDeregisterConsumer, &FeedService::DeregisterConsumer);
   routes.Add(kAcknowledgeFeed, &FeedService::AcknowledgeFeed);
   routes.Add(kRenewConsumerLease, &FeedService::RenewConsumerLease);
+  routes.Add(kReleaseConsumerLease, &FeedService::ReleaseConsumerLease);
   routes.Add(kGetFeedStatus, &FeedService::GetFeedStatus);
   routes.Add(kReadFeed, &FeedService::ReadFeed);
   routes.Add(kExchangeClock, &FeedService::ExchangeClock);
@@ -187,6 +188,12 @@ Task<Result<pb::FeedConsumerResponse>> FeedService::RenewConsumerLease(
   co_return MakeConsumerResponse(shard_.map());
 }
 
+Task<Result<pb::FeedConsumerResponse>> FeedService::ReleaseConsumerLease(
+    CallContext& context, pb::FeedConsumerRequest& request) {
+  leases_.ReleaseLease(request.consumer_name(), context.instance_id);
+  co_return MakeConsumerResponse(shard_.map());
+}
+
 // Waits for the consumer's lease and acquires it. A cursor of an index database needs no lease.
 Status FeedService::ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor,
                                 const pb::AcknowledgeFeedRequest& request, InstanceId instance_id,
@@ -205,7 +212,7 @@ Status FeedService::ClaimCursor(Transaction& transaction, pb::FeedCursor& cursor
                    leases_.GetAvailableTime(name, instance_id, deadline));
   const TimePoint now = shard_.runtime.GetTime();
   if (now < available_time)
-    return transaction.RetryAfter(shard_.runtime.Sleep(available_time - now));
+    return transaction.RetryAfter(leases_.WaitForRelease(shard_.runtime, available_time));
   // A transient caller is stored only to fence the previous holder. A holder that consumes records
   // gets a new id too, which fences a successor that a rollback has erased.
   if ((InstanceId{cursor.holder_instance_id()} != instance_id ||

@@ -29,6 +29,8 @@ class FeedService {
                                                          pb::AcknowledgeFeedRequest& request);
   Task<Result<pb::FeedConsumerResponse>> RenewConsumerLease(CallContext& context,
                                                             pb::FeedConsumerRequest& request);
+  Task<Result<pb::FeedConsumerResponse>> ReleaseConsumerLease(CallContext& context,
+                                                              pb::FeedConsumerRequest& request);
   Task<Result<pb::FeedStatus>> GetFeedStatus(CallContext& context,
                                              pb::GetFeedStatusRequest& request);
   Task<Result<pb::ReadFeedResponse>> ReadFeed(CallContext& context, pb::ReadFeedRequest& request);

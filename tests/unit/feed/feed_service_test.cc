@@ -162,6 +162,35 @@ TEST_F(FeedServiceTest, IdleInstanceKeepsItsLeaseAcrossFailover) {
   EXPECT_OK(Acknowledge("indexer", 10));
 }
 
+TEST_F(FeedServiceTest, CloseEndsOnlyItsOwnLease) {
+  ASSERT_OK(Register("indexer"));
+  ASSERT_OK(Produce(10));
+  const auto first = ConnectClient();
+  const auto second = ConnectClient();
+  const auto third = ConnectClient();
+  ASSERT_OK(simulator.Run(first->Acknowledge("indexer", kShard, 1)));
+  Duration start_time = simulator.elapsed();
+  ASSERT_OK(simulator.Run(first->Close()));
+  ASSERT_OK(simulator.Run(second->Acknowledge("indexer", kShard, 2)));
+  EXPECT_LT(simulator.elapsed() - start_time, kConsumerLeaseDuration / 4);
+
+  EXPECT_ERROR(simulator.Run(third->Acknowledge("indexer", kShard, 3)), ErrorCode::kBusy);
+  ASSERT_OK(simulator.Run(third->Close()));
+  const auto successor = ConnectClient();
+  EXPECT_ERROR(simulator.Run(successor->Acknowledge("indexer", kShard, 3)), ErrorCode::kBusy);
+
+  // The close also ends a wait that has already begun.
+  TaskScope closing;
+  closing.Spawn([&]() -> Task<> {
+    co_await simulator.driver().Sleep(100ms);
+    EXPECT_OK(co_await second->Close());
+  });
+  start_time = simulator.elapsed();
+  EXPECT_OK(simulator.Run(successor->Acknowledge("indexer", kShard, 3)));
+  EXPECT_LT(simulator.elapsed() - start_time, kConsumerLeaseDuration / 4);
+  simulator.Run(closing.Join());
+}
+
 TEST_F(FeedServiceTest, TransientAcknowledgementAcquiresNoLease) {
   ASSERT_OK(Register("indexer"));
   ASSERT_OK(Produce(10));
