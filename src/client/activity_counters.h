@@ -2,13 +2,11 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/client_types.h"
 #include "proto/map_service.pb.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
-
-// Stands for requests without credentials, and for the users beyond kMaxUserCount.
-inline constexpr uint32_t kUnattributedUid = UINT32_MAX;
 
 // One client instance's load by user, for `epochfs top` and `client list`. It uses no timer.
 class ActivityCounters {

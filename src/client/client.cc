@@ -63,9 +63,10 @@ Task<Result<pb::Attributes>> Client::Lookup(const Credentials& caller, InodeId p
   });
 }
 
-Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness) {
+Task<Result<pb::Attributes>> Client::GetAttributes(InodeId inode, Freshness freshness,
+                                                   uint32_t uid) {
   return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {
-    return instance.namespace_reader().GetAttributes(inode, freshness);
+    return instance.namespace_reader().GetAttributes(inode, freshness, uid);
   });
 }
 
@@ -103,9 +104,10 @@ Task<Result<DirectoryPage>> Client::ReadDirectory(const Credentials& caller, Ino
   });
 }
 
-Task<Result<std::string>> Client::ReadSymlink(InodeId inode) {
-  return supervisor_->RunRepeatableQuery(
-      [=](ClientInstance& instance) { return instance.namespace_reader().ReadSymlink(inode); });
+Task<Result<std::string>> Client::ReadSymlink(InodeId inode, uint32_t uid) {
+  return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) {
+    return instance.namespace_reader().ReadSymlink(inode, uid);
+  });
 }
 
 Task<Result<pb::Attributes>> Client::MakeNode(const Credentials& caller, InodeId parent,
@@ -254,7 +256,8 @@ Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> of
 Task<Result<pb::Attributes>> Client::GetOpenFileAttributes(FileHandle file) {
   return supervisor_->RunQuery(
       BindFile(*supervisor_, file, [](ClientInstance& instance, const FilePointer& open_file) {
-        return instance.namespace_reader().GetAttributes(open_file->inode().id, Freshness::kExact);
+        return instance.namespace_reader().GetAttributes(open_file->inode().id, Freshness::kExact,
+                                                         open_file->opener().uid());
       }));
 }
 
@@ -362,9 +365,9 @@ void Client::SetRequestQueueProbe(std::function<bool()> probe) {
   supervisor_->options().has_queued_requests = std::move(probe);
 }
 
-Task<Result<SpaceUsage>> Client::GetSpaceUsage() {
+Task<Result<SpaceUsage>> Client::GetSpaceUsage(InodeId inode, uint32_t uid) {
   return supervisor_->RunRepeatableQuery(
-      [](ClientInstance& instance) { return instance.GetSpaceUsage(); });
+      [=](ClientInstance& instance) { return instance.GetSpaceUsage(inode, uid); });
 }
 
 }  // namespace epochfs

@@ -52,8 +52,10 @@ class Client {
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name,
                                       Freshness freshness = Freshness::kExact);
-  Task<Result<pb::Attributes>> GetAttributes(InodeId inode,
-                                             Freshness freshness = Freshness::kExact);
+  // Here and below, `uid` names the user in the load report. By default it is the inode's last
+  // user.
+  Task<Result<pb::Attributes>> GetAttributes(InodeId inode, Freshness freshness = Freshness::kExact,
+                                             uint32_t uid = kUnattributedUid);
   // Fails with kIo at an eviction, whereas the former waits for the next instance.
   Task<Result<pb::Attributes>> GetOpenFileAttributes(FileHandle file);
   // Returns whether the exact attributes of `directory` would cost no call to a shard now.
@@ -70,7 +72,7 @@ class Client {
   // Fails with kStale if the directory is deleted.
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
                                             uint64_t cookie, bool should_prefetch = false);
-  Task<Result<std::string>> ReadSymlink(InodeId inode);
+  Task<Result<std::string>> ReadSymlink(InodeId inode, uint32_t uid = kUnattributedUid);
 
   // Creates a directory, regular file, FIFO, socket or device, by the file type in `mode`.
   Task<Result<pb::Attributes>> MakeNode(const Credentials& caller, InodeId parent,
@@ -169,7 +171,9 @@ class Client {
   // confirms a lock.
   void SetRequestQueueProbe(std::function<bool()> probe);
 
-  Task<Result<SpaceUsage>> GetSpaceUsage();
+  // Of the nearest quota of `inode`, or else of the file system.
+  Task<Result<SpaceUsage>> GetSpaceUsage(InodeId inode = kRootInodeId,
+                                         uint32_t uid = kUnattributedUid);
 
  private:
   std::unique_ptr<InstanceSupervisor> supervisor_;

@@ -79,13 +79,17 @@ Task<Status> ClientInstance::OpenAtShard(OpenFile& file, uint32_t access_mask) {
   co_return {};
 }
 
-Task<Result<SpaceUsage>> ClientInstance::GetSpaceUsage() {
-  pb::EmptyRequest request;
+Task<Result<SpaceUsage>> ClientInstance::GetSpaceUsage(InodeId inode_id, uint32_t uid) {
+  auto request = MakeUserRequest<pb::SpaceUsageRequest>(uid);
+  request.set_inode(ToInteger(inode_id));
   CO_ASSIGN_OR_RETURN(
       const auto reply,
       co_await sessions_.GetSession(kRootInodeId).Query(metadata_methods::kGetSpaceUsage, request));
-  co_return SpaceUsage{.total_bytes = reply.message.used_bytes() + reply.message.available_bytes(),
-                       .available_bytes = reply.message.available_bytes()};
+  const pb::SpaceUsageResponse& usage = reply.message;
+  co_return SpaceUsage{.total_bytes = usage.used_bytes() + usage.available_bytes(),
+                       .available_bytes = usage.available_bytes(),
+                       .total_file_count = usage.used_file_count() + usage.available_file_count(),
+                       .available_file_count = usage.available_file_count()};
 }
 
 Task<Status> ClientInstance::Shutdown() {

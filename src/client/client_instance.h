@@ -30,7 +30,7 @@ class ClientInstance final : private SessionObserver {
   Task<Result<OpenResult>> Open(Credentials caller, InodeId inode_id, int flags);
   Task<Result<OpenResult>> Create(pb::CreateRequest request, int flags);
 
-  Task<Result<SpaceUsage>> GetSpaceUsage();
+  Task<Result<SpaceUsage>> GetSpaceUsage(InodeId inode_id, uint32_t uid);
   // Closes the streams and sessions. Requires that no operation is in progress.
   Task<Status> Shutdown();
   void ReportEviction() {

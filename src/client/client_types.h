@@ -18,6 +18,9 @@ namespace epochfs {
 
 using Credentials = pb::Credentials;
 
+// In the load reports, stands for requests without a user, and for a client's excess users.
+inline constexpr uint32_t kUnattributedUid = UINT32_MAX;
+
 // For a cache of directories outside the client. Its methods must not call the client.
 class DirectoryObserver {
  public:
@@ -115,10 +118,12 @@ inline pb::FileLock MakeWholeFileLock(pb::FileLock::Type type, uint64_t owner, b
   return lock;
 }
 
-// Logical bytes of the data pool.
+// See pb::SpaceUsageResponse.
 struct SpaceUsage {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t total_file_count = 0;
+  uint64_t available_file_count = 0;
 };
 
 enum class PageGrantPurpose : uint8_t {

@@ -16,7 +16,8 @@ constexpr int kMaxSymlinkCount = 40;
 Task<Status> CheckProtectedEntry(Client& client, const Credentials& caller, InodeId parent,
                                  const pb::Attributes& entry) {
   if (entry.uid() == caller.uid()) co_return {};
-  auto directory = co_await client.GetAttributes(parent, Freshness::kDirectoryPermissions);
+  auto directory =
+      co_await client.GetAttributes(parent, Freshness::kDirectoryPermissions, caller.uid());
   if (HasErrorCode(directory, ErrorCode::kStale)) directory.error().code = ErrorCode::kNotFound;
   CO_RETURN_IF_ERROR(directory);
   const PathProtections& protections = client.path_protections();
@@ -90,12 +91,12 @@ class PathWalker {
   }
 
   Task<Result<pb::Attributes>> LookUpDotEntry(Freshness freshness) {
-    CO_ASSIGN_OR_RETURN(
-        const pb::Attributes directory,
-        co_await client_.GetAttributes(entry_.parent, Freshness::kDirectoryPermissions));
+    CO_ASSIGN_OR_RETURN(const pb::Attributes directory,
+                        co_await client_.GetAttributes(
+                            entry_.parent, Freshness::kDirectoryPermissions, caller_.uid()));
     CO_RETURN_IF_ERROR(CheckAccess(caller_, directory, X_OK));
     co_return co_await client_.GetAttributes(
-        entry_.name == "." ? entry_.parent : InodeId{directory.parent()}, freshness);
+        entry_.name == "." ? entry_.parent : InodeId{directory.parent()}, freshness, caller_.uid());
   }
 
   Task<Status> ExpandSymlink(const pb::Attributes& symlink) {
@@ -103,7 +104,8 @@ class PathWalker {
       co_return MakeError(ErrorCode::kSymlinkLoop, "more than {} symbolic links at name={:?}",
                           kMaxSymlinkCount, entry_.name);
     }
-    Result<std::string> target = co_await client_.ReadSymlink(InodeId{symlink.inode()});
+    Result<std::string> target =
+        co_await client_.ReadSymlink(InodeId{symlink.inode()}, caller_.uid());
     if (HasErrorCode(target, ErrorCode::kStale)) {  // It was replaced, so repeat the lookup.
       --symlink_count_;
       target = entry_.name;

@@ -1,5 +1,7 @@
 #include "metadata/active_shard.h"
 
+#include "metadata/inode_count.h"
+
 namespace epochfs {
 
 void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
@@ -32,7 +34,8 @@ Task<Status> ActiveShard::Start() {
   background_tasks_.Spawn(deletions_.Run());
   background_tasks_.Spawn(compactor_.Run());
   background_tasks_.Spawn(purger_.Run());
-  background_tasks_.Spawn(space_usage_service_.Run());
+  background_tasks_.Spawn(pool_usage_.Run());
+  background_tasks_.Spawn(CountExistingInodes(shard_));
   co_return Status{};
 }
 

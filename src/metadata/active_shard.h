@@ -7,10 +7,10 @@
 #include "metadata/files/mount_refresh_service.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/segment_reference_service.h"
-#include "metadata/files/space_usage_service.h"
 #include "metadata/namespace/namespace_service.h"
 #include "metadata/quotas/quota_authority.h"
 #include "metadata/quotas/quota_service.h"
+#include "metadata/quotas/space_usage_service.h"
 #include "metadata/sessions/evictor.h"
 #include "metadata/sessions/session_monitor.h"
 #include "metadata/sessions/session_service.h"
@@ -48,9 +48,9 @@ class ActiveShard : public ShardServices {
   LockTable locks_{shard_};
   FileCompactor compactor_{shard_, inodes_, capabilities_, streams_, deletions_};
   ExtentPurger purger_{shard_, inodes_, deletions_, compactor_};
-  SpaceUsageService space_usage_service_{shard_, executor_};
+  PoolUsageCache pool_usage_{shard_};
   FileOperations files_{shard_.keyring, capabilities_, streams_, orphans_,
-                        deletions_,     compactor_,    purger_,  space_usage_service_};
+                        deletions_,     compactor_,    purger_,  pool_usage_};
   UnclosedFiles unclosed_files_{shard_, inodes_, capabilities_, executor_};
   StreamReclaimer reclaimer_{shard_, inodes_, streams_, unclosed_files_};
   SessionMonitor monitor_{shard_, sessions_, capabilities_};
@@ -68,6 +68,7 @@ class ActiveShard : public ShardServices {
   QuotaService quota_service_{shard_,   inodes_,     capabilities_,
                               orphans_, allowances_, streams_.admitted_writes()};
   QuotaAuthority quota_authority_{shard_};
+  SpaceUsageService space_usage_service_{shard_, executor_, pool_usage_, quota_authority_.quotas()};
   FeedService feed_service_{shard_, [this] { return inodes_.locks().ApplyDecisions({}); }};
   TaskScope background_tasks_;
 };

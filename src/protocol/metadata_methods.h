@@ -48,7 +48,7 @@ inline constexpr Method<pb::RefreshMountsRequest, pb::EmptyResponse> kRefreshMou
 inline constexpr Method<pb::AnswerCheckRequest, pb::EmptyResponse> kAnswerCheck{
     {319, "AnswerCheck", kCallers}};
 
-inline constexpr Method<pb::EmptyRequest, pb::SpaceUsageResponse> kGetSpaceUsage{
+inline constexpr Method<pb::SpaceUsageRequest, pb::SpaceUsageResponse> kGetSpaceUsage{
     {315, "GetSpaceUsage", kCallers}};
 
 // Mutations: each request id takes effect at most once.

@@ -64,6 +64,14 @@ bool IsPrivileged(const pb::Credentials& credentials, uint32_t uid, uint32_t gid
          (ContainsId(credentials.mapped_uids(), uid) && ContainsId(credentials.mapped_gids(), gid));
 }
 
+pb::Credentials MakePrivilegedCredentials(uint32_t uid) {
+  pb::Credentials credentials;
+  credentials.set_uid(uid);
+  credentials.add_mapped_uids()->set_count(UINT32_MAX);
+  credentials.add_mapped_gids()->set_count(UINT32_MAX);
+  return credentials;
+}
+
 bool HasOwnerRights(const pb::Credentials& credentials, const pb::Attributes& attributes) {
   return credentials.uid() == 0 || credentials.uid() == attributes.uid() ||
          ContainsId(credentials.mapped_uids(), attributes.uid());

@@ -10,6 +10,9 @@ bool IsGroupMember(const pb::Credentials& credentials, uint32_t gid);
 
 // Returns whether the caller is root, or root in a user namespace that maps `uid` and `gid`.
 bool IsPrivileged(const pb::Credentials& credentials, uint32_t uid, uint32_t gid);
+// Returns credentials of `uid` that pass every check of access, for a call that a kernel has
+// allowed.
+pb::Credentials MakePrivilegedCredentials(uint32_t uid);
 // Returns whether the caller is the owner, root, or root in a user namespace that maps the owner.
 bool HasOwnerRights(const pb::Credentials& credentials, const pb::Attributes& attributes);
 

@@ -1,7 +1,10 @@
 """`top` and `client list` show who causes the load, and `status` shows software versions."""
 
 import os
+import signal
 import subprocess
+from contextlib import ExitStack
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -45,6 +48,38 @@ def test_load_is_attributed_to_its_mount_and_user_through_failover(cluster: Clus
                 )
         finally:
             writer.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+def test_every_request_is_charged_to_its_user(
+    shared_cluster: Cluster, mounted_directories: tuple[Path, Path]
+) -> None:
+    """Each user's changes keep revoking what the other one has cached."""
+
+    def list_active_uids() -> list[set[int | None]]:
+        rows = shared_cluster.run_json("top", "--count", 1, "--interval", 1)["clients"]
+        return [
+            {user["uid"] for user in row["users"] if user["metadata_operations_per_s"]}
+            for directory in mounted_directories
+            for row in rows
+            if row["mount_point"] == str(directory.parent)
+        ]
+
+    scripts = {
+        WRITER_UID: "mkdir a; cp /bin/true a/b; a/b; ln -s b a/c; truncate -s 1 a/b; rm -r a",
+        WRITER_UID + 1: "find . -size +1; ls -lR; df .",
+    }
+    mounted_directories[0].chmod(0o777)
+    with ExitStack() as stack:
+        for (uid, script), directory in zip(scripts.items(), mounted_directories):
+            command = ["sh", "-c", f"while true; do {script}; done >/dev/null 2>&1"]
+            process = subprocess.Popen(command, cwd=directory, user=uid, start_new_session=True)
+            stack.enter_context(process)
+            stack.callback(os.killpg, process.pid, signal.SIGKILL)
+        wait_until(
+            lambda: list_active_uids() == [{uid} for uid in scripts],
+            "top shows one user for each mount",
+        )
 
 
 def test_library_rates_have_the_ratio_of_its_calls(shared_cluster: Cluster) -> None:

@@ -12,6 +12,7 @@
 #include "base/recency_list.h"
 #include "base/units.h"
 #include "client/cache/file_layout.h"
+#include "client/client_types.h"
 #include "runtime/sync.h"
 
 namespace epochfs {
@@ -71,6 +72,9 @@ struct CachedInode : RecencyListEntry {
   // The first Lookup call in flight for each name, which owns the key and signals its own end.
   absl::btree_map<std::string_view, std::shared_ptr<Condition>> pending_lookups;
   uint32_t file_miss_count = 0;  // Lookups of files at the shard since the last prefetch.
+
+  // The user of the latest call, whom the load report charges for the requests that it entails.
+  uint32_t last_uid = kUnattributedUid;
 
   // Regular files.
   FileLayout layout;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "client/requests.h"
 #include "protocol/limits.h"
 
 namespace epochfs {
@@ -33,7 +34,7 @@ Task<Result<BytesList>> FileReader::Read(std::shared_ptr<OpenFile> file, uint64_
   CachedInode& inode = file->inode();
   std::optional<uint64_t> failed_content_version;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(inode, offset, length));
+    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(*file, offset, length));
     const uint64_t content_version = inode.attributes.content_version();
     ReadAhead(*file, offset, range);
     auto data = co_await data_cache_.Read(range.extents, offset, range.end_offset, range.file_size);
@@ -60,7 +61,7 @@ Task<Result<uint64_t>> FileReader::Seek(std::shared_ptr<OpenFile> file, uint64_t
   }
   // Doubling keeps the cost proportional to the distance to the result.
   for (uint64_t length = kMinReadaheadBytes;; length *= 2) {
-    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(file->inode(), offset, length));
+    CO_ASSIGN_OR_RETURN(const MappedRange range, co_await MapRange(*file, offset, length));
     const bool is_at_end = range.end_offset >= range.file_size;
     if (whence == SEEK_DATA && !range.extents.empty()) co_return range.extents.front().offset();
     if (whence == SEEK_HOLE && offset < range.file_size) {
@@ -73,12 +74,13 @@ Task<Result<uint64_t>> FileReader::Seek(std::shared_ptr<OpenFile> file, uint64_t
 }
 
 Task<Result<std::vector<pb::Extent>>> FileReader::ListExtents(std::shared_ptr<OpenFile> file) {
-  CO_ASSIGN_OR_RETURN(MappedRange range, co_await MapRange(file->inode(), 0, kMaxFileSize));
+  CO_ASSIGN_OR_RETURN(MappedRange range, co_await MapRange(*file, 0, kMaxFileSize));
   co_return std::move(range.extents);
 }
 
-Task<Result<FileReader::MappedRange>> FileReader::MapRange(CachedInode& inode, uint64_t offset,
+Task<Result<FileReader::MappedRange>> FileReader::MapRange(const OpenFile& file, uint64_t offset,
                                                            uint64_t length) {
+  CachedInode& inode = file.inode();
   if (inode.layout.committed_extent_count() > kMaxOpenFileExtentCount)
     inode.layout.ClearCommittedExtents();
   bool should_fetch = !co_await namespace_reader_.TryUseCacheAfterRenewal(inode, Freshness::kExact);
@@ -86,7 +88,7 @@ Task<Result<FileReader::MappedRange>> FileReader::MapRange(CachedInode& inode, u
   uint32_t page_size = kMinExtentPageSize;
   while (true) {
     if (should_fetch) {
-      pb::GetInodeRequest request;
+      auto request = MakeUserRequest<pb::GetInodeRequest>(file.opener().uid());
       request.set_extents_offset(unknown_offset);
       request.set_extent_page_size(page_size);
       CO_RETURN_IF_ERROR(co_await namespace_reader_.FetchInode(inode, std::move(request)));

@@ -30,7 +30,7 @@ class FileReader {
     std::vector<pb::Extent> extents;
   };
 
-  Task<Result<MappedRange>> MapRange(CachedInode& inode, uint64_t offset, uint64_t length);
+  Task<Result<MappedRange>> MapRange(const OpenFile& file, uint64_t offset, uint64_t length);
   void ReadAhead(OpenFile& file, uint64_t offset, const MappedRange& range);
 
   NamespaceReader& namespace_reader_;

@@ -1,6 +1,7 @@
 #include "client/files/file_stream.h"
 
 #include "client/namespace/pending_mutation.h"
+#include "client/requests.h"
 #include "map/server/placement/placement_rules.h"
 #include "protocol/limits.h"
 
@@ -81,7 +82,7 @@ Task<Status> FileStream::RenewReservation(uint64_t min_bytes, uint64_t min_filla
   min_bytes = std::max(min_bytes + filled_bytes, min_fillable_bytes) - filled_bytes;
   const uint64_t expected_bytes =
       kReservationGrowthFactor * (used_bytes_ + min_bytes) + (is_page_stream() ? hole_bytes_ : 0);
-  pb::ReserveQuotaRequest request;
+  auto request = MakeUserRequest<pb::ReserveQuotaRequest>(uid_);
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_min_bytes(min_bytes);
@@ -235,7 +236,7 @@ Task<> FileStream::Close() {
 
 Task<Result<std::vector<pb::SegmentGrant>>> FileStream::AllocateSegments(
     uint32_t count, std::vector<NodeId> avoided_nodes) {
-  pb::AddSegmentsRequest request;
+  auto request = MakeUserRequest<pb::AddSegmentsRequest>(uid_);
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_segment_count(count);
@@ -327,7 +328,7 @@ Task<Result<uint64_t>> FileStream::CommitSharedWrite(const StreamWrite& write, b
 
 pb::CommitStreamRequest FileStream::MakeCommitRequest(uint64_t through_sequence,
                                                       bool should_finish_segments) {
-  pb::CommitStreamRequest request;
+  auto request = MakeUserRequest<pb::CommitStreamRequest>(uid_);
   request.set_inode(ToInteger(inode_->id));
   request.set_stream_id(ToInteger(id_));
   request.set_through_sequence(through_sequence);

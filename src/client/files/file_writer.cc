@@ -27,6 +27,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file, const C
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   if (data.empty()) co_return offset.value_or(0);
   CachedInode& inode = file->inode();
+  inode.last_uid = file->opener().uid();
   const uint64_t shared_change_count = inode.shared_change_count;
   CO_ASSIGN_OR_RETURN(const uint64_t written_offset,
                       co_await WriteWithinQuota(*file, writer, offset, std::move(data), condition));
@@ -47,7 +48,7 @@ Task<Status> FileWriter::RefreshMounts(InodeId inode_id, bool has_content_change
 
 Task<Status> FileWriter::SendMountRefresh(InodeId inode_id, bool should_drop_pages,
                                           bool should_send_attributes) {
-  pb::RefreshMountsRequest request;
+  auto request = MakeUserRequest<pb::RefreshMountsRequest>(cache_.GetInode(inode_id)->last_uid);
   request.set_inode(ToInteger(inode_id));
   request.set_should_drop_pages(should_drop_pages);
   request.set_should_send_attributes(should_send_attributes);
@@ -407,7 +408,7 @@ Task<> FileWriter::CloseAndRemove(InodeId inode_id, std::shared_ptr<FileStream> 
 }
 
 Task<> FileWriter::ReportFileClose(InodeId inode_id) {
-  pb::CloseFileRequest request;
+  auto request = MakeUserRequest<pb::CloseFileRequest>(cache_.GetInode(inode_id)->last_uid);
   request.set_inode(ToInteger(inode_id));
   const PendingOperations::Guard report = close_reports_.Begin(ToInteger(inode_id));
   // After a failure, the shard reports the file when this instance ends.

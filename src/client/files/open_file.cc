@@ -20,6 +20,7 @@ OpenFile::OpenFile(FileWriter& writer, InodeReference inode, Credentials opener,
       inode_(std::move(inode)),
       opener_(std::move(opener)),
       access_mask_(GetAccessMask(flags)) {
+  inode_->last_uid = opener_.uid();
   inode_->cache.AddOpenFile(*inode_);
   // The stream of an earlier opener may remain, but the shard must check the new one.
   if ((access_mask_ & W_OK) != 0 && ++inode_->writable_open_count == 1)

@@ -12,6 +12,12 @@
 namespace epochfs {
 namespace {
 
+// Returns the user to charge for a call on `inode`.
+uint32_t RecordUser(CachedInode& inode, uint32_t uid) {
+  if (uid != kUnattributedUid) inode.last_uid = uid;
+  return inode.last_uid;
+}
+
 // Doubles with each pass over the partitions, until it spans three of them.
 uint32_t GetRemovalDelayMs(int pass_index) {
   return pass_index < 2 ? 0 : 1U << std::min(pass_index - 1, 12);
@@ -44,7 +50,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
     if (!inode_id) {
       const auto result = co_await LookupAtShard(caller, *directory, name);
       if (HasErrorCode(result, ErrorCode::kMoved)) {
-        co_await RefreshSplits(*directory, name);
+        co_await RefreshSplits(*directory, name, caller.uid());
         directory = cache_.GetPartition(parent, name);
         continue;
       }
@@ -54,9 +60,10 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
       cache_.ApplyEntry(*directory, name, entry, reply.stamp);
       if (entry.has_state()) {
         const InodeReference inode = cache_.ApplyState(entry.state(), reply.stamp);
+        inode->last_uid = caller.uid();
         pb::Attributes attributes = co_await WaitUntilUsable(*inode);
         if (attributes.split_count() > 0) {
-          auto gathered = co_await GatherAttributes(*inode, freshness);
+          auto gathered = co_await GatherAttributes(*inode, freshness, caller.uid());
           if (HasErrorCode(gathered, ErrorCode::kStale) &&
               std::exchange(removed_inode_id, inode->id) != inode->id)
             continue;
@@ -74,7 +81,7 @@ Task<Result<pb::Attributes>> NamespaceReader::Lookup(const Credentials& caller, 
       co_return MakeError(ErrorCode::kIo, "name={:?} refers to the missing inode={}", name,
                           *inode_id);
     }
-    auto attributes = co_await GetAttributes(*inode_id, freshness);
+    auto attributes = co_await GetAttributes(*inode_id, freshness, caller.uid());
     if (attributes ? attributes->link_count() > 0 : attributes.error().code != ErrorCode::kStale)
       co_return attributes;
     // The name was removed or replaced between the two steps.
@@ -124,23 +131,28 @@ Task<Result<std::optional<InodeId>>> NamespaceReader::LookupInCache(const Creden
     inode_id = cache_.TryUseEntry(directory, name);
   }
   if (inode_id && caller.uid() != 0) {
-    const auto attributes = co_await GetAttributes(directory.id, Freshness::kDirectoryPermissions);
+    const auto attributes =
+        co_await GetAttributes(directory.id, Freshness::kDirectoryPermissions, caller.uid());
     if (!attributes) co_return std::nullopt;
     CO_RETURN_IF_ERROR(CheckAccess(caller, *attributes, X_OK));
   }
   co_return inode_id;
 }
 
-Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Freshness freshness) {
+Task<Result<pb::Attributes>> NamespaceReader::GetAttributes(InodeId inode_id, Freshness freshness,
+                                                            uint32_t uid) {
   const InodeReference inode = cache_.GetInode(inode_id);
-  if (!TryUseCache(*inode, freshness)) CO_RETURN_IF_ERROR(co_await RefreshInode(*inode, freshness));
-  if (inode->attributes.split_count() > 0) co_return co_await GatherAttributes(*inode, freshness);
+  uid = RecordUser(*inode, uid);
+  if (!TryUseCache(*inode, freshness))
+    CO_RETURN_IF_ERROR(co_await RefreshInode(*inode, freshness, uid));
+  if (inode->attributes.split_count() > 0)
+    co_return co_await GatherAttributes(*inode, freshness, uid);
   co_return inode->GetVisibleAttributes();
 }
 
-Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshness) {
+Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshness, uint32_t uid) {
   if (co_await TryUseCacheAfterRenewal(inode, freshness)) co_return {};
-  pb::GetInodeRequest request;
+  auto request = MakeUserRequest<pb::GetInodeRequest>(uid);
   if (freshness == Freshness::kWithMappedStores) request.set_extents_offset(kMaxFileSize);
   CO_RETURN_IF_ERROR(co_await FetchInode(inode, std::move(request)));
   co_return {};
@@ -148,8 +160,9 @@ Task<Status> NamespaceReader::RefreshInode(CachedInode& inode, Freshness freshne
 
 Task<Result<std::vector<InodeReference>>> NamespaceReader::RefreshPartitions(CachedInode& directory,
                                                                              Freshness freshness,
-                                                                             int pass_index) {
-  pb::GetInodeRequest request;
+                                                                             int pass_index,
+                                                                             uint32_t uid) {
+  auto request = MakeUserRequest<pb::GetInodeRequest>(uid);
   request.set_removal_delay_ms(GetRemovalDelayMs(pass_index));
   std::vector<InodeReference> partitions;
   const auto refresh_partition =
@@ -172,13 +185,14 @@ Task<Result<std::vector<InodeReference>>> NamespaceReader::RefreshPartitions(Cac
 }
 
 Task<Result<pb::Attributes>> NamespaceReader::GatherAttributes(CachedInode& directory,
-                                                               Freshness freshness) {
+                                                               Freshness freshness, uint32_t uid) {
   if (freshness == Freshness::kDirectoryPermissions) co_return directory.attributes;
   std::vector<InodeReference> partitions;
   std::vector<pb::Attributes> passes;
   const pb::Attributes* result = nullptr;
   for (int pass_index = 0; result == nullptr; ++pass_index) {
-    CO_ASSIGN_OR_RETURN(partitions, co_await RefreshPartitions(directory, freshness, pass_index));
+    CO_ASSIGN_OR_RETURN(partitions,
+                        co_await RefreshPartitions(directory, freshness, pass_index, uid));
     pb::Attributes& pass = passes.emplace_back(directory.attributes);
     for (const InodeReference& partition : std::span(partitions).subspan(1))
       AddPartitionAttributes(partition->attributes, pass);
@@ -204,9 +218,11 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Credentials& ca
   return ReadDirectoryPage(sessions_, cache_, std::move(request));
 }
 
-Task<Result<std::string>> NamespaceReader::ReadSymlink(InodeId inode_id) {
+Task<Result<std::string>> NamespaceReader::ReadSymlink(InodeId inode_id, uint32_t uid) {
   const InodeReference inode = cache_.GetInode(inode_id);
-  if (inode->symlink_target.empty()) CO_RETURN_IF_ERROR(co_await FetchInode(*inode, {}));
+  uid = RecordUser(*inode, uid);
+  if (inode->symlink_target.empty())
+    CO_RETURN_IF_ERROR(co_await FetchInode(*inode, MakeUserRequest<pb::GetInodeRequest>(uid)));
   if (!S_ISLNK(inode->attributes.mode())) {
     co_return MakeError(ErrorCode::kInvalidArgument, "inode={} is not a symbolic link", inode_id);
   }
@@ -217,8 +233,9 @@ Task<Result<pb::GetXattrResponse>> NamespaceReader::GetXattr(const Credentials& 
                                                              InodeId inode_id,
                                                              std::string_view name) {
   if (IsAclName(name)) {
-    CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
-                        co_await GetAttributes(inode_id, Freshness::kDirectoryPermissions));
+    CO_ASSIGN_OR_RETURN(
+        const pb::Attributes attributes,
+        co_await GetAttributes(inode_id, Freshness::kDirectoryPermissions, caller.uid()));
     pb::GetXattrResponse response;
     CO_ASSIGN_OR_RETURN(*response.mutable_value(), GetAcl(attributes, name));
     co_return response;
@@ -286,7 +303,7 @@ Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,
 }
 
 // A split refuses many requests at once, at a shard that is overloaded, so they share their calls.
-Task<> NamespaceReader::RefreshSplits(CachedInode& partition, std::string_view name) {
+Task<> NamespaceReader::RefreshSplits(CachedInode& partition, std::string_view name, uint32_t uid) {
   const uint32_t refresh_count = partition.split_refresh_count;
   const Semaphore::Permit permit = co_await partition.refresh_mutex.Acquire();
   if (partition.split_refresh_count != refresh_count ||
@@ -294,7 +311,7 @@ Task<> NamespaceReader::RefreshSplits(CachedInode& partition, std::string_view n
     co_return;
   }
   ++partition.split_refresh_count;
-  std::ignore = co_await FetchInode(partition, {});
+  std::ignore = co_await FetchInode(partition, MakeUserRequest<pb::GetInodeRequest>(uid));
 }
 
 Task<pb::Attributes> NamespaceReader::WaitUntilUsable(CachedInode& inode) {

@@ -16,10 +16,10 @@ class NamespaceReader {
 
   Task<Result<pb::Attributes>> Lookup(const Credentials& caller, InodeId parent,
                                       std::string_view name, Freshness freshness);
-  Task<Result<pb::Attributes>> GetAttributes(InodeId inode_id, Freshness freshness);
+  Task<Result<pb::Attributes>> GetAttributes(InodeId inode_id, Freshness freshness, uint32_t uid);
   Task<Result<DirectoryPage>> ReadDirectory(const Credentials& caller, InodeId directory,
                                             uint64_t cookie, bool should_prefetch);
-  Task<Result<std::string>> ReadSymlink(InodeId inode_id);
+  Task<Result<std::string>> ReadSymlink(InodeId inode_id, uint32_t uid);
   // An empty `name` lists the names.
   Task<Result<pb::GetXattrResponse>> GetXattr(const Credentials& caller, InodeId inode_id,
                                               std::string_view name);
@@ -36,18 +36,20 @@ class NamespaceReader {
   // grant, until that suspends.
   Task<Result<pb::InodeResponse>> FetchInode(CachedInode& inode, pb::GetInodeRequest request);
   // Call after `partition` has refused `name` with kMoved. The repeated request reports any error.
-  Task<> RefreshSplits(CachedInode& partition, std::string_view name);
+  Task<> RefreshSplits(CachedInode& partition, std::string_view name, uint32_t uid);
   // Returns the attributes of `inode`, which a reply to the calling operation has updated.
   Task<pb::Attributes> WaitUntilUsable(CachedInode& inode);
   // Returns the attributes of a split directory, whose own inode already has that `freshness`.
-  Task<Result<pb::Attributes>> GatherAttributes(CachedInode& directory, Freshness freshness);
+  Task<Result<pb::Attributes>> GatherAttributes(CachedInode& directory, Freshness freshness,
+                                                uint32_t uid);
 
  private:
   absl::InlinedVector<InodeReference, 1> ListCachedPartitions(InodeId directory);
   // Returns all partitions, starting with `directory`, which it skips in the first pass.
   Task<Result<std::vector<InodeReference>>> RefreshPartitions(CachedInode& directory,
-                                                              Freshness freshness, int pass_index);
-  Task<Status> RefreshInode(CachedInode& inode, Freshness freshness);
+                                                              Freshness freshness, int pass_index,
+                                                              uint32_t uid);
+  Task<Status> RefreshInode(CachedInode& inode, Freshness freshness, uint32_t uid);
   Task<Result<std::optional<InodeId>>> LookupInCache(const Credentials& caller,
                                                      CachedInode& directory, std::string_view name);
   Task<Result<Reply<pb::EntryResponse>>> LookupAtShard(const Credentials& caller,

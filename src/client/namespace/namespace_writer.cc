@@ -1,5 +1,6 @@
 #include "client/namespace/namespace_writer.h"
 
+#include "client/requests.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"
 
@@ -15,7 +16,7 @@ std::invoke_result_t<Sender, const EntryName&> NamespaceWriter::SendToPartition(
     auto result = co_await send(entry);
     if (!HasErrorCode(result, ErrorCode::kMoved)) co_return result;
     runtime_.ReachTracePoint("client.redirected");
-    co_await reader_.RefreshSplits(*entry.directory, entry.name);
+    co_await reader_.RefreshSplits(*entry.directory, entry.name, GetUid(request));
   }
 }
 
@@ -34,13 +35,15 @@ Task<Result<NamespaceWriter::CreatedInode>> NamespaceWriter::Create(pb::CreateRe
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::MakeNode(pb::CreateRequest request) {
+  const uint32_t uid = GetUid(request);
   CO_ASSIGN_OR_RETURN(const CreatedInode created, co_await Create(std::move(request)));
   if (!created.reply.message.entry().has_state()) {
     // Only the new directory's own shard can grant CAPABILITY_COMPLETE. This fails if another
     // client has already removed the directory.
-    if (co_await reader_.FetchInode(*created.inode, {})) co_return created.inode->attributes;
+    if (co_await reader_.FetchInode(*created.inode, MakeUserRequest<pb::GetInodeRequest>(uid)))
+      co_return created.inode->attributes;
   }
-  co_return co_await GetNewAttributes(*created.inode, created.reply.message);
+  co_return co_await GetNewAttributes(*created.inode, created.reply.message, uid);
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::Link(pb::LinkRequest request) {
@@ -51,7 +54,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(pb::LinkRequest request) {
     mutation.DeclareChangedInode(inode);
     CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kLink, request));
     cache_.ApplyEntryChange(*entry.directory, entry.name, reply.message.entry(), reply.stamp);
-    co_return co_await GetNewAttributes(*inode, reply.message);
+    co_return co_await GetNewAttributes(*inode, reply.message, GetUid(request));
   };
   co_return co_await SendToPartition(request, send);
 }
@@ -77,7 +80,7 @@ Task<Status> NamespaceWriter::Rename(pb::RenameRequest request) {
     request.set_new_parent(ToInteger(destination.directory->id));
     const Status status = co_await SendRename(request, source, destination);
     if (HasErrorCode(status, ErrorCode::kMoved) && destination.directory != source.directory)
-      co_await reader_.RefreshSplits(*destination.directory, destination.name);
+      co_await reader_.RefreshSplits(*destination.directory, destination.name, GetUid(request));
     co_return status;
   };
   co_return co_await SendToPartition(request, send);
@@ -103,6 +106,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::SetAttributes(pb::SetAttributesReq
   const bool has_size_or_owner = request.changes().has_size() ||
                                  request.changes().has_allocation() ||
                                  request.changes().has_uid() || request.changes().has_gid();
+  inode->last_uid = GetUid(request);
   const uint64_t shared_change_count = inode->shared_change_count;
   const bool is_change_of_open_file = IsChangeOfOpenFile(request);
   if (is_change_of_open_file) co_await file_writer_.FinishPreviousClose(inode->id);
@@ -156,7 +160,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::SendAttributes(InodeReference inod
   CO_RETURN_IF_ERROR(reply);
   if (inode->attributes.split_count() > 0) {
     // This fails if another client has already removed the directory.
-    auto attributes = co_await reader_.GatherAttributes(*inode, Freshness::kExact);
+    auto attributes = co_await reader_.GatherAttributes(*inode, Freshness::kExact, GetUid(request));
     if (attributes) co_return attributes;
   }
   co_return co_await reader_.WaitUntilUsable(*inode);
@@ -175,13 +179,14 @@ Task<Status> NamespaceWriter::SetXattr(pb::SetXattrRequest request) {
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::GetNewAttributes(CachedInode& inode,
-                                                               const pb::EntryResponse& response) {
+                                                               const pb::EntryResponse& response,
+                                                               uint32_t uid) {
   if (response.entry().has_state()) co_return co_await reader_.WaitUntilUsable(inode);
   const auto& changed_inodes = response.header().changed_inodes();
   const auto changed =
       std::ranges::find(changed_inodes, ToInteger(inode.id), &pb::Attributes::inode);
   if (changed == changed_inodes.end()) {
-    auto attributes = co_await reader_.GetAttributes(inode.id, Freshness::kExact);
+    auto attributes = co_await reader_.GetAttributes(inode.id, Freshness::kExact, uid);
     if (!HasErrorCode(attributes, ErrorCode::kStale)) co_return attributes;
     // The mutation succeeded, but another client has already removed the inode.
     pb::Attributes removed;

@@ -43,7 +43,7 @@ class NamespaceWriter {
   Task<Result<pb::Attributes>> SendAttributes(InodeReference inode,
                                               pb::SetAttributesRequest request);
   Task<Result<pb::Attributes>> GetNewAttributes(CachedInode& inode,
-                                                const pb::EntryResponse& response);
+                                                const pb::EntryResponse& response, uint32_t uid);
   Result<EntryName> MakeEntryName(uint64_t directory, const std::string& name);
 
   Runtime& runtime_;

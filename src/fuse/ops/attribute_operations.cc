@@ -59,7 +59,8 @@ Task<Freshness> PrepareDirectoryReply(Request& request, InodeId directory) {
   if (IsPermissionCheck(call)) co_return Freshness::kDirectoryPermissions;
   const auto fetch_times = [&]() -> Task<> {
     co_await mount.runtime.Sleep(kTimesFetchDelay);
-    std::ignore = co_await mount.client.GetAttributes(directory);
+    std::ignore =
+        co_await mount.client.GetAttributes(directory, Freshness::kExact, request.caller().uid());
   };
   const std::optional<bool> is_descendant =
       co_await RunUntil(IsStatOfDescendant(request, directory, call), fetch_times());
@@ -78,7 +79,7 @@ Task<Result<pb::Attributes>> ReadAttributes(Request& request, KernelNode node,
   }
   const auto get_attributes = [&] {
     return file ? mount.client.GetOpenFileAttributes(*file)
-                : mount.client.GetAttributes(inode, freshness);
+                : mount.client.GetAttributes(inode, freshness, request.caller().uid());
   };
   auto attributes = co_await get_attributes();
   if (attributes && mount.directory_nodes.FindOutdatedParent(node, InodeId{attributes->parent()})) {
@@ -311,8 +312,8 @@ Task<Status> ReplyWithAcl(Request& request, KernelNode node, std::string name, s
   // This is then a path walk's last request before it looks for the next name.
   if (mount.directory_nodes.IsDirectory(node.inode()))
     co_await mount.create_barrier.PrepareDirectoryReply(request, node);
-  auto attributes =
-      co_await mount.client.GetAttributes(node.inode(), Freshness::kDirectoryPermissions);
+  auto attributes = co_await mount.client.GetAttributes(
+      node.inode(), Freshness::kDirectoryPermissions, request.caller().uid());
   mount.kernel_acls.PrepareReply(node, attributes && mount.client.HasReadGrant(*attributes));
   if (HasErrorCode(attributes, ErrorCode::kStale)) {
     if (auto last_attributes = mount.reported_attributes.Find(node.inode()))

@@ -2,6 +2,7 @@
 #include <span>
 
 #include "fuse/ops/operations.h"
+#include "protocol/permissions.h"
 
 namespace epochfs::fuse {
 
@@ -54,11 +55,12 @@ Task<Status> CloseDirectory(Request& request, fuse_ino_t /*inode*/, fuse_file_in
   co_return {};
 }
 
-Task<Result<DirectoryPage>> FetchPage(MountState& mount, InodeId directory, uint64_t cookie,
+Task<Result<DirectoryPage>> FetchPage(Request& request, InodeId directory, uint64_t cookie,
                                       bool should_prefetch) {
   // The kernel checked the permission at open, and a later chmod does not affect the descriptor.
-  auto page = co_await mount.client.ReadDirectory(
-      GetRootCredentials(), directory, cookie > kDotDotCookie ? cookie : 0, should_prefetch);
+  const Credentials caller = MakePrivilegedCredentials(request.caller().uid());
+  auto page = co_await request.client().ReadDirectory(
+      caller, directory, cookie > kDotDotCookie ? cookie : 0, should_prefetch);
   if (HasErrorCode(page, ErrorCode::kStale)) co_return DirectoryPage{.is_end = true};
   if (page && cookie < kDotDotCookie) {
     page->entries.insert(page->entries.begin(), {{".", directory, S_IFDIR, kDotCookie},
@@ -72,8 +74,8 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t inode, size_t buffer_siz
   const std::shared_ptr<DirectoryStream> stream =
       request.mount().directory_streams.at(file_info->fh);
   if (!stream->CoversCookie(cookie)) {
-    CO_ASSIGN_OR_RETURN(stream->page, co_await FetchPage(request.mount(), InodeId{inode}, cookie,
-                                                         stream->should_prefetch));
+    CO_ASSIGN_OR_RETURN(
+        stream->page, co_await FetchPage(request, InodeId{inode}, cookie, stream->should_prefetch));
     stream->page_cookie = cookie;
   }
   const MutableBytes buffer(buffer_size);

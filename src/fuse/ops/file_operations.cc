@@ -8,6 +8,7 @@
 #include "fuse/caller/read_buffer.h"
 #include "fuse/names/restarted_create.h"
 #include "fuse/ops/operations.h"
+#include "protocol/permissions.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -94,8 +95,9 @@ Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& 
 
 Task<Result<OpenedFile>> OpenInode(Request& request, InodeId inode, int flags) {
   // Execution needs no read permission, and the kernel has checked the execute permission.
-  const Credentials& caller =
-      (flags & kExecOpenFlag) != 0 ? GetRootCredentials() : request.caller();
+  const Credentials caller = (flags & kExecOpenFlag) != 0
+                                 ? MakePrivilegedCredentials(request.caller().uid())
+                                 : request.caller();
   CO_ASSIGN_OR_RETURN(OpenedFile file, co_await request.client().Open(caller, inode, flags));
   request.mount().reported_attributes.Record(file.attributes);
   co_return file;

@@ -165,7 +165,8 @@ Task<Status> MakeSymlink(Request& request, std::string target, KernelNode parent
 Task<Status> ReadSymlink(Request& request, fuse_ino_t inode) {
   auto target = request.mount().reported_attributes.FindSymlinkTarget(InodeId{inode});
   if (!target) {
-    CO_ASSIGN_OR_RETURN(target, co_await request.client().ReadSymlink(InodeId{inode}));
+    CO_ASSIGN_OR_RETURN(
+        target, co_await request.client().ReadSymlink(InodeId{inode}, request.caller().uid()));
   }
   request.Reply(fuse_reply_readlink, target->c_str());
   co_return {};

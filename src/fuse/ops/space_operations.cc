@@ -61,14 +61,17 @@ Task<Status> Fallocate(Request& request, KernelNode node, int mode, uint64_t off
   co_return {};
 }
 
-Task<Status> GetSpaceUsage(Request& request, fuse_ino_t /*inode*/) {
-  CO_ASSIGN_OR_RETURN(const SpaceUsage usage, co_await request.client().GetSpaceUsage());
+Task<Status> GetSpaceUsage(Request& request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(const SpaceUsage usage, co_await request.client().GetSpaceUsage(
+                                                  InodeId{inode}, request.caller().uid()));
   struct statvfs values{};
   values.f_bsize = kStatfsBlockSize;
   values.f_frsize = kStatfsBlockSize;
   values.f_blocks = usage.total_bytes / kStatfsBlockSize;
   values.f_bfree = usage.available_bytes / kStatfsBlockSize;
   values.f_bavail = values.f_bfree;
+  values.f_files = usage.total_file_count;
+  values.f_ffree = usage.available_file_count;
   values.f_namemax = kMaxNameLength;
   request.Reply(fuse_reply_statfs, &values);
   co_return {};

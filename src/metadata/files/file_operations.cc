@@ -7,7 +7,7 @@
 #include "metadata/files/file_compactor.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
-#include "metadata/files/space_usage_service.h"
+#include "metadata/files/pool_usage_cache.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unreadable_ranges.h"
 #include "protocol/permissions.h"
@@ -82,7 +82,7 @@ Status FileOperations::CheckAllocation(Transaction& transaction, InstanceId inst
                    CountHoleBytes(transaction, inode, allocation.offset(), allocation.length()));
   if (hole_bytes == 0) return {};
   RETURN_IF_ERROR(streams_.CheckSpace());
-  RETURN_IF_ERROR(space_usage_.CheckAvailableBytes(transaction, hole_bytes));
+  RETURN_IF_ERROR(pool_usage_.CheckAvailableBytes(transaction, hole_bytes));
   auto unreserved_bytes = static_cast<int64_t>(hole_bytes);
   if (const HeldGrant* grant = capabilities_.FindGrant(
           instance_id, MakeStreamKey(InodeId{inode.attributes().inode()}))) {

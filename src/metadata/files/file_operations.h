@@ -10,15 +10,15 @@ class DeletionQueue;
 class ExtentPurger;
 class FileCompactor;
 class OrphanTable;
+class PoolUsageCache;
 class QuotaAdmission;
-class SpaceUsageService;
 class StreamTable;
 
 class FileOperations {
  public:
   FileOperations(const Keyring& keyring, CapabilityTable& capabilities, StreamTable& streams,
                  OrphanTable& orphans, DeletionQueue& deletions, FileCompactor& compactor,
-                 ExtentPurger& purger, SpaceUsageService& space_usage)
+                 ExtentPurger& purger, PoolUsageCache& pool_usage)
       : keyring_(keyring),
         capabilities_(capabilities),
         streams_(streams),
@@ -26,7 +26,7 @@ class FileOperations {
         deletions_(deletions),
         compactor_(compactor),
         purger_(purger),
-        space_usage_(space_usage) {}
+        pool_usage_(pool_usage) {}
 
   // Stores the new regular file `inode` with InodeTable::Store, and fills entry.state, stream and
   // write_token of `response`. The caller does not call DescribeInode.
@@ -61,7 +61,7 @@ class FileOperations {
   DeletionQueue& deletions_;
   FileCompactor& compactor_;
   ExtentPurger& purger_;
-  SpaceUsageService& space_usage_;
+  PoolUsageCache& pool_usage_;
 };
 
 }  // namespace epochfs

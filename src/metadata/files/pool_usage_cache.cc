@@ -1,6 +1,4 @@
-#include "metadata/files/space_usage_service.h"
-
-#include "protocol/metadata_methods.h"
+#include "metadata/files/pool_usage_cache.h"
 
 namespace epochfs {
 namespace {
@@ -11,23 +9,12 @@ constexpr Duration kRefreshTimeout = 1s;
 
 }  // namespace
 
-void SpaceUsageService::RegisterMethods(const ShardRoutes<SpaceUsageService>& routes) {
-  routes.Add(metadata_methods::kGetSpaceUsage, &SpaceUsageService::GetSpaceUsage);
-}
-
-Task<Result<pb::SpaceUsageResponse>> SpaceUsageService::GetSpaceUsage(
-    CallContext& call, const pb::EmptyRequest& request) {
-  CO_RETURN_IF_ERROR(executor_.AdmitRequest(call, request.header()));
+Task<Result<pb::SpaceUsage>> PoolUsageCache::GetUsage() {
   co_await RefreshUsageIfStale();
-  CO_ASSIGN_OR_RETURN(const pb::SpaceUsage usage, usage_);
-  pb::SpaceUsageResponse response;
-  response.set_used_bytes(usage.used_bytes());
-  response.set_available_bytes(usage.available_bytes());
-  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
-  co_return response;
+  co_return usage_;
 }
 
-Task<> SpaceUsageService::Run() {
+Task<> PoolUsageCache::Run() {
   if (shard_.shard_id != GetShard(kRootInodeId)) co_return;  // Clients ask no other shard.
   while (true) {
     co_await RefreshUsageIfStale();
@@ -35,7 +22,7 @@ Task<> SpaceUsageService::Run() {
   }
 }
 
-Status SpaceUsageService::CheckAvailableBytes(Transaction& transaction, uint64_t bytes) {
+Status PoolUsageCache::CheckAvailableBytes(Transaction& transaction, uint64_t bytes) {
   if (shard_.runtime.GetTime() >= next_refresh_time_)
     return transaction.RetryAfter(RefreshUsageIfStale());
   if (!usage_ || bytes <= usage_->available_bytes()) return {};
@@ -43,7 +30,7 @@ Status SpaceUsageService::CheckAvailableBytes(Transaction& transaction, uint64_t
                    bytes, usage_->available_bytes());
 }
 
-Task<> SpaceUsageService::RefreshUsageIfStale() {
+Task<> PoolUsageCache::RefreshUsageIfStale() {
   const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
   if (shard_.runtime.GetTime() < next_refresh_time_) co_return;
   auto usage =

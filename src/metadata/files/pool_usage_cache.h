@@ -1,30 +1,25 @@
 #pragma once
 
-#include "metadata/sessions/request_executor.h"
-#include "shard/shard_router.h"
+#include "shard/shard_context.h"
 
 namespace epochfs {
 
-// Answers statfs from a cached reply of the map service, whose load therefore does not grow with
-// the client count. While the map service is unavailable, it answers with the last reply.
-class SpaceUsageService {
+// The map service's last reply about the data pool, so that its load does not grow with the client
+// count. While the map service is unavailable, the last reply stays in use.
+class PoolUsageCache {
  public:
-  SpaceUsageService(const ShardContext& shard, RequestExecutor& executor)
-      : shard_(shard), executor_(executor) {}
+  explicit PoolUsageCache(const ShardContext& shard) : shard_(shard) {}
 
-  static void RegisterMethods(const ShardRoutes<SpaceUsageService>& routes);
-  // Keeps a recent reply at hand for an outage. Runs until it is cancelled.
+  // Keeps a recent reply at hand for statfs in an outage. Runs until it is cancelled.
   Task<> Run();
+  Task<Result<pb::SpaceUsage>> GetUsage();
   // Fails with kNoSpace if the data pool is known to have less than `bytes` available.
   Status CheckAvailableBytes(Transaction& transaction, uint64_t bytes);
 
  private:
-  Task<Result<pb::SpaceUsageResponse>> GetSpaceUsage(CallContext& call,
-                                                     const pb::EmptyRequest& request);
   Task<> RefreshUsageIfStale();
 
   const ShardContext& shard_;
-  RequestExecutor& executor_;
   Result<pb::SpaceUsage> usage_ = MakeError(ErrorCode::kUnavailable, "the space usage is unknown");
   TimePoint next_refresh_time_ = TimePoint::min();
   Semaphore refresh_mutex_{1};

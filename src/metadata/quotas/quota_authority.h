@@ -21,6 +21,7 @@ class QuotaAuthority {
   static void RegisterMethods(const ShardRoutes<QuotaAuthority>& routes);
   // Loads the quotas, and resumes assigning their trees.
   Task<Status> Start();
+  const QuotaMap& quotas() const { return quotas_; }
 
  private:
   struct FinishedRound {

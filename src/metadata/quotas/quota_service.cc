@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "metadata/capabilities/revocation_set.h"
+#include "metadata/inode_count.h"
 #include "metadata/paths/link_table.h"
 #include "protocol/quota_methods.h"
 #include "runtime/for_each.h"
@@ -109,6 +110,8 @@ Task<Result<pb::CollectUsageResponse>> QuotaService::ReadUsage(
     }
     ASSIGN_OR_RETURN(const uint64_t rename_count, LoadUnassignedRenameCount(transaction));
     response.set_unassigned_rename_count(rename_count);
+    ASSIGN_OR_RETURN(const auto inode_count, LoadInodeCount(transaction));
+    if (inode_count) response.set_inode_count(*inode_count);
     if (!request.has_round()) return {};
     transaction.OnCommit([&] {
       for (const uint64_t quota_id : request.quota_ids())

@@ -1,0 +1,90 @@
+// What statfs reports: quotas, and the shards' inode counts.
+#include "map/shard_call.h"
+#include "protocol/quota_methods.h"
+#include "support/client_files.h"
+#include "support/namespace_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kCacheDuration = 3s;
+
+SpaceUsage GetSpaceUsage(NamespaceFixture& fixture, const std::string& path) {
+  const InodeId inode_id = fixture.GetInodeId(path);
+  fixture.simulator().RunFor(kCacheDuration);
+  return fixture.simulator().Run(fixture.DrawClient().GetSpaceUsage(inode_id)).value();
+}
+
+uint64_t GetInodeCount(NamespaceFixture& fixture) {
+  const SpaceUsage usage = GetSpaceUsage(fixture, "/");
+  return usage.total_file_count - usage.available_file_count;
+}
+
+void SetQuota(NamespaceFixture& fixture, const std::string& path, int64_t byte_limit,
+              int64_t file_limit) {
+  pb::SetQuotaRequest request;
+  request.set_quota_id(fixture.GetAttributes(path).inode());
+  request.set_byte_limit(byte_limit);
+  request.set_file_limit(file_limit);
+  ConnectionPool pool(fixture.simulator().driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
+  ASSERT_OK(fixture.simulator().Run(CallShard(RpcClient(pool), fixture.cluster().follower(),
+                                              kQuotaAuthorityShard, kSetQuota, request)));
+  fixture.simulator().RunFor(kCacheDuration);
+}
+
+void WriteBytes(NamespaceFixture& fixture, const std::string& path, size_t size) {
+  ASSERT_OK(fixture.simulator().Run(WriteFile(fixture.DrawClient(), path, std::string(size, 'x'))));
+}
+
+TEST(SpaceUsageTest, NearestQuotaGivesTheUsageAndEveryEnclosingOneALimit) {
+  NamespaceFixture fixture(/*shard_count=*/3);
+  fixture.ExpectSuccess({MakeDirectory("/a/inner"), MakeDirectory("/a/inner/directory")});
+  SetQuota(fixture, "/a", /*byte_limit=*/10'000, /*file_limit=*/kNoQuotaLimit);
+  SetQuota(fixture, "/a/inner", /*byte_limit=*/8000, /*file_limit=*/10);
+  WriteBytes(fixture, "/a/inner/file", 1000);
+  for (const char* path : {"/a/inner", "/a/inner/directory", "/a/inner/file"}) {
+    const SpaceUsage usage = GetSpaceUsage(fixture, path);
+    EXPECT_EQ(usage.total_bytes, 8000U) << path;
+    EXPECT_EQ(usage.available_bytes, 7000U) << path;
+    EXPECT_EQ(usage.total_file_count, 10U) << path;
+    EXPECT_EQ(usage.available_file_count, 8U) << path;
+  }
+  WriteBytes(fixture, "/a/file", 5000);
+  EXPECT_EQ(GetSpaceUsage(fixture, "/a/inner").available_bytes, 4000U);
+  const SpaceUsage outer = GetSpaceUsage(fixture, "/a");
+  EXPECT_EQ(outer.total_bytes, 10'000U);
+  EXPECT_EQ(outer.total_file_count - outer.available_file_count, 4U);
+  EXPECT_GT(GetSpaceUsage(fixture, "/b").available_bytes, kMiB);
+
+  SetQuota(fixture, "/a", /*byte_limit=*/1, /*file_limit=*/kNoQuotaLimit);
+  EXPECT_EQ(GetSpaceUsage(fixture, "/a/inner").available_bytes, 0U);
+  SetQuota(fixture, "/a", kNoQuotaLimit, kNoQuotaLimit);
+  EXPECT_GT(GetSpaceUsage(fixture, "/a").available_bytes, kMiB);
+  EXPECT_EQ(GetSpaceUsage(fixture, "/a/inner").available_bytes, 7000U);
+}
+
+TEST(SpaceUsageTest, InodeCountEqualsAWalkAfterFailovers) {
+  NamespaceFixture fixture(/*shard_count=*/3);
+  for (int index = 0; index < 40; ++index) {
+    const std::string path = fmt::format("/{}/{}", "abcd"[index % 4], index);
+    fixture.ExpectSuccess({MakeDirectory(path), MakeFile(path + "/file")});
+    if (index % 3 == 0) fixture.ExpectSuccess({RenamePath(path + "/file", "/a/replaced")});
+    if (index % 10 == 0) fixture.InjectRandomFault();
+  }
+  fixture.simulator().RunFor(1min);
+  EXPECT_EQ(GetInodeCount(fixture), fixture.TakeSnapshot().size());
+}
+
+TEST(SpaceUsageTest, ShardThatIsDownCountsWithItsLastReport) {
+  NamespaceFixture fixture(/*shard_count=*/2);
+  const uint64_t inode_count = GetInodeCount(fixture);
+  EXPECT_EQ(inode_count, 5U);
+  for (SimulatedProcess* map_server : fixture.cluster().processes()) map_server->Crash();
+  fixture.cluster().GetActiveServer(ShardId{1}).Crash();
+  fixture.simulator().RunFor(kCacheDuration);
+  const SpaceUsage usage = fixture.simulator().Run(fixture.DrawClient().GetSpaceUsage()).value();
+  EXPECT_EQ(usage.total_file_count - usage.available_file_count, inode_count);
+}
+
+}  // namespace
+}  // namespace epochfs
