@@ -4,6 +4,7 @@
 #include "base/host_name.h"
 #include "cli/admin/shard_command.h"
 #include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/configured_layout.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/readiness.h"
 #include "cli/commands.h"
@@ -22,6 +23,7 @@ struct ClusterArguments {
   LocalClusterSize size;
   uint32_t timeout_seconds = 300;
   bool is_json = false;
+  bool is_etcd_only = false;
 };
 
 Result<std::vector<NodeConfig>> SelectHostNodes(const ClusterConfig& config,
@@ -90,12 +92,15 @@ Task<Status> RunInit(SystemRuntime& runtime, const ClusterArguments& arguments) 
       "Wrote {}: {}.\nCopy its directory to each host. There, run `epochfs cluster up DIR --host "
       "NAME`, or enable the systemd units of `epochfs cluster units DIR`.\n",
       config.path, DescribeNodeCounts(config));
+  for (const pb::HealthProblem& problem : FindSinglePointsOfFailure(GetDomainLayout(config)))
+    fmt::print(stderr, "Warning: {}.\n", problem.message());
   co_return {};
 }
 
 Task<Status> RunReplaceKeys(SystemRuntime& runtime, const ClusterArguments& arguments) {
-  CO_RETURN_IF_ERROR(ReplaceClusterKeys(runtime, arguments.directory));
-  fmt::print("Replaced the keys. Copy them to the other hosts, then start the cluster.\n");
+  CO_RETURN_IF_ERROR(ReplaceClusterKeys(runtime, arguments.directory, arguments.is_etcd_only));
+  fmt::print("Replaced {}. Copy them to the other hosts, then start the stopped nodes.\n",
+             arguments.is_etcd_only ? "etcd.crt and etcd.key" : "the keys");
   co_return {};
 }
 
@@ -270,9 +275,12 @@ void AddClusterCommand(Command root) {
   units.AddOption("--host", &SetClusterHandler(units, RunUnits).host,
                   "The host's name in the inventory (default: this machine's name)");
 
-  SetClusterHandler(cluster.AddCommand("replace-keys", "Generate new keys for a stopped cluster",
-                                       "epochfs cluster replace-keys /srv/epochfs"),
-                    RunReplaceKeys);
+  Command replace_keys =
+      cluster.AddCommand("replace-keys", "Generate new keys for a stopped cluster",
+                         "epochfs cluster replace-keys /srv/epochfs");
+  replace_keys.AddFlag(
+      "--etcd-only", &SetClusterHandler(replace_keys, RunReplaceKeys).is_etcd_only,
+      "Replace only etcd.crt and etcd.key; only etcd and the map servers must stop");
 
   const Command wait = cluster.AddCommand(
       "wait", "Wait until the nodes of every host have joined and the cluster accepts writes",

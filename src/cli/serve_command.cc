@@ -3,6 +3,7 @@
 
 #include "base/host_name.h"
 #include "base/version.h"
+#include "cli/cluster/configured_layout.h"
 #include "cli/cluster/etcd_admission.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/cluster/node_resources.h"
@@ -76,7 +77,7 @@ Task<Status> RunMapServer(Runtime& runtime, const ClusterConfig& config,
   if (etcd_addresses.empty()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{} has no etcd node", config.path);
   }
-  MapServerOptions options{.shard_count = config.shard_count};
+  MapServerOptions options{.shard_count = config.shard_count, .layout = GetDomainLayout(config)};
   if (config.repair_delay_seconds != 0) options.repair_delay = config.repair_delay_seconds * 1s;
   const TlsFiles tls_files = GetEtcdTlsFiles(config.ResolvePath(config.key_directory));
   CO_ASSIGN_OR_RETURN(const auto etcd_network, CreateTlsNetwork(runtime.network(), tls_files));

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "config/cluster_layout.h"
 #include "config/toml_reader.h"
@@ -101,11 +102,21 @@ std::vector<Host> ReadHosts(TomlTable root) {
   return hosts;
 }
 
-// Spreads `count` nodes of `role` over the first hosts, unless the inventory places that role.
+// Spreads `count` nodes of `role`, unless the inventory places that role. In order of priority: no
+// failure domain gets a majority, the hosts' counts are even, and the domains' counts are even.
 void PlaceByDefault(std::vector<Host>& hosts, NodeRole role, uint32_t count) {
   const auto has_role = [&](const Host& host) { return host.node_counts.at(role) > 0; };
   if (hosts.empty() || std::ranges::any_of(hosts, has_role)) return;
-  for (uint32_t index = 0; index < count; ++index) ++hosts[index % hosts.size()].node_counts[role];
+  std::map<std::string, uint32_t> domain_counts;
+  const auto get_rank = [&](const Host& host) {
+    const uint32_t domain_count = domain_counts[host.layout.failure_domain];
+    return std::tuple(domain_count >= count / 2, host.node_counts.at(role), domain_count);
+  };
+  for (uint32_t index = 0; index < count; ++index) {
+    Host& host = *std::ranges::min_element(hosts, {}, get_rank);
+    ++host.node_counts[role];
+    ++domain_counts[host.layout.failure_domain];
+  }
 }
 
 void AddHosts(ClusterConfig& config, std::vector<Host>& hosts) {

@@ -76,13 +76,17 @@ Status CheckExistingSize(const ClusterConfig& config, const LocalClusterSize& si
   return {};
 }
 
+Status GenerateEtcdKeyFiles(const ClusterConfig& config, const std::string& key_directory) {
+  return GenerateTlsFiles(GetEtcdTlsFiles(key_directory), config.GetAddresses(NodeRole::kEtcd));
+}
+
 Status GenerateKeyFiles(Runtime& runtime, const ClusterConfig& config,
                         const std::string& key_directory,
                         std::optional<uint64_t> cluster_id = std::nullopt) {
   Keyring keyring(Role::kServer, runtime.GetSecureRandomBytes(kKeySize));
   if (cluster_id) keyring.set_cluster_id(*cluster_id);
   RETURN_IF_ERROR(WriteKeyFiles(key_directory, keyring));
-  return GenerateTlsFiles(GetEtcdTlsFiles(key_directory), config.GetAddresses(NodeRole::kEtcd));
+  return GenerateEtcdKeyFiles(config, key_directory);
 }
 
 // Reads the id from the server key, or from this host's data directories if that key is lost.
@@ -133,17 +137,24 @@ Result<ClusterConfig> CreateClusterDirectory(Runtime& runtime, const std::string
   return LoadClusterDirectory(directory);
 }
 
-Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory) {
+Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory, bool is_etcd_only) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterDirectory(directory));
   for (const NodeConfig& node : config.nodes) {
+    if (is_etcd_only && node.role != NodeRole::kEtcd && node.role != NodeRole::kMap) continue;
     ASSIGN_OR_RETURN(const std::optional<pid_t> pid, FindNodePid(config, node));
     if (!pid) continue;
+    if (is_etcd_only) {
+      return MakeError(ErrorCode::kBusy,
+                       "{} is running; stop every etcd member and map server first", node.name);
+    }
     return MakeError(ErrorCode::kBusy, "{} is running; run `epochfs cluster down {}` first",
                      node.name, directory);
   }
+  const std::string key_directory = config.ResolvePath(config.key_directory);
+  if (is_etcd_only) return GenerateEtcdKeyFiles(config, key_directory);
   ASSIGN_OR_RETURN(const std::optional<uint64_t> cluster_id, FindClusterId(config));
-  return GenerateKeyFiles(runtime, config, config.ResolvePath(config.key_directory), cluster_id);
+  return GenerateKeyFiles(runtime, config, key_directory, cluster_id);
 }
 
 Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,

@@ -23,7 +23,9 @@ Result<ClusterConfig> CreateClusterDirectory(Runtime& runtime, const std::string
                                              const ClusterConfig& config);
 
 // Writes new keys over those of the cluster in `directory`. Fails if one of its nodes runs here.
-Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory);
+// With `is_etcd_only`, it replaces only etcd's certificate, and only that certificate's users
+// count.
+Status ReplaceClusterKeys(Runtime& runtime, const std::string& directory, bool is_etcd_only);
 
 // Loads the cluster in `directory`, which must agree with `size`, or creates one on loopback.
 Result<ClusterConfig> LoadOrCreateLocalCluster(Runtime& runtime, const std::string& directory,

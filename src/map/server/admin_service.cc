@@ -200,6 +200,10 @@ std::vector<pb::HealthProblem> AdminService::FindProblems(
       FindHealthProblems(committer_.committed_map(), committer_.state().halt_reason, monitor_);
   std::ranges::move(committer_.FindMirrorProblems(), std::back_inserter(problems));
   std::ranges::move(peer_problems, std::back_inserter(problems));
+  layout_.metadata_domains.clear();
+  for (const auto& [name, server] : committer_.committed_map().metadata_servers())
+    layout_.metadata_domains.push_back(server.failure_domain());
+  std::ranges::move(FindSinglePointsOfFailure(layout_), std::back_inserter(problems));
   return problems;
 }
 

@@ -18,6 +18,7 @@ class AdminService {
         committer_(committer),
         monitor_(monitor),
         registry_(registry),
+        layout_(options.layout),
         peers_(rpc_, options.peers, options.reconcile_etcd_members) {}
 
   // Updates the cluster's gauges until it is cancelled.
@@ -55,6 +56,7 @@ class AdminService {
   Committer& committer_;
   ServerMonitor& monitor_;
   const InstanceRegistry& registry_;
+  DomainLayout layout_;
   PeerMonitor peers_;
   std::shared_ptr<StatusBatch> next_status_batch_;
   TaskScope status_task_;

@@ -6,6 +6,7 @@
 
 #include "base/feature_level.h"
 #include "base/units.h"
+#include "map/server/domain_layout.h"
 #include "rpc/rpc_client.h"
 
 namespace epochfs {
@@ -29,6 +30,7 @@ struct MapServerOptions {
   Duration repair_delay = 60s;
   std::vector<MonitoredPeer> peers;
   EtcdMemberReconciler reconcile_etcd_members;  // Optional. The leader calls it periodically.
+  DomainLayout layout;  // As configured. The map replaces its metadata_domains.
 };
 
 }  // namespace epochfs

@@ -1,3 +1,4 @@
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
@@ -134,6 +135,32 @@ TEST_F(ConfigTest, InventoryExpandsRangesAndPlacesEtcdAndMapServers) {
                                  .failure_domain = "store10",
                                  .quota_bytes = kGiB};
   EXPECT_EQ(config->nodes.back(), expected_node);
+}
+
+TEST_F(ConfigTest, InventorySpreadsEtcdAndMapServersOverFailureDomains) {
+  struct Layout {
+    std::vector<int> host_counts;  // By rack.
+    std::string expected_etcd_hosts;
+    std::string expected_map_hosts;
+  };
+  for (const Layout& layout : std::vector<Layout>{{{3, 3, 3, 3, 3}, "a1 b1 c1 d1 e1", "a1 b1 c1"},
+                                                  {{9, 9, 9}, "a1 a2 b1 b2 c1", "a1 b1 c1"},
+                                                  {{1, 2, 2}, "a1 b1 b2 c1 c2", "a1 b1 c1"},
+                                                  {{9, 1, 1}, "a1 a2 b1 b1 c1", "a1 b1 c1"}}) {
+    std::string inventory;
+    for (char rack = 'a'; const int host_count : layout.host_counts) {
+      inventory += fmt::format(
+          "[[host]]\nname = '{0}{{1..{1}}}'\nfailure_domain = '{0}'\n"
+          "metadata_servers = 1\nstorage_nodes = 1\n",
+          rack++, host_count);
+    }
+    const Result<ClusterConfig> config = ExpandInventory(WriteFile(inventory));
+    ASSERT_OK(config);
+    std::map<NodeRole, std::vector<std::string>> hosts;
+    for (const NodeConfig& node : config->nodes) hosts[node.role].push_back(node.host);
+    EXPECT_EQ(absl::StrJoin(hosts[NodeRole::kEtcd], " "), layout.expected_etcd_hosts);
+    EXPECT_EQ(absl::StrJoin(hosts[NodeRole::kMap], " "), layout.expected_map_hosts);
+  }
 }
 
 TEST_F(ConfigTest, InventoryErrorNamesFileAndLine) {
