@@ -11,7 +11,7 @@
 namespace epochfs {
 namespace {
 
-// A short poll moves servers off a paused map leader. Clients are many, so they poll rarely.
+// A short poll tells a server that its map is current. Clients are many, so they poll rarely.
 constexpr Duration kMapServicePollDuration = 2s;
 // The time allowed for a reply. Only a first snapshot is large, and may queue behind thousands.
 constexpr Duration kReplyTimeout = 2s;
@@ -21,12 +21,24 @@ constexpr Duration kInitialFetchDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // Long enough that a restart of the metadata servers puts no load on the map service.
 constexpr Duration kMapServiceFetchInterval = 10s;
+constexpr Duration kMaxElectionWatchDelay = 2s;
 constexpr Duration kNodeFetchInterval = 500ms;
 // Bounds the connections that a server opens in an outage of the map service.
 constexpr size_t kMaxSourceNodeCount = 16;
 
 const Gauge kEpoch("epochfs_map_epoch", "The map epoch that this process applied last.");
 const Counter kFetchCount("epochfs_map_fetches_total", "Map requests made outside the long poll.");
+
+// Takes one server from each failure domain in turn, so that neighbors rarely fail together.
+std::vector<Address> ListMetadataAddressesByDomain(const ClusterMap& map) {
+  absl::btree_map<std::string_view, size_t> server_counts;
+  absl::btree_multimap<size_t, Address> addresses_by_rank;
+  for (const auto& [name, server] : map.metadata_servers())
+    addresses_by_rank.emplace(server_counts[server.failure_domain()]++, server.address());
+  std::vector<Address> addresses;
+  for (auto& [rank, address] : addresses_by_rank) addresses.push_back(std::move(address));
+  return addresses;
+}
 
 }  // namespace
 
@@ -37,6 +49,7 @@ MapFollower::MapFollower(RpcClient rpc, MapFollowerOptions options)
   first_node_index_ = next_source_index_;
   StartLongPoll(ChooseNextSource(ListPollSources()));
   fetches_.Spawn(RunFetches());
+  StartElectionWatches();
 }
 
 Task<> MapFollower::WaitForEpoch(Epoch epoch) {
@@ -106,9 +119,9 @@ std::vector<Address> MapFollower::ListPollSources() const {
 }
 
 std::vector<Address> MapFollower::ListAllSources() const {
-  std::vector<Address> sources = options_.source_addresses;
-  for (const auto& [name, server] : map().metadata_servers()) {
-    if (std::ranges::count(sources, server.address()) == 0) sources.push_back(server.address());
+  std::vector<Address> sources = ListMetadataAddressesByDomain(map());
+  for (const Address& address : options_.source_addresses) {
+    if (std::ranges::count(sources, address) == 0) sources.push_back(address);
   }
   return sources;
 }
@@ -138,6 +151,7 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
     AddLeaderAddress(update.error(), options_.source == MapSource::kRelays
                                          ? options_.map_service_addresses
                                          : options_.source_addresses);
+    StartElectionWatches();
     HandleRelayFailure();
   }
   co_return update;
@@ -211,10 +225,33 @@ Task<> MapFollower::RunLongPoll() {
   }
 }
 
+void MapFollower::StartElectionWatches() {
+  if (options_.source != MapSource::kMapService) return;
+  while (watched_source_count_ < options_.source_addresses.size())
+    election_watches_.Spawn(WatchElections(options_.source_addresses[watched_source_count_++]));
+}
+
+Task<> MapFollower::WatchElections(Address map_address) {
+  pb::WatchTermRequest request;
+  request.set_max_wait_ms(kMaxWatchDuration / 1ms);
+  for (Backoff backoff(runtime(), kInitialFetchDelay, kMaxElectionWatchDelay);;) {
+    const auto response = co_await rpc_.Call(kWatchTerm, map_address, request,
+                                             {.timeout = kMaxWatchDuration + kReplyTimeout});
+    if (!response) {
+      co_await backoff.Wait();
+      continue;
+    }
+    backoff.Reset();
+    if (response->term_id() == 0 || response->term_id() == request.known_term_id()) continue;
+    request.set_known_term_id(response->term_id());
+    if (poll_source_ != map_address && !long_poll_.empty()) StartLongPoll(map_address);
+  }
+}
+
 Task<> MapFollower::RunFetches() {
   Backoff backoff(runtime(), kInitialFetchDelay, kMaxRetryDelay);
   while (true) {
-    if (waiter_count_ == 0 && !is_refresh_requested_) {
+    if (waiter_count_ == 0 && !is_refresh_requested_ && remaining_fetch_count_ == 0) {
       backoff.Reset();
       co_await fetch_needed_.Wait();
     }
@@ -222,10 +259,15 @@ Task<> MapFollower::RunFetches() {
     if (epoch() == Epoch{}) co_await WaitForChange(kReplyTimeout);
     const Epoch known_epoch = epoch();
     co_await backoff.Wait();
-    const bool is_needed = std::exchange(is_refresh_requested_, false) || waiter_count_ > 0;
-    if (!is_needed || is_suspended_ || epoch() > known_epoch) continue;
     std::vector<Address> sources = ListAllSources();
     if (sources.size() > 1) std::erase(sources, poll_source_);
+    if (std::exchange(is_refresh_requested_, false)) remaining_fetch_count_ = sources.size();
+    if (is_suspended_ || epoch() > known_epoch) {
+      remaining_fetch_count_ = 0;
+      continue;
+    }
+    if (remaining_fetch_count_ == 0 && waiter_count_ == 0) continue;
+    if (remaining_fetch_count_ > 0) --remaining_fetch_count_;
     fetches_.Spawn(FetchUpdate(ChooseNextSource(sources)));
   }
 }
@@ -234,6 +276,7 @@ Task<> MapFollower::FetchUpdate(Address source) {
   kFetchCount.Increment();
   const Result<pb::MapUpdate> update = co_await RequestUpdate(source, 0s);
   if (!update) co_return;
+  remaining_fetch_count_ = 0;
   const Epoch known_epoch = epoch();
   Apply(*update);
   if (epoch() > known_epoch && std::ranges::count(ListPollSources(), source) > 0) {

@@ -11,6 +11,9 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kMaxAttemptTimeout = 8s;
+// An attempt that takes this long may be at a map server that has failed.
+constexpr Duration kLeaderSearchDelay = 100ms;
+constexpr Duration kTermWatchDuration = 2s;
 constexpr Duration kEndInstanceTimeout = 2s;
 constexpr Duration kFailureReportInterval = 1s;
 
@@ -92,9 +95,12 @@ Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
   for (size_t attempt_count = 1;; ++attempt_count) {
     const size_t index = leader_index_;
     const Address address = map_addresses_[index];  // Another call may extend the list.
+    const CallOptions options{.timeout = std::min(attempt_timeout, deadline - runtime().GetTime())};
     const Status status =
-        co_await pool_.Call(identity, method, address, request, response,
-                            {.timeout = std::min(attempt_timeout, deadline - runtime().GetTime())});
+        (co_await RunUntil(pool_.Call(identity, method, address, request, response, options),
+                           SelectOtherLeader(index)))
+            .value_or(MakeError(ErrorCode::kWrongServer, "the map server at {} is not the leader",
+                                address));
     if (status || !IsTransientError(status.error().code)) co_return status;
     AddLeaderAddress(status.error(), map_addresses_);
     // The leader's own error says more than the others' refusals.
@@ -111,6 +117,28 @@ Task<Status> MapServiceClient::CallLeader(const MethodInfo& method,
           fmt::join(map_addresses_, ", "), method.name, ToSeconds(timeout), failure);
     }
   }
+}
+
+Task<> MapServiceClient::SelectOtherLeader(size_t excluded_index) {
+  co_await runtime().Sleep(kLeaderSearchDelay);
+  Event selected;
+  const auto watch_server = [&](size_t index) -> Task<> {
+    pb::WatchTermRequest request;
+    request.set_max_wait_ms(kTermWatchDuration / 1ms);
+    for (Backoff backoff(runtime(), kLeaderSearchDelay, 1s);; co_await backoff.Wait()) {
+      const Address address = map_addresses_[index];
+      const auto response = co_await RpcClient(pool_).Call(kWatchTerm, address, request);
+      if (response && response->term_id() != 0) break;
+      if (response) backoff.Reset();
+    }
+    leader_index_ = index;
+    selected.Set();
+  };
+  TaskScope watches;
+  for (size_t index = 0; index < map_addresses_.size(); ++index) {
+    if (index != excluded_index) watches.Spawn(watch_server(index));
+  }
+  co_await selected.Wait();
 }
 
 }  // namespace epochfs

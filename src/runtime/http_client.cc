@@ -45,6 +45,13 @@ Task<Result<HttpResponse>> ReadResponse(Connection& connection) {
                          .body = std::move(parser.get().body())};
 }
 
+// False if the server has closed the connection, as at its restart.
+bool IsIdle(Connection& connection) {
+  char byte = 0;
+  const Result<size_t> byte_count = connection.Read({&byte, 1});
+  return byte_count && *byte_count == 0;
+}
+
 }  // namespace
 
 Task<Result<HttpResponse>> HttpClient::Send(Address address, HttpRequest request,
@@ -57,7 +64,7 @@ Task<Result<HttpResponse>> HttpClient::Send(Address address, HttpRequest request
 
 Task<Result<HttpResponse>> HttpClient::Exchange(Address address, HttpRequest request) {
   std::unique_ptr<Connection> connection = std::move(idle_connection_);
-  if (connection == nullptr || idle_address_ != address) {
+  if (connection == nullptr || idle_address_ != address || !IsIdle(*connection)) {
     CO_ASSIGN_OR_RETURN(connection, co_await network_.Connect(address));
   }
   const std::array buffers = {Bytes::FromString(SerializeRequest(address, std::move(request)))};

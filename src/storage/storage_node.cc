@@ -5,6 +5,7 @@
 #include "map/key_policy.h"
 #include "map/map_relay.h"
 #include "map/map_summary.h"
+#include "map/server_ping.h"
 #include "runtime/backoff.h"
 #include "storage/bad_sectors.h"
 #include "storage/disk_identity.h"
@@ -44,6 +45,7 @@ class NodeInstance {
     co_await key_enforcer_.UseMarkerFile(server_options_.data_directory + "/has-keys");
     co_await summary_file_.Load();
     // Committed ranges are readable from here on, even while the map service is unavailable.
+    RegisterProbeMethod(server_, rpc_);
     relay_.RegisterMethods(server_);
     backup_mirror_.RegisterMethods(server_);
     service_.RegisterMethods(server_);

@@ -9,11 +9,19 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import epochfs
+from checker.domains import (
+    HOST_FAULTS,
+    TARGETS,
+    interrupt_hosts,
+    select_nodes,
+    start_rack_cluster,
+)
 from harness import Cluster
 
 pytestmark = [pytest.mark.long_scenario, pytest.mark.parametrize("run_index", range(3))]
 
 FAULT_DELAY_S = 5
+MAX_HOST_LOSS_STALL_MS = 5000
 MAX_DEAD_CLIENT_DELAY_S = 15
 QUOTA_BYTES = 1 << 30
 WRITE_RATE_BYTES_PER_S = 200 << 20
@@ -44,6 +52,24 @@ def test_longest_stall(
     print(f"{fault} {role}: max_ms={report['max_ms']:.0f} p99_ms={report['p99_ms']:.1f}")
     assert job.returncode == 0
     assert report["max_ms"] <= max_stall_ms
+
+
+@pytest.mark.parametrize("target", TARGETS)
+@pytest.mark.parametrize("fault", HOST_FAULTS)
+def test_longest_stall_after_a_host_loss(
+    unstarted_cluster: Cluster, fault: str, target: str, run_index: int
+) -> None:
+    cluster = unstarted_cluster
+    start_rack_cluster(cluster)
+    nodes = select_nodes(cluster, target)
+    mount_paths = ",".join(str(cluster.mount().path) for _ in range(8))
+    job = cluster.spawn("bench", "--mounts", mount_paths, "--rate", 556, "--seconds", 15, "--json")
+    time.sleep(FAULT_DELAY_S + run_index / 3)  # Varies the time since the leader's last commit.
+    with interrupt_hosts(cluster, fault, nodes):
+        report = json.loads(job.communicate()[0])
+    print(f"{fault} {target}: max_ms={report['max_ms']:.0f} p99_ms={report['p99_ms']:.1f}")
+    assert job.returncode == 0
+    assert report["max_ms"] <= MAX_HOST_LOSS_STALL_MS
 
 
 def test_dead_client_delay(cluster: Cluster, run_index: int) -> None:

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/log.h"
 #include "runtime/http_client.h"
@@ -12,11 +13,13 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr std::string_view kRangePath = "/v3/kv/range";
+
 Json EncodeRange(const ConsensusStore::KeyRange& range) {
   return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
 }
 
-// The decoders throw on a response of the wrong shape, and Post turns that into an error.
+// The decoders throw on a response of the wrong shape, and PostToMember turns that into an error.
 // The gateway omits fields with default values, and encodes 64-bit integers as strings.
 
 int64_t DecodeRevision(const Json& value) { return std::stoll(value.get<std::string>()); }
@@ -50,33 +53,33 @@ Result<int64_t> DecodeTransactionResponse(const Json& response) {
 class EtcdStore final : public ConsensusStore {
  public:
   EtcdStore(Runtime& runtime, Network& network, std::vector<Address> member_addresses)
-      : member_addresses_(std::move(member_addresses)),
-        primary_{.client = {runtime, network},
-                 .index = runtime.GetRandom(member_addresses_.size())},
-        witness_{.client = {runtime, network}, .index = primary_.index} {}
+      : runtime_(runtime) {
+    for (Address& address : member_addresses)
+      members_.push_back({.address = std::move(address), .client = {runtime, network}});
+    witness_index_ = primary_index_ = runtime.GetRandom(members_.size());
+  }
 
   // etcd's database has no checksums, so a second member must return the same entries.
   Task<Result<std::vector<Entry>>> ReadRange(KeyRange range, Duration timeout) override {
     Json request = EncodeRange(range);
-    const auto read = [&](Member& member) {
-      return Post(member, "/v3/kv/range", request, DecodeRangeResponse, timeout);
-    };
-    CO_ASSIGN_OR_RETURN(RangeResponse response, co_await read(primary_));
-    if (member_addresses_.size() == 1) co_return std::move(response.entries);
+    CO_ASSIGN_OR_RETURN(RangeResponse response, co_await Post(primary_index_, kRangePath, request,
+                                                              DecodeRangeResponse, timeout));
+    if (members_.size() == 1) co_return std::move(response.entries);
     request["revision"] = std::to_string(response.revision);
-    for (size_t count = 1; count < member_addresses_.size(); ++count) {
-      if (witness_.index == primary_.index) SelectNextAddress(witness_);
-      const Result<RangeResponse> confirmation = co_await read(witness_);
-      if (!confirmation) continue;
+    const size_t source_index = primary_index_;
+    for (std::set<size_t> asked_indexes = {source_index}; asked_indexes.size() < members_.size();
+         asked_indexes.insert(witness_index_)) {
+      const Result<RangeResponse> confirmation = co_await Post(
+          witness_index_, kRangePath, request, DecodeRangeResponse, timeout, asked_indexes);
+      if (!confirmation) break;
       if (confirmation->entries == response.entries) co_return std::move(response.entries);
       LOG(kError, "the etcd members at {} and {} differ at revision={}; one has a damaged disk",
-          GetAddress(primary_), GetAddress(witness_), response.revision);
-      SelectNextAddress(witness_);
+          members_[source_index].address, members_[witness_index_].address, response.revision);
     }
-    const Address address = GetAddress(primary_);
-    SelectNextAddress(primary_);
+    primary_index_ = (source_index + 1) % members_.size();
     co_return MakeError(ErrorCode::kUnavailable,
-                        "no other member confirms a read at etcd member {}", address);
+                        "no other member confirms a read at etcd member {}",
+                        members_[source_index].address);
   }
 
   Task<Result<int64_t>> Commit(const Transaction& transaction) override {
@@ -93,35 +96,76 @@ class EtcdStore final : public ConsensusStore {
                         {"target", "MOD"},
                         {"result", "EQUAL"},
                         {"mod_revision", std::to_string(transaction.guard_revision)}};
-    return Post(primary_, "/v3/kv/txn",
+    return Post(primary_index_, "/v3/kv/txn",
                 {{"compare", Json::array({guard})}, {"success", std::move(operations)}},
                 DecodeTransactionResponse);
   }
 
   Task<Status> Compact(int64_t revision) override {
     return Post(
-        primary_, "/v3/kv/compaction", {{"revision", std::to_string(revision)}},
+        primary_index_, "/v3/kv/compaction", {{"revision", std::to_string(revision)}},
         +[](const Json&) { return Status(); });
   }
 
  private:
   struct Member {
+    Address address;
     HttpClient client;
-    size_t index = 0;  // In member_addresses_.
   };
 
-  const Address& GetAddress(const Member& member) const { return member_addresses_[member.index]; }
-  void SelectNextAddress(Member& member) const {
-    member.index = (member.index + 1) % member_addresses_.size();
+  // Sends `request` to the members from `member_index` on, except `excluded_indexes`: to the next
+  // one whenever an attempt has failed or used its share of `timeout`. Returns the first answer and
+  // sets `member_index` to its member, or advances `member_index` and fails.
+  // A read waits for an election in etcd, so its second attempt goes to all members at once. A
+  // write may be lost in one, so its attempts are spread over the timeout.
+  template <typename T>
+  Task<Result<T>> Post(size_t& member_index, std::string_view path, Json request,
+                       Result<T> (*decode)(const Json&), Duration timeout = kRequestTimeout,
+                       std::set<size_t> excluded_indexes = {}) {
+    const HttpRequest http_request{
+        .method = "POST", .target = std::string(path), .body = request.dump()};
+    const TimePoint deadline = runtime_.GetDeadline(timeout);
+    const size_t first_index = member_index;
+    std::optional<Result<T>> answer;
+    std::optional<Error> first_error;
+    size_t pending_count = 0;
+    Condition attempt_ended;
+    const auto run_attempt = [&](size_t index) -> Task<> {
+      ++pending_count;
+      Result<T> result = co_await PostToMember(members_[index], http_request, decode,
+                                               deadline - runtime_.GetTime());
+      --pending_count;
+      if (HasErrorCode(result, ErrorCode::kUnavailable)) {
+        if (!first_error) first_error = std::move(result).error();
+      } else if (!answer) {
+        answer = std::move(result);
+        member_index = index;
+      }
+      attempt_ended.NotifyAll();
+    };
+    bool has_waited = false;
+    TaskScope attempts;
+    for (size_t count = 0; count < members_.size() && !answer; ++count) {
+      const size_t index = (first_index + count) % members_.size();
+      if (excluded_indexes.contains(index)) continue;
+      attempts.Spawn(run_attempt(index));
+      if (pending_count > 0 && !answer && (path != kRangePath || !std::exchange(has_waited, true)))
+        co_await runtime_.WaitUntil(attempt_ended,
+                                    runtime_.GetDeadline(timeout / std::ssize(members_)));
+      if (runtime_.GetTime() >= deadline) break;
+    }
+    while (pending_count > 0 && !answer) co_await attempt_ended.Wait();
+    if (answer) co_return *std::move(answer);
+    member_index = (first_index + 1) % members_.size();
+    co_return std::unexpected(*std::move(first_error));
   }
 
-  // A failure selects the next address for `member`.
+  // Fails with kUnavailable unless the member has answered.
   template <typename T>
-  Task<Result<T>> Post(Member& member, const char* path, Json request,
-                       Result<T> (*decode)(const Json&), Duration timeout = kRequestTimeout) {
-    const Address address = GetAddress(member);
-    const Result<HttpResponse> response = co_await member.client.Send(
-        address, {.method = "POST", .target = path, .body = request.dump()}, timeout);
+  static Task<Result<T>> PostToMember(Member& member, const HttpRequest& request,
+                                      Result<T> (*decode)(const Json&), Duration timeout) {
+    const Result<HttpResponse> response =
+        co_await member.client.Send(member.address, request, timeout);
     std::string failure;
     try {
       if (response && response->status_code == HttpResponse::kOk)
@@ -132,14 +176,14 @@ class EtcdStore final : public ConsensusStore {
     } catch (const std::exception& exception) {
       failure = exception.what();
     }
-    SelectNextAddress(member);
-    co_return MakeError(ErrorCode::kUnavailable, "{} at etcd member {}: {}", path, address,
-                        failure);
+    co_return MakeError(ErrorCode::kUnavailable, "{} at etcd member {}: {}", request.target,
+                        member.address, failure);
   }
 
-  std::vector<Address> member_addresses_;
-  Member primary_;
-  Member witness_;
+  Runtime& runtime_;
+  std::vector<Member> members_;
+  size_t primary_index_;
+  size_t witness_index_;
 };
 
 }  // namespace

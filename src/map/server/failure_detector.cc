@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kDiscoveryGrace = 3s;
 constexpr Duration kMinLeaderPause = 1s;
 constexpr Duration kStabilityDelay = 1s;
-// Extends the heartbeat timeout until another map server confirms the silence.
+// Extends the heartbeat timeout until another server confirms the silence.
 constexpr Duration kUnconfirmedSilenceGrace = 20s;
 constexpr int kLateIntervalCount = 2;
 
@@ -41,7 +41,8 @@ void FailureDetector::Add(InstanceId instance_id, HeartbeatTiming timing) {
 
 void FailureDetector::RecordHeartbeat(InstanceId instance_id, Duration disk_stall_duration) {
   Server& server = servers_.at(instance_id);
-  if (!server.heartbeat_time || observed_time_ >= server.failure_time - kStabilityDelay) {
+  const bool is_new = !server.heartbeat_time && !server.is_inherited;
+  if (is_new || observed_time_ >= server.failure_time - kStabilityDelay) {
     server.stable_time = observed_time_ + kStabilityDelay;
   }
   server.heartbeat_time = observed_time_;
@@ -50,6 +51,14 @@ void FailureDetector::RecordHeartbeat(InstanceId instance_id, Duration disk_stal
   server.disk_stall_duration = disk_stall_duration;
   server.failure_time = observed_time_ + server.timing.timeout;
   server.next_probe_time = observed_time_ + kLateIntervalCount * server.timing.interval;
+}
+
+void FailureDetector::RecordUnansweredPings(InstanceId instance_id, Duration duration) {
+  Server& server = servers_.at(instance_id);
+  if (server.heartbeat_time || duration < kLateIntervalCount * server.timing.interval) return;
+  if (!server.was_probed) server.next_probe_time = observed_time_;
+  if (duration >= server.timing.timeout)
+    server.failure_time = std::min(server.failure_time, observed_time_);
 }
 
 void FailureDetector::RecordRefusedConnection(InstanceId instance_id) {
@@ -137,6 +146,7 @@ std::vector<InstanceId> FailureDetector::TakeInstancesToProbe() {
   for (auto& [instance_id, server] : servers_) {
     if (observed_time_ >= server.next_probe_time && !HasTimedOut(server)) {
       server.next_probe_time = observed_time_ + server.timing.interval;
+      server.was_probed = true;
       instance_ids.push_back(instance_id);
     }
   }

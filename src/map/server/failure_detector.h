@@ -41,8 +41,13 @@ class FailureDetector {
   void Remove(InstanceId instance_id) { servers_.erase(instance_id); }
 
   void RecordHeartbeat(InstanceId instance_id, Duration disk_stall_duration = {});
+  // The instance started before this leader did, so its first heartbeat shows no recovery.
+  void MarkInherited(InstanceId instance_id) { servers_.at(instance_id).is_inherited = true; }
+  // Until its first heartbeat, an instance has extra time to find this leader. That time is not for
+  // one that has answered no ping for `duration`, which may include the election.
+  void RecordUnansweredPings(InstanceId instance_id, Duration duration);
   void RecordRefusedConnection(InstanceId instance_id);
-  // Another map server cannot reach the instance either. Applies until its next heartbeat.
+  // Another server cannot reach the instance either. Applies until its next heartbeat.
   void ConfirmSilence(InstanceId instance_id);
   void RecordPeerTimeout(InstanceId instance_id, const std::string& reporter_failure_domain);
   // Ends a check of the instance's address. Heartbeats do not prove that it accepts connections.
@@ -81,6 +86,8 @@ class FailureDetector {
     Duration next_probe_time{};
     Duration stable_time{};
     std::optional<Duration> heartbeat_time;
+    bool is_inherited = false;
+    bool was_probed = false;
     bool is_silence_confirmed = false;
     Duration disk_stall_duration{};
     Duration next_address_check_time{};  // Duration::max() during a check.

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "map/server/consensus_store.h"
+#include "map/server/leader_watcher.h"
 #include "proto/map_state.pb.h"
-#include "rpc/rpc_client.h"
 
 namespace epochfs {
 
@@ -12,15 +12,12 @@ namespace epochfs {
 inline constexpr Duration kLeaderRenewalInterval = 1s;
 // A candidate competes once the leader record has not changed for this long.
 inline constexpr Duration kLeaderTimeout = 4s;
+// The same for a leader that has not answered the candidate for as long either.
+inline constexpr Duration kSilentLeaderTimeout = 1500ms;
 
 // One term of leadership.
 class Leadership {
  public:
-  // Waits until the server at `address` has become the leader. Sets `last_read_time` and
-  // `leader_address` whenever it has read etcd.
-  static Task<Leadership> Acquire(RpcClient rpc, ConsensusStore& store, Address address,
-                                  TimePoint& last_read_time, Address& leader_address);
-
   ConsensusStore& store() const { return store_; }
   int64_t revision() const { return revision_; }
 
@@ -30,12 +27,36 @@ class Leadership {
   Task<Status> Commit(ConsensusStore::Transaction transaction);
 
  private:
+  friend class Candidate;
+
   Leadership(Runtime& runtime, ConsensusStore& store, const Address& address, int64_t revision);
 
   Runtime& runtime_;
   ConsensusStore& store_;
   pb::MapLeaderRecord record_;
   int64_t revision_;
+  TimePoint start_time_;
+};
+
+// Competes for the leadership on behalf of the map server at `address`.
+class Candidate {
+ public:
+  // `watcher` must be running.
+  Candidate(Runtime& runtime, ConsensusStore& store, LeaderWatcher& watcher, Address address)
+      : runtime_(runtime), store_(store), watcher_(watcher), address_(std::move(address)) {}
+
+  // Waits until this server has become the leader.
+  Task<Leadership> AcquireLeadership();
+  // The time since the running AcquireLeadership last read etcd, or 0 if none is running.
+  Duration GetTimeWithoutEtcd() const;
+
+ private:
+  Runtime& runtime_;
+  ConsensusStore& store_;
+  LeaderWatcher& watcher_;
+  Address address_;
+  std::optional<TimePoint> last_read_time_;
+  TimePoint next_early_takeover_time_;  // Until then, kSilentLeaderTimeout does not apply.
 };
 
 }  // namespace epochfs

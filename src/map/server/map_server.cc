@@ -9,9 +9,9 @@
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
 #include "map/server/key_service.h"
-#include "map/server/probe.h"
 #include "map/server/segment_authority.h"
 #include "map/server/server_monitor.h"
+#include "map/server_ping.h"
 
 namespace epochfs {
 namespace {
@@ -23,12 +23,6 @@ constexpr Duration kCandidacyDelay = 2 * kLeaderTimeout;
 constexpr Duration kEtcdSilenceTimeout = 15s;
 // Bounds the elections if the network of every map server is faulty.
 constexpr Duration kMinResignationInterval = 10min;
-
-std::vector<Address> ListOtherMapAddresses(const ServerOptions& options) {
-  std::vector<Address> addresses = options.map_addresses;
-  std::erase(addresses, options.address);
-  return addresses;
-}
 
 // How Route serves a method.
 struct RouteOptions {
@@ -42,14 +36,16 @@ constexpr RouteOptions kValidAfterTerm{.is_success_valid_after_term = true};
 // The services of one term of leadership. Each running handler shares its ownership.
 struct Term {
   Term(const RpcClient& rpc, Leadership leadership, const ServerOptions& server_options,
-       const MapServerOptions& options)
-      : committer(rpc, std::move(leadership)),
+       const MapServerOptions& options, const LeaderWatcher& watcher)
+      : term_id(1 + rpc.runtime().GetRandom(UINT64_MAX)),
+        committer(rpc, std::move(leadership)),
         registry(rpc, committer),
         keys(rpc.pool().keyring(), committer, registry),
-        monitor(rpc, committer, keys, options, ListOtherMapAddresses(server_options)),
+        monitor(rpc, committer, keys, server_options, options, watcher),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
         admin(rpc, server_options.name, committer, monitor, registry, options) {}
 
+  uint64_t term_id;
   Committer committer;
   InstanceRegistry registry;
   KeyService keys;
@@ -69,7 +65,8 @@ class MapServer::Impl {
         store_(std::move(store)),
         pool_(runtime, server_options_.keyring),
         server_(runtime, server_options_.keyring, server_options_.name) {
-    server_.Register(kProbeServer, std::bind_front(&Impl::ProbeServer, this));
+    RegisterProbeMethod(server_, rpc_);
+    server_.Register(kWatchTerm, std::bind_front(&Impl::WatchTerm, this));
     server_.Register(kGetServerVersion, std::bind_front(&Impl::GetServerVersion, this));
     server_.SetKeyPolicy(std::bind_front(&Impl::GetCurrentKeyState, this));
     Route(kWatchMap, &Term::registry, &InstanceRegistry::WatchMap, kValidAfterTerm);
@@ -102,10 +99,10 @@ class MapServer::Impl {
                           options_.shard_count, kMaxShardCount);
     }
     CO_RETURN_IF_ERROR(server_.Listen(server_options_.listen_address));
+    TaskScope watch;
+    watch.Spawn(watcher_.Run());
     while (true) {
-      Error error = co_await RunTerm(co_await Leadership::Acquire(
-          rpc_, *store_, server_options_.address, last_etcd_read_time_, leader_address_));
-      last_etcd_read_time_ = std::max(rpc_.runtime().GetTime(), candidacy_time_);
+      Error error = co_await RunTerm(co_await candidate_.AcquireLeadership());
       if (error.code == ErrorCode::kCorrupt) co_return std::unexpected(std::move(error));
       LOG(kWarning, "{} is no longer the map leader: {}", server_options_.name, error.message);
       if (const Duration delay = candidacy_time_ - rpc_.runtime().GetTime(); delay > 0s) {
@@ -125,7 +122,7 @@ class MapServer::Impl {
         method, [=, this](CallContext& context, Request& request) -> Task<Result<Response>> {
           const std::shared_ptr<Term> term = term_;
           if (term == nullptr) {
-            co_return MakeNotLeaderError(server_options_.name, leader_address_);
+            co_return MakeNotLeaderError(server_options_.name, watcher_.leader_address());
           }
           Committer& committer = term->committer;
           if (!options.is_served_when_halted) CO_RETURN_IF_ERROR(committer.CheckNotHalted());
@@ -140,11 +137,22 @@ class MapServer::Impl {
         });
   }
 
-  Task<Result<pb::ProbeServerResponse>> ProbeServer(const CallContext& /*context*/,
-                                                    const pb::ProbeServerRequest& request) {
-    const Status status = co_await PingServer(rpc_, request.address());
-    pb::ProbeServerResponse response;
-    response.set_is_reachable(status.has_value());
+  Task<Result<pb::WatchTermResponse>> WatchTerm(const CallContext& context,
+                                                const pb::WatchTermRequest& request) {
+    Runtime& runtime = rpc_.runtime();
+    const TimePoint deadline =
+        runtime.GetDeadline(std::min<Duration>(request.max_wait_ms() * 1ms, kMaxWatchDuration));
+    while ((term_ == nullptr || term_->term_id == request.known_term_id()) &&
+           runtime.GetTime() < deadline) {
+      co_await runtime.WaitUntil(term_started_, deadline);
+    }
+    pb::WatchTermResponse response;
+    if (term_ == nullptr) co_return response;
+    response.set_term_id(term_->term_id);
+    if (request.should_list_metadata_addresses() && context.role == Role::kServer) {
+      for (Address& address : term_->committer.committed_map().ListRelayAddresses())
+        response.add_metadata_addresses(std::move(address));
+    }
     co_return response;
   }
 
@@ -154,8 +162,7 @@ class MapServer::Impl {
     response.set_name(server_options_.name);
     response.set_software_version(server_options_.software_version);
     response.set_feature_level(ToInteger(kHighestFeatureLevel));
-    response.set_is_etcd_unreachable(
-        term_ == nullptr && rpc_.runtime().GetTime() > last_etcd_read_time_ + kEtcdSilenceTimeout);
+    response.set_is_etcd_unreachable(candidate_.GetTimeWithoutEtcd() > kEtcdSilenceTimeout);
     co_return response;
   }
 
@@ -188,7 +195,7 @@ class MapServer::Impl {
 
   Task<Error> RunTerm(Leadership leadership) {
     const auto term =
-        std::make_shared<Term>(rpc_, std::move(leadership), server_options_, options_);
+        std::make_shared<Term>(rpc_, std::move(leadership), server_options_, options_, watcher_);
     Committer& committer = term->committer;
     if (Status status = co_await committer.Load(); !status) co_return std::move(status).error();
     LOG(kInfo, "{} is the map leader at epoch={}", server_options_.name,
@@ -210,6 +217,7 @@ class MapServer::Impl {
     tasks.Spawn(term->admin.ExportMetrics());
     tasks.Spawn(ResignOnNetworkFault(*term));
     term_ = term;
+    term_started_.NotifyAll();
     tasks.Spawn(CloseConnectionsOfRevokedKeys(*term));
     const absl::Cleanup end_term = [this] { term_ = nullptr; };
     co_return co_await committer.Run();
@@ -221,8 +229,9 @@ class MapServer::Impl {
   ConnectionPool pool_;
   RpcClient rpc_{pool_};
   std::shared_ptr<Term> term_;  // Null unless this server is the leader.
-  TimePoint last_etcd_read_time_ = rpc_.runtime().GetTime();  // As a candidate.
-  Address leader_address_;                                    // As of that time.
+  Condition term_started_;
+  LeaderWatcher watcher_{rpc_};
+  Candidate candidate_{rpc_.runtime(), *store_, watcher_, server_options_.address};
   TimePoint candidacy_time_;
   TimePoint next_resignation_time_;
   RpcServer server_;

@@ -1,30 +1,22 @@
 #include "map/server/probe.h"
 
 #include "map/map_methods.h"
-#include "rpc/ping_method.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kWitnessTimeout = 2s;
+// A map server answers within this time for a server that is only late.
+constexpr Duration kFallbackDelay = 100ms;
 
 }  // namespace
 
-Task<Status> PingServer(RpcClient rpc, Address address, std::string name, Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await rpc.Call(kPing, address, {}, {.timeout = timeout}));
-  if (name.empty() || response.value() == name) co_return {};
-  co_return MakeError(ErrorCode::kConnectionRefused, "address={} is served by {}, not by {}",
-                      address, response.value(), name);
-}
-
-Task<Reachability> PingServerIndirectly(RpcClient rpc, std::vector<Address> witness_addresses,
-                                        Address address) {
+Task<Reachability> PingServerIndirectly(RpcClient rpc, Witnesses witnesses, Address address) {
   pb::ProbeServerRequest request;
   request.set_address(std::move(address));
   Reachability result = Reachability::kUnreachable;
   Event answered;
-  const auto call_witness = [&](const Address& witness_address) -> Task<> {
+  const auto call_map_server = [&](const Address& witness_address) -> Task<> {
     const auto response =
         co_await rpc.Call(kProbeServer, witness_address, request, {.timeout = kWitnessTimeout});
     if (answered.is_set() || HasErrorCode(response, ErrorCode::kConnectionRefused)) co_return;
@@ -33,10 +25,26 @@ Task<Reachability> PingServerIndirectly(RpcClient rpc, std::vector<Address> witn
     result = response->is_reachable() ? Reachability::kReachable : Reachability::kUnreachable;
     answered.Set();
   };
-  TaskScope calls;
-  for (const Address& witness_address : witness_addresses)
-    calls.Spawn(call_witness(witness_address));
-  co_await RunUntil(calls.Join(), answered.Wait());
+  bool has_fallback_answered = false;
+  const auto call_fallback = [&](const Address& witness_address) -> Task<> {
+    co_await rpc.runtime().Sleep(kFallbackDelay);
+    const auto response =
+        co_await rpc.Call(kProbeServer, witness_address, request, {.timeout = kWitnessTimeout});
+    if (answered.is_set() || !response || std::exchange(has_fallback_answered, true) ||
+        response->is_reachable()) {
+      co_return;
+    }
+    rpc.runtime().ReachTracePoint("map.silence_confirmed_by_fallback");
+    result = Reachability::kUnreachable;
+    answered.Set();
+  };
+  TaskScope map_calls;
+  TaskScope fallback_calls;
+  for (const Address& witness_address : witnesses.map_addresses)
+    map_calls.Spawn(call_map_server(witness_address));
+  for (const Address& witness_address : witnesses.fallback_addresses)
+    fallback_calls.Spawn(call_fallback(witness_address));
+  co_await RunUntil(map_calls.Join(), answered.Wait());
   co_return result;
 }
 

@@ -1,22 +1,24 @@
-// Tests whether a server of any kind is running and reachable.
+// Tells a server's failure from a fault of the leader's own network, by asking other servers.
 #pragma once
 
 #include <vector>
 
-#include "rpc/rpc_client.h"
+#include "map/server_ping.h"
 
 namespace epochfs {
 
 enum class Reachability : uint8_t { kUnknown, kReachable, kUnreachable };
 
-// Sends one ping. Fails with kConnectionRefused if no process listens, or
-// if `name` is not empty and a server with another name does.
-Task<Status> PingServer(RpcClient rpc, Address address, std::string name = "",
-                        Duration timeout = 500ms);
+// The servers that ping on behalf of the leader.
+struct Witnesses {
+  std::vector<Address> map_addresses;
+  // Storage nodes or metadata servers, for when the map servers have failed too.
+  std::vector<Address> fallback_addresses;
+};
 
-// Makes the map servers at `witness_addresses` ping `address`, and returns the first result.
-// Returns kUnreachable if no witness is running, and kUnknown if one may be but none answers.
-Task<Reachability> PingServerIndirectly(RpcClient rpc, std::vector<Address> witness_addresses,
-                                        Address address);
+// Makes `witnesses` ping `address`, and returns the first result of a map server. Also returns
+// kUnreachable if no such map server is running, or if a fallback witness fails to reach `address`
+// before any has succeeded. Otherwise returns kUnknown.
+Task<Reachability> PingServerIndirectly(RpcClient rpc, Witnesses witnesses, Address address);
 
 }  // namespace epochfs

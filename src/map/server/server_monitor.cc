@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "map/server/probe.h"
 #include "map/server/storage_membership.h"
 
 namespace epochfs {
@@ -13,6 +12,8 @@ constexpr Duration kNetworkFaultWindow = 1min;
 // Fewer affected failure domains are more likely at fault themselves than the leader is.
 constexpr size_t kMinAffectedDomainCount = 2;
 constexpr size_t kAffectedDomainDivisor = 3;
+// In different failure domains, so that one of them survives the loss of any two hosts.
+constexpr size_t kFallbackWitnessCount = 3;
 // Above the heartbeat timeout of a metadata server, so that slowness alone fails no check.
 constexpr Duration kAddressCheckTimeout = 2s;
 // A node repeats that report every second.
@@ -30,13 +31,14 @@ InstanceId GetMetadataInstanceId(const ClusterMap& map, const std::string& name)
 }  // namespace
 
 ServerMonitor::ServerMonitor(const RpcClient& rpc, Committer& committer, KeyService& keys,
-                             const MapServerOptions& options,
-                             std::vector<Address> witness_addresses)
+                             const ServerOptions& server_options, const MapServerOptions& options,
+                             const LeaderWatcher& watcher)
     : rpc_(rpc),
       committer_(committer),
       keys_(keys),
       editor_(committer.editor()),
-      witness_addresses_(std::move(witness_addresses)),
+      server_options_(server_options),
+      watcher_(watcher),
       storage_controller_(rpc.runtime(), editor_, detector_, options),
       shard_assigner_(rpc.runtime(), editor_, detector_, slow_servers_) {}
 
@@ -77,10 +79,13 @@ void ServerMonitor::RemoveServer(InstanceId instance_id) {
 Task<> ServerMonitor::Run() {
   for (const auto& [node_id, node] : editor_.map().nodes()) AddServer(node, node_id);
   for (const auto& [name, server] : editor_.map().metadata_servers()) AddServer(server, NodeId{});
+  for (const auto& [id, server] : servers_) detector_.MarkInherited(id);
   while (true) {
     const TimePoint sleep_start_time = rpc_.runtime().GetTime();
     co_await rpc_.runtime().Sleep(FailureDetector::kTickInterval);
     detector_.Tick(rpc_.runtime().GetTime() - sleep_start_time);
+    for (const auto& [id, server] : servers_)
+      detector_.RecordUnansweredPings(id, watcher_.GetServerSilence(server.address));
     for (const InstanceId id : detector_.TakeInstancesToProbe()) {
       probes_.Spawn(Probe(id));
       probes_.Spawn(ProbeIndirectly(id));
@@ -234,10 +239,30 @@ Task<> ServerMonitor::Probe(InstanceId instance_id) {
   }
 }
 
+Witnesses ServerMonitor::ChooseWitnesses(const Address& address) {
+  Witnesses witnesses{.map_addresses = server_options_.map_addresses};
+  std::erase(witnesses.map_addresses, server_options_.address);
+  // A server in the leader's own domain may share its network fault.
+  absl::flat_hash_set<std::string_view> used_domains = {server_options_.failure_domain};
+  auto entry = std::next(servers_.begin(),
+                         static_cast<ptrdiff_t>(rpc_.runtime().GetRandom(servers_.size() + 1)));
+  for (size_t count = 0;
+       count < servers_.size() && witnesses.fallback_addresses.size() < kFallbackWitnessCount;
+       ++count, ++entry) {
+    if (entry == servers_.end()) entry = servers_.begin();
+    const auto& [instance_id, server] = *entry;
+    if (server.address != address && detector_.GetLiveness(instance_id) != Liveness::kFailed &&
+        used_domains.insert(server.failure_domain).second) {
+      witnesses.fallback_addresses.push_back(server.address);
+    }
+  }
+  return witnesses;
+}
+
 Task<> ServerMonitor::ProbeIndirectly(InstanceId instance_id) {
   const Address address = servers_.at(instance_id).address;
   const Reachability reachability =
-      co_await PingServerIndirectly(rpc_, witness_addresses_, address);
+      co_await PingServerIndirectly(rpc_, ChooseWitnesses(address), address);
   // This ping follows the witness's, so a server that was only paused answers it too.
   const bool has_network_fault =
       reachability == Reachability::kReachable &&
@@ -259,7 +284,7 @@ Task<> ServerMonitor::CheckAddress(InstanceId instance_id) {
   // pause of either process.
   if (!status && status.error().code != ErrorCode::kConnectionRefused) {
     const Reachability reachability =
-        co_await PingServerIndirectly(rpc_, witness_addresses_, server.address);
+        co_await PingServerIndirectly(rpc_, ChooseWitnesses(server.address), server.address);
     status = reachability == Reachability::kReachable ? Status() : co_await ping();
   }
   if (servers_.contains(instance_id)) detector_.RecordAddressCheck(instance_id, status.has_value());

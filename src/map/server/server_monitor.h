@@ -3,10 +3,13 @@
 #include "map/server/committer.h"
 #include "map/server/failure_detector.h"
 #include "map/server/key_service.h"
+#include "map/server/leader_watcher.h"
+#include "map/server/probe.h"
 #include "map/server/shard_assigner.h"
 #include "map/server/slowness_detector.h"
 #include "map/server/storage_controller.h"
 #include "rpc/rpc_server.h"
+#include "rpc/server_options.h"
 
 namespace epochfs {
 
@@ -15,9 +18,9 @@ namespace epochfs {
 // Invariant: servers_ and the detector hold exactly the server instances of the uncommitted map.
 class ServerMonitor {
  public:
-  // `witness_addresses` are those of the other map servers.
   ServerMonitor(const RpcClient& rpc, Committer& committer, KeyService& keys,
-                const MapServerOptions& options, std::vector<Address> witness_addresses);
+                const ServerOptions& server_options, const MapServerOptions& options,
+                const LeaderWatcher& watcher);
 
   // Call it once the state is loaded. It runs until it is cancelled.
   Task<> Run();
@@ -61,6 +64,7 @@ class ServerMonitor {
   void AddServer(const Info& info, NodeId node_id);
   void RemoveServer(InstanceId instance_id);
   Task<> Probe(InstanceId instance_id);
+  Witnesses ChooseWitnesses(const Address& address);
   Task<> ProbeIndirectly(InstanceId instance_id);
   Task<> CheckAddress(InstanceId instance_id);
   // Halts the service if such nodes show that etcd has lost its state.
@@ -71,7 +75,8 @@ class ServerMonitor {
   Committer& committer_;
   KeyService& keys_;
   MapEditor& editor_;
-  std::vector<Address> witness_addresses_;
+  const ServerOptions& server_options_;
+  const LeaderWatcher& watcher_;
   FailureDetector detector_;
   SlownessDetector slow_disks_{/*min_slow_latency=*/10ms};
   SlownessDetector slow_servers_{/*min_slow_latency=*/20ms};

@@ -8,6 +8,7 @@
 #include "map/cluster_id_file.h"
 #include "map/heartbeat_sender.h"
 #include "map/map_summary.h"
+#include "map/server_ping.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/shard_host.h"
 #include "shard/server/shard_methods.h"
@@ -36,6 +37,7 @@ class ShardServer {
       : server_(server), map_(server.map_follower.map()) {}
 
   Task<Status> Run() {
+    RegisterProbeMethod(server_.rpc_server, server_.rpc);
     server_.map_relay.RegisterMethods(server_.rpc_server);
     server_.application.register_methods(server_.router);
     RegisterHostMethod(kFollowJournal, &ShardHost::FollowJournal);

@@ -77,6 +77,22 @@ TEST(EtcdStoreTest, NeverReturnsTheValueOfOneDamagedMember) {
   }
 }
 
+TEST(EtcdStoreTest, TwoSilentMembersFailNoRead) {
+  for (size_t first_index = 0; first_index < 5; ++first_index) {
+    Simulator simulator;
+    std::vector<Address> addresses;
+    for (size_t index = 0; index < 5; ++index) {
+      SimulatedProcess& process = simulator.AddProcess(fmt::format("etcd{}", index));
+      process.Start([address = addresses.emplace_back(process.GetAddress(2379))](Runtime& runtime) {
+        return ServeResponse(runtime, address, MakeValueResponse("Yg=="));
+      });
+      if (index == first_index || index == (first_index + 1) % 5) process.CutPower();
+    }
+    const auto store = CreateEtcdStore(simulator.driver(), simulator.driver().network(), addresses);
+    EXPECT_OK(simulator.Run(store->ReadRange({}, ConsensusStore::kRequestTimeout)));
+  }
+}
+
 TEST(EtcdStoreTest, BadResponseIsAnErrorAndNotAnEmptyRange) {
   const std::vector<std::string> responses = {
       "",

@@ -6,6 +6,7 @@
 #include "map/health_problem.h"
 #include "map/heartbeat_sender.h"
 #include "map/map_relay.h"
+#include "map/server_ping.h"
 
 namespace epochfs {
 namespace {
@@ -111,6 +112,7 @@ Task<> FakeCluster::RunServer(Runtime& runtime, std::string name, bool is_storag
     return disk;
   });
   RpcServer rpc_server(runtime, options.keyring, name);
+  RegisterProbeMethod(rpc_server, RpcClient(pool));
   relay.RegisterMethods(rpc_server);
   mirror.RegisterMethods(rpc_server);
   CO_ASSERT_OK(rpc_server.Listen(options.listen_address));

@@ -75,6 +75,53 @@ TEST(LeadershipTest, KilledLeaderIsReplacedWithinASecond) {
   EXPECT_LT(cluster.simulator.elapsed(), 1min + 1s);
 }
 
+TEST(LeadershipTest, SilentLeaderIsReplacedWithinTwoSeconds) {
+  for (const uint64_t seed : GetTestSeeds(20)) {
+    FakeCluster cluster({}, seed);
+    cluster.simulator.RunFor(10s + cluster.simulator.driver().GetRandom(1000) * 1ms);
+    cluster.service.leader()->CutPower();
+    const Duration start_time = cluster.simulator.elapsed();
+    cluster.simulator.Run(cluster.service.follower().WaitForEpoch(cluster.SetDataQuota(kGiB)));
+    EXPECT_LT(cluster.simulator.elapsed() - start_time, 2s);
+  }
+}
+
+TEST(LeadershipTest, CandidatesThatCannotReachACommittingLeaderDoNotReplaceIt) {
+  FakeCluster cluster;
+  cluster.simulator.RunFor(10s);
+  for (const SimulatedProcess* process : cluster.service.processes()) {
+    if (process != cluster.service.leader())
+      cluster.simulator.network().Partition(*process, *cluster.service.leader());
+  }
+  cluster.simulator.RunFor(5min);
+  EXPECT_EQ(cluster.simulator.GetTracePointCount("map.leader_elected"), 1);
+}
+
+TEST(LeadershipTest, LeaderThatAnswersSurvivesAnElectionInEtcd) {
+  FakeCluster cluster;
+  for (int round = 0; round < 20; ++round) {
+    cluster.simulator.RunFor(10s + round * 50ms);
+    cluster.service.etcd().SetAvailable(false);
+    cluster.simulator.RunFor(1s);
+    cluster.service.etcd().SetAvailable(true);
+  }
+  EXPECT_EQ(cluster.simulator.GetTracePointCount("map.leader_elected"), 1);
+}
+
+TEST(LeadershipTest, LeadersThatAllStallAreReplacedEarlyAtMostThreeTimesAMinute) {
+  FakeCluster cluster;
+  cluster.simulator.RunFor(10s);
+  for (int round = 0; round < 15; ++round) {
+    SimulatedProcess& leader = *cluster.service.leader();
+    leader.Pause();
+    cluster.simulator.RunFor(2500ms);
+    leader.Resume();
+    cluster.simulator.RunFor(1500ms);
+  }
+  EXPECT_GE(cluster.simulator.GetTracePointCount("map.silent_leader_replaced"), 2);
+  EXPECT_LE(cluster.simulator.GetTracePointCount("map.leader_elected"), 1 + 3);
+}
+
 TEST(LeadershipTest, ServerThatAcquiresRepeatedlyWithoutLeadingIsReplaced) {
   FakeCluster cluster;
   cluster.SetDataQuota(kGiB);

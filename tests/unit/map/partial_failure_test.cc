@@ -63,6 +63,45 @@ TEST_F(PartialFailureTest, LastRunningMapServerDetectsAPausedServerWithoutDelay)
   EXPECT_FALSE(map().metadata_servers().at("m1").is_up());
 }
 
+TEST_F(PartialFailureTest, OtherServersConfirmASilenceWhileBothOtherMapServersAreSilent) {
+  for (SimulatedProcess* process : service.processes()) {
+    if (process != service.leader()) process->CutPower();
+  }
+  GetProcess("m1").CutPower();
+  simulator.RunFor(2s);
+  EXPECT_FALSE(map().metadata_servers().at("m1").is_up());
+}
+
+TEST_F(PartialFailureTest, LeaderThatCannotReachTheMapServersEitherMarksNoServerDownEarly) {
+  const Epoch epoch = map().epoch();
+  for (const SimulatedProcess* process : service.processes()) {
+    if (process != service.leader()) simulator.network().Partition(*process, *service.leader());
+  }
+  for (const char* name : {"s1", "m1"})
+    simulator.network().Partition(GetProcess(name), *service.leader());
+  simulator.RunFor(20s);
+  EXPECT_EQ(map().epoch(), epoch);
+}
+
+TEST_F(PartialFailureTest, NewLeaderCountsTheSilenceDuringItsElection) {
+  service.leader()->CutPower();
+  GetProcess("m1").CutPower();
+  simulator.RunFor(2800ms);
+  EXPECT_FALSE(map().metadata_servers().at("m1").is_up());
+  EXPECT_EQ(map().shards()[0].active().name(), "m2");
+}
+
+TEST_F(PartialFailureTest, NewLeaderDoesNotMarkAServerDownThatOnlyItCannotReach) {
+  const Epoch epoch = map().epoch();
+  service.leader()->CutPower();
+  ASSERT_TRUE(
+      simulator.RunUntil([&] { return simulator.GetTracePointCount("map.leader_elected") == 2; }));
+  simulator.network().Partition(GetProcess("m1"), *service.leader());
+  simulator.RunFor(20s);
+  EXPECT_EQ(simulator.GetTracePointCount("map.leader_elected"), 2);
+  EXPECT_EQ(map().epoch(), epoch);
+}
+
 TEST_F(PartialFailureTest, ConcurrentStatusRequestsShareTheirProbes) {
   EXPECT_LT(MeasureProbeBytes(/*request_count=*/500), kKiB);
 }
