@@ -77,8 +77,11 @@ TEST(PlacementTest, RebalancingBoundsTheImbalanceThatASlowNodeCauses) {
 TEST(PlacementTest, ClientStaysOnFewNodesUnlessItWritesManyFilesOrBytes) {
   PlacementFixture fixture(/*node_count=*/32);
   Client& client = fixture.cluster.AddClient();
+  // With random latencies, a shard sometimes takes a node for slow and avoids the client's group.
+  fixture.simulator.network().SetLatency({100us, 100us});
+  for (SimulatedProcess* node : fixture.cluster.nodes()) node->disk().SetLatency({100us, 100us});
   fixture.WriteFiles(client, 40, kKiB, 200ms);
-  EXPECT_LE(fixture.append_counts.size(), 12);
+  EXPECT_EQ(fixture.append_counts.size(), kReplicaCount);
   fixture.WriteFiles(client, 100, kKiB, 0s);
   EXPECT_GE(fixture.append_counts.size(), 28);
   fixture.simulator.RunFor(1s);
