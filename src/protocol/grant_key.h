@@ -21,6 +21,9 @@ struct GrantKey {
   }
 };
 
+// Part of the format of shard data.
+uint64_t ComputeGrantKeyHash(const GrantKey& key);
+
 // The sequence of a grant with this key is its stream id.
 inline GrantKey MakeStreamKey(InodeId inode_id) {
   return {pb::CAPABILITY_EXCLUSIVE_WRITE, inode_id, {}};

@@ -26,7 +26,7 @@ inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kCloseSession{
     {303, "CloseSession", kCallers, Priority::kUrgent}};
 inline constexpr Method<pb::ConfirmEvictionRequest, pb::EmptyResponse> kConfirmEviction{
     {304, "ConfirmEviction", kCallers, Priority::kUrgent}};
-// An empty query, for pb::ResponseHeader::is_writer_confirmed.
+// Has no effect but to set pb::ResponseHeader::is_writer_confirmed.
 inline constexpr Method<pb::EmptyRequest, pb::EmptyResponse> kConfirmWriter{
     {306, "ConfirmWriter", kCallers, Priority::kUrgent}};
 

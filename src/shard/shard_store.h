@@ -49,6 +49,7 @@ enum class Table : uint8_t {
   kUnclosedFile,
   kQuota,
   kQuotaUsage,
+  kGrantLog,
 };
 
 // The keys of one table that share an owner, such as a directory's entries. It is the unit of
@@ -94,6 +95,8 @@ class Transaction {
   virtual Status ReserveOverwriteSpace() = 0;
   // The same for a body that starts a copy to free file data. No pool's full flag refuses it.
   virtual Status ReserveReclamationSpace() = 0;
+  // The same for a body that no request depends on. It is refused first, and never waits.
+  virtual Status ReserveOptionalSpace() = 0;
   // The default for the caller of this run's feed records.
   pb::Caller& caller() { return caller_; }
   // States, before its admission, that the body deletes file data although it has no UNLINK record.

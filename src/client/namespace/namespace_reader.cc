@@ -126,9 +126,12 @@ Task<Result<std::optional<InodeId>>> NamespaceReader::LookupInCache(const Creden
       const std::shared_ptr<Condition> finished = pending->second;
       co_await finished->Wait();
     }
-    if (directory.complete_grant || directory.entries.contains(name))
-      co_await sessions_.GetSession(directory.id).WaitForLease();
-    inode_id = cache_.TryUseEntry(directory, name);
+    if (directory.complete_grant || directory.entries.contains(name)) {
+      co_await sessions_.GetSession(directory.id).UseCacheAfterRenewal([&] {
+        inode_id = cache_.TryUseEntry(directory, name);
+        return inode_id.has_value();
+      });
+    }
   }
   if (inode_id && caller.uid() != 0) {
     const auto attributes =
@@ -288,8 +291,8 @@ bool NamespaceReader::TryUseCache(CachedInode& inode, Freshness freshness) {
 Task<bool> NamespaceReader::TryUseCacheAfterRenewal(CachedInode& inode, Freshness freshness) {
   if (TryUseCache(inode, freshness)) co_return true;
   if (!inode.attributes_grant) co_return false;
-  co_await sessions_.GetSession(inode.id).WaitForLease();
-  co_return TryUseCache(inode, freshness);
+  co_return co_await sessions_.GetSession(inode.id).UseCacheAfterRenewal(
+      [&] { return TryUseCache(inode, freshness); });
 }
 
 Task<Result<pb::InodeResponse>> NamespaceReader::FetchInode(CachedInode& inode,

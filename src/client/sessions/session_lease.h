@@ -16,6 +16,7 @@ class SessionLease {
   // Never shortens the lease, because renewals are confirmed in any order.
   void Renew(TimePoint send_time, Duration duration);
   void End();
+  void NotifyChange() { changed_.NotifyAll(); }
   // Returns false at `deadline`.
   Task<bool> WaitForChange(TimePoint deadline) { return runtime_.WaitUntil(changed_, deadline); }
 

@@ -16,6 +16,7 @@ constexpr Duration kPollTimeout = 30s;
 // Added to the time for which a shard holds a poll.
 constexpr Duration kPollReplyMargin = 200ms;
 
+constexpr Duration kConfirmationMargin = 200ms;
 constexpr Duration kSlowCallInterval = 500ms;
 constexpr Duration kMinReportedDelay = 100ms;
 constexpr Duration kMaxCallDeferral = 5ms;
@@ -67,13 +68,52 @@ Task<> ShardSession::FlushDeferredCalls() {
 
 bool ShardSession::UseLease() {
   last_use_time_ = context_.runtime.GetTime();
-  return last_use_time_ < lease_.expiry();
+  return last_use_time_ < lease_.expiry() &&
+         writer_.AreGrantsValid(cache_use_start_time_.value_or(last_use_time_));
 }
 
-Task<> ShardSession::WaitForLease() {
+Task<bool> ShardSession::UseCacheAfterRenewal(absl::FunctionRef<bool()> use_cache) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint start_time = last_use_time_ = runtime.GetTime();
   const TimePoint deadline = lease_.expiry() + kPollTimeout;
-  while (session_id_ != 0 && !UseLease() && context_.runtime.GetTime() < deadline)
+  const uint64_t failure_count = failed_confirmation_count_;
+  while (session_id_ != 0 && runtime.GetTime() < deadline) {
+    if (runtime.GetTime() < lease_.expiry()) {
+      if (writer_.AreGrantsValid(start_time) || failure_count != failed_confirmation_count_) break;
+      if (confirmation_.empty() && !should_close_) confirmation_.Spawn(ConfirmWriter());
+    }
     co_await lease_.WaitForChange(deadline);
+  }
+  cache_use_start_time_ = start_time;
+  const bool is_used = use_cache();
+  cache_use_start_time_.reset();
+  co_return is_used;
+}
+
+Task<> ShardSession::ConfirmWriter() {
+  context_.runtime.ReachTracePoint("client.writer_confirmation_requested");
+  pb::EmptyRequest request;
+  if (!co_await Query(metadata_methods::kConfirmWriter, request)) ++failed_confirmation_count_;
+  lease_.NotifyChange();
+}
+
+Task<> ShardSession::ConfirmWriterBeforeExpiry() {
+  // The margin differs between sessions, because one response usually confirms the others too.
+  const Duration margin =
+      kConfirmationMargin + Duration(random_rank_ % kConfirmationMargin.count());
+  Runtime& runtime = context_.runtime;
+  while (writer_.has_unrecorded_grants() && runtime.GetTime() < writer_.GetExpiry() - margin)
+    co_await runtime.Sleep(writer_.GetExpiry() - margin - runtime.GetTime());
+  if (writer_.has_unrecorded_grants()) co_await ConfirmWriter();
+}
+
+void ShardSession::ApplyConfirmationOfAllWriters(TimePoint confirmed_time,
+                                                 uint64_t last_takeover_epoch) {
+  // The session's writer is in the map of last_takeover_epoch if it precedes and outlasts that.
+  if (writer_.takeover_epoch() == takeover_epoch_ && takeover_epoch_ <= last_takeover_epoch &&
+      Epoch{last_takeover_epoch} <= context_.map_follower.epoch()) {
+    writer_.ConfirmRecording(confirmed_time);
+  }
 }
 
 // The map relay comes last, so that the home session can announce its failure.
@@ -108,6 +148,8 @@ void ShardSession::HandleMapChange() {
 
 Task<> ShardSession::Close() {
   should_close_ = true;
+  confirmation_.Cancel();
+  scheduled_confirmation_.Cancel();
   server_calls_.CancelAll();
   co_await lifecycle_.Join();
 }
@@ -125,7 +167,8 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method
   }
   last_use_time_ = context_.runtime.GetTime();
   const uint32_t uid = header.has_credentials() ? header.credentials().uid() : kUnattributedUid;
-  ++context_.activity.GetTotals(uid).metadata_operation_count;
+  if (method.priority != Priority::kUrgent)  // Those maintain the session.
+    ++context_.activity.GetTotals(uid).metadata_operation_count;
   const CallStamp stamp{.call_number = calls_.StartCall(), .start_time = last_use_time_};
   const absl::Cleanup finish_call = [this, stamp, request_id = header.request_id()] {
     calls_.FinishCall(stamp.call_number);
@@ -258,6 +301,14 @@ void ShardSession::ApplyResponseHeader(const pb::ResponseHeader& header, TimePoi
   server_clock_.expiry = std::max(server_clock_.expiry, send_time + HybridClock::kWallTimeValidity);
   context_.clock.ObserveTimestamp(header.clock_ns());
   if (header.has_map_update()) context_.map_follower.Apply(header.map_update());
+  writer_.ApplyResponse(header, send_time, now);
+  if (writer_.has_unrecorded_grants() && header.is_writer_confirmed() &&
+      scheduled_confirmation_.empty() && !should_close_)
+    scheduled_confirmation_.Spawn(ConfirmWriterBeforeExpiry());
+  if (header.last_takeover_epoch() != 0) {
+    sessions_.ApplyConfirmationOfAllWriters(send_time - Duration(header.all_writers_age_ns()),
+                                            header.last_takeover_epoch());
+  }
 }
 
 uint64_t ShardSession::GetConfirmedRequestId() const {
@@ -319,6 +370,7 @@ Task<Status> ShardSession::Open() {
   request.set_shard(ToInteger(shard_id_));
   FillConfirmation(request);
   request.set_is_mount(context_.is_mount);
+  request.set_can_confirm_writer(true);
   request.set_journal_offset(journal_offset_);
   request.set_rollback_count(rollback_count_);
   if (context_.history_id) request.set_history_id(*context_.history_id);
@@ -345,6 +397,7 @@ Task<Status> ShardSession::Open() {
     if (status) {
       ApplyResponseHeader(response.header(), send_time);
       session_id_ = response.session_id();
+      writer_ = WriterConfirmation(response.takeover_epoch());
       rollback_count_ = response.rollback_count();
       activation_time_ns_ = response.has_activation_time_ns()
                                 ? std::optional(response.activation_time_ns())
@@ -474,6 +527,7 @@ Task<bool> ShardSession::TryClose() {
 void ShardSession::EndSession() {
   session_id_ = 0;
   lease_.End();
+  writer_ = WriterConfirmation();
   server_clock_ = {.receive_time = context_.runtime.GetTime()};
   observer_.HandleSessionEnd(shard_id_);
   releases_.Clear();

@@ -8,6 +8,7 @@
 #include "client/sessions/call_tracker.h"
 #include "client/sessions/release_queue.h"
 #include "client/sessions/session_lease.h"
+#include "client/sessions/writer_confirmation.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/cancellation_group.h"
 
@@ -79,11 +80,15 @@ class ShardSession {
   // Advances the shard's hybrid clock to this instance's.
   Task<> AdvanceClock();
 
-  // Returns whether the lease allows the use of cached state now. Keeps the session from idling.
+  // Returns whether the lease and the writer's confirmation allow the use of cached state now.
+  // Keeps the session from idling.
   bool UseLease();
-  // Waits while the session exists and its lease has lapsed, but only for a bounded time after the
-  // lapse, because a shard may be too slow to ever deliver a valid lease.
-  Task<> WaitForLease();
+  // Waits while the session exists and UseLease would fail, and then returns the result of
+  // `use_cache`. The wait for a lapsed lease is bounded, because a shard may be too slow to ever
+  // deliver a valid one.
+  Task<bool> UseCacheAfterRenewal(absl::FunctionRef<bool()> use_cache);
+  // See pb::ResponseHeader::all_writers_age_ns.
+  void ApplyConfirmationOfAllWriters(TimePoint confirmed_time, uint64_t last_takeover_epoch);
   TimePoint lease_expiry() const { return lease_.expiry(); }
   // The open session with the lowest rank is the home session. Returns nullopt unless it is open.
   std::optional<std::pair<bool, uint64_t>> GetHomeRank() const;
@@ -138,6 +143,10 @@ class ShardSession {
   // Waits for `delay`, or until the session or its server changes.
   Task<bool> WaitToRetry(Duration delay);
 
+  Task<> ConfirmWriter();
+  // Asks whether the grants are recorded just before they would lapse, unless a response shows it.
+  Task<> ConfirmWriterBeforeExpiry();
+
   Task<> RunLifecycle();
   Task<Status> Open();
   Task<> PollWhileNeeded();
@@ -163,6 +172,10 @@ class ShardSession {
   SessionObserver& observer_;
   uint64_t session_id_ = 0;  // 0 while there is no usable session.
   uint64_t takeover_epoch_ = 0;
+  WriterConfirmation writer_;
+  uint64_t failed_confirmation_count_ = 0;
+  // Only during `use_cache`. A call may take effect at its start, however late it is confirmed.
+  std::optional<TimePoint> cache_use_start_time_;
   // See pb::OpenSessionRequest.
   uint64_t journal_offset_ = 0;
   uint32_t rollback_count_ = 0;
@@ -193,6 +206,8 @@ class ShardSession {
   Timer slow_call_timer_;
   CancellationGroup server_calls_;
   TaskScope lifecycle_;
+  TaskScope confirmation_;
+  TaskScope scheduled_confirmation_;
 };
 
 }  // namespace epochfs

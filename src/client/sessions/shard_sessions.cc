@@ -1,6 +1,12 @@
 #include "client/sessions/shard_sessions.h"
 
 namespace epochfs {
+namespace {
+
+// Most responses repeat a confirmation, which is then not worth a visit of every session.
+constexpr Duration kMinConfirmationGain = 100ms;
+
+}  // namespace
 
 ShardSessions::ShardSessions(InstanceContext& context, SessionObserver& observer)
     : context_(context),
@@ -50,6 +56,14 @@ void ShardSessions::ApplyRenewals(const pb::PollSessionResponse& response) {
     if (const auto iterator = sessions_.find(ShardId{renewal.shard()}); iterator != sessions_.end())
       iterator->second->ApplyRenewal(renewal);
   }
+}
+
+void ShardSessions::ApplyConfirmationOfAllWriters(TimePoint confirmed_time,
+                                                  uint64_t last_takeover_epoch) {
+  if (confirmed_time < all_writers_confirmed_time_ + kMinConfirmationGain) return;
+  all_writers_confirmed_time_ = confirmed_time;
+  for (const auto& [shard_id, session] : sessions_)
+    session->ApplyConfirmationOfAllWriters(confirmed_time, last_takeover_epoch);
 }
 
 void ShardSessions::HandleMapChange(const MapChange& change) {

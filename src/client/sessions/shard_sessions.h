@@ -23,6 +23,8 @@ class ShardSessions {
   const ShardSession* FindHomeSession() const;
   void AddRenewals(const ShardSession& home_session, pb::PollSessionRequest& poll);
   void ApplyRenewals(const pb::PollSessionResponse& response);
+  // See pb::ResponseHeader::all_writers_age_ns.
+  void ApplyConfirmationOfAllWriters(TimePoint confirmed_time, uint64_t last_takeover_epoch);
 
  private:
   void HandleMapChange(const MapChange& change);
@@ -30,6 +32,7 @@ class ShardSessions {
   InstanceContext& context_;
   SessionObserver& observer_;
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> sessions_;
+  TimePoint all_writers_confirmed_time_;
   MapFollower::Subscription subscription_;
 };
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/metrics.h"
+#include "metadata/capabilities/grant_log.h"
 
 namespace epochfs {
 namespace {
@@ -144,6 +145,7 @@ void CapabilityTable::AddGrant(GrantHolder& holder, GrantKey key, pb::Capability
   if (IsCacheCapability(capability)) {
     holder.cache_grants.push_back(grant);
     if (is_new) ++holder.cache_grant_count;
+    if (is_new && holder.confirms_writer && grant_log_ != nullptr) grant_log_->AddGrant(grant);
   } else {
     holder.open_and_write_grants.push_back(grant);
   }
@@ -162,6 +164,7 @@ void CapabilityTable::RemoveGrant(InstanceId instance_id, const GrantKey& key,
   const pb::Capability capability = key.capability;
   const InodeId inode_id = key.inode_id;
   if (IsCacheCapability(capability)) --held->second.holder->cache_grant_count;
+  if (grant_log_ != nullptr) grant_log_->RemoveGrant(held->second);
   resource.holders.erase(held);
   kHeldCount.Add(-1);
   resource.changed.NotifyAll();
@@ -279,6 +282,14 @@ std::vector<InstanceId> CapabilityTable::ListOtherMounts(InstanceId instance_id,
   return mount_ids;
 }
 
+bool CapabilityTable::MayHaveUnknownMount(InstanceId instance_id, InodeId inode_id) {
+  if (!reconnect_window_.has_mounts() || !MayHaveUnknownOpener(inode_id)) return false;
+  // Such a stream survives a takeover, and never coexists with another mount's open file.
+  const HeldGrant* const stream = FindGrant(instance_id, MakeStreamKey(inode_id));
+  return stream == nullptr || stream->capability != pb::CAPABILITY_EXCLUSIVE_WRITE ||
+         stream->is_page_stream;
+}
+
 bool CapabilityTable::HasKnownUse(InodeId inode_id) {
   const auto writer = unclosed_writers_.lower_bound({inode_id, InstanceId{}});
   if (writer != unclosed_writers_.end() && writer->first == inode_id) return true;
@@ -313,14 +324,6 @@ void CapabilityTable::ReleaseOpenFiles(GrantHolder& holder) {
     retained_inode_ids_.erase(retained_inode_ids_.find(inode_id));
     if (use_observer_) use_observer_(inode_id);
   }
-}
-
-void CapabilityTable::RemoveUnknownHolder() {
-  if (--unknown_holder_count_ == 0) reconnect_window_closed_.NotifyAll();
-}
-
-Task<> CapabilityTable::WaitForReconnectWindow() {
-  while (unknown_holder_count_ > 0) co_await reconnect_window_closed_.Wait();
 }
 
 void CapabilityTable::SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown) {

@@ -1,5 +1,5 @@
 // Which session holds which capability on one shard. It is in memory only: a takeover restores the
-// write grants from the stream table, and waits for the other grants to end.
+// write grants from the stream table, and the other grants end in the reconnect window.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -12,9 +12,12 @@
 #include "metadata/capabilities/contention_tracker.h"
 #include "metadata/capabilities/grant_holder.h"
 #include "metadata/capabilities/holder_checks.h"
+#include "metadata/capabilities/reconnect_window.h"
 #include "shard/shard_store.h"
 
 namespace epochfs {
+
+class GrantLog;
 
 class CapabilityTable {
  public:
@@ -83,11 +86,15 @@ class CapabilityTable {
   }
   bool HasOtherWriter(InstanceId instance_id, InodeId inode_id);
   // Returns the mounts other than `instance_id` that have CAPABILITY_OPEN. After a revocation of
-  // the readers, those are all that have the file open, except for the unknown holders.
+  // the readers, those are all that have the file open, except for MayHaveUnknownMount.
   std::vector<InstanceId> ListOtherMounts(InstanceId instance_id, InodeId inode_id);
   bool MayHaveOtherMounts(InstanceId instance_id, InodeId inode_id) {
-    return has_unknown_holders() || !ListOtherMounts(instance_id, inode_id).empty();
+    return MayHaveUnknownMount(instance_id, inode_id) ||
+           !ListOtherMounts(instance_id, inode_id).empty();
   }
+  // Returns whether a mount in the reconnect window may have an inode open that `instance_id`
+  // changes.
+  bool MayHaveUnknownMount(InstanceId instance_id, InodeId inode_id);
   // Returns whether a client may have the file open.
   bool IsInUse(InodeId inode_id) { return MayHaveUnknownOpener(inode_id) || HasKnownUse(inode_id); }
   bool HasKnownUse(InodeId inode_id);
@@ -103,12 +110,10 @@ class CapabilityTable {
   }
   ContentionTracker& contention() { return contention_; }
   HolderChecks& holder_checks() { return holder_checks_; }
+  ReconnectWindow& reconnect_window() { return reconnect_window_; }
+  // `log` gets the cache grants of each holder with confirms_writer. It may be nullptr.
+  void SetGrantLog(GrantLog* log) { grant_log_ = log; }
 
-  // The reconnect window lasts while a session may hold grants of the shard's previous instance.
-  void AddUnknownHolder() { ++unknown_holder_count_; }
-  void RemoveUnknownHolder();
-  bool has_unknown_holders() const { return unknown_holder_count_ > 0; }
-  Task<> WaitForReconnectWindow();
   // Every existing file is in use while a holder has open files for which the table has no grants.
   // Unlike the reconnect window, that does not end with the holder's lease.
   void SetOpenFilesUnknown(GrantHolder& holder, bool are_unknown);
@@ -141,8 +146,8 @@ class CapabilityTable {
   size_t shard_grant_limit_ = 0;
   size_t holder_count_ = 0;
   size_t holder_grant_limit_ = 0;
-  size_t unknown_holder_count_ = 0;
-  Condition reconnect_window_closed_;
+  ReconnectWindow reconnect_window_;
+  GrantLog* grant_log_ = nullptr;
   size_t unknown_opener_count_ = 0;
   // The first file that was created after a holder last lost its grants. Inode ids increase.
   std::optional<InodeId> first_tracked_inode_id_;

@@ -16,8 +16,9 @@ namespace epochfs {
 
 struct GrantHolder;
 
-struct HeldGrant
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+using AutoUnlinkMode = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+
+struct HeldGrant : boost::intrusive::list_base_hook<AutoUnlinkMode> {
   GrantHolder* holder = nullptr;
   const GrantKey* key = nullptr;
   uint64_t sequence = 0;  // For a write grant, the stream id.
@@ -26,6 +27,9 @@ struct HeldGrant
   // How long the revocation was in transit before that.
   Duration delivery_duration{};
   uint64_t revocation_number = 0;  // Compares with GrantHolder::confirmed_revocation_count.
+  // For GrantLog. The row id is 0 until the grant is written.
+  boost::intrusive::list_member_hook<AutoUnlinkMode> log_hook;
+  uint64_t log_row_id = 0;
   pb::Capability capability{};
   bool is_revoked = false;
   bool is_page_stream = false;
@@ -34,6 +38,9 @@ struct HeldGrant
 };
 
 using GrantList = boost::intrusive::list<HeldGrant, boost::intrusive::constant_time_size<false>>;
+using LoggedGrantList = boost::intrusive::list<
+    HeldGrant, boost::intrusive::constant_time_size<false>,
+    boost::intrusive::member_hook<HeldGrant, decltype(HeldGrant::log_hook), &HeldGrant::log_hook>>;
 
 // Invariant: each of the holder's grants is in exactly one of the three lists.
 struct GrantHolder {
@@ -41,7 +48,10 @@ struct GrantHolder {
 
   InstanceId instance_id{};
   bool is_mount = false;
+  // See pb::OpenSessionResponse::takeover_epoch. Only the grants of such a holder are recorded.
+  bool confirms_writer = false;
   uint64_t last_sequence = 1;
+  uint64_t last_log_position = 0;  // For GrantLog.
 
   GrantList cache_grants;  // Least recently granted first.
   GrantList open_and_write_grants;

@@ -15,28 +15,30 @@ RevocationSet::~RevocationSet() {
 }
 
 void RevocationSet::RevokeEntry(InodeId directory_id, std::string_view name) {
-  RevokeConflicts({pb::CAPABILITY_LOOKUP, directory_id, std::string(name)});
+  RevokeCacheGrants({pb::CAPABILITY_LOOKUP, directory_id, std::string(name)});
   RevokeDirectoryAttributes(directory_id);
 }
 
 void RevocationSet::RevokeDirectoryAttributes(InodeId directory_id) {
-  needs_all_holders_ = true;
-  RevokeConflicts({pb::CAPABILITY_TIMES, directory_id});
-  if (RevokeConflicts({pb::CAPABILITY_COMPLETE, directory_id})) {
+  RevokeCacheGrants({pb::CAPABILITY_TIMES, directory_id});
+  if (RevokeCacheGrants({pb::CAPABILITY_COMPLETE, directory_id})) {
     table_.contention().MarkContended(directory_id);
   }
 }
 
 void RevocationSet::RevokeDirectoryPermissions(InodeId directory_id) {
-  RevokeConflicts({pb::CAPABILITY_PERMISSIONS, directory_id});
+  RevokeCacheGrants({pb::CAPABILITY_PERMISSIONS, directory_id});
   RevokeDirectoryAttributes(directory_id);
 }
 
 void RevocationSet::RevokeReaders(InodeId inode_id) {
   // A stream survives a takeover, and proves that no other client caches the file.
-  needs_all_holders_ |= table_.unknown_holder_count_ > 0 &&
-                        table_.FindGrant(requester_id_, MakeStreamKey(inode_id)) == nullptr;
-  RevokeConflicts({pb::CAPABILITY_READ, inode_id});
+  if (table_.reconnect_window().is_open() &&
+      table_.FindGrant(requester_id_, MakeStreamKey(inode_id)) == nullptr) {
+    RevokeCacheGrants({pb::CAPABILITY_READ, inode_id});
+  } else {
+    RevokeConflicts({pb::CAPABILITY_READ, inode_id});
+  }
 }
 
 void RevocationSet::RevokeWriters(InodeId inode_id) {
@@ -51,9 +53,9 @@ void RevocationSet::RevokeExclusiveWriter(InodeId inode_id) {
 
 Status RevocationSet::CheckReleased(Transaction& transaction) {
   std::vector<GrantKey> keys = std::exchange(conflicting_keys_, {});
-  if (std::exchange(needs_all_holders_, false) && table_.unknown_holder_count_ > 0) {
+  if (std::optional<GrantKey> key = std::exchange(inherited_conflict_, std::nullopt)) {
     table_.runtime_.ReachTracePoint("capability.waiting_for_reconnect");
-    return transaction.RetryAfter(table_.WaitForReconnectWindow());
+    return transaction.RetryAfter(table_.reconnect_window().WaitForRelease(*std::move(key)));
   }
   if (keys.empty()) return {};
   return transaction.RetryAfter(WaitForReleases(std::move(keys)));
@@ -104,6 +106,11 @@ bool RevocationSet::HasBlocked(const GrantKey& key) const {
 CapabilityTable::Resource* RevocationSet::FindBlockedResource(const GrantKey& key) const {
   CapabilityTable::Resource* const resource = table_.resources_.Find(key);
   return resource == nullptr || resource->block_count == 0 ? nullptr : resource;
+}
+
+bool RevocationSet::RevokeCacheGrants(GrantKey key) {
+  if (table_.reconnect_window().MayBeHeld(key)) inherited_conflict_ = key;
+  return RevokeConflicts(std::move(key));
 }
 
 bool RevocationSet::RevokeConflicts(GrantKey key) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -54,7 +55,8 @@ class RevocationSet {
   bool IsConflicting(const HeldGrant& grant) const;
   bool HasBlocked(const GrantKey& key) const;
   CapabilityTable::Resource* FindBlockedResource(const GrantKey& key) const;
-  // Returns whether there is a conflict.
+  // Each returns whether a connected session has a conflicting grant.
+  bool RevokeCacheGrants(GrantKey key);
   bool RevokeConflicts(GrantKey key);
   Task<> WaitForReleases(std::vector<GrantKey> keys);
   Task<> WaitUntilUnblocked(GrantKey key);
@@ -67,8 +69,8 @@ class RevocationSet {
   std::vector<GrantKey> blocked_keys_;
   std::vector<GrantKey> conflicting_keys_;
   InodeId committed_inode_id_{};  // Of the last RequestCommit that was answered.
-  // Whether a grant of the shard's previous instance may conflict.
-  bool needs_all_holders_ = false;
+  // A grant of the shard's earlier writers that may conflict.
+  std::optional<GrantKey> inherited_conflict_;
 };
 
 }  // namespace epochfs

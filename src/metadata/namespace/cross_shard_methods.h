@@ -22,6 +22,8 @@ inline constexpr Method<pb::ReceiveEntriesRequest, pb::ReceiveEntriesResponse> k
     {405, "ReceiveEntries", Role::kServer}};
 inline constexpr Method<pb::LeaseRenewalBatch, pb::LeaseRenewalBatch> kRenewLeases{
     {305, "RenewLeases", Role::kServer, Priority::kUrgent}};
+inline constexpr Method<pb::ConfirmWritersRequest, pb::ConfirmWritersResponse> kConfirmWriters{
+    {307, "ConfirmWriters", Role::kServer, Priority::kUrgent}};
 
 // Addresses `request` to `shard_id`, and sends it with CallShard.
 template <typename Request, typename Response>

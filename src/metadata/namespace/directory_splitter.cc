@@ -126,7 +126,7 @@ Task<> DirectorySplitter::RunSplit(InodeId source, uint64_t min_key,
 }
 
 Task<Status> DirectorySplitter::RevokeLookupGrants(InodeId source) {
-  co_await capabilities_.WaitForReconnectWindow();
+  co_await capabilities_.reconnect_window().WaitUntilClosed();
   std::vector<std::vector<std::string>> groups;
   for (std::string& name : capabilities_.ListGrantedNames(source)) {
     if (!IsMoving(source, name)) continue;

@@ -22,6 +22,13 @@ bool IsFinalError(ErrorCode code) {
 
 }  // namespace
 
+RequestExecutor::RequestExecutor(const ShardContext& shard, SessionTable& sessions,
+                                 CapabilityTable& capabilities)
+    : shard_(shard),
+      sessions_(sessions),
+      capabilities_(capabilities),
+      writer_confirmations_(shard, sessions.grant_log()) {}
+
 Result<SessionPointer> RequestExecutor::AdmitRequest(const CallContext& call,
                                                      const pb::RequestHeader& header) {
   SessionPointer session = sessions_.FindSession(call.instance_id);

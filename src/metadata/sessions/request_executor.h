@@ -5,6 +5,7 @@
 
 #include "metadata/capabilities/revocation_set.h"
 #include "metadata/sessions/session.h"
+#include "metadata/sessions/writer_confirmations.h"
 #include "rpc/rpc_server.h"
 #include "runtime/busy_poll_policy.h"
 #include "shard/shard_context.h"
@@ -30,10 +31,10 @@ struct RequestContext {
 //   return executor.ExecuteQuery<pb::EntryResponse>(call, request.header(), [&](...) { ... });
 class RequestExecutor {
  public:
-  RequestExecutor(const ShardContext& shard, SessionTable& sessions, CapabilityTable& capabilities)
-      : shard_(shard), sessions_(sessions), capabilities_(capabilities) {}
+  RequestExecutor(const ShardContext& shard, SessionTable& sessions, CapabilityTable& capabilities);
 
   const SessionTable& session_table() const { return sessions_; }
+  WriterConfirmations& writer_confirmations() { return writer_confirmations_; }
 
   template <typename Response, typename Body>
   Task<Result<Response>> ExecuteQuery(const CallContext& call, const pb::RequestHeader& header,
@@ -79,6 +80,7 @@ class RequestExecutor {
     };
     CO_RETURN_IF_ERROR(co_await (this->*runner)(context, {response, run_body, prepare_replay}));
     FillResponseHeader(Epoch{header.epoch()}, *response.mutable_header());
+    writer_confirmations_.ConfirmToClient(session->grants, *response.mutable_header());
     co_return response;
   }
 
@@ -99,6 +101,7 @@ class RequestExecutor {
   SessionTable& sessions_;
   CapabilityTable& capabilities_;
   BusyPollPolicy busy_poll_policy_{shard_.runtime};
+  WriterConfirmations writer_confirmations_;
 };
 
 }  // namespace epochfs

@@ -46,6 +46,8 @@ void SessionService::RegisterMethods(const ShardRoutes<SessionService>& routes) 
   routes.Add(metadata_methods::kOpenSession, &SessionService::OpenSession);
   routes.Add(metadata_methods::kPollSession, &SessionService::PollSession);
   routes.Add(metadata_methods::kReleaseGrants, &SessionService::ReleaseGrants);
+  routes.Add(metadata_methods::kConfirmWriter, &SessionService::ConfirmWriter);
+  routes.Add(kConfirmWriters, &SessionService::ConfirmWriters);
   routes.Add(metadata_methods::kCloseSession, &SessionService::CloseSession);
   routes.Add(metadata_methods::kConfirmEviction, &SessionService::ConfirmEviction);
   routes.Select(&SessionService::lease_forwarder_).Add(kRenewLeases, &LeaseForwarder::RenewLeases);
@@ -92,6 +94,10 @@ Task<Result<pb::OpenSessionResponse>> SessionService::OpenSession(
     ASSIGN_OR_RETURN(const uint64_t session_id,
                      sessions_.OpenSession(transaction, call.instance_id, request));
     response.set_session_id(session_id);
+    transaction.OnCommit([&] {
+      if (sessions_.FindSession(call.instance_id)->grants.confirms_writer)
+        response.set_takeover_epoch(ToInteger(shard_.takeover_epoch));
+    });
     return {};
   }));
   response.set_lease_ns(kSessionLease.count());
@@ -187,6 +193,16 @@ Task<Result<pb::EmptyResponse>> SessionService::ReleaseGrants(CallContext& call,
   session->was_server_overloaded |= call.is_server_overloaded;
   pb::EmptyResponse response;
   executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  co_return response;
+}
+
+Task<Result<pb::EmptyResponse>> SessionService::ConfirmWriter(CallContext& call,
+                                                              const pb::EmptyRequest& request) {
+  CO_ASSIGN_OR_RETURN(const SessionPointer session, executor_.AdmitRequest(call, request.header()));
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([](Transaction&) { return Status{}; }));
+  pb::EmptyResponse response;
+  executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
+  executor_.writer_confirmations().ConfirmToClient(session->grants, *response.mutable_header());
   co_return response;
 }
 

@@ -22,6 +22,11 @@ class SessionService {
   Task<Result<pb::PollSessionResponse>> PollSession(CallContext& call,
                                                     const pb::PollSessionRequest& request);
   Task<Result<pb::EmptyResponse>> ReleaseGrants(CallContext& call, const pb::EmptyRequest& request);
+  Task<Result<pb::EmptyResponse>> ConfirmWriter(CallContext& call, const pb::EmptyRequest& request);
+  Task<Result<pb::ConfirmWritersResponse>> ConfirmWriters(
+      CallContext& call, const pb::ConfirmWritersRequest& request) {
+    return executor_.writer_confirmations().ConfirmWriters(call, request);
+  }
   Task<Result<pb::EmptyResponse>> CloseSession(CallContext& call, const pb::EmptyRequest& request);
   Task<Result<pb::EmptyResponse>> ConfirmEviction(CallContext& call,
                                                   const pb::ConfirmEvictionRequest& request);

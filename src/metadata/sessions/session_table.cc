@@ -3,17 +3,30 @@
 #include <sys/stat.h>
 
 #include "base/metrics.h"
+#include "protocol/metadata_methods.h"
 #include "shard/keys.h"
 
 namespace epochfs {
 namespace {
 
-// Maps an instance id to its latest session id, followed by kUnestablishedSuffix until the first
-// poll if the session is not established.
+// Maps an instance id to its latest session id, followed by any of the flags below.
 constexpr Partition kSessionPartition{Table::kSession};
-constexpr std::string_view kUnestablishedSuffix = "u";
+constexpr char kUnestablishedFlag = 'u';  // Until the first poll, unless it is established.
+// From feature level 2 on, a session that confirms its writer has one of these.
+constexpr char kConfirmingMountFlag = 'm';
+constexpr char kConfirmingLibraryFlag = 'l';
+
+// Allows for different clock rates, like the wait for the previous writer's lease.
+constexpr Duration kConfirmationWaitDuration =
+    metadata_methods::kWriterConfirmationValidity * 21 / 20;
 
 const Gauge kSessionCount("epochfs_metadata_sessions", "Client sessions of the active shards.");
+
+std::string EncodeSession(uint64_t session_id, bool confirms_writer, bool is_mount) {
+  std::string value = EncodeKey(session_id);
+  if (confirms_writer) value += is_mount ? kConfirmingMountFlag : kConfirmingLibraryFlag;
+  return value;
+}
 
 // Includes the files whose Create response the client has not received.
 std::vector<InodeId> ListOpenInodes(Transaction& transaction, const Session* session,
@@ -33,21 +46,30 @@ std::vector<InodeId> ListOpenInodes(Transaction& transaction, const Session* ses
 
 }  // namespace
 
-SessionTable::~SessionTable() { kSessionCount.Add(-std::ssize(sessions_)); }
+SessionTable::~SessionTable() {
+  capabilities_.SetGrantLog(nullptr);
+  kSessionCount.Add(-std::ssize(sessions_));
+}
 
 Task<Status> SessionTable::LoadSessions() {
+  CO_RETURN_IF_ERROR(co_await grant_log_.Start());
+  capabilities_.SetGrantLog(&grant_log_);
   CO_RETURN_IF_ERROR(co_await ScanPartition(
       shard_.store, kSessionPartition, [this](std::string_view key, std::string_view value) {
         Session& session = FindOrAddSession(InstanceId{DecodeKey(key)});
         session.session_id = DecodeKey(value);
         session.state = SessionState::kRestored;
-        session.is_established = value.substr(kKeyFieldSize) != kUnestablishedSuffix;
+        const std::string_view flags = value.substr(kKeyFieldSize);
+        const bool is_library = flags.contains(kConfirmingLibraryFlag);
+        session.grants.confirms_writer = is_library || flags.contains(kConfirmingMountFlag);
+        session.is_established = !flags.contains(kUnestablishedFlag);
         session.is_durably_established = session.is_established;
         RenewLease(session);  // The previous instance may have renewed it until now.
-        capabilities_.AddUnknownHolder();
+        capabilities_.reconnect_window().AddHolder(session.instance_id(), !is_library);
         capabilities_.SetOpenFilesUnknown(session.grants, true);
         return Status{};
       }));
+  reconnect_task_.Spawn(NarrowReconnectWindow());
   co_return co_await ScanPartition(shard_.store, RequestResults::kPartition,
                                    [this](std::string_view key, std::string_view value) {
                                      Session& session =
@@ -56,6 +78,25 @@ Task<Status> SessionTable::LoadSessions() {
                                      session.results.RestoreRow(key, value);
                                      return Status{};
                                    });
+}
+
+Task<> SessionTable::NarrowReconnectWindow() {
+  ReconnectWindow& window = capabilities_.reconnect_window();
+  // No earlier writer has been confirmed since this one started, so the unrecorded grants end.
+  co_await RunUntil(window.WaitUntilClosed(), shard_.runtime.Sleep(kConfirmationWaitDuration));
+  if (window.is_open()) {
+    const auto add_grant = [&](InstanceId id, uint64_t hash) { window.AddRecordedGrant(id, hash); };
+    if (const Status status = co_await grant_log_.VisitInheritedGrants(add_grant)) {
+      for (const auto& [instance_id, session] : sessions_) {
+        if (session->grants.confirms_writer) window.EndUnrecordedGrants(instance_id);
+      }
+    } else {
+      LOG(kWarning, "shard={} waits for every client after its takeover: {}", shard_.shard_id,
+          status.error().message);
+    }
+  }
+  co_await window.WaitUntilClosed();
+  grant_log_.DeleteInheritedGrants();
 }
 
 SessionPointer SessionTable::FindSession(InstanceId instance_id) const {
@@ -86,17 +127,21 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
   const SessionPointer session = FindSession(instance_id);
   const bool is_connected = session != nullptr && session->state == SessionState::kConnected;
   const uint64_t session_id = is_connected ? session->session_id : transaction.AllocateId();
+  const bool confirms_writer = is_connected ? session->grants.confirms_writer
+                                            : request.can_confirm_writer() &&
+                                                  shard_.feature_level() >= FeatureLevel::kLevel2;
   if (is_connected) {
     transaction.DependOnEarlierWrites();
   } else {
-    std::string value = EncodeKey(session_id);
-    if (session == nullptr || !session->is_established) value += kUnestablishedSuffix;
+    std::string value = EncodeSession(session_id, confirms_writer, request.is_mount());
+    if (session == nullptr || !session->is_established) value += kUnestablishedFlag;
     transaction.Put(kSessionPartition, EncodeKey(instance_id), std::move(value));
   }
-  transaction.OnCommit([this, instance_id, session_id, &request,
+  transaction.OnCommit([this, instance_id, session_id, confirms_writer, &request,
                         open_inodes = ListOpenInodes(transaction, session.get(), request)] {
     Session& connected = FindOrAddSession(instance_id);
     connected.grants.is_mount = request.is_mount();
+    connected.grants.confirms_writer = confirms_writer;
     ConnectSession(connected, session_id, open_inodes);
     connected.results.ConfirmThrough(request.confirmed_request_id(),
                                      std::span(request.unconfirmed_request_ids().data(),
@@ -124,8 +169,9 @@ void SessionTable::ConnectSession(Session& session, uint64_t session_id,
 }
 
 void SessionTable::StoreAsEstablished(Transaction& transaction, const Session& session) {
-  transaction.Put(kSessionPartition, EncodeKey(session.instance_id()),
-                  EncodeKey(session.session_id));
+  transaction.Put(
+      kSessionPartition, EncodeKey(session.instance_id()),
+      EncodeSession(session.session_id, session.grants.confirms_writer, session.grants.is_mount));
 }
 
 void SessionTable::RenewLease(Session& session) const {
@@ -138,9 +184,8 @@ void SessionTable::ExpireSession(Session& session) {
   capabilities_.ResetHolder(session.grants);
   capabilities_.ReleaseOpenFiles(session.grants);
   capabilities_.SetOpenFilesUnknown(session.grants, false);
-  if (std::exchange(session.state, SessionState::kExpired) == SessionState::kRestored) {
-    capabilities_.RemoveUnknownHolder();
-  }
+  capabilities_.reconnect_window().RemoveHolder(session.instance_id());
+  session.state = SessionState::kExpired;
 }
 
 void SessionTable::SuspendSession(Session& session) {

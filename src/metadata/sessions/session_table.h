@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "metadata/capabilities/capability_table.h"
+#include "metadata/capabilities/grant_log.h"
 #include "metadata/sessions/session.h"
 #include "shard/shard_context.h"
 
@@ -23,6 +24,7 @@ class SessionTable {
   Task<Status> LoadSessions();
 
   const Sessions& sessions() const { return sessions_; }
+  const GrantLog& grant_log() const { return grant_log_; }
   // Returns nullptr if the instance has no session.
   SessionPointer FindSession(InstanceId instance_id) const;
   Status CheckNotBlocklisted(InstanceId instance_id) const;
@@ -45,12 +47,15 @@ class SessionTable {
   Status RemoveSession(Transaction& transaction, Session& session);
 
  private:
+  Task<> NarrowReconnectWindow();
   Session& FindOrAddSession(InstanceId instance_id);
   void ConnectSession(Session& session, uint64_t session_id, std::span<const InodeId> open_inodes);
 
   const ShardContext& shard_;
   CapabilityTable& capabilities_;
   Sessions sessions_;
+  GrantLog grant_log_{shard_};
+  TaskScope reconnect_task_;
 };
 
 }  // namespace epochfs

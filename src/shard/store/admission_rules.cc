@@ -29,6 +29,11 @@ Result<Admission> DecideAdmission(ChangeKind kind, const SpaceState& state) {
     return state.is_journal_at_limit && state.is_compaction_overdue ? Admission::kWaitForCheckpoint
                                                                     : Admission::kAdmit;
   }
+  if (kind == ChangeKind::kOptional) {
+    if (state.is_metadata_pool_full || state.is_journal_at_limit || state.is_checkpoint_refused)
+      return MakeError(ErrorCode::kNoSpace, "the journal has no space for an optional write");
+    return Admission::kAdmit;
+  }
   const bool is_repeatable = kind == ChangeKind::kRepeatable;
   if (is_repeatable && state.is_metadata_pool_full) {
     return MakeError(ErrorCode::kNoSpace, "the metadata pool is full");

@@ -24,6 +24,8 @@ enum class ChangeKind : uint8_t {
   kReclamation,
   // Deletes a few bytes of a file, so only the file's byte count bounds these.
   kSmallDataRemoval,
+  // Has no record, and no request depends on it. Reads cause these, so they take no reserve.
+  kOptional,
 };
 
 ChangeKind ClassifyChange(const pb::FeedRecord& record);

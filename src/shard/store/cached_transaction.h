@@ -63,6 +63,7 @@ class CachedTransaction final : private Transaction {
   }
   Status ReserveOverwriteSpace() override { return ReserveSpace(ChangeKind::kOverwrite); }
   Status ReserveReclamationSpace() override { return ReserveSpace(ChangeKind::kReclamation); }
+  Status ReserveOptionalSpace() override { return ReserveSpace(ChangeKind::kOptional); }
   void DeclareDataRemoval() override { declared_kind_ = ChangeKind::kDataRemoval; }
   void DeclareSmallDataRemoval() override { declared_kind_ = ChangeKind::kSmallDataRemoval; }
   void ReleaseFeedRecords(uint64_t last_record) override;

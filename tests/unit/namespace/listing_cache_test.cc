@@ -82,6 +82,7 @@ class MapTransaction final : public Transaction {
   Status ReserveSpace() override { return {}; }
   Status ReserveOverwriteSpace() override { return {}; }
   Status ReserveReclamationSpace() override { return {}; }
+  Status ReserveOptionalSpace() override { return {}; }
   void DeclareDataRemoval() override { abort(); }
   void DeclareSmallDataRemoval() override { abort(); }
   void ReleaseFeedRecords(uint64_t) override { abort(); }

@@ -16,6 +16,9 @@ TEST(AdmissionRulesTest, HoldsItsInvariantsInEveryState) {
     EXPECT_EQ(DecideAdmission(ChangeKind::kRepeatable, state) == Admission::kAdmit,
               !state.is_metadata_pool_full && !state.is_feed_pool_full &&
                   !state.is_journal_at_limit && !state.is_feed_at_limit);
+    EXPECT_EQ(
+        DecideAdmission(ChangeKind::kOptional, state).has_value(),
+        !state.is_metadata_pool_full && !state.is_journal_at_limit && !state.is_checkpoint_refused);
     for (const ChangeKind kind :
          {ChangeKind::kRepeatable, ChangeKind::kNameRemoval, ChangeKind::kDataRemoval}) {
       const Result<Admission> admission = DecideAdmission(kind, state);

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/grant_key.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+
+namespace epochfs {
+
+// The clients that may still use grants of the shard's earlier writers. Each stays from the
+// takeover until it reconnects or its lease ends. At first, it may hold any grant.
+class ReconnectWindow {
+ public:
+  void AddHolder(InstanceId instance_id, bool may_be_mount);
+  // Does nothing for another instance.
+  void RemoveHolder(InstanceId instance_id);
+
+  // Ignores a grant of an instance that is not in the window.
+  void AddRecordedGrant(InstanceId instance_id, uint64_t key_hash);
+  // From now on, the instance holds only the cache grants that were passed to AddRecordedGrant.
+  void EndUnrecordedGrants(InstanceId instance_id);
+
+  bool is_open() const { return !holders_.empty(); }
+  bool has_mounts() const { return mount_count_ > 0; }
+  bool MayBeHeld(const GrantKey& key) const;
+
+  Task<> WaitUntilClosed();
+  Task<> WaitForMounts();
+  Task<> WaitForRelease(GrantKey key);
+
+ private:
+  struct Holder {
+    bool may_be_mount = false;
+    bool may_hold_any_grant = true;
+  };
+
+  absl::flat_hash_map<InstanceId, Holder> holders_;
+  size_t mount_count_ = 0;
+  size_t unrecorded_holder_count_ = 0;  // With may_hold_any_grant.
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<InstanceId, 1>> holders_by_key_hash_;
+  Condition changed_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,163 @@
+#include <fcntl.h>
+
+#include "support/client_files.h"
+#include "support/namespace_fixture.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::string_view kConfirmationTracePoint = "client.writer_confirmation_requested";
+
+// Both mounts have cached "/a/file" and the absence of "/a/missing".
+class WriterConfirmationTest : public testing::TestWithParam<int> {
+ protected:
+  WriterConfirmationTest() {
+    for (const char* path : {"/a", "/b", "/c", "/d"}) fixture_.Execute(MakeDirectory(path));
+    simulator_.Run([&]() -> Task<> {
+      CO_ASSERT_OK(co_await WriteFile(writer_, "/a/file", "old"));
+      CO_ASSERT_OK(co_await WriteFile(writer_, "/a/other", "old"));
+      co_await simulator_.driver().Sleep(5s);
+      for (Client* client : {&writer_, &reader_}) {
+        CO_ASSERT_OK(co_await ReadFile(*client, "/a/file"));
+        EXPECT_FALSE(co_await StatPath(*client, "/a/missing"));
+      }
+    });
+  }
+
+  SimulatedProcess& GetServer() {
+    return cluster_.GetActiveServer(GetShard(fixture_.GetInodeId("/a")));
+  }
+
+  template <typename T>
+  double MeasureSeconds(Task<T> task) {
+    const Duration start_time = simulator_.elapsed();
+    EXPECT_OK(simulator_.Run(std::move(task)));
+    return ToSeconds(simulator_.elapsed() - start_time);
+  }
+
+  NamespaceFixture fixture_{/*shard_count=*/4, /*seed=*/1, /*client_count=*/1};
+  Simulator& simulator_ = fixture_.simulator();
+  SimulatedCluster& cluster_ = fixture_.cluster();
+  Client& writer_ = cluster_.AddClient({.mount_point = "/mnt"});
+  Client& reader_ = cluster_.AddClient({.mount_point = "/mnt"});
+};
+
+TEST_F(WriterConfirmationTest, DeadClientDelaysNoNameChangeOrNewFileAfterAFailover) {
+  GetServer().Crash();
+  cluster_.CrashClient(reader_);
+  EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/new", "content")), 3);
+  EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/new", "replacement")), 0.1);
+  EXPECT_LT(MeasureSeconds(RenamePath(writer_, "/a/other", "/a/renamed")), 0.1);
+  EXPECT_LT(MeasureSeconds(UnlinkPath(writer_, "/a/renamed")), 0.1);
+}
+
+TEST_F(WriterConfirmationTest, DeadClientDelaysNoExclusiveStreamAfterAFailover) {
+  const auto file = simulator_.Run(OpenFileHandle(writer_, "/a/other", O_WRONLY | O_TRUNC));
+  ASSERT_OK(file);
+  ASSERT_OK(simulator_.Run(writer_.Write(*file, 0, Bytes::Copy("new"))));
+  GetServer().Crash();
+  cluster_.CrashClient(reader_);
+  EXPECT_LT(MeasureSeconds(ReadFile(fixture_.DrawClient(), "/a/other")), 3);
+}
+
+TEST_F(WriterConfirmationTest, WriteWaitsForTheLeaseOfAMountThatMayHaveTheFileOpen) {
+  ASSERT_OK(simulator_.Run(OpenFileHandle(reader_, "/a/file", O_RDONLY)));
+  GetServer().Crash();
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+  EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/file", "new")), 10);
+}
+
+TEST_F(WriterConfirmationTest, ResponsesOfOneShardConfirmTheWritersOfAll) {
+  const InodeId busy_directory = fixture_.GetInodeId("/b");
+  ASSERT_NE(GetShard(busy_directory), GetShard(fixture_.GetInodeId("/a")));
+  uint64_t initial_count = 0;
+  simulator_.Run([&]() -> Task<> {
+    for (int index = 0; index < 100; ++index) {
+      if (index == 10) initial_count = simulator_.GetTracePointCount(kConfirmationTracePoint);
+      CO_ASSERT_OK(co_await WriteFile(reader_, fmt::format("/b/{}", index), ""));
+      CO_ASSERT_OK(co_await StatPath(reader_, "/a/file"));
+      co_await simulator_.driver().Sleep(500ms);
+    }
+  });
+  EXPECT_EQ(simulator_.GetTracePointCount(kConfirmationTracePoint), initial_count);
+}
+
+TEST_F(WriterConfirmationTest, RecordedGrantsNeedNoConfirmation) {
+  simulator_.RunFor(2s);
+  const uint64_t initial_count = simulator_.GetTracePointCount(kConfirmationTracePoint);
+  simulator_.RunFor(20s);
+  EXPECT_EQ(MeasureSeconds(StatPath(reader_, "/a/file")), 0);
+  EXPECT_EQ(simulator_.GetTracePointCount(kConfirmationTracePoint), initial_count);
+}
+
+TEST_F(WriterConfirmationTest, RecordedGrantDelaysItsChangeThroughTwoFailovers) {
+  simulator_.RunFor(2s);
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+  SimulatedProcess& first_server = GetServer();
+  first_server.Crash();
+  EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/first", "")), 3);
+  first_server.Restart();
+  GetServer().Crash();
+  EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/second", "")), 3);
+  EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/missing", "")), 5);
+}
+
+TEST_F(WriterConfirmationTest, ReleasedGrantDelaysNothingAfterAFailover) {
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/missing", "")));
+  simulator_.RunFor(1s);
+  GetServer().Crash();
+  cluster_.CrashClient(reader_);
+  EXPECT_LT(MeasureSeconds(UnlinkPath(writer_, "/a/missing")), 3);
+}
+
+// The reader cannot reach the successor, so it keeps its session with the replaced server. It
+// reaches only that (0), all others (1), or all but the replaced one (2). It gets the grant just
+// before the fault, or early enough for its recording (3 to 5).
+TEST_P(WriterConfirmationTest, ClientThatMissesATakeoverReadsNothingStale) {
+  SimulatedProcess& old_server = GetServer();
+  const InodeId directory = fixture_.GetInodeId("/a");
+  const InodeId other_directory = fixture_.GetInodeId("/b");
+  SimulatedProcess& process = cluster_.GetClientProcess(reader_);
+  bool is_created = false;
+  uint64_t read_count = 0;
+  TaskScope tasks;
+  tasks.Spawn([&]() -> Task<> {
+    for (int index = 0;; ++index) {
+      std::ignore = co_await reader_.Lookup(GetSuperuser(), other_directory, std::to_string(index));
+      co_await simulator_.driver().Sleep(20ms);
+    }
+  });
+  simulator_.RunFor(2s);
+  tasks.Spawn([&]() -> Task<> {
+    for (;; ++read_count) {
+      const bool must_exist = is_created;
+      const auto attributes = co_await reader_.Lookup(GetSuperuser(), directory, "name");
+      EXPECT_TRUE(attributes || !must_exist);
+      co_await simulator_.driver().Sleep(10ms);
+    }
+  });
+  simulator_.RunFor(GetParam() < 3 ? 5ms : 2s);
+
+  SimulatedNetwork& network = simulator_.network();
+  for (const auto& peers : {cluster_.processes(), cluster_.metadata_servers(), cluster_.nodes()}) {
+    for (const SimulatedProcess* peer : peers) {
+      if (peer == &old_server) continue;
+      network.Partition(old_server, *peer);
+      if (GetParam() % 3 == 0) network.Partition(process, *peer);
+    }
+  }
+  network.Partition(process, cluster_.GetStandbyServer(GetShard(directory)));
+  if (GetParam() % 3 == 2) network.Partition(process, old_server);
+  EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/name", "")), GetParam() < 3 ? 5 : 16);
+  is_created = true;
+  simulator_.RunFor(3s);
+  simulator_.network().Heal();
+  const uint64_t earlier_read_count = read_count;
+  simulator_.RunFor(5s);
+  EXPECT_GT(read_count, earlier_read_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Partitions, WriterConfirmationTest, testing::Range(0, 6));
+
+}  // namespace
+}  // namespace epochfs
