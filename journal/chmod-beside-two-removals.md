@@ -25,4 +25,4 @@ between the lookup and the change: `setxattr`, and `utime` by a user other than 
 
 **Test.** `test_mount_removed_directories.py`. The checker's nested keys without pauses, with 16 processes on three mounts and the library,
 gave 24 `ESTALE` in 18,698 calls before the fix, and none in 22,829 after it.
-`test_known_issues_removed_directories.py` has expected failures for `setxattr` and for replacing renames.
+`test_mount_kernel_limits.py` shows that the remaining `ESTALE` has no effect.

@@ -1,11 +1,9 @@
 """Open bugs in which the kernel answers without the mount; see journal/kernel-exceptions.md."""
 
-import fcntl
 import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -48,19 +46,6 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
         run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
-
-
-@pytest.mark.xfail(
-    reason="the kernel sends no request for a lock on a directory",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_lock_on_a_directory_excludes_another_client(mounted_directories: Directories) -> None:
-    with ExitStack() as stack, pytest.raises(BlockingIOError):
-        for directory in mounted_directories:
-            descriptor = os.open(directory, os.O_RDONLY)
-            stack.callback(os.close, descriptor)
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 @pytest.mark.xfail(reason="the kernel's pages have no timeout", strict=False)

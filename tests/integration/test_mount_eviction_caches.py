@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import termios
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
@@ -34,10 +33,6 @@ try:
 except OSError as error:
     sys.exit(error.errno)
 """
-
-shows_evicted_size = pytest.mark.xfail(
-    reason="the kernel uses its cached size without a request", raises=AssertionError, strict=False
-)
 
 
 def test_seeks_during_an_eviction_give_the_size_or_eio(cluster: Cluster) -> None:
@@ -113,10 +108,9 @@ def evict_with_updated_kernel(cluster: Cluster, mount: Mount) -> None:
         file.write(CONTENT)
 
 
-@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=shows_evicted_size)])
-def test_evicted_append_gives_eio_under_a_file_size_limit(cluster: Cluster, mode: str) -> None:
+def test_evicted_append_gives_eio_under_a_file_size_limit(cluster: Cluster) -> None:
     mount = cluster.mount()
-    with open(mount / "file", mode, 0) as file:
+    with open(mount / "file", "ab", 0) as file:
         file.write(CONTENT)
         evict_with_updated_kernel(cluster, mount)
         assert os.access(f"/proc/self/fd/{file.fileno()}", os.W_OK)
@@ -126,17 +120,6 @@ def test_evicted_append_gives_eio_under_a_file_size_limit(cluster: Cluster, mode
             reopened.write(b"y")
             assert reopened.tell() == 2 * len(CONTENT) + 1
     assert (mount / "file").read_bytes() == 2 * CONTENT + b"y"
-
-
-@shows_evicted_size
-def test_evicted_descriptor_reports_no_false_count_of_unread_bytes(cluster: Cluster) -> None:
-    mount = cluster.mount()
-    (mount / "file").write_bytes(CONTENT)
-    with open(mount / "file", "rb", 0) as file:
-        evict_with_updated_kernel(cluster, mount)
-        count = bytearray(4)
-        error = get_errno(lambda: fcntl.ioctl(file, termios.FIONREAD, count))
-        assert error == errno.EIO or int.from_bytes(count, sys.byteorder) == 2 * len(CONTENT)
 
 
 def test_eviction_ends_the_cached_acl_of_a_closed_file(cluster: Cluster) -> None:

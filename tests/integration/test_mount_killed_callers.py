@@ -203,11 +203,13 @@ TRACED_APPEND_PROGRAM = """
 import ctypes, os, signal, sys
 PTRACE_TRACEME, PTRACE_CONT = 0, 7
 ptrace = ctypes.CDLL(None).ptrace
+if len(sys.argv) > 2:  # The child then starts in that PID namespace.
+    assert ctypes.CDLL(None).setns(os.open(sys.argv[2], os.O_RDONLY), 0) == 0
 if (process_id := os.fork()) == 0:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     assert ptrace(PTRACE_TRACEME, 0, None, None) == 0
-    print(os.getpid(), flush=True)
+    print(os.readlink("/proc/self"), flush=True)
     input()
     sys.exit(os.write(descriptor, b"record;") != 7)
 while os.WIFSTOPPED(status := os.waitpid(process_id, 0)[1]):
@@ -216,9 +218,8 @@ sys.exit(status != 0)
 """
 
 
-def test_signal_that_a_debugger_suppresses_repeats_no_append(cluster: Cluster) -> None:
-    path = cluster.mount() / "log"
-    command = [sys.executable, "-c", TRACED_APPEND_PROGRAM, str(path)]
+def append_beside_a_suppressed_signal(cluster: Cluster, path: Path, *arguments: str) -> None:
+    command = [sys.executable, "-c", TRACED_APPEND_PROGRAM, str(path), *arguments]
     with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, bufsize=0) as tracer:
         assert tracer.stdin and tracer.stdout
         process_id = int(tracer.stdout.readline())
@@ -228,4 +229,9 @@ def test_signal_that_a_debugger_suppresses_repeats_no_append(cluster: Cluster) -
             os.kill(process_id, signal.SIGINT)
             time.sleep(0.5)  # The mount checks for signals every 0.1 s.
     assert tracer.returncode == 0
+
+
+def test_signal_that_a_debugger_suppresses_repeats_no_append(cluster: Cluster) -> None:
+    path = cluster.mount() / "log"
+    append_beside_a_suppressed_signal(cluster, path)
     assert path.read_bytes() == b"record;"

@@ -32,13 +32,9 @@ READ_CALLS: dict[str, Callable[[int, int], bytes]] = {
     "pread": lambda descriptor, size: os.pread(descriptor, size, 0),
     "preadv": read_into_vector,
 }
-unreadable_call = pytest.param(
-    lambda descriptor, size: read_with_aio(descriptor, size, 0),
-    marks=pytest.mark.xfail(reason="the mount does not inspect an AIO read", strict=False),
-)
 
 
-@pytest.mark.parametrize("read", [*READ_CALLS.values(), unreadable_call], ids=[*READ_CALLS, "aio"])
+@pytest.mark.parametrize("read", READ_CALLS.values(), ids=READ_CALLS)
 @pytest.mark.parametrize("size", [2 * MIB, 5 * MIB + 1])
 def test_read_beside_overwrites_returns_one_version(
     mounted_directories: Directories, read: Callable[[int, int], bytes], size: int
@@ -57,6 +53,26 @@ def test_read_beside_overwrites_returns_one_version(
                 assert data.count(data[0]) == size
         writes.result()
         assert read(reader.fileno(), size).count(WRITE_COUNT) == size
+
+
+def test_aio_read_beside_overwrites_returns_successive_versions(
+    mounted_directories: Directories,
+) -> None:
+    def overwrite_file() -> None:
+        for value in range(1, WRITE_COUNT + 1):
+            os.pwrite(writer.fileno(), bytes([value]) * size, 0)
+
+    first, second = mounted_directories
+    size, last_version = 5 * MIB + 1, 0
+    (first / "file").write_bytes(bytes(size))
+    with open(first / "file", "r+b") as writer, open(second / "file", "rb") as reader:
+        with ThreadPoolExecutor(1) as executor:
+            writes = executor.submit(overwrite_file)
+            while last_version < WRITE_COUNT and not (writes.done() and writes.exception()):
+                versions = [last_version, *read_with_aio(reader.fileno(), size, 0)[::4096]]
+                assert versions == sorted(versions)
+                last_version = versions[-1]
+        writes.result()
 
 
 @pytest.mark.parametrize("call_name", READ_CALLS)

@@ -53,6 +53,16 @@ def test_rename_between_links_of_a_changing_file_detaches_neither(
     check_rename_between_links(mounted_directories, os.utime)
 
 
+def test_rename_between_links_detaches_neither_beside_a_new_link(
+    mounted_directories: Directories,
+) -> None:
+    def link_and_unlink(path: Path) -> None:
+        os.link(path, path.with_name("third"))
+        path.with_name("third").unlink()
+
+    check_rename_between_links(mounted_directories, link_and_unlink)
+
+
 def test_paths_resolve_while_symbolic_links_are_removed(mounted_directories: Directories) -> None:
     def use_links(seed: int) -> None:
         generator = random.Random(seed)

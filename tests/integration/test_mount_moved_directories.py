@@ -90,6 +90,34 @@ def test_parent_outside_the_mount_gives_estale(
         assert os.fstat(root_descriptor).st_nlink == 2
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda: os.chmod("..", 0o700),
+        lambda: os.utime("..", (1, 1)),
+        lambda: os.setxattr("..", "trusted.name", b"value"),
+        lambda: os.getxattr("..", "trusted.name"),
+        lambda: os.listxattr(".."),
+    ],
+    ids=["chmod", "utime", "setxattr", "getxattr", "listxattr"],
+)
+def test_call_on_a_parent_outside_the_mount_does_not_reach_the_former_one(
+    shared_cluster: Cluster,
+    mounted_directories: Directories,
+    monkeypatch: pytest.MonkeyPatch,
+    call: Callable[[], object],
+) -> None:
+    first = mounted_directories[0]
+    (first / "root/work").mkdir(parents=True)
+    root = shared_cluster.mount("--subdirectory", f"{first.name}/root").path
+    with monkeypatch.context() as context:
+        context.chdir(root / "work")
+        (first / "root/work").rename(first / "work")
+        change_time_ns = (first / "root").stat().st_ctime_ns
+        assert get_errno(call) == errno.ESTALE
+    assert (first / "root").stat().st_ctime_ns == change_time_ns
+
+
 def test_parent_is_current_beside_local_renames(mounted_directories: Directories) -> None:
     """Those renames hold the locks that the kernel's move needs."""
 

@@ -13,6 +13,7 @@ from harness import Cluster, wait_until
 from harness.kernel import SUPPORTS_SHARED_MAPPINGS
 from harness.mount import WITHOUT_PTRACE
 from harness.waiting import DEFAULT_TIMEOUT_S
+from test_mount_killed_callers import append_beside_a_suppressed_signal
 
 Directories = tuple[Path, Path]
 
@@ -119,3 +120,12 @@ def test_caller_inside_the_pid_namespace_writes_back_its_stores(
     command = ["nsenter", f"--target={process_id}", "--pid", "--mount", sys.executable]
     subprocess.run([*command, "-c", STORE_SCRIPT, path], check=True, timeout=DEFAULT_TIMEOUT_S)
     assert (mounted_directories[0] / "file").read_text() == "new"
+
+
+def test_signal_that_a_debugger_outside_the_pid_namespace_suppresses_repeats_no_append(
+    shared_cluster: Cluster, namespace_mount: tuple[int, Path]
+) -> None:
+    process_id, mount_point = namespace_mount
+    path = Path(f"/proc/{process_id}/root{mount_point}/log")
+    append_beside_a_suppressed_signal(shared_cluster, path, f"/proc/{process_id}/ns/pid")
+    assert (shared_cluster.mount() / "log").read_bytes() == b"record;"

@@ -117,3 +117,16 @@ def test_series_of_refusals_waits_once_for_an_unlinked_file(cluster: Cluster) ->
     metrics = "".join(fetch_url(f"http://{node.metrics_address}/metrics") for node in nodes)
     round_count = sum(map(int, re.findall(r"(?m)^epochfs_quota_rounds_total (\d+)", metrics)))
     assert refusal_count < round_count < 15 * refusal_count  # A full wait takes 21 rounds.
+
+
+def test_refusal_before_the_close_of_an_unlinked_file_has_no_effect(cluster: Cluster) -> None:
+    """To its shard, a file whose close is delayed is still open."""
+    root = cluster.mount().path
+    cluster.run("quota", "set", "/", "--bytes", "10MiB")
+    with open(root / "output", "wb", buffering=0) as output:
+        with tempfile.TemporaryFile(dir=root, buffering=0) as temporary_file:
+            temporary_file.write(bytes(8 * MIB))
+            with expect_errno(errno.EDQUOT):
+                output.write(bytes(4 * MIB))
+            assert os.fstat(output.fileno()).st_size == 0
+        assert output.write(bytes(4 * MIB)) == 4 * MIB

@@ -19,6 +19,7 @@
 namespace epochfs::fuse {
 namespace {
 
+constexpr uint64_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // PROC_PID_INIT_INO.
 // The fields of /proc/TID/syscall: the number, six arguments, the stack and instruction pointers.
 constexpr size_t kFieldCount = 9;
 constexpr size_t kFlagsFieldIndex = 6;
@@ -216,7 +217,12 @@ bool ProcInspector::HasFatalSignalPending(pid_t thread_id) {
       (get_signal_set("\nSigPnd:") | get_signal_set("\nShdPnd:")) &
       ~(get_signal_set("\nSigBlk:") | get_signal_set("\nSigIgn:") | get_signal_set("\nSigCgt:"));
   // A tracer can suppress any other signal. Its process would then repeat a call that takes effect.
-  if (!status.contains("\nTracerPid:\t0\n")) return (unhandled_signals >> (SIGKILL - 1) & 1) != 0;
+  // /proc shows no tracer that is outside this process's PID namespace.
+  static const bool kSeesEveryTracer =
+      ReadFileIdentity("/proc/self/ns/pid").value_or(FileIdentity()).inode_number ==
+      kInitialPidNamespaceInode;
+  if (!kSeesEveryTracer || !status.contains("\nTracerPid:\t0\n"))
+    return (unhandled_signals >> (SIGKILL - 1) & 1) != 0;
   // The kernel converts most unhandled signals to SIGKILL, but not while another signal is pending.
   return std::ranges::any_of(
       std::array{SIGKILL, SIGTERM, SIGINT, SIGQUIT, SIGHUP},

@@ -38,8 +38,8 @@ class DirectoryMover {
 
   // For a getattr of `node`, whose entry is not in `parent`. Waits a bounded time for its move.
   Task<> MoveEntry(CallingThread& request, KernelNode node, InodeId parent);
-  // For each getattr. Fails with kStale if the call has reached `node` as the outdated `..` of an
-  // entry that MoveEntry could not move.
+  // For each request on the attributes of `node`. Fails with kStale if the call has reached `node`
+  // as the outdated `..` of an entry that MoveEntry could not move.
   static Task<Status> CheckNotFormerParent(CallingThread& request, KernelNode node);
   // For the lookup of a rename's `target`. The kernel refuses the call by itself if one of its
   // entries is below the other. If that is outdated, this fails with kStale, and the restarted

@@ -277,6 +277,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     if (file_info != nullptr) file = FileHandle{file_info->fh};
     co_return co_await TruncateFile(request, node, changes, file);
   }
+  CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   if (changes.has_mtime_ns()) co_await mount.page_cache.WriteBackStores(node.inode());
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await ChangeAttributes(request, node.inode(), changes));
@@ -329,6 +330,7 @@ Task<Status> ChangeXattr(Request& request, KernelNode node, std::string name,
                          std::optional<std::string> value, int flags) {
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));  // The lock probe needs this for any node.
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+  CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   const InodeId inode = node.inode();
   MountState& mount = request.mount();
   request.RefreshCaller();
@@ -352,6 +354,7 @@ Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_
   if (IsAclName(name)) co_return co_await ReplyWithAcl(request, node, name, buffer_size);
   CO_RETURN_IF_ERROR(CheckXattrNamespace(name));
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+  CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   if (name == XATTR_NAME_CAPS) {
     request.thread().trace.capability_query = node.inode();
   } else if (name.starts_with(XATTR_USER_PREFIX)) {
@@ -366,6 +369,7 @@ Task<Status> GetXattr(Request& request, KernelNode node, std::string name, size_
 
 Task<Status> ListXattrs(Request& request, KernelNode node, size_t buffer_size) {
   CO_RETURN_IF_ERROR(request.mount().file_nodes.CheckNotEvicted(node));
+  CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   auto names = co_await request.client().ListXattrs(request.caller(), node.inode());
   if (HasErrorCode(names, ErrorCode::kStale) && HadNoXattrs(request, node)) names.emplace();
   CO_RETURN_IF_ERROR(names);

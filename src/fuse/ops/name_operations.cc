@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "fuse/cache/entry_replies.h"
-#include "fuse/caller/path_calls.h"
+#include "fuse/names/rename_lookups.h"
 #include "fuse/names/restarted_create.h"
 #include "fuse/ops/operations.h"
 
@@ -20,38 +20,6 @@ Task<bool> TryRetainFile(MountState& mount, InodeId inode) {
   const auto file = co_await mount.client.Open(GetRootCredentials(), inode, O_RDONLY);
   if (file) mount.delayed_closes.Spawn(CloseAfterRestartTimeout(mount, file->handle));
   co_return !HasErrorCode(file, ErrorCode::kStale);
-}
-
-// For a lookup that has found the same file as `previous`. See lookup_history.h.
-Task<bool> NeedsAlias(Request& request, const LookupHistory::Lookup& previous) {
-  const InodeId inode = KernelNode(previous.node_id).inode();
-  // A rename changes that count, so both names have then existed at once.
-  const auto attributes = co_await request.client().Lookup(
-      request.caller(), KernelNode(previous.parent_node_id).inode(), previous.name,
-      Freshness::kDirectoryPermissions);
-  if (attributes && InodeId{attributes->inode()} == inode &&
-      attributes->name_change_count() == previous.name_change_count) {
-    co_return false;
-  }
-  co_return MayBeRename(co_await ReadSystemCallOrUnknown(request, inode));
-}
-
-// For a lookup that has found `inode` directly after that of `source`. See lookup_history.h.
-Task<bool> ShouldHideDestination(Request& request, LookupHistory::Lookup source, KernelNode parent,
-                                 const std::string& name, InodeId inode) {
-  if (!MayBeExclusiveRename(co_await ReadSystemCallOrUnknown(request, inode))) co_return false;
-  MountState& mount = request.mount();
-  const auto current_source = co_await mount.client.Lookup(
-      request.caller(), KernelNode(source.parent_node_id).inode(), source.name);
-  if (current_source && InodeId{current_source->inode()} == source.inode &&
-      current_source->name_change_count() == source.name_change_count) {
-    co_return false;
-  }
-  // ENOENT would detach an entry that is older than the call from its users and its submounts.
-  const auto destination = co_await mount.client.Lookup(request.caller(), parent.inode(), name);
-  if (!destination || InodeId{destination->inode()} != inode) co_return true;
-  co_return !mount.reported_attributes.HasSameNamesSince(*destination, source.start_sequence)
-      .value_or(mount.directory_nodes.HasNodeAt({parent.id, name}, inode));
 }
 
 void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
@@ -86,7 +54,8 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   while (attributes) {
     const InodeId inode{attributes->inode()};
     if (is_destination &&
-        co_await ShouldHideDestination(request, history.previous(), parent, name, inode)) {
+        co_await ShouldHideDestination(request, mount.client, mount.reported_attributes,
+                                       mount.directory_nodes, inode)) {
       attributes = MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
       break;
     }
@@ -116,7 +85,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   const bool is_file = attributes && !S_ISDIR(attributes->mode());
   KernelNode node = is_file ? mount.file_nodes.GetNode(InodeId{attributes->inode()}) : 0;
   if (is_file) {
-    if (history.previous().node_id == node.id && co_await NeedsAlias(request, history.previous()))
+    if (history.previous().node_id == node.id && co_await NeedsAlias(request, mount.client))
       node = KernelNode(node.inode(), node.alias_index() + 1);
     history.RecordFile(node);
   }

@@ -1,0 +1,58 @@
+#include "fuse/names/rename_lookups.h"
+
+#include "fuse/caller/path_calls.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Bounds the lookups beside continuous changes of one file's names.
+constexpr int kMaxAliasCheckCount = 1000;
+
+// Returns nullopt unless the name of `lookup` now leads to `inode`.
+Task<std::optional<pb::Attributes>> RepeatLookup(CallingThread& request, Client& client,
+                                                 const LookupHistory::Lookup& lookup, InodeId inode,
+                                                 Freshness freshness) {
+  auto attributes = co_await client.Lookup(
+      request.caller(), KernelNode(lookup.parent_node_id).inode(), lookup.name, freshness);
+  if (!attributes || InodeId{attributes->inode()} != inode) co_return std::nullopt;
+  co_return *std::move(attributes);
+}
+
+}  // namespace
+
+// A rename changes name_change_count. So if the second name is found between two lookups of the
+// first that have equal counts, both names have existed at once.
+Task<bool> NeedsAlias(CallingThread& request, Client& client) {
+  const LookupHistory& history = request.lookup_history();
+  const InodeId inode = history.previous().inode;
+  const auto repeat_lookup = [&](const LookupHistory::Lookup& lookup) {
+    return RepeatLookup(request, client, lookup, inode, Freshness::kDirectoryPermissions);
+  };
+  uint64_t change_count = history.previous().name_change_count;
+  for (int check_count = 0; check_count < kMaxAliasCheckCount; ++check_count) {
+    const auto source = co_await repeat_lookup(history.previous());
+    if (!source) break;
+    if (std::exchange(change_count, source->name_change_count()) == source->name_change_count())
+      co_return false;
+    if (!co_await repeat_lookup(history.last())) break;
+  }
+  co_return MayBeRename(co_await ReadSystemCallOrUnknown(request, inode));
+}
+
+Task<bool> ShouldHideDestination(CallingThread& request, Client& client,
+                                 const ReportedAttributes& reported_attributes,
+                                 const DirectoryNodes& nodes, InodeId inode) {
+  if (!MayBeExclusiveRename(co_await ReadSystemCallOrUnknown(request, inode))) co_return false;
+  const LookupHistory::Lookup& source = request.lookup_history().previous();
+  const LookupHistory::Lookup& target = request.lookup_history().last();
+  const auto current =
+      co_await RepeatLookup(request, client, source, source.inode, Freshness::kExact);
+  if (current && current->name_change_count() == source.name_change_count) co_return false;
+  // ENOENT would detach an entry that is older than the call from its users and its submounts.
+  const auto destination = co_await RepeatLookup(request, client, target, inode, Freshness::kExact);
+  co_return !destination ||
+      !reported_attributes.HasSameNamesSince(*destination, source.start_sequence)
+           .value_or(nodes.HasNodeAt({target.parent_node_id, target.name}, inode));
+}
+
+}  // namespace epochfs::fuse
