@@ -31,8 +31,10 @@ group is now reactivated first, or moved to the node that lacks groups. That mad
 | --- | --- | --- | --- |
 | Data groups | 13,179 | 16,000 | 16,000 |
 | Snapshot | 340 KiB | | 422 KiB |
+| Data groups without the limit | 13,179 | 21,102 | 29,055 |
 
-At the end the nodes' utilization is 45% to 58%. The copies total 1.85 times the failed nodes' bytes; the repairs alone are 1.
+At the end the nodes' utilization is 45% to 58%. The copies total 1.85 times the failed nodes' bytes; the repairs alone are 1, and without the limit they total 1.52.
+On a real cluster of 24 nodes, the data groups stayed at 640 from the fourth outage to the 28th.
 
 ## What failed
 

@@ -133,6 +133,7 @@ class FaultInjector {
   RandomSource& random_ = simulator_.random();
   SimulatedNetwork& network_ = simulator_.network();
   bool has_limited_space_ = false;
+  Epoch healthy_epoch_{};  // At the start of the latest InjectFailuresDuringMove.
   std::vector<Client*> clients_;
   std::vector<SimulatedProcess*> nodes_;
   std::vector<SimulatedProcess*> servers_;

@@ -30,6 +30,7 @@ Task<> FaultInjector::InjectFailuresDuringMove() {
       {"fault.failure_during_repair", &FaultInjector::FailDuringRepair},
   });
   CO_ASSERT_TRUE(co_await cluster_.WaitUntilHealthy());
+  healthy_epoch_ = cluster_.map().epoch();
   if (GetNodeQuota() <= kFillableQuota && random_.DrawInteger(2) == 0) {
     co_await FailDuringRebalancing();
   } else {
@@ -90,7 +91,6 @@ Task<> FaultInjector::FailDuringRepair() {
 
 Task<> FaultInjector::FailNodesDuring(Task<> change, std::vector<SimulatedProcess*> failed_nodes) {
   const ClusterMap& map = cluster_.map();
-  const Epoch first_epoch = map.epoch();
   const std::vector<SimulatedProcess*> initial_nodes = nodes_;
   // Such a snapshot may pass the disk check.
   SimulatedProcess& stale_node = DrawElement(nodes_);
@@ -123,7 +123,7 @@ Task<> FaultInjector::FailNodesDuring(Task<> change, std::vector<SimulatedProces
       const pb::NodeInfo* node = map.FindNodeByName(process->name());
       if (node == nullptr || std::ranges::count(failed_nodes, process) > 0) return false;
       const bool is_added = std::ranges::count(initial_nodes, process) == 0;
-      return is_added ? node->starts_size() > 1 : Epoch{node->start_epoch()} > first_epoch;
+      return is_added ? node->starts_size() > 1 : Epoch{node->start_epoch()} > healthy_epoch_;
     });
   };
   EXPECT_TRUE(co_await simulator_.WaitUntil(
