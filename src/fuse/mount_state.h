@@ -23,6 +23,7 @@
 #include "fuse/names/entry_invalidator.h"
 #include "fuse/names/file_nodes.h"
 #include "fuse/names/rename_barrier.h"
+#include "fuse/pages/hidden_connection.h"
 #include "fuse/pages/page_cache.h"
 #include "fuse/session/kernel_session.h"
 #include "runtime/busy_poll_policy.h"
@@ -32,14 +33,19 @@ namespace epochfs::fuse {
 // The state that the request handlers of one mount share.
 struct MountState {
   MountState(SystemRuntime& runtime, Client& client) : runtime(runtime), client(client) {
-    client.SetRequestQueueProbe([this] { return session.HasQueuedRequests(); });
+    client.SetRequestQueueProbe(
+        [this] { return session.HasQueuedRequests() || hidden_connection.HasQueuedRequests(); });
+    // A close takes effect before the thread's next call, although two connections report it.
+    dispatcher.SetBatchHandler([this] {
+      if (page_cache.IsAwaitingHiddenRelease()) hidden_connection.ReceiveRequests();
+    });
     client.SetReadReleaseHandler([this](InodeId inode) { kernel_acls.InvalidateAcls(inode); });
     client.SetDirectoryObserver(&kernel_acls);
     client.SetEvictionHandler([this](const std::shared_ptr<void>& guard) {
       for (const KernelNode node : file_nodes.RecordEviction())
         kernel_sizes.SetEvicted(node, true, guard);
       kernel_acls.RecordEviction();
-      page_cache.RecordEviction();
+      page_cache.RecordEviction(guard);
       kernel_cache_updater.RecordEviction();
     });
   }
@@ -54,6 +60,7 @@ struct MountState {
   SystemRuntime& runtime;
   Client& client;
   std::filesystem::path mount_point;
+  dev_t device = 0;
   bool has_write_privileges = false;  // Without them, no change and no writable open is admitted.
   DirectoryGate directory_gate{runtime};
   RequestDispatcher dispatcher{runtime,
@@ -79,8 +86,12 @@ struct MountState {
   SplitWrites split_writes{SplitWrites::ReadMaxRequestPageCount()};
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
-  PageDropper page_dropper{runtime, session, mount_point};
-  PageCache page_cache{runtime, client, page_dropper, kernel_sizes};
+  ProcMappingScanner mapping_scanner{runtime};
+  HiddenConnection hidden_connection{runtime, *this, session};
+  PageCache page_cache{runtime, client, hidden_connection, mapping_scanner,
+                       [this](KernelNode node, uint64_t size) {
+                         return kernel_sizes.FollowGrowth(node, size, /*should_drop_pages=*/true);
+                       }};
   KernelCacheUpdater kernel_cache_updater{*this};
   KernelLinkCounts kernel_link_counts{*this};
   DirectoryMover directory_mover{
@@ -92,8 +103,7 @@ struct MountState {
   absl::flat_hash_map<uint64_t, KernelNode> open_directories;  // Both have handles as keys.
   uint64_t last_directory_handle = 0;
 
-  PendingOperations abandoned_requests;     // Answered for a killed caller. The keys are handles.
-  PendingOperations abandoned_truncations;  // The keys are node ids.
+  PendingOperations abandoned_requests;  // Answered for a killed caller. The keys are handles.
   TaskScope delayed_closes;
   TaskScope requests;
 };

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.hidden_connection import prepare_abort
 from harness.kernel import requires_shared_mappings
 from test_mount_eviction import (
     STORE_WITHOUT_LOAD,
@@ -26,7 +27,7 @@ from test_mount_pinned_pages import (
     DATA,
     MARGIN,
     MappedFile,
-    map_again,
+    read_on_other_client,
     sync_and_read_remotely,
 )
 
@@ -51,7 +52,7 @@ def test_concurrent_direct_reads_may_share_a_page(cluster: Cluster) -> None:
         mapping = stack.enter_context(mmap.mmap(file.fileno(), 0))
         target = MappedFile(mount / "file", remote_mount / "file", file, mapping, source_mount, [])
         with target.run_during_read(), open(remote_mount / "margin", "rb", 0) as source:
-            map_again(target)
+            read_on_other_client(target)
             with memoryview(mapping)[: len(margin)] as buffer:
                 assert source.readinto(buffer) == len(margin)
         assert sync_and_read_remotely(target) == margin + CONTENT[len(margin):]
@@ -124,31 +125,19 @@ def test_mount_that_is_killed_with_its_watchdog_exits(cluster: Cluster) -> None:
         command = [sys.executable, "-c", PAGE_LOCK_SCRIPT, str(mount / "file")]
         mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         stack.enter_context(mapper)
-        unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
-        stack.callback(lambda: subprocess.run(unmount_command))
+        stack.enter_context(prepare_abort(cluster, mount))
         assert mapper.stdin is not None and mapper.stdout is not None and mapper.stdout.readline()
         cluster.pause_nodes(*names)
         mapper.stdin.close()
-        wait_until(lambda: has_blocked_thread(mapper.pid), "mmap waits for a writeback")
-        mount.process.terminate()
-        wait_until(lambda: has_blocked_thread(mount.process.pid), "an invalidation is blocked")
+        wait_until(lambda: has_blocked_thread(mount.process.pid), "a writeback is blocked")
         os.kill(watchdog_id, signal.SIGKILL)
         mount.process.kill()
         mount.process.wait(EXIT_TIMEOUT_S)
 
 
 @pytest.mark.xfail(reason="the page reserves quota for stores", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "mmap.mmap(os.open('file', os.O_RDONLY), 0, access=mmap.ACCESS_READ)[0] == ord('a')",
-        "os.sendfile(os.memfd_create('copy'), os.open('file', os.O_RDWR), 0, 1) == 1",
-    ],
-    ids=["read_only_mapping", "sendfile"],
-)
-def test_page_reads_of_a_writable_sparse_file_succeed_at_the_quota(
-    cluster: Cluster, expression: str
-) -> None:
+def test_read_only_mapping_of_a_writable_sparse_file_loads_at_the_quota(cluster: Cluster) -> None:
+    expression = "mmap.mmap(os.open('file', os.O_RDONLY), 0, access=mmap.ACCESS_READ)[0] == 97"
     mount, allocated_size = cluster.mount(), 1 << 20
     (mount / "file").write_bytes(b"a" * allocated_size)
     os.truncate(mount / "file", 32 * allocated_size)

@@ -1,8 +1,6 @@
 """Open differences of a mount from a local file system."""
 
 import os
-import subprocess
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -41,17 +39,3 @@ def test_threads_of_an_overloading_process_get_similar_shares(
         for descriptor in descriptors:
             os.close(descriptor)
     assert max(counts) < 10 * min(counts)
-
-
-@pytest.mark.xfail(reason="the mount opens a mapped file itself", strict=False)
-def test_mapping_keeps_its_own_write_lease(mounted_directories: Directories) -> None:
-    """See journal/side-effects-of-the-internal-open.md."""
-    script = """
-import fcntl, mmap
-file = open("file", "w+b", 0)
-file.write(b"x")
-fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-mmap.mmap(file.fileno(), 0)[0]
-"""
-    command = [sys.executable, "-c", script]
-    subprocess.run(command, cwd=mounted_directories[0], check=True, timeout=30)

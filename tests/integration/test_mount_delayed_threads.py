@@ -32,7 +32,6 @@ BLOCKED_CALL_DURATION_S = 1
 STARVATION_DURATION_S = 6.5
 MAX_UNDELAYED_CALL_DURATION_S = 4
 SPARSE_FILE_SIZE = 1 << 20
-zeroes_a_later_store = pytest.mark.xfail(reason="no request orders the store", strict=False)
 
 
 @contextmanager
@@ -227,8 +226,8 @@ def test_delayed_lookup_reply_does_not_restore_a_mode(
         ("fallocate", "remote_write", False),
         ("fchown", "store_during_starvation", False),
         ("aligned_ftruncate", "store", True),
-        pytest.param("ftruncate", "store", True, marks=zeroes_a_later_store),
-        pytest.param("fallocate", "load_and_store", False, marks=zeroes_a_later_store),
+        ("ftruncate", "store", True),
+        ("fallocate", "load_and_store", False),
     ],
 )
 def test_delayed_reply_discards_no_store(

@@ -56,7 +56,7 @@ def test_shared_mapping_works_or_the_log_names_the_required_kernel(
                 mmap.mmap(file.fileno(), 0, access=access)
             assert error.value.errno == errno.ENODEV
     log = (shared_cluster.log_directory / "mount-1.log").read_text()
-    assert ("needs Linux 6.6" not in log) == SUPPORTS_SHARED_MAPPINGS
+    assert ("needs Linux 6.9" not in log) == SUPPORTS_SHARED_MAPPINGS
 
 
 def test_private_mapping_leaves_the_file_unchanged(mounted_directories: tuple[Path, Path]) -> None:

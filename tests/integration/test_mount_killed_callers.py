@@ -26,7 +26,7 @@ pytestmark = requires_kernel_stacks
 
 @contextmanager
 def start_caller(
-    directory: Path, setup_code: str, call_code: str, is_killable: bool = True
+    directory: Path, setup_code: str, call_code: str
 ) -> Iterator[Callable[[], subprocess.Popen[bytes]]]:
     """Yield a function that starts `call_code` on `descriptor`, and kills its process meanwhile."""
     script = (
@@ -52,10 +52,7 @@ def start_caller(
             assert is_in_request(caller.pid, kernel_function), "the call ended before the signal"
             caller.kill()
             time.sleep(0.5)
-            wait_until(
-                lambda: is_in_request(caller.pid, kernel_function) != is_killable,
-                f"the call has {is_killable=}",
-            )
+            wait_until(lambda: not is_in_request(caller.pid, kernel_function), "the call has ended")
             return caller
 
         assert caller.stdout is not None and caller.stdout.readline()
@@ -159,9 +156,7 @@ def test_truncation_of_a_killed_caller_reaches_its_kernel(
     with (
         open(first / "data", "r+b", buffering=0) as file,
         open(paused / "data", "rb"),
-        start_caller(
-            first.path, "", "os.ftruncate(descriptor, 1)", is_killable=not has_pages
-        ) as kill_during_call,
+        start_caller(first.path, "", "os.ftruncate(descriptor, 1)") as kill_during_call,
     ):
         if has_pages:
             assert read_with_sendfile(file.fileno(), 3, 0) == b"old"

@@ -221,13 +221,7 @@ def test_continuous_hole_punches_zero_no_remote_write(cluster: Cluster) -> None:
     assert stored_offsets == sorted(written_offsets)
 
 
-@pytest.mark.parametrize(
-    "has_stat_calls",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(reason="stat zeroes the page", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("has_stat_calls", [False, True])
 def test_remote_truncation_zeroes_no_later_write(cluster: Cluster, has_stat_calls: bool) -> None:
     """The thread that lowers the first mount's cached size waits for a read of the last page."""
     path, remote_path = cluster.mount() / "file", cluster.mount() / "file"
@@ -254,16 +248,7 @@ def test_remote_truncation_zeroes_no_later_write(cluster: Cluster, has_stat_call
                 assert os.pread(reader.fileno(), len(expected), 3000) == expected
 
 
-@pytest.mark.parametrize(
-    "truncated_size",
-    [
-        mmap.PAGESIZE,
-        pytest.param(
-            mmap.PAGESIZE + 1000,
-            marks=pytest.mark.xfail(reason="the partial page needs the grant", strict=False),
-        ),
-    ],
-)
+@pytest.mark.parametrize("truncated_size", [mmap.PAGESIZE, mmap.PAGESIZE + 1000])
 def test_remote_truncation_discards_no_later_store(cluster: Cluster, truncated_size: int) -> None:
     """The thread that lowers the first mount's cached size waits for a read of the second page."""
     path, remote_path = cluster.mount() / "file", cluster.mount() / "file"

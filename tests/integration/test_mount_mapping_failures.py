@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.hidden_connection import prepare_abort
 from harness.kernel import KERNEL_VERSION, requires_shared_mappings
 
 pytestmark = requires_shared_mappings
@@ -31,7 +32,7 @@ sys.stdin.read()
 mapping.close()
 os._exit(0)
 """
-# The second mmap locks the dirty page until its writeback ends.
+# The read makes a thread of the mount wait for the writeback of the dirty page.
 PAGE_LOCK_SCRIPT = """
 import mmap, os, sys
 descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR)
@@ -40,7 +41,7 @@ mapping = mmap.mmap(descriptor, 0)
 print(mapping[0], flush=True)
 sys.stdin.read()
 mapping[0] = 1
-mmap.mmap(descriptor, 0)
+os.pread(descriptor, 1, 0)
 """
 
 
@@ -96,24 +97,23 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
     mount = cluster.mount(command_prefix=["prlimit", "--core=0"])
     process_id, names = mount.process.pid, cluster.list_node_names("storage")
     watchdog_id = int(subprocess.check_output(["pgrep", "-P", str(process_id)]))
-    unmount_command = ["umount", "--force", "--no-canonicalize", str(mount.path)]
     with ExitStack() as stack:
         stack.callback(cluster.resume_nodes, *names)
         command = [sys.executable, "-c", PAGE_LOCK_SCRIPT, str(mount / "file")]
         mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         stack.enter_context(mapper)
-        stack.callback(lambda: subprocess.run(unmount_command))
+        abort_connections = stack.enter_context(prepare_abort(cluster, mount))
         assert mapper.stdin is not None and mapper.stdout is not None and mapper.stdout.readline()
         cluster.pause_nodes(*names)
         mapper.stdin.close()
-        wait_until(lambda: has_blocked_thread(mapper.pid), "mmap waits for a writeback")
+        wait_until(lambda: has_blocked_thread(process_id), "the mount waits for a writeback")
         mount.process.terminate()  # The mount then invalidates its pages.
         wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for the page")
         if kills_watchdog:
             os.kill(watchdog_id, signal.SIGKILL)
         mount.process.send_signal(signal_number)
         if kills_watchdog:
-            subprocess.run(unmount_command)
+            abort_connections()
         wait_until(lambda: mount.process.poll() is not None, "the mount has exited")
 
 
@@ -122,7 +122,10 @@ def test_mount_that_is_killed_during_a_revocation_of_its_pages_exits(cluster: Cl
     first, second = cluster.mount(), cluster.mount()
     names = cluster.list_node_names("storage")
     (second / "file").touch()  # A new session would need the storage nodes.
-    with run_mapper(first / "file", expected_exit_code=0):
+    with (
+        run_mapper(first / "file", expected_exit_code=0),
+        prepare_abort(cluster, first) as abort_connections,
+    ):
         cluster.pause_nodes(*names)  # The invalidation then waits for a writeback.
         with subprocess.Popen(["cat", second / "file"], stdout=subprocess.DEVNULL):
             try:
@@ -133,8 +136,7 @@ def test_mount_that_is_killed_during_a_revocation_of_its_pages_exits(cluster: Cl
                 first.process.kill()
                 wait_until(lambda: first.process.poll() is not None, "the mount has exited")
             finally:
-                if first.process.poll() is None:
-                    subprocess.run(["umount", "--force", "--no-canonicalize", first.path])
+                abort_connections()
                 second.kill()
                 cluster.resume_nodes(*names)
 

@@ -110,9 +110,14 @@ def map_again(target: MappedFile) -> None:
 
 
 def sync_and_map_again(target: MappedFile) -> None:
-    """The pages are clean by then, so the mount gets no request when they are dropped."""
     target.mapping.flush()
     map_again(target)
+
+
+def sync_and_read_on_other_client(target: MappedFile) -> None:
+    """The pages are clean by then, so the mount gets no request when they are dropped."""
+    target.mapping.flush()
+    read_on_other_client(target)
 
 
 def sync_and_stat(target: MappedFile) -> None:
@@ -153,6 +158,7 @@ def close_and_read_remotely(target: MappedFile) -> bytes:
         read_on_other_client,
         map_again,
         sync_and_map_again,
+        sync_and_read_on_other_client,
         sync_and_stat,
         write_to_margin,
         extend_file,
@@ -170,14 +176,15 @@ def test_read_into_dropped_pages_is_kept(
 
 def test_read_reaches_other_clients_without_any_further_call(target: MappedFile) -> None:
     with target.run_during_read():
-        sync_and_map_again(target)
+        sync_and_read_on_other_client(target)
     wait_until(lambda: target.remote_path.read_bytes() == CONTENT, "the data is visible")
 
 
 def test_read_into_an_unlinked_file_is_kept(target: MappedFile) -> None:
-    target.path.unlink()
-    with target.run_during_read():
-        map_again(target)
+    with open(target.remote_path, "rb", 0) as remote_file:
+        target.path.unlink()
+        with target.run_during_read():
+            remote_file.read(1)
     assert target.mapping[:] == CONTENT
 
 
@@ -190,7 +197,7 @@ def test_write_of_another_client_to_a_pinned_page_is_kept(target: MappedFile) ->
 
 def test_read_does_not_undo_a_later_write_or_truncation(target: MappedFile) -> None:
     with target.run_during_read():
-        map_again(target)
+        read_on_other_client(target)
     os.pwrite(target.file.fileno(), bytes(1000), 0)
     target.file.truncate(10_000)
     target.file.truncate(len(CONTENT))
@@ -212,7 +219,7 @@ def test_read_is_kept_after_more_writeback_than_the_mount_watches(target: Mapped
     with open(target.path.with_name("other"), "w+b") as other_file:
         other_file.truncate(store_count * stride)
         with mmap.mmap(other_file.fileno(), 0) as other_mapping, target.run_during_read():
-            map_again(target)
+            read_on_other_client(target)
             other_mapping[stride - 1::stride] = b"x" * store_count
             other_mapping.flush()
     assert target.mapping[:] == CONTENT
@@ -236,7 +243,7 @@ def test_read_is_kept_beyond_each_limit_of_the_watch(
     if has_earlier_stores:
         target.mapping[BUFFER_SLICE] = b"-" * len(DATA)
     with target.run_during_read(read):
-        map_again(target)
+        read_on_other_client(target)
         for value in b"x", b"\0":
             store_to_separate_pages(target.path.with_name("other"), 3 * MAX_RANGE_COUNT, value)
     assert close_and_read_remotely(target) == CONTENT
@@ -245,7 +252,7 @@ def test_read_is_kept_beyond_each_limit_of_the_watch(
 def test_read_is_kept_after_many_reloads_of_its_page(target: MappedFile) -> None:
     with target.run_during_read():
         for _ in range(70):
-            map_again(target)
+            read_on_other_client(target)
             assert target.mapping[0] == 0
     wait_until(lambda: target.signals, "the mount has sent SIGBUS")
     assert sync_and_read_remotely(target) == CONTENT
@@ -275,7 +282,7 @@ def test_read_is_kept_without_the_mount_point(
 
 def test_page_that_is_loaded_again_during_the_read_gives_sigbus(target: MappedFile) -> None:
     with target.run_during_read():
-        map_again(target)
+        read_on_other_client(target)
         target.mapping[:1] = b"s"
     wait_until(lambda: target.signals, "the mount has sent SIGBUS")
     assert sync_and_read_remotely(target) == b"s" + CONTENT[1:]

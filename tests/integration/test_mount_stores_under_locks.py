@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.hidden_connection import get_hidden_connection
 from harness.kernel import requires_shared_mappings
 from harness.mount import Mount
 from test_mount_eviction import evict_mount, start_mapper
@@ -134,7 +135,7 @@ def test_store_before_an_unlock_on_a_congested_mount_survives_a_crash(cluster: C
     mount, remote_path = cluster.mount(), cluster.mount() / "file"
     remote_path.write_bytes(b"\0")
     script = 'mount -t fusectl none "$0" && echo 0 > "$0/$1/congestion_threshold"'
-    arguments = ["/sys/fs/fuse/connections", str(os.minor(mount.path.stat().st_dev))]
+    arguments = ["/sys/fs/fuse/connections", get_hidden_connection(cluster, mount)]
     command = ["unshare", "--mount", "sh", "-c", script, *arguments]
     if subprocess.run(command, check=False).returncode != 0:
         pytest.skip("cannot mount fusectl")

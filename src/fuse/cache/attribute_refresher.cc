@@ -11,7 +11,6 @@
 
 #include "fuse/caller/caller.h"
 #include "fuse/caller/process_mappings.h"
-#include "fuse/pages/internal_file.h"
 #include "protocol/limits.h"
 
 namespace epochfs::fuse {
@@ -106,27 +105,6 @@ Task<Outcome> AttributeRefresher::RefreshAttributes(Target target,
   });
   const auto outcome = co_await RunUntil(WaitUntilBlocked(*job), job->ended.Wait());
   co_return outcome.value_or(job->outcome.load());
-}
-
-bool AttributeRefresher::IsRefreshingThread(pid_t thread_id, InodeId inode) const {
-  const auto [begin, end] = running_jobs_.equal_range(inode);
-  return thread_id != 0 && std::any_of(begin, end, [&](const auto& entry) {
-           return entry.second->thread_id == thread_id;
-         });
-}
-
-Task<> AttributeRefresher::WaitForRunnableJobs(InodeId inode) {
-  const auto has_runnable_job = [&] {
-    const auto [begin, end] = running_jobs_.equal_range(inode);
-    return std::any_of(begin, end, [](const auto& entry) {
-      const pid_t thread_id = entry.second->thread_id;
-      return thread_id != 0 && !IsBlockedOrExited(thread_id);
-    });
-  };
-  for (Duration interval = kMinPollInterval; has_runnable_job();
-       interval = std::min(2 * interval, kMaxPollInterval)) {
-    co_await runtime_.Sleep(interval);
-  }
 }
 
 Task<> AttributeRefresher::WaitForEarlierJobs(InodeId inode) {

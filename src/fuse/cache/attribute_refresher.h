@@ -15,6 +15,16 @@
 
 namespace epochfs::fuse {
 
+// For a call on GetInodePath. An unlink in the root directory can hold that directory's lock while
+// it waits for a lock that the waiting call holds.
+inline constexpr Duration kRootLockTimeout = 1s;
+inline constexpr const char* kInodePathPrefix = ".epochfs-inode-";
+
+// Returns a path of the regular file `node` that only this process can resolve.
+inline std::string GetInodePath(const std::string& mount_point, KernelNode node) {
+  return fmt::format("{}/{}{}", mount_point, kInodePathPrefix, node.id);
+}
+
 // Makes the kernel cache a file's current size and owner. No notification lowers the size or sets
 // the owner, so a worker calls statx. See journal/confirmation-after-a-timeout.md.
 class AttributeRefresher {
@@ -40,12 +50,7 @@ class AttributeRefresher {
 
   // Waits for no page. May be cancelled.
   Task<Outcome> RefreshAttributes(Target target, KnownAttributesGetter get_attributes);
-  // Returns whether a worker is still in a refresh of `inode`, even one that is no longer awaited.
-  bool HasRunningJob(InodeId inode) const { return running_jobs_.contains(inode); }
-  bool IsRefreshingThread(pid_t thread_id, InodeId inode) const;
-  // Waits until each such worker has ended or is blocked. May be cancelled.
-  Task<> WaitForRunnableJobs(InodeId inode);
-  // Waits until the workers that are now in such a refresh have ended. May be cancelled.
+  // Waits until the workers that are now in a refresh of `inode` have ended. May be cancelled.
   Task<> WaitForEarlierJobs(InodeId inode);
   // Returns the reply to a getattr or a lookup, if its thread is a worker with `get_attributes`.
   // Asking the shard instead could wait for the client that waits for this refresh.

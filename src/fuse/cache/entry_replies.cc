@@ -43,8 +43,6 @@ fuse_entry_param MakeFileEntry(MountState& mount, KernelNode parent, const std::
 
 void SendFileEntry(Request& request, const fuse_entry_param& entry) {
   request.mount().kernel_sizes.RecordSize(entry.ino, entry.attr.st_size);
-  request.mount().page_cache.RecordSizeReply(KernelNode(entry.ino).inode(), entry.attr.st_size,
-                                             request.thread_id());
   request.Reply(fuse_reply_entry, &entry);
 }
 

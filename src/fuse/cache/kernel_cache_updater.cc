@@ -1,22 +1,13 @@
 #include "fuse/cache/kernel_cache_updater.h"
 
-#include <unistd.h>
-
 #include "fuse/mount_state.h"
 
 namespace epochfs::fuse {
 namespace {
 
-constexpr Duration kMinDropRetryInterval = 5ms;
-constexpr Duration kMaxDropRetryInterval = 1s;
 constexpr Duration kRefreshRetryInterval = 500ms;
-// A read that already has its page grant can wait for a storage node.
-constexpr Duration kTruncatedReadTimeout = 1s;
-constexpr Duration kTruncatedReadPollInterval = 1ms;
 // The refresh can be blocked on a page whose read waits for the changing client.
 constexpr Duration kEarlierRefreshTimeout = 1s;
-// Continuous changes would otherwise starve a slow read.
-constexpr int kMaxReadRepetitionCount = 3;
 
 }  // namespace
 
@@ -26,46 +17,20 @@ KernelCacheUpdater::KernelCacheUpdater(MountState& mount) : mount_(mount) {
 
 KernelCacheUpdater::~KernelCacheUpdater() { mount_.client.SetKernelCacheObserver(nullptr); }
 
-std::shared_ptr<KernelCacheUpdater::PageRead> KernelCacheUpdater::BeginPageRead(InodeId inode,
-                                                                                PageRange range) {
-  const auto entry = page_reads_.emplace(inode, PageRead{.range = range});
-  return {&entry->second,
-          [this, entry](PageRead*) { page_reads_.extract(entry).mapped().ended->Set(); }};
+std::shared_ptr<void> KernelCacheUpdater::BeginPageRead(InodeId inode) {
+  const auto entry = page_reads_.emplace(inode, std::make_shared<Event>());
+  return {nullptr, [this, entry](void*) { page_reads_.extract(entry).mapped()->Set(); }};
 }
 
 Task<> KernelCacheUpdater::WaitForPageReads(InodeId inode) {
   std::vector<std::shared_ptr<Event>> reads;
   for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry)
-    reads.push_back(entry->second.ended);
+    reads.push_back(entry->second);
   for (const std::shared_ptr<Event>& read : reads) co_await read->Wait();
 }
 
 Task<> KernelCacheUpdater::DropPages(InodeId inode) {
-  co_await RunUntil(mount_.page_cache.DropOutdatedPages(inode), DropPagesAroundReads(inode));
-}
-
-// A drop blocks on the pages of a read. That read can wait for a storage node, or for this mount's
-// own write, which waits for the other client's mount in the same way. So this omits those pages,
-// and has their reads repeated.
-Task<> KernelCacheUpdater::DropPagesAroundReads(InodeId inode) {
-  Event dropped;
-  TaskScope drops;
-  for (Duration interval = kMinDropRetryInterval;
-       !co_await RunUntil(dropped.Wait(), mount_.runtime.Sleep(interval));
-       interval = std::min(2 * interval, kMaxDropRetryInterval)) {
-    PageSet locked_pages;
-    for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry) {
-      PageRead& read = entry->second;
-      if (read.repetition_count == kMaxReadRepetitionCount) continue;
-      read.is_outdated = true;
-      locked_pages += read.range;
-    }
-    if (locked_pages.empty()) continue;
-    drops.Spawn([&, pages = PageSet(GetPageRange(0)) - locked_pages]() -> Task<> {
-      co_await mount_.page_dropper.DropPages(mount_.file_nodes.GetNode(inode), pages);
-      dropped.Set();
-    });
-  }
+  return mount_.page_cache.DropOutdatedPages(inode);
 }
 
 Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) {
@@ -86,34 +51,6 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   if (!has_new_owner && !kernel_sizes.MayExceedSize(node, attributes.size())) co_return;
   if (!co_await RefreshOpenFile(node, get_attributes)) co_return;
   if (has_new_owner) mount_.reported_attributes.ConfirmOwner(attributes);
-  if (mount_.page_cache.MayGetStores(inode)) {
-    co_await RunUntil(EndTruncatedReads(node, std::move(get_attributes)),
-                      mount_.runtime.Sleep(kTruncatedReadTimeout));
-  }
-}
-
-// The thread that has lowered the cached size discards all later pages, with any stores, until none
-// is left. It must finish before the file can grow again, but it waits for their reads, and those
-// for the changing client's page grant. See journal/zeroing-after-a-size-reply.md.
-Task<> KernelCacheUpdater::EndTruncatedReads(KernelNode node,
-                                             KnownAttributesGetter get_attributes) {
-  const InodeId inode = node.inode();
-  AttributeRefresher& refresher = mount_.kernel_sizes.refresher();
-  while (refresher.HasRunningJob(inode) || page_reads_.contains(inode)) {
-    co_await refresher.WaitForRunnableJobs(inode);
-    co_await mount_.page_dropper.ReceiveQueuedRequests(node);
-    const KnownAttributes known = get_attributes();
-    const uint64_t size = known.attributes.size();
-    if (!known.includes_own_writes || mount_.kernel_sizes.FindLastSize(node) != size) co_return;
-    std::vector<std::shared_ptr<Condition>> reads;
-    for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry) {
-      const PageRead& read = entry->second;
-      if (read.range.upper() - getpagesize() >= size) reads.push_back(read.truncated);
-    }
-    if (reads.empty()) co_return;
-    for (const std::shared_ptr<Condition>& truncated : reads) truncated->NotifyAll();
-    co_await mount_.runtime.Sleep(kTruncatedReadPollInterval);
-  }
 }
 
 Task<> KernelCacheUpdater::UpdateOwner(pb::Attributes attributes) {
@@ -181,6 +118,13 @@ Task<bool> KernelCacheUpdater::RefreshOpenFile(KernelNode node,
     if (std::exchange(target.should_search_all_processes, true))
       co_await mount_.runtime.Sleep(kRefreshRetryInterval);
   }
+}
+
+void KernelCacheUpdater::StartDropAfterZeroing(KernelNode node) {
+  deferred_refreshes_.Spawn([this, node]() -> Task<> {
+    co_await mount_.kernel_sizes.WaitForChangingThread(node, ChangeReply::Stage::kPagesZeroed);
+    co_await mount_.page_cache.DropVisiblePages(node.inode());
+  });
 }
 
 void KernelCacheUpdater::StartRefreshAfterCall(KernelNode node) {

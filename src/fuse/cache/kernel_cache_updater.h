@@ -5,9 +5,9 @@
 
 #include "client/client_types.h"
 #include "fuse/names/kernel_node.h"
-#include "fuse/pages/page_gate.h"
 #include "runtime/pending_operations.h"
 #include "runtime/sync.h"
+#include "runtime/task_scope.h"
 
 namespace epochfs::fuse {
 
@@ -18,21 +18,6 @@ struct MountState;
 // request. See journal/kernel-file-cache.md and journal/confirmation-after-a-timeout.md.
 class KernelCacheUpdater final : private KernelCacheObserver {
  public:
-  struct PageRead {
-    // Call directly before the reply. Returns whether the data must be read again first.
-    bool TakeRepetition() {
-      if (is_outdated) ++repetition_count;
-      return std::exchange(is_outdated, false);
-    }
-
-    PageRange range;
-    bool is_outdated = false;
-    int repetition_count = 0;
-    // Is notified if the read's last page is beyond both the file's size and the cached one.
-    std::shared_ptr<Condition> truncated = std::make_shared<Condition>();
-    std::shared_ptr<Event> ended = std::make_shared<Event>();
-  };
-
   explicit KernelCacheUpdater(MountState& mount);
   KernelCacheUpdater(const KernelCacheUpdater&) = delete;
   ~KernelCacheUpdater() override;
@@ -41,13 +26,16 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   // those sessions, and updates the owners of the open directories and FIFOs.
   void RecordEviction();
   // Hold the result until the reply to a read into the page cache.
-  std::shared_ptr<PageRead> BeginPageRead(InodeId inode, PageRange range);
+  std::shared_ptr<void> BeginPageRead(InodeId inode);
   // Makes the kernel cache the current size and owner, however long that takes. Returns false if it
   // has not, and the file is closed or being resized. See AttributeRefresher for
   // `get_attributes`.
   Task<bool> RefreshOpenFile(KernelNode node, KnownAttributesGetter get_attributes = nullptr);
   // The same in the background, once the call that holds the inode lock has ended.
   void StartRefreshAfterCall(KernelNode node);
+  // Call after the reply to a hole punch. Its thread zeroes partial pages when it next runs, even
+  // if they have been read again with newer bytes.
+  void StartDropAfterZeroing(KernelNode node);
 
  private:
   Task<> WaitForPageReads(InodeId inode) override;
@@ -55,11 +43,9 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   Task<> UpdateAttributes(InodeId inode, KnownAttributesGetter get_attributes) override;
   Task<> UpdateOwner(pb::Attributes attributes) override;
   bool MayHaveOpenDirectoryOrFifo(ShardId shard_id) const override;
-  Task<> DropPagesAroundReads(InodeId inode);
-  Task<> EndTruncatedReads(KernelNode node, KnownAttributesGetter get_attributes);
 
   MountState& mount_;
-  std::multimap<InodeId, PageRead> page_reads_;
+  std::multimap<InodeId, std::shared_ptr<Event>> page_reads_;
   PendingOperations lock_probes_;  // The keys are node ids.
   TaskScope deferred_refreshes_;
   TaskScope owner_updates_;

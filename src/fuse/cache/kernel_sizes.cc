@@ -30,10 +30,7 @@ Task<> KernelSizes::PrepareOpenReply(KernelNode node, FileHandle file, uint64_t 
   state.opening_threads[file] = thread_id;
   if (IsReadable(open_flags)) ++state.reader_count;
   if (!IsWritable(open_flags)) co_return;
-  // The reply to a copy discards the target's pages with their stores.
   const std::shared_ptr<ChangeReply>& reply = state.sizes.change_reply;
-  if ((open_flags & O_ACCMODE) == O_RDWR && !(reply && reply->IsFromThread(thread_id)))
-    co_await WaitForChangingThread(node);
   if (state.writer_count == 0 && state.sizes.possible.HasValueBelow(size) &&
       (!reply || reply->IsFromThread(thread_id) || reply->IsCertainlyApplied())) {
     // The kernel drops the pages after the reply.
@@ -128,8 +125,7 @@ Task<bool> KernelSizes::PrepareShortPageRead(KernelNode node, FileHandle file, u
   OpenNode& state = AcquireNode(node);
   const absl::Cleanup release_node = [&] { ReleaseNode(node); };
   bool is_end_current = true;
-  // Under a page grant, every change of the size has passed through this kernel.
-  if (!client_.HasPageGrant(node.inode()) && MayExceedSize(node, end_offset)) {
+  if (MayExceedSize(node, end_offset)) {
     ++state.held_read_count;
     co_await RefreshSize(node, std::move(path), kPageReadRefreshTimeout);
     --state.held_read_count;
@@ -467,19 +463,15 @@ Task<> KernelSizes::DropPaddedPages(KernelNode node, uint64_t size) {
   }
 }
 
-// Under a page grant, the file grows only through this kernel, and the grant's end drops all pages.
 bool KernelSizes::HasPaddingBelow(KernelNode node, uint64_t size) {
-  OpenNode* state = FindNode(node);
-  if (state == nullptr || state->padding_offsets.empty()) return false;
-  if (!client_.HasPageGrant(node.inode())) return *state->padding_offsets.begin() < size;
-  state->padding_offsets.clear();
-  return false;
+  const OpenNode* state = FindNode(node);
+  return state != nullptr && !state->padding_offsets.empty() &&
+         *state->padding_offsets.begin() < size;
 }
 
 void KernelSizes::RecordPadding(KernelNode node, uint64_t offset) {
   OpenNode* state = FindNode(node);
-  if (state != nullptr && offset % getpagesize() != 0 && !client_.HasPageGrant(node.inode()))
-    state->padding_offsets.insert(offset);
+  if (state != nullptr && offset % getpagesize() != 0) state->padding_offsets.insert(offset);
 }
 
 Task<> KernelSizes::RunUntilBlocked(std::function<void()> notify_kernel, Duration poll_interval) {

@@ -100,11 +100,6 @@ class KernelSizes {
   Task<> WaitForSeekingThread(KernelNode node);
   // Returns whether the cached size may be above the file's `size`.
   bool MayExceedSize(KernelNode node, uint64_t size);
-  // Returns the last size that the kernel was told for an open node.
-  std::optional<uint64_t> FindLastSize(KernelNode node) {
-    const OpenNode* state = FindNode(node);
-    return state != nullptr ? std::optional(state->sizes.last) : std::nullopt;
-  }
   // Makes the kernel cache the current size and owner, even if the size is lower. See
   // AttributeRefresher.
   Task<> RefreshSize(KernelNode node, std::string path, Duration timeout);

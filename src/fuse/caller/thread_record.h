@@ -36,13 +36,6 @@ class ThreadRecord {
     FormerParent former_parent;
   };
 
-  // What a copy_file_range has written, but the kernel has yet to repeat as writes.
-  struct AppliedCopy {
-    FileHandle target{};
-    uint64_t offset = 0;
-    Bytes data;
-  };
-
   // See restarted_create.h.
   struct CreateConflict {
     InodeId parent{};
@@ -73,7 +66,6 @@ class ThreadRecord {
   void FinishRestartedCall();
 
   RequestTrace trace;
-  std::optional<AppliedCopy> applied_copy;
   std::unique_ptr<CreateConflict> create_conflict;
   std::optional<size_t> stale_change_hash;  // See restarted_change.h.
   std::optional<InodeId> stale_open_inode;  // Set if its last open found an outdated node.

@@ -19,7 +19,6 @@ constexpr Duration kTimesFetchDelay = 20ms;
 
 // Call after KernelSizes::PrepareAttributesReply. Returns false if the kernel no longer waits.
 bool SendAttributes(Request& request, KernelNode node, const pb::Attributes& attributes) {
-  request.mount().page_cache.RecordSizeReply(node.inode(), attributes.size(), request.thread_id());
   request.mount().reported_attributes.Record(attributes);
   struct stat values = ToStat(attributes);
   if (request.mount().directory_gate.IsContended(node.inode()))
@@ -204,32 +203,18 @@ Task<Result<pb::Attributes>> TruncateByPath(Request& request, InodeId inode,
 Task<Status> TruncateFile(Request& request, KernelNode node, const pb::AttributeChanges& changes,
                           std::optional<FileHandle> file) {
   KernelSizes& kernel_sizes = request.mount().kernel_sizes;
-  // Only a successful reply makes the kernel discard the truncated pages with their stores.
-  PendingOperations::Guard abandonment;
-  request.SetAbandonmentHandler([&] {
-    if (request.mount().page_cache.MayHavePages(node.inode())) return false;
-    abandonment = request.mount().abandoned_truncations.Begin(node.id);
-    return true;
-  });
-  const auto zeroing = request.mount().page_cache.BeginZeroing(node.inode());
+  PageCache& page_cache = request.mount().page_cache;
+  CO_ASSIGN_OR_RETURN(PageCache::Guard change,
+                      co_await page_cache.BeginTruncation(node.inode(), changes.size()));
   kernel_sizes.BeginTruncation(node);
-  const bool may_have_stores_after_end =
-      co_await request.mount().page_cache.MayHaveStoresAfterEnd(node.inode());
-  auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
-                                   : TruncateByPath(request, node.inode(), changes));
-  PageCache::Guard grant;
-  if (attributes && !request.is_answered())
-    grant = co_await request.mount().page_cache.RetainGrantForTruncation(node.inode(),
-                                                                         attributes->size());
-  if (grant) attributes = co_await request.client().GetAttributes(node.inode());
-  abandonment.reset();
+  const auto attributes = co_await (file ? TruncateOpenFile(request, *file, node, changes)
+                                         : TruncateByPath(request, node.inode(), changes));
+  if (attributes) page_cache.watch().RecordTruncation(node.inode(), changes.size());
+  change.reset();  // The notifications below can block on a held read.
   request.SetAbandonmentHandler([] { return false; });  // The rest waits for no server.
   co_await kernel_sizes.EndTruncation(node);
   CO_RETURN_IF_ERROR(attributes);
-  // The reply then zeroes nothing. But it must zero the stores after the old end.
-  if (!may_have_stores_after_end || !request.client().HasPageGrant(node.inode()))
-    co_await kernel_sizes.PrepareChangeReply(node, attributes->size());
-  request.mount().page_cache.watch().RecordTruncation(node.inode(), attributes->size());
+  co_await kernel_sizes.PrepareChangeReply(node, attributes->size());
   if (co_await ReplyWithAttributes(request, node, *attributes)) {
     kernel_sizes.RecordTruncation(node, attributes->size());
   } else if (request.mount().file_nodes.IsOpen(node.inode())) {
@@ -278,7 +263,7 @@ Task<Status> SetAttributes(Request& request, KernelNode node, struct stat* value
     co_return co_await TruncateFile(request, node, changes, file);
   }
   CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
-  if (changes.has_mtime_ns()) co_await mount.page_cache.WriteBackStores(node.inode());
+  if (changes.has_mtime_ns()) std::ignore = co_await mount.page_cache.WriteBackStores(node.inode());
   CO_ASSIGN_OR_RETURN(const pb::Attributes attributes,
                       co_await ChangeAttributes(request, node.inode(), changes));
   if (changes.has_mode()) mount.kernel_acls.InvalidateAcls(node.inode());

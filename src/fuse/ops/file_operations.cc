@@ -27,7 +27,7 @@ void RecordClose(MountState& mount, KernelNode node, FileHandle file, int flags)
   mount.io_uring_tracker.RecordClose(file);
   mount.split_reads.RecordClose(file);
   mount.split_writes.RecordClose(file);
-  mount.page_cache.RecordClose(file, flags);
+  mount.page_cache.RecordClose(file);
 }
 
 Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags) {
@@ -75,14 +75,13 @@ Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& 
     if (entry == nullptr) co_await mount.kernel_cache_updater.RefreshOpenFile(node);
     mount.kernel_sizes.RecordRestoredSize(node);
   }
+  const Result<int> backing_id =
+      co_await mount.page_cache.PrepareOpenReply(file.handle, request.thread_id());
   fuse_file_info file_info{};
   file_info.fh = ToInteger(file.handle);
   file_info.direct_io = 1;
-  file_info.keep_cache =
-      mount.page_cache.MayHavePages(node.inode()) && mount.client.HasPageGrant(node.inode()) ? 1
-                                                                                             : 0;
-  const bool is_delivered = request.Reply([&](fuse_req_t handle) {
-    mount.session.AllowParallelWritesInNextReply();
+  const bool is_delivered = backing_id && request.Reply([&](fuse_req_t handle) {
+    mount.session.SetBackingIdOfNextReply(*backing_id);
     return entry != nullptr ? fuse_reply_create(handle, entry, &file_info)
                             : fuse_reply_open(handle, &file_info);
   });
@@ -90,6 +89,7 @@ Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& 
     RecordClose(mount, node, file.handle, flags);
     std::ignore = mount.client.Close(file.handle);
   }
+  CO_RETURN_IF_ERROR(backing_id);
   co_return {};
 }
 
@@ -164,57 +164,51 @@ Task<Status> CreateFile(Request& request, KernelNode parent, std::string name, m
   co_return co_await ReplyWithFile(request, entry.ino, file, flags, &entry);
 }
 
-Task<Status> CloseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
-  const FileHandle file{file_info->fh};
-  const int flags = file_info->flags;
-  PageCache& page_cache = request.mount().page_cache;
+Task<> CloseFile(MountState& mount, KernelNode node, FileHandle file, int flags) {
   // The kernel keeps a file open only until a request's answer, but its handler may still use it.
-  if (auto& abandoned = request.mount().abandoned_requests; abandoned.Contains(ToInteger(file))) {
-    request.client().ReleaseLocks(file);  // The next open can get the same lock owner id.
+  if (auto& abandoned = mount.abandoned_requests; abandoned.Contains(ToInteger(file))) {
+    mount.client.ReleaseLocks(file);  // The next open can get the same lock owner id.
     co_await abandoned.WaitForEnd(ToInteger(file), ToInteger(file));
   }
-  if (page_cache.has_watched_pages()) co_await page_cache.PrepareClose(file);
-  RecordClose(request.mount(), node, file, flags);
-  co_return request.client().Close(file);
+  if (mount.page_cache.has_watched_pages()) co_await mount.page_cache.PrepareClose(file);
+  RecordClose(mount, node, file, flags);
+  std::ignore = mount.client.Close(file);  // It fails only after an eviction.
 }
 
-void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply) {
-  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
-  const IoVectors parts = ToIoVectors(data);
-  if (allows_threaded_reply) request.AllowThreadedReply(std::move(data));
-  request.Reply(fuse_reply_iov, parts.data(), parts.size());
+Task<Status> ReleaseFile(Request& request, KernelNode node, fuse_file_info* file_info) {
+  MountState& mount = request.mount();
+  const FileHandle file{file_info->fh};
+  mount.page_cache.RecordVisibleRelease(file, [&mount, node, file, flags = file_info->flags] {
+    mount.requests.Spawn(CloseFile(mount, node, file, flags));
+  });
+  co_return {};
+}
+
+Task<Result<BytesList>> ReadVisibleData(MountState& mount, KernelNode node, FileHandle file,
+                                        uint64_t offset, size_t size) {
+  CO_RETURN_IF_ERROR(co_await mount.kernel_sizes.PreparePageRead(node, file, offset, size));
+  for (int read_count = 1;; ++read_count) {
+    CO_ASSIGN_OR_RETURN(BytesList data, co_await mount.client.Read(file, offset, size));
+    if (GetTotalSize(data) == size ||
+        co_await mount.kernel_sizes.PrepareShortPageRead(node, file, offset + GetTotalSize(data),
+                                                         GetInodePath(mount.mount_point, node)) ||
+        read_count >= kMaxShortPageReadCount) {
+      co_return data;
+    }
+  }
 }
 
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
-  co_await mount.abandoned_truncations.WaitForEnd(node.id, node.id);
-  const auto page_read =
-      mount.kernel_cache_updater.BeginPageRead(node.inode(), GetPageRange(offset, size));
-  Result<BytesList> result = co_await mount.page_cache.ReadPages(
-      file, offset, size, request.thread(), *page_read->truncated);
-  // A larger read is a readahead, after whose failure the kernel reads each page when it is used.
-  if (HasErrorCode(result, ErrorCode::kNoSuchOffset) && std::cmp_equal(size, getpagesize())) {
-    ReplyWithData(request, {}, /*allows_threaded_reply=*/false);
-    // No grant covers this page, so it must be gone before the file grows.
-    co_await mount.page_dropper.DropPages(node, PageSet(page_read->range));
-    co_return {};
-  }
-  CO_ASSIGN_OR_RETURN(BytesList data, std::move(result));
-  for (int read_count = 1;; ++read_count) {
-    bool is_end_current = true;
-    if (GetTotalSize(data) < size) {
-      is_end_current = co_await mount.kernel_sizes.PrepareShortPageRead(
-          node, file, offset + GetTotalSize(data), GetInodePath(mount.mount_point, node));
-    }
-    if (!page_read->TakeRepetition() && (is_end_current || read_count >= kMaxShortPageReadCount))
-      break;
-    CO_ASSIGN_OR_RETURN(data, co_await mount.client.Read(file, offset, size));
-  }
+  const auto page_read = mount.kernel_cache_updater.BeginPageRead(node.inode());
+  CO_ASSIGN_OR_RETURN(
+      const BytesList data,
+      co_await mount.page_cache.ReadVisiblePages(
+          file, offset, size, [&] { return ReadVisibleData(mount, node, file, offset, size); },
+          [&] { return request.is_answered(); }));
   mount.kernel_sizes.RecordPadding(node, offset + GetTotalSize(data));
-  mount.page_cache.PreparePagesReply(node.inode(), offset, size, data);
   ReplyWithData(request, data, /*allows_threaded_reply=*/false);
-  mount.page_cache.RecordLoadedPages(node.inode(), offset, data);
   co_return {};
 }
 
@@ -227,8 +221,7 @@ Task<Result<BytesList>> ReadPartOfCall(Request& request, InodeId inode, FileHand
     return attributes ? attributes->size() : UINT64_MAX;
   };
   const auto read_range = [&](uint64_t start, uint64_t length) -> Task<Result<BytesList>> {
-    if (mount.page_cache.has_watched_pages())
-      CO_RETURN_IF_ERROR(co_await mount.page_cache.MergeLateStores(inode, start, length));
+    CO_RETURN_IF_ERROR(co_await mount.page_cache.WriteBackStores(inode, start, length));
     co_return co_await mount.client.Read(file, start, length);
   };
   co_return co_await mount.split_reads.ReadPart(
@@ -265,17 +258,20 @@ Task<Status> ReadFile(Request& request, KernelNode node, size_t size, uint64_t o
   return ReadIntoBuffer(request, node, file, file_info->flags, offset, size);
 }
 
-// Every reply to a write follows its durability, so only late stores can be left.
-Task<Status> SyncFile(Request& request, KernelNode node, int /*is_data_only*/,
-                      fuse_file_info* file_info) {
-  CO_RETURN_IF_ERROR(request.client().GetInodeId(FileHandle{file_info->fh}));
-  co_return co_await request.mount().page_cache.MergeLateStores(node.inode());
-}
-
-Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, int whence,
+// Every reply to a write follows its durability, so only stores can be left.
+Task<Status> SyncFile(Request& request, KernelNode /*node*/, int /*is_data_only*/,
                       fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
-  co_await request.mount().page_cache.WriteBackFrom(file, offset);  // Dirty pages are data.
+  CO_RETURN_IF_ERROR(co_await request.mount().page_cache.SyncFile(file));
+  CO_RETURN_IF_ERROR(request.client().GetInodeId(file));
+  co_return {};
+}
+
+Task<Status> SeekFile(Request& request, KernelNode node, uint64_t offset, int whence,
+                      fuse_file_info* file_info) {
+  const FileHandle file{file_info->fh};
+  // Dirty pages are data.
+  CO_RETURN_IF_ERROR(co_await request.mount().page_cache.WriteBackStores(node.inode(), offset));
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.client().Seek(file, offset, whence));
   request.Reply(fuse_reply_lseek, found_offset);
@@ -284,10 +280,17 @@ Task<Status> SeekFile(Request& request, fuse_ino_t /*inode*/, uint64_t offset, i
 
 }  // namespace
 
+void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply) {
+  if (data.size() >= IOV_MAX) data = {Concatenate(data)};
+  const IoVectors parts = ToIoVectors(data);
+  if (allows_threaded_reply) request.AllowThreadedReply(std::move(data));
+  request.Reply(fuse_reply_iov, parts.data(), parts.size());
+}
+
 void BindFileOperations(fuse_lowlevel_ops& operations) {
   BindHandler<OpenFile>(operations.open, "open");
   BindHandler<CreateFile>(operations.create, "create");
-  BindHandler<CloseFile>(operations.release, "release");
+  BindHandler<ReleaseFile>(operations.release, "release");
   BindHandler<ReadFile>(operations.read, "read");
   BindHandler<SyncFile>(operations.fsync, "fsync");
   BindHandler<SeekFile>(operations.lseek, "lseek");

@@ -44,10 +44,10 @@ Task<Status> WaitForLockOrInterrupt(Request& request, FileHandle file, const pb:
 
 Task<Status> SetLock(Request& request, InodeId inode, FileHandle file, pb::FileLock lock,
                      bool should_wait) {
-  // A shared lock may replace an exclusive one. Before a flush, the kernel does the writeback
-  // itself.
+  // No later eviction may discard the stores that a lock protected. A shared lock may replace an
+  // exclusive one. A failure has sent SIGBUS.
   if (lock.type() != pb::FileLock::EXCLUSIVE)
-    co_await request.mount().page_cache.PrepareUnlock(inode);
+    std::ignore = co_await request.mount().page_cache.WriteBackStores(inode);
   // A killed caller has its answer, and its flush may already have queued the last unlock.
   while (!request.is_answered()) {
     const Status status = co_await request.client().SetLock(file, lock);
@@ -100,13 +100,11 @@ Task<Status> TestRangeLock(Request& request, fuse_ino_t /*inode*/, fuse_file_inf
 
 // Closing any descriptor of a file removes the process's range locks on it. Client::Close
 // removes flock and F_OFD_SETLK locks.
-Task<Status> FlushFile(Request& request, fuse_ino_t inode, fuse_file_info* file_info) {
+Task<Status> FlushFile(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file_info) {
   const FileHandle file{file_info->fh};
   const uint64_t owner = file_info->lock_owner;
   request.AllowThreadedReply();
-  PageCache& page_cache = request.mount().page_cache;
-  Status status;
-  if (page_cache.has_watched_pages()) status = co_await page_cache.MergeLateStores(InodeId{inode});
+  const Status status = co_await request.mount().page_cache.SyncFile(file);
   co_await RemoveLocks(request.client(), file, owner, /*is_flock=*/false);
   co_return status;
 }

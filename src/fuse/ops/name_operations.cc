@@ -65,7 +65,7 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
     if (S_ISDIR(attributes->mode())) break;
     if (exists) {
       // A reply that raises the cached size later zeroes the last page after it, even newer bytes.
-      if (mount.page_cache.MayHavePages(inode)) {
+      if (mount.page_cache.MayHaveVisiblePages(inode)) {
         co_await mount.kernel_sizes.FollowGrowth(mount.file_nodes.GetNode(inode),
                                                  attributes->size(), /*should_drop_pages=*/true);
       }

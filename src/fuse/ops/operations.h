@@ -15,6 +15,12 @@ void BindWriteOperations(fuse_lowlevel_ops& operations);
 void BindSpaceOperations(fuse_lowlevel_ops& operations);
 void BindLockOperations(fuse_lowlevel_ops& operations);
 void BindPollOperation(fuse_lowlevel_ops& operations);
+// Call after binding all other handlers.
+void InterceptRefreshRequests(fuse_lowlevel_ops& operations);
+// For the hidden connection.
+void BindHiddenOperations(fuse_lowlevel_ops& operations);
+
+void ReplyWithData(Request& request, BytesList data, bool allows_threaded_reply);
 
 // If the calling thread is listing `parent`, makes the rest of that listing prefetch attributes.
 void RecordLookupDuringListing(Request& request, InodeId parent);

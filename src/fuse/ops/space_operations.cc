@@ -34,16 +34,10 @@ Task<Status> Fallocate(Request& request, KernelNode node, int mode, uint64_t off
   mount.kernel_sizes.RecordLockAcquisition(node);
   CO_ASSIGN_OR_RETURN(const pb::AttributeChanges changes,
                       MakeFallocateChanges(mode, offset, length));
-  const bool has_hole = changes.hole_length() > 0;
-  PageCache::Guard grant;
-  if (has_hole)
-    grant = co_await mount.page_cache.RetainGrantForHole(node.inode(), file, offset, length);
   // This includes the file's last page, whose stores after the end must not become content.
   CO_ASSIGN_OR_RETURN(
       const PageCache::Guard change,
       co_await mount.page_cache.BeginChange(file, changes.hole_offset(), changes.hole_length()));
-  PendingOperations::Guard zeroing;
-  if (has_hole) zeroing = mount.page_cache.BeginZeroing(node.inode());
   CO_ASSIGN_OR_RETURN(
       const pb::Attributes attributes,
       co_await mount.client.SetAttributes(request.caller(), node.inode(), changes, file));
@@ -52,6 +46,7 @@ Task<Status> Fallocate(Request& request, KernelNode node, int mode, uint64_t off
   if (may_extend) co_await mount.kernel_sizes.EnsureSize(node, attributes.size());
   if (!request.Reply(fuse_reply_err, 0)) co_return {};
   mount.kernel_sizes.RecordChangingThread(node, request.thread_id());
+  if (changes.hole_length() > 0) mount.kernel_cache_updater.StartDropAfterZeroing(node);
   if (!may_extend) co_return {};
   mount.kernel_sizes.RecordWrite(node, offset + length);
   // The kernel has ignored any lower size during the call, and now raises its size to the range.

@@ -1,5 +1,3 @@
-#include <sys/syscall.h>
-
 #include "fuse/caller/end_of_file_calls.h"
 #include "fuse/caller/io_uring_guard.h"
 #include "fuse/ops/operations.h"
@@ -14,22 +12,6 @@ void ReplyWithWrittenSize(Request& request, KernelNode node, uint64_t offset, si
   if (request.Reply(fuse_reply_write, size) && size > 0) {
     request.mount().kernel_sizes.RecordWrite(node, offset + size);
   }
-}
-
-// Returns how many leading bytes of a write repeat the thread's applied copy. Writing them again
-// would undo the changes that followed the copy.
-Task<size_t> TakeAppliedCopy(Request& request, InodeId inode, FileHandle file, uint64_t offset,
-                             Bytes data) {
-  std::optional<ThreadRecord::AppliedCopy> copy = std::exchange(request.thread().applied_copy, {});
-  if (!copy || copy->target != file || copy->offset != offset) co_return 0;
-  const size_t size = std::min(data.size(), copy->data.size());
-  if (data.view().substr(0, size) != copy->data.view().substr(0, size)) co_return 0;
-  // A signal can end the fallback early.
-  const SystemCall call = co_await ReadSystemCallOrUnknown(request, inode);
-  if (call.type != SystemCall::Type::kUnknown && call.number != SYS_copy_file_range) co_return 0;
-  if (size < copy->data.size())
-    request.thread().applied_copy = {file, offset + size, copy->data.Slice(size)};
-  co_return size;
 }
 
 Task<> EnsureCurrentSize(MountState& mount, KernelNode node) {
@@ -52,25 +34,18 @@ Task<Status> WriteFromCaller(Request& request, KernelNode node, FileHandle file,
       co_await CheckIoUringTransfer(request, mount.io_uring_tracker, node.inode(), transfer));
   CO_ASSIGN_OR_RETURN(const PageCache::Guard change,
                       co_await mount.page_cache.BeginChange(file, offset, write.data.size()));
-  const size_t applied_size =
-      request.thread().applied_copy
-          ? co_await TakeAppliedCopy(request, node.inode(), file, offset, data)
-          : 0;
-  if (applied_size == 0) {
-    CO_ASSIGN_OR_RETURN(
-        const uint64_t actual_offset,
-        co_await WriteOrAppend(request, file, node, offset, write.data, (flags & O_APPEND) != 0));
-    // Only a successful reply raises the cached size, and only to the requested end. If that leaves
-    // a gap, the kernel zeroes it when the caller next runs, by when it can have newer bytes.
-    const bool may_zero_pages = offset > 0 &&
-                                !mount.kernel_sizes.IsBelowCachedSize(node, offset - 1) &&
-                                (mount.page_cache.MayGetStores(node.inode()) ||
-                                 mount.page_cache.MayHavePages(node.inode()));
-    if (actual_offset > offset || request.is_answered() || may_zero_pages)
-      co_await EnsureCurrentSize(mount, node);
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t actual_offset,
+      co_await WriteOrAppend(request, file, node, offset, write.data, (flags & O_APPEND) != 0));
+  // Only a successful reply raises the cached size, and only to the requested end. If that leaves
+  // a gap, the kernel zeroes it when the caller next runs, by when it can have newer bytes.
+  const bool has_pages = mount.page_cache.MayHaveVisiblePages(node.inode());
+  if (actual_offset > offset || request.is_answered() ||
+      (has_pages && offset > 0 && !mount.kernel_sizes.IsBelowCachedSize(node, offset - 1))) {
+    co_await EnsureCurrentSize(mount, node);
   }
-  if (!mount.page_cache.MayHavePages(node.inode())) request.AllowThreadedReply();
-  ReplyWithWrittenSize(request, node, offset, applied_size == 0 ? data.size() : applied_size);
+  if (!has_pages) request.AllowThreadedReply();
+  ReplyWithWrittenSize(request, node, offset, data.size());
   co_return {};
 }
 
@@ -79,28 +54,16 @@ Task<Status> WriteFile(Request& request, KernelNode node, const char* buffer, si
   const FileHandle file{file_info->fh};
   const int flags = file_info->flags;
   Bytes data = request.mount().dispatcher.ShareRequestData({buffer, size});
-  if (file_info->writepage == 0) {
-    request.mount().kernel_sizes.RecordLockAcquisition(node);
-    Status status;
-    for (const bool may_be_lazy : {true, false}) {
-      status = co_await WriteFromCaller(request, node, file, flags, offset, data, may_be_lazy);
-      if (!status) request.mount().split_writes.RecordFailure(file, request.thread_id());
-      if (!HasErrorCode(status, WriteData::kLoadErrorCode) || request.is_answered()) break;
-    }
-    co_return status;
+  if (file_info->writepage != 0)
+    co_return MakeError(ErrorCode::kIo, "a read-only mount was remounted with rw, and mapped");
+  request.mount().kernel_sizes.RecordLockAcquisition(node);
+  Status status;
+  for (const bool may_be_lazy : {true, false}) {
+    status = co_await WriteFromCaller(request, node, file, flags, offset, data, may_be_lazy);
+    if (!status) request.mount().split_writes.RecordFailure(file, request.thread_id());
+    if (!HasErrorCode(status, WriteData::kLoadErrorCode) || request.is_answered()) break;
   }
-  PageCache& page_cache = request.mount().page_cache;
-  const PageCache::Guard writeback = page_cache.BeginWriteback(file, offset, size);
-  CO_RETURN_IF_ERROR(co_await page_cache.WriteBack(file, offset, std::move(data)));
-  request.Reply(fuse_reply_write, size);
-  co_return {};
-}
-
-// When the caller of a copy next runs, the kernel discards the target's pages with their stores,
-// including those that were loaded after the reply. Its fallback keeps them.
-Status CheckCopyTarget(const MountState& mount, InodeId inode) {
-  if (!mount.page_cache.MayHavePages(inode) && !mount.page_cache.MayGetStores(inode)) return {};
-  return MakeError(ErrorCode::kUnsupported, "the copy's target inode={} may be mapped", inode);
+  co_return status;
 }
 
 // The kernel's fallback would make one durable write per 64 KiB.
@@ -110,19 +73,15 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
                            int /*flags*/) {
   const FileHandle source{source_info->fh};
   const FileHandle target{target_info->fh};
-  request.thread().applied_copy.reset();
   request.mount().kernel_sizes.RecordLockAcquisition(target_node);
   CO_RETURN_IF_ERROR(request.client().GetInodeId(target));
-  CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
-  CO_RETURN_IF_ERROR(co_await request.mount().page_cache.MergeLateStores(source_node.inode(),
+  CO_RETURN_IF_ERROR(co_await request.mount().page_cache.WriteBackStores(source_node.inode(),
                                                                          source_offset, size));
   CO_ASSIGN_OR_RETURN(
       const BytesList parts,
       co_await request.client().Read(source, source_offset, std::min(size, kMaxCopySize)));
   const Bytes data = Concatenate(parts);
   if (!data.empty()) {
-    CO_RETURN_IF_ERROR(CheckCopyTarget(request.mount(), target_node.inode()));
-    // A page that is loaded meanwhile must have the new content.
     CO_ASSIGN_OR_RETURN(
         const PageCache::Guard change,
         co_await request.mount().page_cache.BeginChange(target, target_offset, data.size()));
@@ -132,10 +91,6 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
   // The copy has taken effect, so only a later call may report an error.
   std::ignore = co_await request.mount().kernel_sizes.PrepareCopyReply(source_node);
   if (request.is_answered()) co_await EnsureCurrentSize(request.mount(), target_node);
-  if (const Status status = CheckCopyTarget(request.mount(), target_node.inode()); !status) {
-    if (!data.empty()) request.thread().applied_copy = {target, target_offset, data};
-    co_return status;
-  }
   if (request.is_answered()) co_return {};
   ReplyWithWrittenSize(request, target_node, target_offset, data.size());
   request.mount().kernel_sizes.RecordChangingThread(target_node, request.thread_id());
@@ -152,11 +107,6 @@ Task<Status> CopyFileRange(Request& request, KernelNode source_node, uint64_t so
 void BindWriteOperations(fuse_lowlevel_ops& operations) {
   BindHandler<WriteFile>(operations.write, "write");
   BindHandler<CopyFileRange>(operations.copy_file_range, "copy_file_range");
-  operations.retrieve_reply = [](fuse_req_t handle, void* /*cookie*/, fuse_ino_t /*inode*/,
-                                 off_t /*offset*/, fuse_bufvec* /*data*/) {
-    GetMountState(handle).page_dropper.RecordBarrier();
-    fuse_reply_none(handle);
-  };
 }
 
 }  // namespace epochfs::fuse

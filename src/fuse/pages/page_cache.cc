@@ -9,7 +9,6 @@
 
 #include "fuse/caller/caller.h"
 #include "fuse/ops/open_flags.h"
-#include "fuse/pages/tail_restorer.h"
 #include "fuse/pages/watched_file.h"
 #include "map/map_follower.h"
 
@@ -36,7 +35,7 @@ ContentVersion GetContentVersion(const pb::Attributes& attributes) {
 
 // Each record takes a descriptor.
 PageWatch::Limits GetWatchLimits() {
-  return {.max_record_size = PageReferences::kMaxSize,
+  return {.max_record_size = HiddenInode::kMaxReferenceSize,
           .max_record_count = std::min<size_t>(sysconf(_SC_OPEN_MAX) / 8, 2048),
           .max_loaded_size = 32 * kMiB,
           .max_filled_size = 16 * kMiB,
@@ -46,20 +45,87 @@ PageWatch::Limits GetWatchLimits() {
 }
 
 Task<> WaitForEvent(std::shared_ptr<Event> event) { co_await event->Wait(); }
-Task<> WaitForCondition(Condition& condition) { co_await condition.Wait(); }
 
 }  // namespace
 
-class PageCache::File final : public PageGate::Backend, public std::enable_shared_from_this<File> {
+class PageCache::File final : public std::enable_shared_from_this<File> {
  public:
+  class VisibleBackend final : public PageGate::Backend {
+   public:
+    explicit VisibleBackend(File& file) : file_(file) {}
+
+    bool MayLoad(PageRange range) const override {
+      return file_.MayUsePages() && !(file_.NeedsGrant() && file_.hidden_gate.MayHavePage(range));
+    }
+    Task<Status> PrepareLoad(PageRange range) override {
+      if (!file_.MayUsePages()) co_return co_await file_.WaitForTruncations();
+      co_await file_.hidden_gate.ReleasePages(PageSet(range));
+      co_return {};
+    }
+    Task<> DropPages(PageSet pages) override {
+      return file_.cache.kernel_.DropVisiblePages(file_.node, std::move(pages));
+    }
+
+   private:
+    File& file_;
+  };
+
+  class HiddenBackend final : public PageGate::Backend {
+   public:
+    explicit HiddenBackend(File& file) : file_(file) {}
+
+    bool MayLoad(PageRange range) const override {
+      return file_.MayUsePages() &&
+             (!file_.NeedsGrant() || (HasGrant() && !file_.visible_gate.MayHavePage(range)));
+    }
+    Task<Status> PrepareLoad(PageRange range) override {
+      if (!file_.MayUsePages()) co_return co_await file_.WaitForTruncations();
+      if (file_.cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
+      if (!HasGrant())
+        co_return co_await file_.cache.client_.AcquirePageGrant(file_.GetMappableHandle());
+      co_await file_.visible_gate.ReleasePages(PageSet(range));
+      co_return {};
+    }
+    // An invalidation waits for one durable write per dirty page, which could outlast the time
+    // limit of a revocation. A bulk writeback sends large writes concurrently.
+    Task<> DropPages(PageSet pages) override {
+      if (file_.mappable_handles.empty()) co_return co_await file_.hidden_inode->DropPages(pages);
+      co_await file_.watched_file.StartWriteback(pages);
+      co_await RunUntil(file_.hidden_inode->DropPages(pages), RepeatBulkWriteback(pages));
+    }
+    // Linux 6.12 defers writebacks in a part of fsync. That holds the inode lock, also while it
+    // waits for its request, which follows that part and can wait for the caller.
+    Task<> WaitForDeferredWritebacks() override {
+      if (!file_.mappable_handles.empty())
+        co_await RunUntil(file_.hidden_inode->WaitForInodeLock(), WaitForSyncRequest());
+    }
+    Task<> ReceiveQueuedRequests() override { return file_.hidden_inode->ReceiveQueuedRequests(); }
+
+   private:
+    bool HasGrant() const {
+      return !file_.cache.is_stopped_ && file_.cache.client_.HasPageGrant(file_.inode);
+    }
+    Task<> RepeatBulkWriteback(PageSet pages) {
+      while (true) {
+        co_await file_.cache.runtime_.Sleep(kBulkWritebackInterval);
+        co_await file_.watched_file.StartWriteback(pages);
+      }
+    }
+    Task<> WaitForSyncRequest() {
+      while (file_.sync_count == 0) co_await file_.sync_started.Wait();
+    }
+
+    File& file_;
+  };
+
   File(PageCache& cache, KernelNode node) : cache(cache), node(node) { cache.files_[inode] = this; }
   File(const File&) = delete;
-  ~File() override {
-    if (IsCurrent()) cache.files_.erase(inode);
+  ~File() {
     if (evicted_entry) cache.evicted_files_.erase(*evicted_entry);
   }
 
-  // Is false after an eviction. The watch and the page grant then belong to another object.
+  // Is false after an eviction or the last close. The watch and the page grant may then belong to
+  // another object.
   bool IsCurrent() const {
     const auto entry = cache.files_.find(inode);
     return entry != cache.files_.end() && entry->second == this;
@@ -72,61 +138,49 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
     return mappable_handles.empty() ? FileHandle{} : *mappable_handles.rbegin();
   }
   bool NeedsGrant() const { return !mappable_handles.empty() && IsCurrent(); }
-  bool NeedsWatch() const { return cache.features_.supports_shared_mappings && NeedsGrant(); }
-  bool IsGrantMissing() const override {
-    return NeedsGrant() && (cache.is_stopped_ || !cache.client_.HasPageGrant(inode));
+  bool HasPages() const { return visible_gate.has_pages() || hidden_gate.has_pages(); }
+  // Returns whether a page may be cached while another client changes the file.
+  bool HasSharedPages() const {
+    return visible_gate.has_pages() || (may_have_shared_hidden_pages && hidden_gate.has_pages());
   }
-  bool HasGrant() const override { return cache.client_.HasZeroingGrant(inode); }
-  Task<Status> AcquireGrant() override {
-    if (cache.is_stopped_) co_return MakeError(ErrorCode::kIo, "the mount is stopping");
-    co_return co_await cache.client_.AcquirePageGrant(GetMappableHandle());
+  // A truncation that started before the open holds neither gate.
+  bool MayUsePages() const { return IsCurrent() && !cache.truncations_.Contains(ToInteger(inode)); }
+  Task<Status> WaitForTruncations() {
+    CO_RETURN_IF_ERROR(CheckNotEvicted());
+    co_await cache.truncations_.WaitForEnd(ToInteger(inode), ToInteger(inode));
+    co_return {};
   }
-  // An invalidation waits for one durable write per dirty page, which could outlast the time limit
-  // of a revocation. A bulk writeback sends large writes concurrently.
-  Task<> DropPages(PageSet pages) override {
-    co_await watched_file.StartWriteback(pages);
-    co_await RunUntil(cache.dropper_.DropPages(node, pages), RepeatBulkWriteback(pages));
+
+  Task<> ReleaseHiddenPages() { return hidden_gate.ReleasePages(); }
+  Task<> DropVisiblePages() { return visible_gate.DropOutdatedPages(); }
+  Task<> DropSharedPages() {
+    TaskScope drops;
+    drops.Spawn(DropVisiblePages());
+    // After a failed write, a grant ends before its pages are gone.
+    if (may_have_shared_hidden_pages || !cache.client_.HasPageGrant(inode))
+      drops.Spawn(hidden_gate.DropOutdatedPages());
+    co_await drops.Join();
   }
-  Task<> RepeatBulkWriteback(PageSet pages) {
-    while (true) {
-      co_await cache.runtime_.Sleep(kBulkWritebackInterval);
-      co_await watched_file.StartWriteback(pages);
-    }
+
+  // Call within an admitted read, before reading its data.
+  Task<Status> RecordPageVersion(FileHandle handle) {
+    if (page_version) co_return {};
+    CO_ASSIGN_OR_RETURN(const auto attributes,
+                        co_await cache.client_.GetOpenFileAttributes(handle));
+    if (!page_version) page_version = GetContentVersion(attributes);
+    co_return {};
   }
-  Task<> WaitForInodeLock() override {
-    if (!mappable_handles.empty())
-      co_await cache.dropper_.WaitForInodeLock(node);  // Otherwise no writeback can be deferred.
-  }
-  Task<> WaitForZeroedPages() override {
-    return cache.kernel_sizes_.WaitForChangingThread(node, ChangeReply::Stage::kPagesZeroed);
-  }
-  Task<> ReceiveQueuedRequests() override { return cache.dropper_.ReceiveQueuedRequests(node); }
 
   Task<> ReceiveRequestsOfThread(pid_t thread_id) {
     for (Duration delay = kMinThreadPollInterval;
          delay < kMaxThreadPollInterval && !IsBlockedOrExited(thread_id); delay *= 2) {
       co_await cache.runtime_.Sleep(delay);
     }
-    co_await ReceiveQueuedRequests();
+    co_await hidden_inode->ReceiveQueuedRequests();
   }
 
-  Task<> EvictFrom(uint64_t offset) {
-    co_await gate.BeginChange(PageSet(GetPageRange(offset)));
-    gate.EndChange();
-  }
-
-  // The watch would take the zeroing of a tail for a late store.
   Task<> WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
-    const PageSet pages =
-        PageSet(GetPageRange(offset, data.size())) - tail_restorer.GetAffectedPages();
-    TaskScope ranges;
-    for (const PageRange& range : pages) {
-      const uint64_t start_offset = std::max(offset, range.lower());
-      ranges.Spawn(watched_file.WatchPages(
-          start_offset, data.Slice(start_offset - offset, range.upper() - start_offset),
-          is_writeback));
-    }
-    co_await ranges.Join();
+    co_await watched_file.WatchPages(offset, std::move(data), is_writeback);
     cache.StartTrim();
   }
 
@@ -144,6 +198,8 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   // munmap and exit report no error, and many programs ignore that of close.
   Status SignalFailure(uint64_t offset, Status status) {
     if (status) return {};
+    ++failure_count;
+    last_failure = status;
     if (!std::exchange(has_logged_loss, true)) {
       LOG(kError, "sending SIGBUS for the lost stores at offset={} of inode={}: {}", offset, inode,
           status.error().message);
@@ -168,7 +224,7 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
 
   Task<> SignalMappingProcesses() {
     const PendingOperations::Guard scan = cache.mapping_scans_.Begin(ToInteger(inode));
-    co_await cache.dropper_.FindMappingProcesses(inode, [this](pid_t process_id) {
+    co_await cache.scanner_.FindMappingProcesses(inode, [this](pid_t process_id) {
       if (possible_mappers && !possible_mappers->contains(process_id)) return;
       kill(process_id, SIGBUS);
       if (!mappable_handles.empty())  // For the later failures, which start no scan.
@@ -181,19 +237,19 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   Task<> PrepareNewMapping(pid_t thread_id) {
     if (!possible_mappers) {
       const auto wait_for_signals = [this]() -> Task<> {
-        co_await cache.evicted_releases_.WaitForEnd(ToInteger(inode), ToInteger(inode));
+        co_await cache.evicted_releases_.WaitForEnd(node.id, node.id);
         co_await cache.mapping_scans_.WaitForEnd(ToInteger(inode), ToInteger(inode));
       };
       co_await RunUntil(wait_for_signals(), cache.runtime_.Sleep(kEvictedReleaseTimeout));
     }
     if (has_failed_writeback && !cache.mapping_scans_.Contains(ToInteger(inode))) co_return;
     if (!possible_mappers) {
-      const std::vector<pid_t> process_ids = co_await cache.dropper_.ListProcesses();
+      const std::vector<pid_t> process_ids = co_await cache.scanner_.ListProcesses();
       if (!possible_mappers) possible_mappers.emplace(process_ids.begin(), process_ids.end());
     }
     const pid_t process_id = ReadProcessId(thread_id);
     if (possible_mappers->contains(process_id) &&
-        !co_await cache.dropper_.MayHaveWritableMapping(thread_id, inode)) {
+        !co_await cache.scanner_.MayHaveWritableMapping(thread_id, inode)) {
       possible_mappers->erase(process_id);
     }
   }
@@ -212,62 +268,70 @@ class PageCache::File final : public PageGate::Backend, public std::enable_share
   Task<> FollowChanges() {
     std::ignore = co_await cache.MergeLateStores(inode);
     const Result<pb::Attributes> attributes = co_await cache.client_.GetAttributes(
-        inode, gate.has_pages() ? Freshness::kWithMappedStores : Freshness::kExact);
+        inode, HasSharedPages() ? Freshness::kWithMappedStores : Freshness::kExact);
     if (!attributes) co_return;  // The error concerns no caller.
-    co_await cache.kernel_sizes_.FollowGrowth(node, attributes->size(),
-                                              /*should_drop_pages=*/true);
+    co_await cache.size_observer_(node, attributes->size());
     co_await EvictOtherVersions(GetContentVersion(*attributes));
   }
 
   Task<> EvictOtherVersions(ContentVersion version) {
-    if (NeedsGrant() || !page_version || *page_version == version) co_return;
-    co_await EvictFrom(0);
+    if (!page_version || *page_version == version) co_return;
+    co_await visible_gate.EvictPages(PageSet(GetPageRange(0)));
+    if (may_have_shared_hidden_pages) co_await hidden_gate.EvictPages(PageSet(GetPageRange(0)));
     page_version = version;
   }
 
   PageCache& cache;
   const KernelNode node;
   const InodeId inode = node.inode();
-  PageGate gate{cache.runtime_, *this};
-  absl::btree_set<FileHandle> mappable_handles;  // Those with O_RDWR.
+  std::shared_ptr<HiddenInode> hidden_inode;  // Null without passthrough.
+  VisibleBackend visible_backend{*this};
+  HiddenBackend hidden_backend{*this};
+  PageGate visible_gate{cache.runtime_, visible_backend};
+  PageGate hidden_gate{cache.runtime_, hidden_backend};
+  absl::btree_set<FileHandle> mappable_handles;  // Those with O_RDWR and a hidden inode.
   WatchedFile watched_file{
-      {.runtime = cache.runtime_,
-       .client = cache.client_,
-       .dropper = cache.dropper_,
+      {.client = cache.client_,
        .watch = cache.watch_,
-       .gate = gate,
+       .gate = hidden_gate,
        .inode = inode,
-       .node = node,
-       .should_reference_loads = cache.features_.drops_pages_during_writeback,
+       .hidden_inode = hidden_inode,
+       .should_reference_loads = cache.should_reference_loads_,
        .get_writable_handle = [this] { return GetMappableHandle(); },
-       .wait_for_watch_capacity = [this] { return cache.WaitForWatchCapacity(); }}};
-  TailRestorer tail_restorer{cache.kernel_sizes_.refresher(), inode};
-  PendingOperations writebacks;  // Those of the kernel.
-  uint64_t writeback_count = 0;  // The last key of `writebacks`.
+       .acquire_writeback_permit = [this] { return cache.AcquireWritebackPermit(); }}};
+  uint32_t open_count = 0;
   uint32_t reader_count = 0;
-  bool has_read_pages = false;
+  uint32_t sync_count = 0;  // The fsync requests of the hidden inode that are in progress.
+  Condition sync_started;
+  bool has_read_visible_pages = false;
+  bool has_read_hidden_pages = false;
+  bool may_have_shared_hidden_pages = true;  // False while all were loaded under a page grant.
   bool has_logged_loss = false;
   bool has_failed_writeback = false;  // Since the last successful one.
+  uint64_t failure_count = 0;         // The calls of SignalFailure with an error.
+  Status last_failure;
   TimePoint scan_deadline;
   std::optional<std::multimap<InodeId, File*>::iterator> evicted_entry;
   // The processes that may have mapped an evicted node. All may have until PrepareNewMapping.
   std::optional<absl::flat_hash_set<pid_t>> possible_mappers;
-  std::optional<ContentVersion> page_version;  // No cached page is older.
+  std::optional<ContentVersion> page_version;  // No shared page is older.
   Timer poll_timer;
 };
 
-PageCache::PageCache(Runtime& runtime, Client& client, PageDropper& dropper,
-                     KernelSizes& kernel_sizes)
+PageCache::PageCache(Runtime& runtime, Client& client, KernelChannel& kernel,
+                     MappingScanner& scanner, SizeObserver size_observer)
     : runtime_(runtime),
       client_(client),
-      dropper_(dropper),
-      kernel_sizes_(kernel_sizes),
+      kernel_(kernel),
+      scanner_(scanner),
+      size_observer_(std::move(size_observer)),
       watch_(GetWatchLimits(), [this](InodeId inode, PageRange range) {
         const FilePointer file = FindFile(inode);
-        return file && file->watched_file.MayBeCached(range);
+        return file && file->hidden_inode && file->hidden_inode->MayBeCached(range);
       }) {
   watch_.RecordScan(/*last_record_number=*/0, PagesByInode());
-  client_.SetPageReleaseHandler([this](InodeId inode) { return StartRelease(inode); });
+  client_.SetPageReleaseHandler(
+      [this](InodeId inode) { return StartEviction(inode, &File::ReleaseHiddenPages); });
 }
 
 PageCache::~PageCache() { client_.SetPageReleaseHandler(nullptr); }
@@ -284,36 +348,104 @@ Task<> PageCache::PrepareOpen(InodeId inode, int open_flags, pid_t thread_id) {
 
 void PageCache::RecordOpen(KernelNode node, FileHandle handle, int open_flags) {
   FilePointer file = FindFile(node.inode());
-  // An operation can keep the file of another node after its last close.
-  if (!file || file->node.id != node.id) file = std::make_shared<File>(*this, node);
-  if ((open_flags & O_ACCMODE) == O_RDWR) file->mappable_handles.insert(handle);
+  if (!file) file = std::make_shared<File>(*this, node);
+  ++file->open_count;
+  ++open_nodes_[node.id].open_count;
   if (IsReadable(open_flags) && ++file->reader_count == 1) file->SchedulePoll();
-  open_files_[handle] = std::move(file);
+  open_files_[handle] = {
+      .file = file, .open_flags = open_flags, .reported_failure_count = file->failure_count};
+}
+
+Task<Result<int>> PageCache::PrepareOpenReply(FileHandle handle, pid_t thread_id) {
+  const FilePointer file = open_files_.at(handle).file;
+  const uint64_t node_id = file->node.id;
+  co_await evicted_releases_.WaitForEnd(node_id, node_id);  // They share the pages.
+  if (!open_nodes_.at(node_id).hidden_inode) {
+    CO_ASSIGN_OR_RETURN(const auto hidden_inode, co_await kernel_.CreateHiddenInode());
+    if (!hidden_inode) co_return 0;
+    if (!open_nodes_.at(node_id).hidden_inode) {
+      open_nodes_.at(node_id).hidden_inode = hidden_inode;
+      inodes_by_hidden_node_[hidden_inode->node_id()] = file->inode;
+    }
+  }
+  file->hidden_inode = open_nodes_.at(node_id).hidden_inode;
+  if ((open_files_.at(handle).open_flags & O_ACCMODE) == O_RDWR) {
+    file->mappable_handles.insert(handle);
+    if (file->may_have_shared_hidden_pages) {
+      co_await file->hidden_gate.DropOutdatedPages();
+      file->may_have_shared_hidden_pages = false;
+    }
+  }
+  if (!SupportsLargeFiles(open_files_.at(handle).open_flags)) {
+    CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetOpenFileAttributes(handle));
+    if (attributes.size() > HiddenInode::GetSmallFileLimit() && file->has_read_hidden_pages)
+      co_return MakeError(ErrorCode::kFileTooLarge, "size={} needs O_LARGEFILE", attributes.size());
+    CO_ASSIGN_OR_RETURN(Guard size_limit, co_await file->hidden_inode->LimitSize());
+    open_files_.at(handle).size_limit = std::move(size_limit);
+  }
+  open_files_.at(handle).opening_thread_id = thread_id;
+  opening_threads_[thread_id] = handle;
+  co_return file->hidden_inode->backing_id();
+}
+
+std::optional<FileHandle> PageCache::RecordHiddenOpen(uint64_t node_id, pid_t thread_id) {
+  const auto entry = opening_threads_.extract(thread_id);
+  if (!entry) return std::nullopt;
+  OpenFile& open_file = open_files_.at(entry.mapped());
+  if (open_file.file->hidden_inode->node_id() != node_id) return std::nullopt;
+  open_file.size_limit.reset();
+  open_file.is_hidden_file_open = true;
+  return entry.mapped();
+}
+
+void PageCache::RecordVisibleRelease(FileHandle handle, std::function<void()> close_file) {
+  if (open_files_.at(handle).is_hidden_file_open) {
+    pending_closes_[handle] = std::move(close_file);
+  } else {
+    close_file();
+  }
+}
+
+void PageCache::RecordHiddenRelease(FileHandle handle) {
+  open_files_.at(handle).is_hidden_file_open = false;
+  if (const auto entry = pending_closes_.extract(handle)) entry.mapped()();
 }
 
 Task<> PageCache::PrepareClose(FileHandle handle) {
-  const FilePointer file = open_files_.at(handle);
+  const FilePointer file = open_files_.at(handle).file;
   if (!file->IsCurrent() || file->mappable_handles.size() != 1 ||
       file->GetMappableHandle() != handle)
     co_return;
-  file->watched_file.Close();  // No writable mapping is left, so every change is a late store.
+  // No writable mapping is left, so every change is a late store.
+  file->hidden_inode->CloseDescriptor();
   std::ignore = co_await MergeLateStores(file->inode);
 }
 
-void PageCache::RecordClose(FileHandle handle, int open_flags) {
-  const FilePointer file = std::move(open_files_.extract(handle).mapped());
-  if (file->mappable_handles.erase(handle) != 0) processes_.RecordClose(handle);
-  if (file->has_read_pages && file->mappable_handles.empty()) {
-    if (file->IsCurrent()) watch_.RemovePages(file->inode, GetPageRange(0));
-    file->watched_file.Close();
+void PageCache::RecordClose(FileHandle handle) {
+  const OpenFile open_file = std::move(open_files_.extract(handle).mapped());
+  File& file = *open_file.file;
+  const auto opening = opening_threads_.find(open_file.opening_thread_id);
+  if (opening != opening_threads_.end() && opening->second == handle)
+    opening_threads_.erase(opening);
+  if (file.mappable_handles.erase(handle) != 0) {
+    processes_.RecordClose(handle);
+    if (file.mappable_handles.empty()) {
+      if (file.IsCurrent()) watch_.RemovePages(file.inode, GetPageRange(0));
+      file.hidden_inode->CloseDescriptor();
+      file.may_have_shared_hidden_pages = true;
+    }
   }
-  if (IsReadable(open_flags)) --file->reader_count;
+  if (IsReadable(open_file.open_flags)) --file.reader_count;
+  if (--file.open_count == 0 && file.IsCurrent()) files_.erase(file.inode);
+  if (--open_nodes_.at(file.node.id).open_count > 0) return;
+  if (const auto hidden_inode = open_nodes_.extract(file.node.id).mapped().hidden_inode)
+    inodes_by_hidden_node_.erase(hidden_inode->node_id());
 }
 
-void PageCache::RecordEviction() {
+void PageCache::RecordEviction(const Guard& guard) {
   std::vector<FilePointer> files;
   for (const auto& [inode, file] : files_) {
-    if (!file->has_read_pages) continue;
+    if (!file->has_read_hidden_pages && !file->has_read_visible_pages) continue;
     files.push_back(file->shared_from_this());
     const PageWatch::ChangedPages pages = file->watched_file.FindLateStores(GetPageRange(0));
     if (!pages.dropped.empty() || !pages.reloaded.empty()) {
@@ -326,22 +458,21 @@ void PageCache::RecordEviction() {
   for (const FilePointer& file : files) {
     if (!file->mappable_handles.empty())
       file->evicted_entry = evicted_files_.emplace(file->inode, file.get());
-    tasks_.Spawn([this, file]() -> Task<> {
-      PendingOperations::Guard release;
-      if (file->evicted_entry) release = evicted_releases_.Begin(ToInteger(file->inode));
-      co_await file->gate.ReleasePages();
+    tasks_.Spawn([this, file, guard]() -> Task<> {
+      const PendingOperations::Guard release = evicted_releases_.Begin(file->node.id);
+      TaskScope visible_drop;
+      visible_drop.Spawn(file->DropVisiblePages());
+      co_await file->hidden_gate.DropOutdatedPages();
+      co_await visible_drop.Join();
     });
   }
 }
 
-bool PageCache::MayHavePages(InodeId inode) const {
-  const FilePointer file = FindFile(inode);
-  return file && file->has_read_pages;
-}
+InodeId PageCache::GetInode(FileHandle handle) const { return open_files_.at(handle).file->inode; }
 
-bool PageCache::MayGetStores(InodeId inode) const {
+bool PageCache::MayHaveVisiblePages(InodeId inode) const {
   const FilePointer file = FindFile(inode);
-  return file && file->NeedsGrant();
+  return file && file->has_read_visible_pages;
 }
 
 Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t length) {
@@ -354,7 +485,7 @@ Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t
     const auto record_failure = [&](const Status& result) {
       if (!result) status = result;
     };
-    if (!pages.reloaded.empty()) co_await file->gate.DropOutdatedPages(pages.reloaded);
+    if (!pages.reloaded.empty()) co_await file->hidden_gate.DropOutdatedPages(pages.reloaded);
     for (const PageRange& range : pages.reloaded) record_failure(file->RecordDrop(range));
     const PageSet changed_pages = pages.dropped + pages.reloaded;
     for (const PageRange& range : changed_pages) {
@@ -367,15 +498,33 @@ Task<Status> PageCache::MergeLateStores(InodeId inode, uint64_t offset, uint64_t
   co_return status;
 }
 
-Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset, uint64_t length,
-                                             ThreadRecord& thread, Condition& truncated) {
-  const FilePointer file = open_files_.at(handle);
+Task<Result<BytesList>> PageCache::ReadVisiblePages(FileHandle handle, uint64_t offset,
+                                                    uint64_t length, PageGate::DataReader read_data,
+                                                    absl::FunctionRef<bool()> is_answered) {
+  const FilePointer file = open_files_.at(handle).file;
   const PageRange range = GetPageRange(offset, length);
+  file->visible_gate.RecordMissingPages(range);
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
-  file->has_read_pages = true;
+  file->has_read_visible_pages = true;
+  CO_RETURN_IF_ERROR(co_await MergeLateStores(file->inode, offset, length));
+  const auto read_version_and_data = [&]() -> Task<Result<BytesList>> {
+    CO_RETURN_IF_ERROR(co_await file->RecordPageVersion(handle));
+    co_return co_await read_data();
+  };
+  co_return co_await file->visible_gate.LoadPages(range, read_version_and_data, is_answered);
+}
+
+Task<Result<BytesList>> PageCache::ReadHiddenPages(FileHandle handle, uint64_t offset,
+                                                   uint64_t length, ThreadRecord& thread,
+                                                   absl::FunctionRef<bool()> is_answered) {
+  const FilePointer file = open_files_.at(handle).file;
+  const PageRange range = GetPageRange(offset, length);
+  file->hidden_inode->MarkAsUsed();
+  file->hidden_gate.RecordMissingPages(range);
+  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
+  file->has_read_hidden_pages = true;
   if (file->mappable_handles.contains(handle))
     processes_.RecordPageRead(handle, thread.thread_id());
-  if (file->NeedsWatch()) file->watched_file.StartOpen(thread.thread_id());
   std::ignore = file->RecordDrop(range);
   // Any other read is of one page, and its thread waits for it.
   const auto is_readahead = [&, read_count = ++thread.page_read_count] {
@@ -384,117 +533,124 @@ Task<Result<BytesList>> PageCache::ReadPages(FileHandle handle, uint64_t offset,
   };
   if (!is_readahead() && thread.thread_id() != 0 && watch_.ExpectsLateStore(file->inode, range))
     co_await file->ReceiveRequestsOfThread(thread.thread_id());
-  if (file->NeedsGrant())
+  if (file->NeedsGrant()) {
     CO_RETURN_IF_ERROR(co_await CheckStoresAllowed(*file, handle, thread.thread_id()));
-  const std::optional<Status> admission =
-      co_await RunUntil(file->gate.AdmitRead(range), WaitForCondition(truncated));
-  if (!admission)
-    co_return MakeError(ErrorCode::kNoSuchOffset, "offset={} has been truncated", offset);
-  CO_RETURN_IF_ERROR(*admission);
-  if (file->NeedsGrant() && client_.NeedsPageReservation(file->inode))
-    CO_RETURN_IF_ERROR(co_await client_.ReserveForPageRead(file->GetMappableHandle()));
-  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
-  while (!file->watched_file.FindLateStores(range).dropped.empty())
-    CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
-  // After a failed readahead, the kernel reads each page when it is used.
-  if (is_readahead() && watch_.ExpectsLateStore(file->inode, range)) {
-    co_return MakeError(ErrorCode::kWouldBlock, "a page near offset={} may be pinned", offset);
   }
-  watch_.RecordLoad(file->inode, range);
-  client_.RecordPageRead(file->inode, length);
-  if (!file->page_version) {
-    CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetOpenFileAttributes(handle));
-    if (!file->page_version) file->page_version = GetContentVersion(attributes);
+  const auto has_late_stores = [&] {
+    return !file->watched_file.FindLateStores(range).dropped.empty();
+  };
+  // The kernel would take a short reply for the inode's size. After a failed readahead, it reads
+  // each page when it is used.
+  const auto check_end = [&](uint64_t end_offset) -> Status {
+    if (end_offset > range.upper() - getpagesize()) return {};
+    return MakeError(ErrorCode::kNoSuchOffset, "offset={} is beyond the end", range.upper() - 1);
+  };
+  const auto read_data = [&]() -> Task<Result<BytesList>> {
+    if (file->NeedsGrant()) {
+      CO_RETURN_IF_ERROR(co_await file->hidden_inode->OpenDescriptor());
+      CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetOpenFileAttributes(handle));
+      CO_RETURN_IF_ERROR(check_end(attributes.size()));
+    }
+    if (has_late_stores()) co_return MakeError(ErrorCode::kRetry, "a merge must come first");
+    if (is_readahead() && watch_.ExpectsLateStore(file->inode, range))
+      co_return MakeError(ErrorCode::kWouldBlock, "a page near offset={} may be pinned", offset);
+    watch_.RecordLoad(file->inode, range);
+    client_.RecordPageRead(file->inode, length);
+    CO_RETURN_IF_ERROR(co_await file->RecordPageVersion(handle));
+    CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(handle, offset, length));
+    const size_t size = GetTotalSize(data);
+    CO_RETURN_IF_ERROR(check_end(offset + size));
+    if (size < length) data.push_back(Bytes::FromString(std::string(length - size, '\0')));
+    co_return data;
+  };
+  while (true) {
+    while (has_late_stores()) CO_RETURN_IF_ERROR(co_await file->MergeDroppedPages(range));
+    Result<BytesList> data = co_await file->hidden_gate.LoadPages(range, read_data, is_answered);
+    if (!HasErrorCode(data, ErrorCode::kRetry)) co_return data;
+    if (!is_answered()) file->hidden_gate.RecordMissingPages(range);
   }
-  CO_RETURN_IF_ERROR(co_await kernel_sizes_.PreparePageRead(file->node, handle, offset, length));
-  co_return co_await client_.Read(handle, offset, length);
 }
 
 // Another process can store to a page that this admits. On a full pool, that uses the reserve.
 Task<Status> PageCache::CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id) {
-  if (!file.mappable_handles.contains(handle)) co_return {};
-  Status status = co_await file.watched_file.CheckOpen();
   const ClusterMap& map = client_.map_follower().map();
-  if (map.pool(PoolId::kData).is_full() || map.pool(PoolId::kFeed).is_full())
-    status = MakeError(ErrorCode::kNoSpace, "the pool is too full to map inode={}", file.inode);
-  if (status || !co_await dropper_.MayHaveWritableMapping(thread_id, file.inode)) co_return {};
-  co_return status;
+  if (!file.mappable_handles.contains(handle) ||
+      (!map.pool(PoolId::kData).is_full() && !map.pool(PoolId::kFeed).is_full()) ||
+      !co_await scanner_.MayHaveWritableMapping(thread_id, file.inode)) {
+    co_return {};
+  }
+  co_return MakeError(ErrorCode::kNoSpace, "the pool is too full to map inode={}", file.inode);
 }
 
-void PageCache::RecordSizeReply(InodeId inode, uint64_t size, pid_t thread_id) {
-  if (const FilePointer file = FindFile(inode))
-    file->tail_restorer.RecordSizeReply(thread_id, size);
-}
-
-void PageCache::PreparePagesReply(InodeId inode, uint64_t offset, uint64_t length,
-                                  const BytesList& data) {
-  const FilePointer file = FindFile(inode);
-  if (file && file->NeedsGrant()) file->tail_restorer.RecordLoad(offset, length, data);
-}
-
-void PageCache::RecordLoadedPages(InodeId inode, uint64_t offset, const BytesList& data) {
-  const FilePointer file = FindFile(inode);
-  if (!file || !file->NeedsWatch()) return;
+void PageCache::RecordLoadedPages(FileHandle handle, uint64_t offset, const BytesList& data) {
+  const FilePointer file = open_files_.at(handle).file;
+  if (!file->NeedsGrant()) return;
   tasks_.Spawn([file, offset, content = Concatenate(data)] {
     return file->WatchPages(offset, content, /*is_writeback=*/false);
   });
 }
 
-void PageCache::RecordMissingPages(KernelNode node, uint64_t offset, uint64_t length) {
-  const FilePointer file = FindFile(node.inode());
-  if (!file || file->node.id != node.id) return;
+void PageCache::RecordMissingPages(uint64_t hidden_node_id, uint64_t offset, uint64_t length) {
+  const auto entry = inodes_by_hidden_node_.find(hidden_node_id);
+  const FilePointer file =
+      entry == inodes_by_hidden_node_.end() ? nullptr : FindFile(entry->second);
+  if (!file || !file->hidden_inode || file->hidden_inode->node_id() != hidden_node_id) return;
   std::ignore = file->RecordDrop(GetPageRange(offset, length));
-  file->watched_file.DiscardEmptyPages(GetPageRange(offset, length));
+  // The kernel would load the empty pages of a failed readahead one at a time.
+  file->hidden_inode->StartDiscardOfUnusedPages(GetPageRange(offset, length));
 }
 
-PageCache::Guard PageCache::BeginWriteback(FileHandle handle, uint64_t offset, uint64_t length) {
-  const FilePointer file = open_files_.at(handle);
-  const PageRange range = GetPageRange(offset, length);
-  file->gate.BeginWriteback(range);
-  PendingOperations::Guard writeback = file->writebacks.Begin(++file->writeback_count);
-  return {nullptr, [file, range, writeback = std::move(writeback)](void*) mutable {
-            writeback.reset();
-            file->gate.EndWriteback(range);
-          }};
-}
-
-Task<> PageCache::WriteBackFrom(FileHandle handle, uint64_t offset) {
-  const FilePointer file = open_files_.at(handle);
-  std::ignore = co_await MergeLateStores(file->inode, offset);
-  if (!file->mappable_handles.empty()) co_await file->EvictFrom(offset);
-}
-
-Task<> PageCache::WriteBackStores(InodeId inode) {
-  const FilePointer file = FindFile(inode);
-  if (!file || !file->has_read_pages || !file->NeedsGrant()) co_return;
-  std::ignore = co_await MergeLateStores(inode);
-  // The first pass skips a dirty page whose earlier writeback is in progress.
-  for (int pass_index = 0; pass_index < 2; ++pass_index) {
-    co_await file->watched_file.StartWriteback(PageSet(GetPageRange(0)));
-    co_await file->writebacks.WaitForEnd(0, file->writeback_count);
+Task<> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data,
+                            absl::FunctionRef<void(const Status&)> reply) {
+  const FilePointer file = open_files_.at(handle).file;
+  const PageRange range = GetPageRange(offset, data.size());
+  file->hidden_gate.BeginWriteback(range);
+  Status status = file->CheckNotEvicted();
+  if (status) {
+    TaskScope watch_task;
+    watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
+    status = co_await client_.WriteBackPages(handle, offset, data);
+    co_await watch_task.Join();
   }
+  if (status) {
+    file->has_failed_writeback = false;
+  } else {
+    status = co_await file->SignalFailedWriteback(offset, status);
+  }
+  reply(status);
+  file->hidden_gate.EndWriteback(range);
 }
 
-Task<> PageCache::PrepareUnlock(InodeId inode) {
-  co_await WriteBackStores(inode);
-  // On a congested mount, the kernel has skipped those writebacks or still queues them.
+Task<Status> PageCache::SyncHiddenFile(FileHandle handle) {
+  const FilePointer file = open_files_.at(handle).file;
+  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
+  ++file->sync_count;
+  const absl::Cleanup end_sync = [&] { --file->sync_count; };
+  file->sync_started.NotifyAll();
+  co_return co_await MergeLateStores(file->inode);
+}
+
+Task<Status> PageCache::WriteBackStores(InodeId inode, uint64_t offset, uint64_t length) {
   const FilePointer file = FindFile(inode);
-  if (file && file->NeedsGrant()) co_await file->watched_file.FinishWriteback();
+  if (!file || !file->NeedsGrant()) co_return {};
+  const PageRange range = GetPageRange(offset, length);
+  if (file->hidden_gate.MayHavePage(range)) co_await file->hidden_inode->WriteBackStores(range);
+  co_return co_await MergeLateStores(inode, offset, length);
 }
 
-Task<Status> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data) {
-  const FilePointer file = open_files_.at(handle);
-  if (!file->IsCurrent())
-    co_return co_await file->SignalFailedWriteback(offset, file->CheckNotEvicted());
-  if (file->NeedsWatch()) file->watched_file.StartOpen(/*thread_id=*/0);
-  Bytes restored_data = file->tail_restorer.RestoreTails(offset, data);
-  TaskScope watch_task;
-  watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
-  const Status status = co_await client_.WriteBackPages(handle, offset, std::move(restored_data));
-  co_await watch_task.Join();
-  if (!status) co_return co_await file->SignalFailedWriteback(offset, status);
-  file->has_failed_writeback = false;
-  co_return {};
+Task<Status> PageCache::SyncFile(FileHandle handle) {
+  const FilePointer file = open_files_.at(handle).file;
+  if (file->mappable_handles.empty()) co_return {};
+  if (file->IsCurrent()) {
+    std::ignore = co_await WriteBackStores(file->inode);
+  } else {
+    co_await evicted_releases_.WaitForEnd(file->node.id, file->node.id);
+  }
+  const auto entry = open_files_.find(handle);
+  const bool is_reported =
+      entry == open_files_.end() || std::exchange(entry->second.reported_failure_count,
+                                                  file->failure_count) == file->failure_count;
+  co_return is_reported ? Status() : file->last_failure;
 }
 
 Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_t offset,
@@ -503,81 +659,64 @@ Task<Result<PageCache::Guard>> PageCache::BeginChange(FileHandle handle, uint64_
   if (entry == open_files_.end()) {  // The caller was killed.
     co_return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
   }
-  const FilePointer file = entry->second;
-  CO_RETURN_IF_ERROR(file->CheckNotEvicted());
-  PageSet pages(GetPageRange(0));
-  if (file->has_read_pages) {
+  CO_RETURN_IF_ERROR(entry->second.file->CheckNotEvicted());
+  co_return co_await BeginChange(entry->second.file, offset, length);
+}
+
+Task<Result<PageCache::Guard>> PageCache::BeginChange(FilePointer file, uint64_t offset,
+                                                      uint64_t length) {
+  if (has_watched_pages())
     CO_RETURN_IF_ERROR(co_await MergeLateStores(file->inode, offset, length));
+  struct Change {
+    FilePointer file;
+    PageGate::Change hidden_change;
+    PageGate::Change visible_change;
+  };
+  const auto change = std::make_shared<Change>(file);
+  change->hidden_change = co_await file->hidden_gate.BeginChange();
+  change->visible_change = co_await file->visible_gate.BeginChange();
+  if (file->HasPages()) {
     CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(file->inode));
-    pages = PageSet(GetPageRange(offset, length)) + GetPageRange(attributes.size());
+    const PageSet pages = PageSet(GetPageRange(offset, length)) + GetPageRange(attributes.size());
+    co_await file->hidden_gate.EvictPages(pages);
+    co_await file->visible_gate.EvictPages(pages);
   }
-  co_await file->gate.BeginChange(std::move(pages));
-  co_return Guard(nullptr, [file](void*) { file->gate.EndChange(); });
+  co_return change;
+}
+
+Task<Result<PageCache::Guard>> PageCache::BeginTruncation(InodeId inode, uint64_t size) {
+  Guard change;
+  // The file can be closed and opened again meanwhile.
+  for (FilePointer file; FindFile(inode) && FindFile(inode) != file;) {
+    file = FindFile(inode);
+    CO_ASSIGN_OR_RETURN(change, co_await BeginChange(file, size, INT64_MAX));
+  }
+  co_return std::make_shared<std::pair<Guard, PendingOperations::Guard>>(
+      std::move(change), truncations_.Begin(ToInteger(inode)));
 }
 
 Task<> PageCache::DropOutdatedPages(InodeId inode) {
-  const FilePointer file = FindFile(inode);
-  if (!file || !file->has_read_pages || client_.HasPageGrant(inode)) co_return;
-  if (file->gate.has_pages() || !file->NeedsGrant())
-    co_await StartRelease(inode, /*ends_grant=*/false);
+  return StartEviction(inode, &File::DropSharedPages);
 }
 
-Task<PageCache::Guard> PageCache::RetainGrantForHole(InodeId inode, FileHandle handle,
-                                                     uint64_t offset, uint64_t length) {
-  const bool has_partial_page = (offset | length) % getpagesize() != 0;
-  return RetainGrant(FindFile(inode), has_partial_page ? handle : FileHandle{},
-                     /*is_truncation=*/false);
-}
-
-Task<PageCache::Guard> PageCache::RetainGrantForTruncation(InodeId inode, uint64_t size) {
-  const FilePointer file = FindFile(inode);
-  const bool needs_grant = file && kernel_sizes_.MayExceedSize(file->node, size) &&
-                           (file->has_read_pages || size % getpagesize() != 0);
-  return RetainGrant(file, needs_grant ? file->GetMappableHandle() : FileHandle{},
-                     /*is_truncation=*/true);
-}
-
-Task<PageCache::Guard> PageCache::RetainGrant(FilePointer file, FileHandle handle,
-                                              bool is_truncation) {
-  if (!file) co_return nullptr;
-  std::function<Task<Status>()> acquire_grant;
-  if (handle != FileHandle{})
-    acquire_grant = [=, this] {
-      return client_.AcquirePageGrant(handle, PageGrantPurpose::kZeroing);
-    };
-  // A truncation defers the writebacks for which a release waits.
-  const bool should_await_release = acquire_grant && !is_truncation;
-  PendingOperations::Guard retention =
-      co_await file->gate.RetainGrant(std::move(acquire_grant), should_await_release);
-  if (!retention) co_return nullptr;
-  co_return Guard(file.get(), [this, file, retention = std::move(retention)](void*) mutable {
-    retention.reset();
-    // The grant reserves quota for stores, which need a loaded page of a file with O_RDWR.
-    if (!file->has_read_pages || !file->NeedsGrant()) client_.StartPageGrantRelease(file->inode);
-  });
-}
-
-Task<bool> PageCache::MayHaveStoresAfterEnd(InodeId inode) {
-  const FilePointer file = FindFile(inode);
-  if (!file || !client_.HasPageGrant(inode)) co_return false;
-  const auto attributes = co_await client_.GetAttributes(inode);
-  co_return !attributes || (attributes->size() % getpagesize() != 0 &&
-                            file->gate.MayHavePage(GetPageRange(attributes->size(), 1)));
+Task<> PageCache::DropVisiblePages(InodeId inode) {
+  return StartEviction(inode, &File::DropVisiblePages);
 }
 
 Task<Status> PageCache::PrepareReadReply(InodeId inode) {
   const FilePointer file = FindFile(inode);
-  if (file && file->NeedsGrant()) {
-    co_await zeroings_.WaitForEnd(ToInteger(inode), ToInteger(inode));
-    co_await kernel_sizes_.WaitForChangingThread(file->node);
+  if (!file) co_return {};
+  if (!file->HasSharedPages()) {
+    if (!file->HasPages()) file->page_version.reset();
+    co_return {};
   }
-  if (!file || !file->has_read_pages || file->NeedsGrant()) co_return {};
   CO_ASSIGN_OR_RETURN(const auto attributes, co_await client_.GetAttributes(inode));
   co_await file->EvictOtherVersions(GetContentVersion(attributes));
   co_return {};
 }
 
 Task<> PageCache::Stop() {
+  if (is_stopped_) co_return;
   const TimePoint deadline = runtime_.GetDeadline(kStopTimeout);
   TaskScope writebacks;
   for (const auto& [inode, file] : files_) {
@@ -586,7 +725,8 @@ Task<> PageCache::Stop() {
   co_await RunUntil(writebacks.Join(), runtime_.Sleep(kStopTimeout));
   is_stopped_ = true;
   for (const auto& [inode, file] : files_) {
-    if (!file->mappable_handles.empty()) writebacks.Spawn(StartRelease(inode));
+    if (!file->mappable_handles.empty())
+      writebacks.Spawn(StartEviction(inode, &File::ReleaseHiddenPages));
   }
   co_await RunUntil(writebacks.Join(), runtime_.Sleep(deadline - runtime_.GetTime()));
 }
@@ -623,15 +763,18 @@ Task<> PageCache::ScanForActiveReads() {
   is_scanning_ = true;
   const uint64_t last_record_number = watch_.last_record_number();
   watch_.RecordScan(last_record_number,
-                    co_await dropper_.ScanForActiveReads(processes_.GetProcessIds()));
+                    co_await scanner_.ScanForActiveReads(processes_.GetProcessIds()));
   is_scanning_ = false;
   scan_ended_.NotifyAll();
 }
 
-Task<> PageCache::WaitForWatchCapacity() {
-  if (!watch_.IsOverloaded()) co_return;
-  StartTrim();
-  if (is_scanning_) co_await scan_ended_.Wait();
+Task<Semaphore::Permit> PageCache::AcquireWritebackPermit() {
+  Semaphore::Permit permit = co_await writeback_permits_.Acquire();
+  if (watch_.IsOverloaded()) {
+    StartTrim();
+    if (is_scanning_) co_await scan_ended_.Wait();
+  }
+  co_return permit;
 }
 
 PageCache::FilePointer PageCache::FindFile(InodeId inode) const {
@@ -639,16 +782,13 @@ PageCache::FilePointer PageCache::FindFile(InodeId inode) const {
   return entry == files_.end() ? nullptr : entry->second->shared_from_this();
 }
 
-Task<> PageCache::StartRelease(InodeId inode, bool ends_grant) {
-  const auto released = std::make_shared<Event>();
-  tasks_.Spawn([file = FindFile(inode), released, ends_grant]() -> Task<> {
-    const absl::Cleanup notify_client = [&] { released->Set(); };  // Also at the unmount.
-    if (!file) co_return;
-    co_await (ends_grant ? file->gate.ReleasePages() : file->gate.DropOutdatedPages());
-    // Otherwise a pending reply could zero another client's write in a reloaded page.
-    co_await file->cache.kernel_sizes_.WaitForChangingThread(file->node);
+Task<> PageCache::StartEviction(InodeId inode, Task<> (File::*evict)()) {
+  const auto evicted = std::make_shared<Event>();
+  tasks_.Spawn([file = FindFile(inode), evicted, evict]() -> Task<> {
+    const absl::Cleanup notify_client = [&] { evicted->Set(); };  // Also at the unmount.
+    if (file) co_await (*file.*evict)();
   });
-  return WaitForEvent(released);
+  return WaitForEvent(evicted);
 }
 
 }  // namespace epochfs::fuse

@@ -5,18 +5,17 @@
 
 #include <algorithm>
 
+#include "runtime/task_scope.h"
+
 namespace epochfs::fuse {
 namespace {
 
-// The delay doubles at each stall, so that a thread that faults continuously cannot prolong an
-// eviction without bound.
-constexpr Duration kMinStallDelay = 500us;
+// A drop that takes longer than this delay, which doubles, may be blocked on a read.
+constexpr Duration kMinStallDelay = 2ms;
 constexpr Duration kMaxStallDelay = 100ms;
 constexpr Duration kMaxReleaseDelay = 200ms;
-// If a call that defers writebacks gets no CPU time for so long, they fail after the release.
-constexpr Duration kInodeLockTimeout = 500ms;
-// Continuous truncations would otherwise prolong a release until the client's eviction.
-constexpr int kMaxReleasePassCount = 2;
+// Continuous changes would otherwise starve a slow read.
+constexpr int kMaxReadRepetitionCount = 3;
 
 }  // namespace
 
@@ -26,14 +25,43 @@ PageRange GetPageRange(uint64_t offset, uint64_t length) {
   return {offset & ~page_mask, (end_offset + page_mask) & ~page_mask};
 }
 
-Task<Status> PageGate::AdmitRead(PageRange range) {
-  cached_pages_ -= range;  // The kernel reads only pages that it lacks.
-  return AdmitAccess(range);
+void PageGate::ChangeEnder::operator()(PageGate* gate) const {
+  --gate->change_count_;
+  gate->changed_.NotifyAll();
+}
+
+auto PageGate::HoldReads() {
+  ++eviction_count_;
+  return absl::Cleanup([this] {
+    --eviction_count_;
+    changed_.NotifyAll();
+  });
+}
+
+bool PageGate::MayHavePage(PageRange range) const {
+  return boost::icl::intersects(cached_pages_, range) || HasWriteback(PageSet(range));
+}
+
+Task<Result<BytesList>> PageGate::LoadPages(PageRange range, DataReader read_data,
+                                            absl::FunctionRef<bool()> is_answered) {
+  for (int repetition_count = 0;; ++repetition_count) {
+    CO_RETURN_IF_ERROR(co_await WaitForAdmission(range));
+    if (is_answered()) co_return MakeError(ErrorCode::kInterrupted, "the caller was killed");
+    cached_pages_ += range;
+    const auto read = admitted_reads_.insert(
+        admitted_reads_.end(), {.range = range,
+                                .is_answered = is_answered,
+                                .is_repeatable = repetition_count < kMaxReadRepetitionCount});
+    const absl::Cleanup remove_read = [&] { admitted_reads_.erase(read); };
+    last_read_time_ = runtime_.GetTime();
+    Result<BytesList> data = co_await read_data();
+    if (!data || !read->is_outdated) co_return data;
+  }
 }
 
 Task<Status> PageGate::BeginMerge(PageRange range) {
   while (true) {
-    CO_RETURN_IF_ERROR(co_await AdmitAccess(range));
+    CO_RETURN_IF_ERROR(co_await WaitForAdmission(range));
     if (!HasWriteback(PageSet(range))) break;
     while (HasWriteback(PageSet(range))) co_await changed_.Wait();
   }
@@ -46,36 +74,27 @@ bool PageGate::HasWriteback(const PageSet& pages) const {
       writebacks_, [&](const PageRange& range) { return boost::icl::intersects(pages, range); });
 }
 
-Task<Status> PageGate::AdmitAccess(PageRange range) {
-  const uint64_t initial_stall_count = stall_count_;
+Task<Status> PageGate::WaitForAdmission(PageRange range) {
   ++waiting_read_count_;
   const absl::Cleanup end_wait = [this] {
     --waiting_read_count_;
     changed_.NotifyAll();
   };
   while (true) {
-    if (release_count_ == 0 && backend_.IsGrantMissing()) {
-      // The new grant may wait for the release of the old one, and that for this read.
-      const auto status = co_await RunUntil(backend_.AcquireGrant(), WaitForRelease());
-      CO_RETURN_IF_ERROR(status.value_or(Status()));
-      continue;
-    }
-    const bool may_block_eviction =
-        stall_count_ != initial_stall_count &&
-        (postponed_release_count_ > 0 || boost::icl::intersects(evicted_pages_, range));
-    if (change_count_ + release_count_ + drop_count_ == 0 ||
-        (may_block_eviction && running_change_count_ == 0)) {
-      cached_pages_ += range;
-      last_read_time_ = runtime_.GetTime();
+    if (eviction_count_ == 0 && !backend_.MayLoad(range)) {
+      CO_RETURN_IF_ERROR(co_await backend_.PrepareLoad(range));
+    } else if (change_count_ + eviction_count_ > 0) {
+      co_await changed_.Wait();
+    } else {
       co_return {};
     }
-    co_await changed_.Wait();
   }
 }
 
 void PageGate::BeginWriteback(PageRange range) {
   writebacks_.push_back(range);
-  has_new_writeback_ |= boost::icl::intersects(evicted_pages_, range);
+  for (WritebackWait& wait : writeback_waits_)
+    wait.has_new_writeback |= boost::icl::intersects(wait.pages, range);
 }
 
 void PageGate::EndWriteback(PageRange range) {
@@ -83,124 +102,81 @@ void PageGate::EndWriteback(PageRange range) {
   changed_.NotifyAll();
 }
 
-Task<> PageGate::BeginChange(PageSet pages) {
+Task<PageGate::Change> PageGate::BeginChange() {
   // Overlapping changes would otherwise starve the reads.
   while (waiting_read_count_ > 0 && change_count_ > 0) co_await changed_.Wait();
   ++change_count_;
-  changed_.NotifyAll();
-  const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
-  if (has_pages()) co_await EvictPages(pages);
-  ++running_change_count_;
+  co_return Change(this);
 }
 
-void PageGate::EndChange() {
-  --change_count_;
-  --running_change_count_;
-  changed_.NotifyAll();
-}
-
-Task<> PageGate::ReleasePages() {
-  ++release_count_;
-  changed_.NotifyAll();
-  for (int pass_index = 0; pass_index < kMaxReleasePassCount; ++pass_index) {
-    const uint64_t retention_count = retention_count_;
-    Duration stall_delay = kMinStallDelay;
-    ++postponed_release_count_;  // The zeroing can block on any page whose read is held.
-    co_await RunUntil(WaitForRetentions(), AdmitBlockingReads(stall_delay));
-    --postponed_release_count_;
-    co_await DropOutdatedPages();
-    if (retention_count_ == retention_count) break;
-  }
-  --release_count_;
-  changed_.NotifyAll();
-}
-
-Task<PendingOperations::Guard> PageGate::RetainGrant(std::function<Task<Status>()> acquire_grant,
-                                                     bool should_await_release) {
-  if (should_await_release) co_await WaitForReleaseEnd();
-  while (release_count_ == 0 && !backend_.HasGrant()) {
-    if (!acquire_grant) co_return nullptr;
-    // During a truncation, the release of the old grant would wait for the caller's reply.
-    const auto status = co_await RunUntil(acquire_grant(), WaitForRelease());
-    if (status && !*status) co_return nullptr;
-    if (should_await_release) co_await WaitForReleaseEnd();
-  }
-  co_return retentions_.Begin(++retention_count_);
-}
-
-Task<> PageGate::WaitForRetentions() {
-  co_await retentions_.WaitForEnd(0, retention_count_);
-  co_await backend_.WaitForZeroedPages();
+Task<> PageGate::ReleasePages(PageSet pages) {
+  return EvictAfterDelay(std::move(pages), /*may_repeat_reads=*/false);
 }
 
 Task<> PageGate::DropOutdatedPages(PageSet pages) {
-  ++drop_count_;
-  changed_.NotifyAll();
+  return EvictAfterDelay(std::move(pages), /*may_repeat_reads=*/true);
+}
+
+Task<> PageGate::EvictAfterDelay(PageSet pages, bool may_repeat_reads) {
+  if (!has_pages()) co_return;
+  const auto hold = HoldReads();
   // On an overloaded machine, a thread would otherwise lose each page before it runs again.
   const Duration delay = last_read_time_ + release_delay_ - runtime_.GetTime();
   if (delay > 0s) co_await runtime_.Sleep(delay);
-  const Semaphore::Permit permit = co_await eviction_mutex_.Acquire();
   const TimePoint start_time = runtime_.GetTime();
-  co_await EvictPages(pages);
+  co_await Evict(std::move(pages), may_repeat_reads);
   release_delay_ = std::min<Duration>(2 * (runtime_.GetTime() - start_time), kMaxReleaseDelay);
-  --drop_count_;
-  changed_.NotifyAll();
 }
 
-Task<> PageGate::EvictPages(const PageSet& pages) {
-  Duration stall_delay = kMinStallDelay;
-  while (true) {
-    evicted_pages_.clear();
-    boost::icl::add_intersection(evicted_pages_, cached_pages_, pages);
-    if (evicted_pages_.empty()) co_return;
-    cached_pages_ -= evicted_pages_;
-    co_await RunUntil(backend_.DropPages(evicted_pages_), AdmitBlockingReads(stall_delay));
-    // Linux 6.12 defers writebacks in parts of fsync, close and other calls, under the inode lock.
-    if (!HasBlockedLockHolder()) {
-      co_await WaitForWritebacks();  // The holder waits for these, however long they take.
-      co_await RunUntil(backend_.WaitForInodeLock(), WaitForBlockedLockHolder());
+// No read is admitted meanwhile, so evictions can overlap.
+Task<> PageGate::Evict(PageSet pages, bool may_repeat_reads) {
+  const auto hold = HoldReads();
+  if (boost::icl::intersects(cached_pages_, pages)) {
+    co_await DropAroundReads(pages, may_repeat_reads);
+    co_await WaitForWritebacks(pages);
+    co_await backend_.WaitForDeferredWritebacks();
+    co_await WaitForWritebacks(pages);
+    cached_pages_ -= pages;
+  }
+  while (HasWriteback(pages)) co_await changed_.Wait();
+}
+
+Task<> PageGate::DropAroundReads(const PageSet& pages, bool may_repeat_reads) {
+  PageSet dropped_pages = cached_pages_ & pages;
+  Event dropped;
+  const auto drop_pages = [&]() -> Task<> {
+    co_await backend_.DropPages(dropped_pages);
+    dropped.Set();
+  };
+  TaskScope drop;
+  drop.Spawn(drop_pages());
+  for (Duration delay = kMinStallDelay; !co_await RunUntil(dropped.Wait(), runtime_.Sleep(delay));
+       delay = std::min(2 * delay, kMaxStallDelay)) {
+    for (AdmittedRead& read : admitted_reads_) {
+      if (!may_repeat_reads || !read.is_repeatable || read.is_answered() ||
+          !boost::icl::intersects(pages, read.range)) {
+        continue;
+      }
+      read.is_outdated = true;
+      cached_pages_ -= read.range;
     }
-    co_await WaitForWritebacks();
+    if (boost::icl::contains(cached_pages_, dropped_pages)) continue;
+    dropped_pages &= cached_pages_;
+    drop.Cancel();
+    drop.Spawn(drop_pages());
   }
-}
-
-Task<> PageGate::AdmitBlockingReads(Duration& delay) {
-  while (true) {
-    co_await runtime_.Sleep(delay);
-    delay = std::min(2 * delay, kMaxStallDelay);
-    ++stall_count_;
-    changed_.NotifyAll();
-  }
-}
-
-// A holder that waits for this gate defers nothing. One that waits for a held page sends no
-// request.
-Task<> PageGate::WaitForBlockedLockHolder() {
-  const TimePoint deadline = runtime_.GetDeadline(kInodeLockTimeout);
-  while (!HasBlockedLockHolder() && runtime_.GetTime() < deadline)
-    co_await runtime_.WaitUntil(changed_, deadline);
 }
 
 // Linux 6.12 writes back a copy of a page, and drops the page without waiting for that request. It
 // queues a second writeback of the same page only at the reply to the first.
-Task<> PageGate::WaitForWritebacks() {
-  has_new_writeback_ = true;
-  while (has_new_writeback_) {
-    while (HasWriteback(evicted_pages_)) co_await changed_.Wait();
-    has_new_writeback_ = false;
+Task<> PageGate::WaitForWritebacks(const PageSet& pages) {
+  const auto wait = writeback_waits_.insert(writeback_waits_.end(), {.pages = pages});
+  const absl::Cleanup remove_wait = [&] { writeback_waits_.erase(wait); };
+  do {
+    while (HasWriteback(pages)) co_await changed_.Wait();
+    wait->has_new_writeback = false;
     co_await backend_.ReceiveQueuedRequests();
-  }
-}
-
-Task<> PageGate::WaitForRelease() {
-  while (release_count_ == 0) co_await changed_.Wait();
-}
-
-Task<> PageGate::WaitForReleaseEnd() {
-  ++waiting_retention_count_;
-  const absl::Cleanup end_wait = [this] { --waiting_retention_count_; };
-  changed_.NotifyAll();
-  while (release_count_ > 0) co_await changed_.Wait();
+  } while (wait->has_new_writeback);
 }
 
 }  // namespace epochfs::fuse

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/icl/interval_set.hpp>
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <memory>
 
+#include "base/bytes.h"
 #include "base/result.h"
-#include "runtime/pending_operations.h"
 #include "runtime/runtime.h"
+#include "runtime/sync.h"
 
 namespace epochfs::fuse {
 
@@ -18,96 +22,97 @@ using PageSet = boost::icl::interval_set<uint64_t, std::less, PageRange>;
 // Returns the pages that contain a byte range. The default `length` extends to any end of a file.
 PageRange GetPageRange(uint64_t offset, uint64_t length = INT64_MAX);
 
-// Decides when the kernel may have the pages of one file. It does no I/O itself.
+// Decides when the kernel may have the pages of one inode. It does no I/O itself.
 //
 // The kernel writes a page back as a whole, so a page must not be cached while its content changes
-// in any other way: by a call on this mount (a change), or by another client (after a release).
-// Both first evict the pages, and hold all page reads until they end.
+// in any other way: by a call on this mount (a change), or by another client. Both first evict the
+// pages, and hold all page reads until they end.
 //
-// An eviction blocks on a page whose read is held. So it names only the pages that were delivered,
-// and if it still stalls, it admits the reads of those pages and then evicts them again.
+// A drop blocks on a page whose read is held. The kernel reads only pages that it lacks, so an
+// eviction that stalls starts another drop without those pages. It never waits for a held read.
 class PageGate {
  public:
   class Backend {
    public:
     virtual ~Backend() = default;
-    // Returns whether a new page could be changed by a store, but no page grant would cover it.
-    virtual bool IsGrantMissing() const = 0;
-    virtual bool HasGrant() const = 0;
-    // May be cancelled.
-    virtual Task<Status> AcquireGrant() = 0;
+    // Returns whether the kernel may get `range` now. PrepareLoad makes that true, or fails.
+    virtual bool MayLoad(PageRange range) const = 0;
+    virtual Task<Status> PrepareLoad(PageRange range) = 0;
     // Waits until the kernel has dropped `pages`, after queueing a writeback for each dirty one.
+    // May be cancelled.
     virtual Task<> DropPages(PageSet pages) = 0;
-    // Waits until the kernel's inode lock has been free. May be cancelled.
-    virtual Task<> WaitForInodeLock() = 0;
-    // Waits until the last truncation or hole punch has applied its reply to the pages.
-    virtual Task<> WaitForZeroedPages() = 0;
+    // Waits until the kernel has queued the writebacks that it has deferred.
+    virtual Task<> WaitForDeferredWritebacks() { co_return; }
     // Waits until the handler of each writeback that the kernel has queued has started.
-    virtual Task<> ReceiveQueuedRequests() = 0;
+    virtual Task<> ReceiveQueuedRequests() { co_return; }
   };
+  struct ChangeEnder {
+    void operator()(PageGate* gate) const;
+  };
+  // No read is admitted until it is destroyed.
+  using Change = std::unique_ptr<PageGate, ChangeEnder>;
+  using DataReader = absl::FunctionRef<Task<Result<BytesList>>()>;
 
   PageGate(Runtime& runtime, Backend& backend) : runtime_(runtime), backend_(backend) {}
 
-  bool has_pages() const { return !cached_pages_.empty(); }
-  bool MayHavePage(PageRange range) const {
-    return boost::icl::intersects(cached_pages_, range) ||
-           boost::icl::intersects(evicted_pages_, range);
-  }
+  // These two include the admitted reads and the writebacks in progress.
+  bool has_pages() const { return !cached_pages_.empty() || !writebacks_.empty(); }
+  bool MayHavePage(PageRange range) const;
 
-  // Call at the arrival of a read into the page cache. The data must be read after this.
-  Task<Status> AdmitRead(PageRange range);
-  // Starts a writeback by the mount itself, which reads the data first. Until EndWriteback, the
-  // grant lasts, and no change or other merge of `range` runs.
+  // Call at the arrival of a read into the page cache.
+  void RecordMissingPages(PageRange range) { cached_pages_ -= range; }
+  // Calls `read_data` once the read is admitted, and again if its result is outdated. The reply
+  // must follow without a suspension. `is_answered` is true once a killed caller has its reply.
+  Task<Result<BytesList>> LoadPages(PageRange range, DataReader read_data,
+                                    absl::FunctionRef<bool()> is_answered);
+  // Starts a writeback by the mount itself, which reads the data first. Until EndWriteback, no
+  // eviction of `range` ends, and no other merge of it starts. An admitted read must not call it.
   Task<Status> BeginMerge(PageRange range);
   // Enclose a writeback, from its arrival to its reply.
   void BeginWriteback(PageRange range);
   void EndWriteback(PageRange range);
-  // Between these, the kernel has none of `pages`. Changes may overlap each other.
-  // If pages may be dirty, the caller must be a request that holds the inode lock.
-  Task<> BeginChange(PageSet pages);
-  void EndChange();
-  // Evicts all pages. The grant that is ending must last until then, but already count as missing.
-  Task<> ReleasePages();
-  // Keeps a grant, even one that is ending, until the result is destroyed and the kernel has zeroed
-  // its pages. Without a grant, calls `acquire_grant`, and returns null if that is null or fails.
-  // The last pass of a release ignores the result. `should_await_release` avoids that by acquiring
-  // the next grant. Its caller must hold the inode lock, and must not defer writebacks.
-  Task<PendingOperations::Guard> RetainGrant(std::function<Task<Status>()> acquire_grant,
-                                             bool should_await_release);
-  // Evicts `pages` for another reason than the end of a grant, so reads still need one.
+
+  // Changes may overlap each other. Call EvictPages next.
+  Task<Change> BeginChange();
+  // When these return, the kernel has none of `pages`, and their stores have been written. The
+  // first waits for the admitted reads. So does the second, which first lets threads use the pages
+  // that they have just loaded. The third also has slow reads repeated instead of waiting for them.
+  Task<> EvictPages(PageSet pages) { return Evict(std::move(pages), /*may_repeat_reads=*/false); }
+  Task<> ReleasePages(PageSet pages = PageSet(GetPageRange(0)));
   Task<> DropOutdatedPages(PageSet pages = PageSet(GetPageRange(0)));
 
  private:
-  Task<Status> AdmitAccess(PageRange range);
-  bool HasBlockedLockHolder() const { return change_count_ + waiting_retention_count_ > 0; }
+  struct AdmittedRead {
+    PageRange range;
+    absl::FunctionRef<bool()> is_answered;  // It then locks no page.
+    bool is_repeatable = false;
+    bool is_outdated = false;
+  };
+  struct WritebackWait {
+    PageSet pages;
+    bool has_new_writeback = false;
+  };
+
+  // Returns without a suspension after its last check.
+  Task<Status> WaitForAdmission(PageRange range);
   bool HasWriteback(const PageSet& pages) const;
-  Task<> EvictPages(const PageSet& pages);
-  Task<> AdmitBlockingReads(Duration& delay);
-  Task<> WaitForBlockedLockHolder();
-  Task<> WaitForWritebacks();
-  Task<> WaitForRelease();
-  Task<> WaitForReleaseEnd();
-  Task<> WaitForRetentions();
+  Task<> EvictAfterDelay(PageSet pages, bool may_repeat_reads);
+  Task<> Evict(PageSet pages, bool may_repeat_reads);
+  Task<> DropAroundReads(const PageSet& pages, bool may_repeat_reads);
+  Task<> WaitForWritebacks(const PageSet& pages);
+  auto HoldReads();
 
   Runtime& runtime_;
   Backend& backend_;
-  PageSet cached_pages_;   // With evicted_pages_, a superset of the kernel's valid pages.
-  PageSet evicted_pages_;  // Of the current pass of the eviction.
+  PageSet cached_pages_;  // A superset of the kernel's valid pages.
+  std::list<AdmittedRead> admitted_reads_;
   std::list<PageRange> writebacks_;
+  std::list<WritebackWait> writeback_waits_;
   uint32_t waiting_read_count_ = 0;
   uint32_t change_count_ = 0;
-  uint32_t running_change_count_ = 0;  // Those whose eviction has ended.
-  uint32_t release_count_ = 0;
-  uint32_t postponed_release_count_ = 0;  // Those in WaitForRetentions.
-  uint32_t waiting_retention_count_ = 0;  // Those in WaitForReleaseEnd.
-  uint64_t retention_count_ = 0;          // The last key of retentions_.
-  PendingOperations retentions_;
-  uint32_t drop_count_ = 0;  // Includes the releases.
-  uint64_t stall_count_ = 0;
+  uint32_t eviction_count_ = 0;
   TimePoint last_read_time_;
   Duration release_delay_{};  // After that time. Proportional to the duration of the last release.
-  bool has_new_writeback_ = false;  // Of evicted_pages_.
-  Semaphore eviction_mutex_{1};
   Condition changed_;
 };
 

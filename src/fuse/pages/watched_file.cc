@@ -1,58 +1,20 @@
 #include "fuse/pages/watched_file.h"
 
 namespace epochfs::fuse {
-namespace {
-
-// The open can wait for a lock whose holder waits for a writeback.
-constexpr Duration kOpenTimeout = 3s;
-
-}  // namespace
-
-void WatchedFile::StartOpen(pid_t thread_id) {
-  if (open_deadline_ && (open_status_ || !open_task_.empty())) return;
-  open_deadline_ = context_.runtime.GetDeadline(kOpenTimeout);
-  open_task_.Spawn([this, thread_id]() -> Task<> {
-    const auto file = co_await context_.dropper.OpenFile(context_.node, thread_id);
-    file_ = file.value_or(nullptr);
-    if (!file && open_status_) {
-      LOG(kError, "refusing writable mappings of inode={}, which the mount cannot open: {}",
-          context_.inode, file.error().message);
-    }
-    open_status_ = file ? Status() : std::unexpected(file.error());
-  });
-}
-
-Task<Status> WatchedFile::CheckOpen() {
-  co_await WaitUntilOpen();
-  co_return open_status_;
-}
-
-void WatchedFile::Close() {
-  open_task_.Cancel();
-  open_deadline_.reset();
-  open_status_ = {};
-  file_.reset();
-}
 
 Task<> WatchedFile::StartWriteback(PageSet pages) {
-  co_await WaitUntilOpen();
-  if (!file_) co_return;
-  co_await context_.dropper.StartWriteback(file_, std::move(pages));
-  co_await context_.dropper.ReceiveQueuedRequests(context_.node);
+  co_await context_.hidden_inode->StartWriteback(std::move(pages));
+  co_await context_.hidden_inode->ReceiveQueuedRequests();
   const uint64_t part_count = part_count_;
   while (!running_parts_.empty() && *running_parts_.begin() <= part_count)
     co_await part_ended_.Wait();
 }
 
-Task<> WatchedFile::FinishWriteback() const {
-  if (file_) co_await context_.dropper.FinishWriteback(file_);
-}
-
 Task<> WatchedFile::WatchPages(uint64_t offset, Bytes data, bool is_writeback) {
   TaskScope parts;
-  for (size_t index = 0; index < data.size(); index += PageReferences::kMaxSize)
+  for (size_t index = 0; index < data.size(); index += HiddenInode::kMaxReferenceSize)
     parts.Spawn(
-        WatchPart(offset + index, data.Slice(index, PageReferences::kMaxSize), is_writeback));
+        WatchPart(offset + index, data.Slice(index, HiddenInode::kMaxReferenceSize), is_writeback));
   co_await parts.Join();
 }
 
@@ -62,18 +24,13 @@ Task<> WatchedFile::WatchPart(uint64_t offset, Bytes data, bool is_writeback) {
                    : context_.watch.AddLoadedPages(context_.inode, offset, data.view());
   const uint64_t part_number = ++part_count_;
   running_parts_.insert(part_number);
-  co_await WaitUntilOpen();
+  // A load takes no permit: on Linux 6.12, its pages could be dropped while it waits.
   Semaphore::Permit writeback_permit;
-  if (is_writeback) {
-    writeback_permit = co_await context_.dropper.writeback_permits().Acquire();
-    co_await context_.wait_for_watch_capacity();
-  }
-  PageReferences references;
-  if (file_ && (is_writeback || context_.should_reference_loads))
-    references = co_await context_.dropper.ReferencePages(file_, offset, data.size());
-  const size_t size = references.size();
-  context_.watch.AttachReferences(
-      key, size, [references = std::move(references)] { return references.ReadContent(); });
+  if (is_writeback) writeback_permit = co_await context_.acquire_writeback_permit();
+  HiddenInode::References references;
+  if (is_writeback || context_.should_reference_loads)
+    references = co_await context_.hidden_inode->ReferencePages(offset, data.size());
+  context_.watch.AttachReferences(key, references.size, std::move(references.read_content));
   running_parts_.erase(part_number);
   part_ended_.NotifyAll();
 }
@@ -94,12 +51,6 @@ Task<Status> WatchedFile::MergeLateStores(PageRange range) {
   }
   if (!status) context_.watch.RemovePages(context_.inode, range);
   co_return status;
-}
-
-Task<> WatchedFile::WaitUntilOpen() {
-  if (!open_deadline_ || open_task_.empty()) co_return;
-  Runtime& runtime = context_.runtime;
-  co_await RunUntil(open_task_.Join(), runtime.Sleep(*open_deadline_ - runtime.GetTime()));
 }
 
 // Writes no page without a late store, because a writeback of such a page may start meanwhile.

@@ -8,8 +8,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
+#include <span>
 
 #include "base/file_descriptor.h"
 
@@ -45,8 +47,9 @@ bool IsDumpingCore(const std::string& status_path) {
          std::string_view(status.data()).contains("\nCoreDumping:\t1");
 }
 
-// Makes only async-signal-safe calls. The kernel sends the signal when the parent thread exits.
-[[noreturn]] void AbortAtParentExit(int abort_descriptor, pid_t parent_id,
+// `abort_files` are sorted. Makes only async-signal-safe calls. The kernel sends the signal when
+// the parent thread exits.
+[[noreturn]] void AbortAtParentExit(std::span<const FileDescriptor> abort_files, pid_t parent_id,
                                     const std::string& parent_status_path) {
   sigset_t signals;
   sigfillset(&signals);
@@ -55,13 +58,19 @@ bool IsDumpingCore(const std::string& status_path) {
   setsid();
   prctl(PR_SET_NAME, "fuse-watchdog");
   prctl(PR_SET_PDEATHSIG, SIGRTMIN);
-  dup2(abort_descriptor, STDIN_FILENO);
-  close_range(STDIN_FILENO + 1, ~0U, 0);
+  unsigned first_descriptor = 0;
+  for (const FileDescriptor& file : abort_files) {
+    const auto descriptor = static_cast<unsigned>(file.get());
+    if (descriptor > first_descriptor) close_range(first_descriptor, descriptor - 1, 0);
+    first_descriptor = descriptor + 1;
+  }
+  close_range(first_descriptor, ~0U, 0);
   const timespec poll_interval{.tv_sec = 1};
   while (getppid() == parent_id && !IsDumpingCore(parent_status_path) &&
          sigtimedwait(&signals, nullptr, &poll_interval) != SIGRTMIN) {
   }
-  _exit(write(STDIN_FILENO, "1", 1) == 1 ? 0 : 1);
+  for (const FileDescriptor& file : abort_files) std::ignore = write(file.get(), "1", 1);
+  _exit(0);
 }
 
 }  // namespace
@@ -72,13 +81,17 @@ ConnectionWatchdog::~ConnectionWatchdog() {
   waitpid(child_id_, nullptr, 0);
 }
 
-Status ConnectionWatchdog::Start(const std::string& mount_point) {
-  ASSIGN_OR_RETURN(const FileDescriptor abort_file, OpenAbortFile(mount_point));
+Status ConnectionWatchdog::Start(const std::vector<std::string>& mount_points) {
+  std::vector<FileDescriptor> abort_files;
+  for (const std::string& mount_point : mount_points) {
+    ASSIGN_OR_RETURN(abort_files.emplace_back(), OpenAbortFile(mount_point));
+  }
+  std::ranges::sort(abort_files, {}, &FileDescriptor::get);
   const pid_t parent_id = getpid();
   const std::string status_path = fmt::format("/proc/{}/status", parent_id);
   child_id_ = fork();
   if (child_id_ < 0) return MakeSystemError(errno, "fork");
-  if (child_id_ == 0) AbortAtParentExit(abort_file.get(), parent_id, status_path);
+  if (child_id_ == 0) AbortAtParentExit(abort_files, parent_id, status_path);
   return {};
 }
 

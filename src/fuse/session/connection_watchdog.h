@@ -3,12 +3,13 @@
 #include <sys/types.h>
 
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
 namespace epochfs::fuse {
 
-// A child process that aborts the kernel's connection if this process is killed or crashes.
+// A child process that aborts the kernel's connections if this process is killed or crashes.
 //
 // The kernel does that itself only once every thread has exited. But a thread that sends a
 // notification waits uninterruptibly for locks and writebacks, and those wait for replies.
@@ -19,7 +20,7 @@ class ConnectionWatchdog {
   ~ConnectionWatchdog();
 
   // Call once, after mounting, on the thread that answers requests. It causes no request.
-  Status Start(const std::string& mount_point);
+  Status Start(const std::vector<std::string>& mount_points);
 
  private:
   pid_t child_id_ = -1;

@@ -5,8 +5,6 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -18,7 +16,6 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
-#include "base/log.h"
 #include "fuse/session/kernel_session.h"
 
 namespace epochfs::fuse {
@@ -48,8 +45,7 @@ fuse_lowlevel_ops MakeProbeOperations() {
     file_info->direct_io = 1;
     fuse_reply_open(request, file_info);
   };
-  operations.read = [](fuse_req_t request, fuse_ino_t, size_t, off_t, fuse_file_info* file_info) {
-    GetProbeState(request).features.splices_cached_pages = file_info->lock_owner == 0;
+  operations.read = [](fuse_req_t request, fuse_ino_t, size_t, off_t, fuse_file_info*) {
     fuse_reply_buf(request, "x", 1);
   };
   operations.poll = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file_info,
@@ -87,17 +83,16 @@ Status TestFile(const std::string& path, KernelFeatures& features) {
   features.supports_size_raise = cached.stx_size == kRaisedFileSize;
   features.io_uring.advances_offset = TestPositionAdvance(path, 0);
   features.io_uring.advances_direct_offset = TestPositionAdvance(path, O_DIRECT);
-  const FileDescriptor target(memfd_create("epochfs-probe", MFD_CLOEXEC));
-  std::ignore = sendfile(target.get(), file.get(), /*offset=*/nullptr, /*count=*/1);
   return {};
 }
 
-// libfuse 3.14 does not report this flag.
+// libfuse 3.14 does not report these flags.
 void RecordInitFlags(const fuse_in_header& request, KernelFeatures& features) {
   if (request.opcode != FUSE_INIT) return;
   const auto* init = static_cast<const fuse_init_in*>(static_cast<const void*>(&request + 1));
   const uint64_t flags = (init->flags & FUSE_INIT_EXT) != 0 ? uint64_t{init->flags2} << 32 : 0;
-  features.supports_shared_mappings = (flags & kDirectIoAllowMmap) != 0;
+  features.supports_passthrough = (flags & kPassthrough) != 0;
+  features.supports_visible_mappings = (flags & kDirectIoAllowMmap) != 0;
 }
 
 void ServeUntilEvent(fuse_session* session, ProbeState& state, int event_descriptor) {
@@ -152,9 +147,6 @@ Status CheckKernelFeatures(const KernelFeatures& features) {
     return MakeError(ErrorCode::kUnsupported,
                      "FUSE_NOTIFY_STORE does not raise a file's cached size on this kernel, so "
                      "appends could overwrite data; it does on Linux 6.1 and 6.12");
-  }
-  if (!features.supports_shared_mappings) {
-    LOG(kWarning, "mmap with MAP_SHARED fails with ENODEV on this kernel; it needs Linux 6.6");
   }
   return {};
 }

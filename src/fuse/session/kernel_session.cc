@@ -3,10 +3,12 @@
 #include <absl/strings/str_join.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstring>
 
 #include "base/log.h"
 
@@ -16,18 +18,37 @@ namespace {
 // With the kernel's default of 12, the held readahead of one file would block all other files.
 constexpr unsigned kMaxBackgroundRequestCount = 4096;
 
-void PatchInitReply(const iovec& body) {
+// Of Linux 6.9, whose structures also use fields that older headers call unused or padding.
+constexpr uint32_t kOpenPassthrough = 1U << 7;
+struct BackingMap {
+  int32_t descriptor = -1;
+  uint32_t flags = 0;
+  uint64_t padding = 0;
+};
+constexpr auto kBackingOpenCommand = _IOW(FUSE_DEV_IOC_MAGIC, 1, BackingMap);
+constexpr auto kBackingCloseCommand = _IOW(FUSE_DEV_IOC_MAGIC, 2, uint32_t);
+
+constexpr size_t kMaxStackDepthOffset = offsetof(fuse_init_out, flags2) + sizeof(uint32_t);
+
+void SetField(const iovec& body, size_t offset, uint32_t value) {
+  std::memcpy(static_cast<char*>(body.iov_base) + offset, &value, sizeof(value));
+}
+
+void PatchInitReply(uint64_t extended_flags, const iovec& body) {
   auto* reply = static_cast<fuse_init_out*>(body.iov_base);
   reply->flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
-  reply->flags2 |= kDirectIoAllowMmap >> 32;
+  reply->flags2 |= extended_flags >> 32;
+  if ((extended_flags & kPassthrough) != 0) SetField(body, kMaxStackDepthOffset, 1);
   // For a buffer of max_write bytes that is not page-aligned. fs.fuse.max_pages_limit caps it.
   ++reply->max_pages;
 }
 
 // The replies to open and create both end with a fuse_open_out.
-void PatchOpenReply(const iovec& body) {
+void PatchOpenReply(int backing_id, const iovec& body) {
   void* body_end = static_cast<char*>(body.iov_base) + body.iov_len;
-  static_cast<fuse_open_out*>(body_end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+  uint32_t& flags = static_cast<fuse_open_out*>(body_end)[-1].open_flags;
+  flags |= FOPEN_PARALLEL_DIRECT_WRITES | (backing_id != 0 ? kOpenPassthrough : 0);
+  SetField(body, body.iov_len - sizeof(uint32_t), backing_id);
 }
 
 }  // namespace
@@ -83,7 +104,8 @@ IoVectors ToIoVectors(const BytesList& data) {
 }
 
 Status KernelSession::Mount(const std::string& mount_point, const std::vector<std::string>& options,
-                            fuse_lowlevel_ops operations) {
+                            fuse_lowlevel_ops operations, Features features) {
+  features_ = features;
   operations.init = ConfigureConnection;
   ASSIGN_OR_RETURN(session_,
                    MountSession(mount_point, absl::StrJoin(options, ","), operations, this));
@@ -97,15 +119,11 @@ Status KernelSession::Mount(const std::string& mount_point, const std::vector<st
 }
 
 void KernelSession::ConfigureConnection(void* session, fuse_conn_info* connection) {
-  // Without FUSE_CAP_ASYNC_DIO, the parts of a split write run in sequence, so a short count is
-  // exact. Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC changes the cached size under the inode lock.
-  connection->want =
-      FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
-  // A default ACL replaces the umask, so the shard applies that.
-  connection->want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
+  auto& self = *static_cast<KernelSession*>(session);
+  connection->want = self.features_.capabilities;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
-  static_cast<KernelSession*>(session)->patch_next_reply_ = PatchInitReply;
+  self.patch_next_reply_ = std::bind_front(PatchInitReply, self.features_.extended_flags);
 }
 
 ssize_t KernelSession::ReadMessage(int descriptor, void* buffer, size_t size, void* session) {
@@ -151,7 +169,20 @@ bool KernelSession::HasQueuedRequests() const {
   return poll(&device, 1, /*timeout=*/0) < 0 || (device.revents & POLLIN) != 0;
 }
 
-void KernelSession::AllowParallelWritesInNextReply() { patch_next_reply_ = PatchOpenReply; }
+void KernelSession::SetBackingIdOfNextReply(int backing_id) {
+  patch_next_reply_ = [backing_id](const iovec& body) { PatchOpenReply(backing_id, body); };
+}
+
+Result<int> KernelSession::OpenBackingFile(int descriptor) const {
+  const BackingMap map{.descriptor = descriptor};
+  const int backing_id = ioctl(fuse_session_fd(session_.get()), kBackingOpenCommand, &map);
+  if (backing_id < 0) return MakeSystemError(errno, "FUSE_DEV_IOC_BACKING_OPEN");
+  return backing_id;
+}
+
+void KernelSession::CloseBackingFile(int backing_id) const {
+  ioctl(fuse_session_fd(session_.get()), kBackingCloseCommand, &backing_id);
+}
 
 bool KernelSession::InvalidateAttributes(KernelNode node) const {
   return fuse_lowlevel_notify_inval_inode(session_.get(), ToKernelId(node), /*off=*/-1,

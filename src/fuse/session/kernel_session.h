@@ -3,6 +3,7 @@
 #define FUSE_USE_VERSION 314
 #include <fuse_lowlevel.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -26,6 +27,8 @@ inline constexpr Duration kWorkerDeadlockTimeout = 30s;
 
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
 inline constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
+// FUSE_PASSTHROUGH of Linux 6.9.
+inline constexpr uint64_t kPassthrough = uint64_t{1} << 37;
 
 struct SessionDeleter {
   void operator()(fuse_session* session) const;
@@ -45,20 +48,29 @@ IoVectors ToIoVectors(const BytesList& data);
 // The connection to the kernel: libfuse's session, served on the event loop.
 class KernelSession {
  public:
+  struct Features {
+    unsigned capabilities = 0;    // libfuse's FUSE_CAP_ bits.
+    uint64_t extended_flags = 0;  // Of the two constants above.
+  };
+
   KernelSession(RequestDispatcher& dispatcher, MountState& mount)
       : dispatcher_(dispatcher), mount_(mount) {}
   KernelSession(const KernelSession&) = delete;
 
   // `options` are libfuse's mount options, such as "ro".
   Status Mount(const std::string& mount_point, const std::vector<std::string>& options,
-               fuse_lowlevel_ops operations);
+               fuse_lowlevel_ops operations, Features features);
   // Passes requests to `operations` until the file system is unmounted.
   Task<Status> ServeRequests() { return dispatcher_.ServeRequests(session_.get()); }
   // Returns whether the kernel has requests that ServeRequests has yet to read.
   bool HasQueuedRequests() const;
 
-  // Adds FOPEN_PARALLEL_DIRECT_WRITES to the next reply, which must answer an open or a create.
-  void AllowParallelWritesInNextReply();
+  // The next reply must answer an open or a create. It gets FOPEN_PARALLEL_DIRECT_WRITES, and
+  // FOPEN_PASSTHROUGH unless `backing_id` is 0.
+  void SetBackingIdOfNextReply(int backing_id);
+  // Returns a backing id for the file that `descriptor` refers to.
+  Result<int> OpenBackingFile(int descriptor) const;
+  void CloseBackingFile(int backing_id) const;
   // Lets ReplyWriters write the next reply, which then counts as delivered. `data` is empty, or
   // owns the last parts of that reply.
   void AllowThreadedNextReply(BytesList data) { threaded_reply_data_ = std::move(data); }
@@ -100,7 +112,8 @@ class KernelSession {
   std::optional<BytesList> threaded_reply_data_;
   KernelNode root_ = FUSE_ROOT_ID;
   // Sets flags that libfuse 3.14 cannot express in the body of the next reply.
-  void (*patch_next_reply_)(const iovec& body) = nullptr;
+  std::function<void(const iovec& body)> patch_next_reply_;
+  Features features_;
 };
 
 inline MountState& GetMountState(fuse_req_t handle) {

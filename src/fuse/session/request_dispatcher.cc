@@ -1,6 +1,5 @@
 #include "fuse/session/request_dispatcher.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 
 #include <cstdlib>
@@ -68,11 +67,11 @@ std::optional<uint32_t> GetThreadRank(const fuse_in_header& header) {
 
 }  // namespace
 
+RequestDispatcher::~RequestDispatcher() { std::free(buffer_); }
+
 Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
   session_ = session;
   const auto watcher = runtime_.WatchDescriptor(fuse_session_fd(session_));
-  fuse_buf buffer{};
-  const absl::Cleanup free_buffer = [&] { std::free(buffer.mem); };
   while (true) {
     if (queue_.empty()) {
       co_await watcher->WaitUntilReadable();
@@ -83,7 +82,7 @@ Task<Status> RequestDispatcher::ServeRequests(fuse_session* session) {
     }
     // Callers that are answered at once send their next requests, which then share the output.
     for (int count = 0; count < kMaxStartCountPerIteration; ++count) {
-      if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests(buffer));
+      if (count == 0 || !queue_.has_ready_flow()) CO_RETURN_IF_ERROR(ReceiveRequests());
       if (fuse_session_exited(session_) != 0) co_return {};
       const TimePoint now = runtime_.GetTime();
       queue_.ExpireCosts(now);
@@ -105,14 +104,17 @@ Bytes RequestDispatcher::ShareRequestData(std::string_view data) const {
   return starting_message_.Slice(data.data() - starting_message_.data(), data.size());
 }
 
-Status RequestDispatcher::ReceiveRequests(fuse_buf& buffer) {
+Status RequestDispatcher::ReceiveRequests() {
   const TimePoint now = runtime_.GetTime();
   for (int count = 0; count < kMaxReceiveCountPerIteration; ++count) {
+    fuse_buf buffer{.mem = buffer_};
     const int size = fuse_session_receive_buf(session_, &buffer);
+    buffer_ = buffer.mem;
     if (fuse_session_exited(session_) != 0 || size == -EAGAIN || size == -EINTR) break;
     if (size < 0) return MakeSystemError(-size, "read /dev/fuse");
     RouteRequest(Bytes::Copy({static_cast<char*>(buffer.mem), static_cast<size_t>(size)}), now);
   }
+  if (batch_handler_) batch_handler_();
   return {};
 }
 
@@ -123,7 +125,7 @@ void RequestDispatcher::RouteRequest(Bytes message, TimePoint now) {
       StartRequest(std::move(entry->message));
   }
   const std::optional<uint32_t> cost = GetCost(header, message);
-  if (!cost) {
+  if (!cost || !is_contended_) {
     StartRequest(std::move(message));
     return;
   }

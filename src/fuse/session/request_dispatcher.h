@@ -8,7 +8,6 @@
 #include "fuse/session/request_queue.h"
 #include "runtime/system_runtime.h"
 
-struct fuse_buf;  // NOLINT(readability-identifier-naming)
 struct fuse_session;
 
 namespace epochfs::fuse {
@@ -20,12 +19,18 @@ namespace epochfs::fuse {
 class RequestDispatcher {
  public:
   // The requests on a directory for which `is_contended` holds are a flow of their own, without a
-  // limit, because their threads may hold its lock.
+  // limit, because their threads may hold its lock. If it is null, no request is queued.
   RequestDispatcher(SystemRuntime& runtime, std::function<bool(InodeId)> is_contended)
       : runtime_(runtime), is_contended_(std::move(is_contended)) {}
 
+  ~RequestDispatcher();
+
+  // `handler` runs between the receipt of requests and the start of the queued ones.
+  void SetBatchHandler(std::function<void()> handler) { batch_handler_ = std::move(handler); }
   // Runs until the file system is unmounted.
   Task<Status> ServeRequests(fuse_session* session);
+  // Reads the kernel's queue. Call only during ServeRequests, and not from one of its handlers.
+  Status ReceiveRequests();
   void RecordReply(uint64_t request_id);
 
   // Returns `data`, a part of the request whose handler is starting, without a copy.
@@ -34,14 +39,15 @@ class RequestDispatcher {
   Duration queue_delay() const { return queue_delay_; }
 
  private:
-  Status ReceiveRequests(fuse_buf& buffer);
   void RouteRequest(Bytes message, TimePoint now);
   void StartRequest(Bytes message);
   pid_t GetProcessId(pid_t thread_id);
 
   SystemRuntime& runtime_;
   std::function<bool(InodeId)> is_contended_;
+  std::function<void()> batch_handler_;
   fuse_session* session_ = nullptr;
+  void* buffer_ = nullptr;  // libfuse allocates it.
   RequestQueue queue_;
   Condition flow_became_ready_;
   Bytes starting_message_;

@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
-SUPPORTS_SHARED_MAPPINGS = KERNEL_VERSION >= (6, 6)
+SUPPORTS_SHARED_MAPPINGS = KERNEL_VERSION >= (6, 9)
 
 requires_shared_mappings = pytest.mark.skipif(
-    not SUPPORTS_SHARED_MAPPINGS, reason="shared mappings need Linux 6.6"
+    not SUPPORTS_SHARED_MAPPINGS, reason="shared mappings need Linux 6.9"
 )
 requires_kernel_stacks = pytest.mark.skipif(
     subprocess.run(["cat", "/proc/self/stack"], capture_output=True).returncode != 0,

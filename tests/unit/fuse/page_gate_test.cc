@@ -20,10 +20,17 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
  protected:
   Task<Status> ReadPages(PageRange range) {
     locked_pages_ += range;
-    const Status status = co_await gate_.AdmitRead(range);
+    gate_.RecordMissingPages(range);
+    const auto read_data = [this]() -> Task<Result<BytesList>> {
+      ++read_count_;
+      if (read_duration_ > 0s) co_await Sleep(read_duration_);
+      co_return {};
+    };
+    const auto data = co_await gate_.LoadPages(range, read_data, [] { return false; });
     locked_pages_ -= range;
-    if (status) valid_pages_ += range;
-    co_return status;
+    CO_RETURN_IF_ERROR(data);
+    valid_pages_ += range;
+    co_return {};
   }
   void StartRead(PageRange range) {
     tasks_.Spawn([this, range]() -> Task<> { EXPECT_OK(co_await ReadPages(range)); });
@@ -33,6 +40,10 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
     co_await gate_.ReleasePages();
     EXPECT_TRUE(valid_pages_.empty());
     is_released_ = true;
+  }
+  Task<> BeginChange(PageRange range) {
+    changes_.push_back(co_await gate_.BeginChange());
+    co_await gate_.EvictPages(PageSet(range));
   }
   Task<> Sleep(Duration duration) { return simulator_.driver().Sleep(duration); }
 
@@ -46,13 +57,14 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
   bool is_inode_locked_ = false;
   bool is_released_ = false;
   int drop_count_ = 0;
+  int read_count_ = 0;
+  Duration read_duration_{};
+  std::vector<PageGate::Change> changes_;
   TaskScope tasks_;
 
  private:
-  bool HasGrant() const override { return has_grant_; }
-  Task<> WaitForZeroedPages() override { co_return; }
-  bool IsGrantMissing() const override { return !has_grant_; }
-  Task<Status> AcquireGrant() override {
+  bool MayLoad(PageRange /*range*/) const override { return has_grant_; }
+  Task<Status> PrepareLoad(PageRange /*range*/) override {
     co_await Sleep(1ms);
     has_grant_ = grant_status_.has_value();
     co_return grant_status_;
@@ -63,7 +75,7 @@ class PageGateTest : public testing::Test, private PageGate::Backend {
     while (boost::icl::intersects(pages, locked_pages_)) co_await Sleep(100us);
     valid_pages_ -= pages;
   }
-  Task<> WaitForInodeLock() override {
+  Task<> WaitForDeferredWritebacks() override {
     while (is_inode_locked_) co_await Sleep(1ms);
   }
   Task<> ReceiveQueuedRequests() override {
@@ -89,21 +101,21 @@ TEST_F(PageGateTest, ReadFailsWithoutTheGrant) {
 TEST_F(PageGateTest, ChangeEvictsOnlyItsCachedPages) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await ReadPages(MakePages(0, 2)));
-    co_await gate_.BeginChange(PageSet(MakePages(2)));
+    co_await BeginChange(MakePages(2));
     EXPECT_EQ(drop_count_, 0);
-    co_await gate_.BeginChange(PageSet(MakePages(1, 2)));
+    co_await BeginChange(MakePages(1, 2));
     EXPECT_EQ(valid_pages_, PageSet(MakePages(0)));
   });
 }
 
 TEST_F(PageGateTest, ReadWaitsForAnEarlierChangeAndPrecedesALaterOne) {
   simulator_.Run([&]() -> Task<> {
-    co_await gate_.BeginChange(PageSet(MakePages(0)));
+    co_await BeginChange(MakePages(0));
     StartRead(MakePages(0));
     co_await Sleep(1s);
-    tasks_.Spawn(gate_.BeginChange(PageSet(MakePages(1))));
+    tasks_.Spawn(BeginChange(MakePages(1)));
     EXPECT_TRUE(valid_pages_.empty());
-    gate_.EndChange();
+    changes_.clear();
     co_await Sleep(1s);
     EXPECT_EQ(valid_pages_, PageSet(MakePages(0)));
   });
@@ -121,28 +133,30 @@ TEST_F(PageGateTest, ReleaseEndsAlthoughAHeldReadLocksOneOfItsPages) {
   });
 }
 
-TEST_F(PageGateTest, ReleaseEndsBesideContinuousRetentions) {
+TEST_F(PageGateTest, ReleaseEndsAlthoughAChangeHoldsTheReadOfOneOfItsPages) {
   simulator_.Run([&]() -> Task<> {
-    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
+    CO_ASSERT_OK(co_await ReadPages(MakePages(0, 2)));
+    co_await BeginChange(MakePages(2));
     tasks_.Spawn(ReleaseGrant());
-    PendingOperations::Guard retention;
-    for (int index = 0; index < 10; ++index) {
-      retention = co_await gate_.RetainGrant(nullptr, /*should_await_release=*/false);
-      co_await Sleep(10ms);
-    }
+    valid_pages_ -= MakePages(1);
+    StartRead(MakePages(1));
+    co_await Sleep(1s);
     EXPECT_TRUE(is_released_);
+    EXPECT_TRUE(valid_pages_.empty());
   });
 }
 
-TEST_F(PageGateTest, ReleaseDoesNotWaitForTheInodeLockOfAWaitingRetention) {
+TEST_F(PageGateTest, DropOfOutdatedPagesRepeatsASlowReadThreeTimes) {
   simulator_.Run([&]() -> Task<> {
-    CO_ASSERT_OK(co_await ReadPages(MakePages(0)));
-    is_inode_locked_ = true;
-    tasks_.Spawn(ReleaseGrant());
-    const TimePoint deadline = simulator_.driver().GetDeadline(100ms);
-    EXPECT_FALSE(co_await gate_.RetainGrant(nullptr, /*should_await_release=*/true));
-    EXPECT_TRUE(is_released_);
-    EXPECT_LT(simulator_.driver().GetTime(), deadline);
+    read_duration_ = 10s;
+    StartRead(MakePages(0));
+    for (int read_count = 1; read_count <= 4; ++read_count) {
+      while (read_count_ < read_count) co_await Sleep(1s);
+      const bool is_dropped = co_await RunUntil(gate_.DropOutdatedPages(), Sleep(1s));
+      EXPECT_EQ(is_dropped, read_count < 4);
+    }
+    co_await tasks_.Join();
+    EXPECT_EQ(read_count_, 4);
   });
 }
 
@@ -208,7 +222,7 @@ TEST_F(PageGateTest, ReleaseWaitsForAWritebackThatTheInodeLockDefers) {
   });
 }
 
-TEST_F(PageGateTest, SlowWritebackDoesNotCountAgainstTheInodeLockTimeout) {
+TEST_F(PageGateTest, ReleaseWaitsForTheInodeLockAfterASlowWriteback) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK(co_await ReadPages(MakePages(0, 2)));
     is_inode_locked_ = true;

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "fuse/pages/kernel_channel.h"
+#include "fuse/session/kernel_probe.h"
+#include "fuse/session/kernel_session.h"
+#include "runtime/system/worker_pool.h"
+
+namespace epochfs::fuse {
+
+// A second FUSE connection, whose mount is never attached. Its root contains the hidden inodes,
+// whose names are their node ids. They are interchangeable until a page has been read, so the usual
+// open takes one from a pool. See journal/hidden-inode.md.
+class HiddenConnection final : public KernelChannel {
+ public:
+  // The handle of each open that the mount makes itself.
+  static constexpr uint64_t kInternalHandle = UINT64_MAX;
+  // A read through such a handle fails, unless it has this flag. It then gets an empty reply.
+  static constexpr int kEndOfFileFlag = O_NOATIME;
+
+  HiddenConnection(SystemRuntime& runtime, MountState& mount, const KernelSession& visible_session)
+      : runtime_(runtime), visible_session_(visible_session), session_(dispatcher_, mount) {}
+
+  // `operations` must handle open, read, write, fsync and release.
+  Status Mount(fuse_lowlevel_ops operations, const KernelFeatures& features);
+  bool is_mounted() const { return root_.is_valid(); }
+  // These two require is_mounted().
+  std::string GetRootPath() const;
+  Task<Status> ServeRequests() { return session_.ServeRequests(); }
+  bool HasQueuedRequests() const { return session_.HasQueuedRequests(); }
+  // Starts the handlers of the queued requests.
+  void ReceiveRequests() { std::ignore = dispatcher_.ReceiveRequests(); }
+  Bytes ShareRequestData(std::string_view data) const { return dispatcher_.ShareRequestData(data); }
+  // Call before either session is destroyed, while both still serve requests.
+  Task<> Stop();
+
+  Task<Result<std::shared_ptr<HiddenInode>>> CreateHiddenInode() override;
+  Task<> DropVisiblePages(KernelNode node, PageSet pages) override;
+
+ private:
+  class Inode;
+  struct InodeIds {
+    uint64_t node_id = 0;
+    int backing_id = 0;
+  };
+
+  Task<Result<std::shared_ptr<FileDescriptor>>> OpenInode(uint64_t node_id, int flags = 0);
+  void ReleaseInode(InodeIds ids, bool is_reusable);
+  Task<> DropPages(const KernelSession& session, KernelNode node, PageSet pages);
+  // The call continues if its caller is cancelled. It is skipped after Stop.
+  std::shared_ptr<Event> StartCall(WorkerPool& workers, std::move_only_function<void()> call);
+  Task<> RunCall(std::move_only_function<void()> call);
+
+  SystemRuntime& runtime_;
+  const KernelSession& visible_session_;
+  bool writes_back_copies_ = false;
+  bool is_passthrough_refused_ = false;
+  bool is_stopped_ = false;
+  FileDescriptor root_;  // Is closed after the session, so that its unmount waits for no request.
+  RequestDispatcher dispatcher_{runtime_, /*is_contended=*/nullptr};
+  KernelSession session_;
+  uint64_t last_node_id_ = FUSE_ROOT_ID;
+  std::vector<InodeIds> unused_inodes_;
+  uint64_t queued_barrier_count_ = 0;
+  uint64_t received_barrier_count_ = 0;
+  Condition barrier_received_;
+  // A call must not queue behind workers whose pages stay locked until it has run.
+  WorkerPool workers_{runtime_, /*max_thread_count=*/1024};
+  // Those can all be blocked on writebacks that wait for ReferencePages.
+  WorkerPool reference_workers_{runtime_, /*max_thread_count=*/256};
+  TaskScope calls_;
+};
+
+}  // namespace epochfs::fuse

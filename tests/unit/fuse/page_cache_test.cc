@@ -1,0 +1,161 @@
+#include <gtest/gtest.h>
+
+#include "fake_kernel.h"
+#include "support/assertions.h"
+#include "support/simulated_cluster.h"
+#include "support/test_seeds.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Two mounts of a simulated cluster, and a file of three pages.
+struct TwoMounts {
+  explicit TwoMounts(uint64_t seed = 1) : simulator(seed) {
+    simulator.Run([&]() -> Task<> {
+      Client& client = cluster.AddClient();
+      CO_ASSERT_OK(co_await WriteFile(client, "file", std::string(3 * kPageSize, 'o')));
+      CO_ASSERT_OK_AND_ASSIGN(const auto attributes, co_await StatPath(client, "file"));
+      inode = InodeId{attributes.inode()};
+    });
+  }
+
+  Simulator simulator;
+  SimulatedCluster cluster{simulator, {}};
+  FakeMount first{simulator.driver(), cluster.AddClient({.mount_point = "/first"})};
+  FakeMount second{simulator.driver(), cluster.AddClient({.mount_point = "/second"})};
+  InodeId inode{};
+  TaskScope tasks;
+};
+
+class PageCacheTest : public testing::Test, protected TwoMounts {};
+
+TEST_F(PageCacheTest, StoreAfterARemoteTruncationAndExtensionIsKept) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    for (Duration delay = 0s; delay < 20ms; delay += 500us) {
+      CO_ASSERT_OK(co_await second.StoreByte(remote_file, 0, 'r'));
+      tasks.Spawn([&]() -> Task<> {
+        co_await simulator.driver().Sleep(delay);
+        EXPECT_OK(co_await first.LoadByte(file, kPageSize));
+      });
+      CO_ASSERT_OK(co_await second.Truncate(inode, kPageSize + 1));
+      CO_ASSERT_OK(co_await second.Truncate(inode, 3 * kPageSize));
+      EXPECT_EQ(co_await first.LoadByte(file, kPageSize + 1), '\0');
+      CO_ASSERT_OK(co_await first.StoreByte(file, kPageSize + 1, 's'));
+      co_await tasks.Join();
+      EXPECT_EQ(co_await second.ReadByte(remote_file, kPageSize + 1), 's');
+    }
+  });
+}
+
+TEST_F(PageCacheTest, TruncationBeforeTheOpenHoldsItsPageReads) {
+  simulator.Run([&]() -> Task<> {
+    tasks.Spawn([&]() -> Task<> { EXPECT_OK(co_await first.Truncate(inode, 1, /*delay=*/1s)); });
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    EXPECT_OK(co_await first.LoadByte(file, 1));
+    co_await tasks.Join();
+    EXPECT_EQ(co_await first.LoadByte(file, 1), '\0');
+  });
+}
+
+TEST_F(PageCacheTest, PageBeyondTheEndFailsAndStoreAfterTheEndIsNoContent) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK(co_await first.StoreByte(file, kPageSize, 's'));
+    CO_ASSERT_OK(co_await first.Truncate(inode, 1));
+    EXPECT_ERROR(co_await first.LoadByte(file, kPageSize), ErrorCode::kNoSuchOffset);
+    CO_ASSERT_OK(co_await first.StoreByte(file, 1, 's'));
+    CO_ASSERT_OK(co_await first.WriteByte(file, kPageSize + 1, 'w'));
+    EXPECT_EQ(co_await first.LoadByte(file, 1), '\0');
+    EXPECT_EQ(co_await first.LoadByte(file, kPageSize), '\0');
+  });
+}
+
+TEST_F(PageCacheTest, CopyIncludesEachStore) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK(co_await first.LoadByte(file, kPageSize));
+    for (const char value : {'a', 'b'}) {
+      CO_ASSERT_OK(co_await first.StoreByte(file, 0, value));
+      EXPECT_EQ(co_await first.CopyByte(file, 0), value);
+    }
+    EXPECT_TRUE(first.hidden_pages().HasPage(kPageSize));
+  });
+}
+
+TEST_F(PageCacheTest, WritableOpenDropsThePagesThatNoGrantCovers) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle reader, co_await first.Open(O_RDONLY));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDONLY));
+    CO_ASSERT_OK(co_await first.LoadByte(reader, 0));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK(co_await first.StoreByte(file, 0, 's'));
+    EXPECT_EQ(co_await second.LoadByte(remote_file, 0), 's');
+  });
+}
+
+TEST_F(PageCacheTest, FileIsClosedAtTheLaterOfItsTwoReleases) {
+  simulator.Run([&]() -> Task<> {
+    int close_count = 0;
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle mapped_file, co_await first.Open(O_RDWR));
+    first.cache().RecordVisibleRelease(mapped_file, [&] { ++close_count; });
+    CO_ASSERT_OK(co_await first.StoreByte(mapped_file, 0, 's'));
+    EXPECT_EQ(close_count, 0);
+    first.cache().RecordHiddenRelease(mapped_file);
+    EXPECT_EQ(close_count, 1);
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    first.cache().RecordHiddenRelease(file);
+    first.cache().RecordVisibleRelease(file, [&] { ++close_count; });
+    EXPECT_EQ(close_count, 2);
+  });
+}
+
+TEST_F(PageCacheTest, SyncReportsALostStoreOnce) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK(co_await first.StoreByte(file, 0, 's'));
+    first.cache().RecordEviction(/*guard=*/nullptr);
+    EXPECT_ERROR(co_await first.cache().SyncFile(file), ErrorCode::kIo);
+    EXPECT_OK(co_await first.cache().SyncFile(file));
+    EXPECT_ERROR(co_await first.LoadByte(file, 0), ErrorCode::kIo);
+  });
+}
+
+// Changes the byte at `offset`, which no other task changes, and reads it back on either mount.
+Task<> ChangeAndCheckByte(TwoMounts& mounts, std::array<FileHandle, 2> files, uint64_t offset) {
+  Runtime& runtime = mounts.simulator.driver();
+  const std::array<FakeMount*, 2> mount_list{&mounts.first, &mounts.second};
+  constexpr std::array kChanges{&FakeMount::StoreByte, &FakeMount::WriteByte};
+  constexpr std::array kReads{&FakeMount::LoadByte, &FakeMount::CopyByte, &FakeMount::ReadByte};
+  for (char value = 1; value < 30; ++value) {
+    size_t index = runtime.GetRandom(2);
+    const auto change = kChanges.at(runtime.GetRandom(kChanges.size()));
+    CO_ASSERT_OK(co_await (mount_list.at(index)->*change)(files.at(index), offset, value));
+    if (runtime.GetRandom(4) == 0) mount_list.at(index)->hidden_pages().ReclaimCleanPages();
+    if (runtime.GetRandom(4) == 0) mount_list.at(index)->visible_pages().ReclaimCleanPages();
+    if (runtime.GetRandom(4) == 0)  // Drops the last page.
+      CO_ASSERT_OK(co_await mount_list.at(index)->Truncate(mounts.inode, (3 * kPageSize) - 1));
+    co_await runtime.Sleep(runtime.GetRandom(3000) * 1us);
+    index = runtime.GetRandom(2);
+    const auto read = kReads.at(runtime.GetRandom(kReads.size()));
+    EXPECT_EQ(co_await (mount_list.at(index)->*read)(files.at(index), offset), value);
+  }
+}
+
+TEST(PageCacheSimulationTest, EachReadOnEitherMountHasTheLastChange) {
+  for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/20)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TwoMounts mounts(seed);
+    mounts.simulator.Run([&]() -> Task<> {
+      CO_ASSERT_OK_AND_ASSIGN(const FileHandle first_file, co_await mounts.first.Open(O_RDWR));
+      CO_ASSERT_OK_AND_ASSIGN(const FileHandle second_file, co_await mounts.second.Open(O_RDWR));
+      for (uint64_t offset = 0; offset < 3 * kPageSize; offset += kPageSize / 2)
+        mounts.tasks.Spawn(ChangeAndCheckByte(mounts, {first_file, second_file}, offset));
+      co_await mounts.tasks.Join();
+    });
+  }
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
