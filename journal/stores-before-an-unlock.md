@@ -11,14 +11,8 @@ in the mount's kernel, so the other client saw an old index with a valid checksu
 **Fix.** An unlock first writes back the file's dirty pages. So does a request for a shared lock, which can be a downgrade. That also covers
 read marks, checkpoints and the restart of the WAL, whose stores precede the unlock of other bytes of that file. For `close`, the kernel already did it.
 
-**What remains.** Both have expected failures in `test_known_issues_locks.py`.
-
-- A fault between the store and the end of the unlock. SQLite ignores the unlock's error, so it reports that commit as successful.
-  By reading the code, such a fault can also keep only some pages of the index.
-- On a full pool, the unlock writes nothing back. A writeback there ends the page grant, so even a reader would get `SIGBUS`
-  after setting a read mark. Keeping the grant would let a loop of stores and unlocks exhaust the reserve.
-
-Not built: failing the other clients' mappings of a file whose page grant ended by an eviction. It would cover both, but kills healthy processes.
+**What remained in 0.2.0:** a fault between the store and the end of the unlock, and an unlock on a full pool, which wrote nothing back.
+Failing the other clients' mappings was rejected then, because it kills healthy processes. [Lost locks](lost-locks.md) ends both.
 
 **Test.** Five cases of `test_mount_stores_under_locks.py` failed before. The other three guard `close`, a full pool and a quota.
 

@@ -110,7 +110,7 @@ int epochfs_close(epochfs_client* client, int64_t file) {
     const Result<InodeId> inode = client->core->GetInodeId(ToHandle(file));
     // Also runs after an interrupt.
     absl::Cleanup close_file = [&] { close_status = client->core->Close(ToHandle(file)); };
-    // This fails only for a handle that is invalid or evicted, and then holds no lock.
+    // This fails only for a handle that is invalid or evicted, and leaves no lock even then.
     std::ignore = co_await SetLock(client, file, F_UNLCK, 0, 0, /*should_wait=*/false);
     std::move(close_file).Invoke();
     // The process may exit next without a disconnect, and the feed would then report an eviction.

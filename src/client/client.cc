@@ -165,7 +165,7 @@ Task<Result<pb::Attributes>> Client::SetAttributes(const Credentials& caller, In
   *request.mutable_changes() = changes;
   if (!file)
     return MutateNamespace(*supervisor_, &NamespaceWriter::SetAttributes, std::move(request));
-  return supervisor_->RunMutation(BindFile(
+  return supervisor_->RunFileMutation(BindFile(
       *supervisor_, *file, [request](ClientInstance& instance, const FilePointer& open_file) {
         pb::SetAttributesRequest authorized_request = request;
         authorized_request.set_write_token(open_file->write_token());
@@ -245,7 +245,7 @@ Task<Result<BytesList>> Client::Read(FileHandle file, uint64_t offset, uint64_t 
 Task<Result<uint64_t>> Client::Write(FileHandle file, std::optional<uint64_t> offset,
                                      WriteData data, WriteCondition condition,
                                      const Credentials* writer) {
-  return supervisor_->RunMutation(BindFile(
+  return supervisor_->RunFileMutation(BindFile(
       *supervisor_, file,
       [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_writer().Write(
@@ -262,7 +262,7 @@ Task<Result<pb::Attributes>> Client::GetOpenFileAttributes(FileHandle file) {
 }
 
 Task<Status> Client::AcquirePageGrant(FileHandle file, PageGrantPurpose purpose) {
-  return supervisor_->RunMutation(BindFile(
+  return supervisor_->RunFileMutation(BindFile(
       *supervisor_, file, [this, purpose](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_writer().AcquirePageGrant(
             open_file, supervisor_->options().release_pages, purpose);
@@ -280,7 +280,7 @@ bool Client::NeedsPageReservation(InodeId inode) const {
 }
 
 Task<Status> Client::ReserveForPageRead(FileHandle file) {
-  return supervisor_->RunMutation(
+  return supervisor_->RunFileMutation(
       BindFile(*supervisor_, file, [](ClientInstance& instance, const FilePointer& open_file) {
         return instance.file_writer().ReserveForPageRead(open_file);
       }));
@@ -303,7 +303,7 @@ void Client::RecordPageRead(InodeId inode, uint64_t length) {
 }
 
 Task<Status> Client::WriteBackPages(FileHandle file, uint64_t offset, Bytes data) {
-  return supervisor_->RunMutation(
+  return supervisor_->RunFileMutation(
       BindFile(*supervisor_, file,
                [=, data = std::move(data)](ClientInstance& instance, const FilePointer& open_file) {
                  return instance.file_writer().WriteBackPages(open_file, offset, data);
@@ -334,11 +334,7 @@ Task<Result<std::vector<pb::Extent>>> Client::ListExtents(FileHandle file) {
 }
 
 Task<Status> Client::SetLock(FileHandle file, const pb::FileLock& lock) {
-  return supervisor_->RunMutation(
-      BindFile(*supervisor_, file, [&](ClientInstance& instance, const FilePointer& open_file) {
-        return SetFileLock(instance.sessions(), supervisor_->abandoned_mutations(), open_file,
-                           lock);
-      }));
+  return supervisor_->SetLock(file, lock);
 }
 
 PendingOperations::Guard Client::RecordAbandonedMutation() {

@@ -5,8 +5,9 @@
 // Operations wait through failovers and partitions without a timeout. Each may be cancelled; a
 // cancelled mutation or write may still take effect, completely. After an eviction, operations in
 // progress and open files fail with kIo, and later operations use a new instance.
-// If the cluster refuses the key of that instance, they fail with kUnauthenticated.
-// Not thread-safe. Arguments passed by reference or view must outlive the task.
+// If the cluster refuses the key of that instance, they fail with kUnauthenticated. Opens and
+// mutations first wait until it has tried to reclaim the locks, and fail with kIo while one is
+// lost. Not thread-safe. Arguments passed by reference or view must outlive the task.
 #pragma once
 
 #include <functional>
@@ -157,6 +158,8 @@ class Client {
   // Sets or removes a lock; fails with kWouldBlock on a conflict. Removing the locks of an owner
   // that has none costs no request. A blocking lock alternates SetLock and WaitForLock. A
   // nonblocking one alternates SetLock and TestLock, because the holder may have closed its file.
+  // An unlock takes effect through a `file` from before an eviction too, but then fails with kIo
+  // unless the locks were reclaimed.
   Task<Status> SetLock(FileHandle file, const pb::FileLock& lock);
   // For a mutation that continues after the end of its caller. Later unlocks wait for the guard.
   PendingOperations::Guard RecordAbandonedMutation();

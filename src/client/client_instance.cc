@@ -10,8 +10,9 @@
 namespace epochfs {
 
 ClientInstance::ClientInstance(RpcClient rpc, MapFollowerOptions map_options,
-                               const ClientOptions& options)
+                               const ClientOptions& options, const HeldLocks& held_locks)
     : options_(options),
+      held_locks_(held_locks),
       context_(std::move(rpc), std::move(map_options)),
       cache_(context_.gate, sessions_, options),
       file_reader_(context_.storage, namespace_reader_, context_.activity,
@@ -134,11 +135,11 @@ Task<> ClientInstance::UpdateKernelCache(const pb::Revocation& check) {
 Task<> ClientInstance::AnswerCheck(pb::Revocation check) {
   const InodeId inode_id{check.inode()};
   if (check.check() == pb::Revocation::UNLOCKS) {
-    co_await WaitForUnlocks(context_.runtime, options_, cache_.GetInode(inode_id));
+    co_await WaitForUnlocks(context_.runtime, options_, held_locks_, inode_id);
     if (options_.kernel_cache_observer != nullptr) {
       // Readahead delays the kernel's report of a close.
       co_await options_.kernel_cache_observer->WaitForPageReads(inode_id);
-      co_await WaitForUnlocks(context_.runtime, options_, cache_.GetInode(inode_id));
+      co_await WaitForUnlocks(context_.runtime, options_, held_locks_, inode_id);
     }
   } else if (check.check() == pb::Revocation::KERNEL_CACHE) {
     co_await UpdateKernelCache(check);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/files/file_reader.h"
+#include "client/files/held_locks.h"
 #include "client/namespace/namespace_writer.h"
 
 namespace epochfs {
@@ -16,8 +17,9 @@ class ClientInstance final : private SessionObserver {
     pb::Attributes attributes;
   };
 
-  // `options` must outlive the instance.
-  ClientInstance(RpcClient rpc, MapFollowerOptions map_options, const ClientOptions& options);
+  // `options` and `held_locks` must outlive the instance.
+  ClientInstance(RpcClient rpc, MapFollowerOptions map_options, const ClientOptions& options,
+                 const HeldLocks& held_locks);
 
   InstanceContext& context() { return context_; }
   ShardSessions& sessions() { return sessions_; }
@@ -60,10 +62,12 @@ class ClientInstance final : private SessionObserver {
   bool IsSessionNeeded(ShardId shard_id) const override {
     const KernelCacheObserver* const observer = options_.kernel_cache_observer;
     return file_writer_.HasStream(shard_id) || !cache_.ListOpenInodes(shard_id).empty() ||
+           held_locks_.HasOwner(shard_id) ||
            (observer != nullptr && observer->MayHaveOpenDirectoryOrFifo(shard_id));
   }
 
   const ClientOptions& options_;
+  const HeldLocks& held_locks_;
   InstanceContext context_;
   ShardSessions sessions_{context_, *this};
   InodeCache cache_;

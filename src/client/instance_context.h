@@ -17,7 +17,11 @@ struct InstanceContext {
         map_follower(rpc, AddCallbacks(std::move(map_options))) {}
 
   MapFollowerOptions AddCallbacks(MapFollowerOptions options) {
-    options.get_activity = [this] { return activity.BuildReport(); };
+    options.get_activity = [this, get_other_fields = std::move(options.get_activity)] {
+      pb::ClientActivity report = activity.BuildReport();
+      if (get_other_fields) report.MergeFrom(get_other_fields());
+      return report;
+    };
     options.on_key_revoked = [this] { evicted.Set(); };
     return options;
   }

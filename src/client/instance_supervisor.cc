@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/files/file_locks.h"
+#include "client/files/lock_reclaim.h"
 
 namespace epochfs {
 namespace {
@@ -20,6 +21,14 @@ std::unexpected<Error> MakeOtherHistoryError() {
                    "client started; mount or connect again");
 }
 
+std::unexpected<Error> MakeClosedHandleError(FileHandle handle) {
+  return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+}
+
+std::unexpected<Error> MakeStoppedError() {
+  return MakeError(ErrorCode::kIo, "the client is not running");
+}
+
 // Best effort: without it, the shard waits until the lease expires.
 Task<> SendConfirmation(RpcClient rpc, ShardId shard_id, Address address,
                         std::shared_ptr<Event> caches_dropped) {
@@ -35,6 +44,7 @@ InstanceSupervisor::InstanceSupervisor(ConnectionPool& pool, ClientOptions optio
     : pool_(pool), options_(std::move(options)), map_service_(pool, options_.map_addresses) {}
 
 InstanceSupervisor::~InstanceSupervisor() {
+  lock_requests_.Cancel();
   if (instance_) CancelOperations();
 }
 
@@ -49,6 +59,8 @@ Task<> InstanceSupervisor::Stop() {
   if (!std::exchange(is_running_, false)) co_return;
   instance_changed_.NotifyAll();
   queries_.CancelAll();
+  reclaims_.Cancel();
+  co_await lock_requests_.Join();
   co_await mutations_.Join();
   if (IsInstanceUsable()) co_await queries_.Run(instance_->Shutdown());
   supervision_.Cancel();
@@ -60,27 +72,43 @@ Task<> InstanceSupervisor::Stop() {
 Task<Result<OpenedFile>> InstanceSupervisor::StoreFile(
     FileHandle handle, Task<Result<ClientInstance::OpenResult>> open) {
   CO_ASSIGN_OR_RETURN(ClientInstance::OpenResult result, co_await open);
-  if (const auto slot = files_.find(handle); slot != files_.end()) slot->second = result.file;
+  if (const auto slot = files_.find(handle); slot != files_.end())
+    slot->second = {.inode_id = result.file->inode().id, .file = result.file};
   co_return OpenedFile{.handle = handle, .attributes = std::move(result.attributes)};
 }
 
 Result<std::shared_ptr<OpenFile>> InstanceSupervisor::FindFile(FileHandle handle) const {
-  const auto iterator = files_.find(handle);
-  if (iterator == files_.end())
-    return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
-  if (!iterator->second) return MakeEvictionError();
-  return iterator->second;
+  const auto entry = files_.find(handle);
+  if (entry == files_.end()) return MakeClosedHandleError(handle);
+  if (!entry->second.file) return MakeEvictionError();
+  return entry->second.file;
+}
+
+Result<InodeId> InstanceSupervisor::FindInodeId(FileHandle handle) const {
+  const auto entry = files_.find(handle);
+  if (entry == files_.end()) return MakeClosedHandleError(handle);
+  return entry->second.inode_id;
+}
+
+Task<Status> InstanceSupervisor::SetLock(FileHandle handle, pb::FileLock lock) {
+  return RunDetached(SetFileLock(*this, handle, std::move(lock)), lock_requests_);
 }
 
 void InstanceSupervisor::ReleaseLocks(FileHandle handle) {
-  if (const auto entry = files_.find(handle); entry != files_.end() && entry->second)
-    StartLockRemoval(instance_->sessions(), abandoned_mutations_, entry->second, mutations_);
+  const auto entry = files_.find(handle);
+  if (entry == files_.end()) return;
+  for (const HeldLocks::Key& key : held_locks_.ListOwners(entry->second.inode_id, handle)) {
+    lock_requests_.Spawn([this, handle, key]() -> Task<> {
+      // It fails only after an eviction, which has ended the locks.
+      std::ignore = co_await SetFileLock(
+          *this, handle, MakeWholeFileLock(pb::FileLock::UNLOCK, key.owner_id, key.is_flock));
+    });
+  }
 }
 
 Status InstanceSupervisor::CloseFile(FileHandle handle) {
   ReleaseLocks(handle);
-  if (!files_.extract(handle))
-    return MakeError(ErrorCode::kBadDescriptor, "handle={} is not open", handle);
+  if (!files_.extract(handle)) return MakeClosedHandleError(handle);
   return {};
 }
 
@@ -90,11 +118,20 @@ std::unexpected<Error> InstanceSupervisor::MakeEvictionError() {
 
 Task<Status> InstanceSupervisor::WaitForInstance() {
   while (!IsInstanceUsable()) {
-    if (!is_running_) co_return MakeError(ErrorCode::kIo, "the client is not running");
+    if (!is_running_) co_return MakeStoppedError();
     CO_RETURN_IF_ERROR(key_status_);
     co_await instance_changed_.Wait();
   }
   co_return {};
+}
+
+Task<Status> InstanceSupervisor::WaitForReclaims() {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await WaitForInstance());
+    if (!held_locks_.has_expired_locks()) co_return {};
+    if (!is_running_) co_return MakeStoppedError();
+    co_await instance_changed_.Wait();
+  }
 }
 
 Task<Status> InstanceSupervisor::StartInstance() {
@@ -106,8 +143,9 @@ Task<Status> InstanceSupervisor::StartInstance() {
   map_options.description.set_process_id(options_.process_id);
   map_options.description.set_software_version(options_.software_version);
   map_options.description.set_mount_point(options_.mount_point);
+  map_options.get_activity = [this] { return held_locks_.BuildReport(); };
   auto instance = std::make_unique<ClientInstance>(RpcClient(pool_, registration.identity),
-                                                   std::move(map_options), options_);
+                                                   std::move(map_options), options_, held_locks_);
   CO_RETURN_IF_ERROR(
       co_await instance->context().map_follower.WaitForEpoch(registration.epoch, kFirstMapTimeout));
   const uint64_t history_id = instance->context().map_follower.map().history_id();
@@ -117,6 +155,8 @@ Task<Status> InstanceSupervisor::StartInstance() {
   }
   instance->context().history_id = history_id;
   instance_ = std::move(instance);
+  reclaims_.Spawn(ReclaimExpiredLocks(held_locks_, instance_->sessions(),
+                                      instance_->context().rpc.instance_id(), instance_changed_));
   instance_changed_.NotifyAll();
   co_return {};
 }
@@ -170,7 +210,9 @@ void InstanceSupervisor::CancelOperations() {
   instance_->context().evicted.Set();
   queries_.CancelAll();
   mutations_.Cancel();
-  for (auto& [handle, file] : files_) file.reset();
+  reclaims_.Cancel();
+  held_locks_.RecordEviction();
+  for (auto& [handle, state] : files_) state.file.reset();
 }
 
 void InstanceSupervisor::ConfirmEviction(const std::shared_ptr<Event>& caches_dropped) {

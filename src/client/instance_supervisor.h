@@ -54,17 +54,31 @@ class InstanceSupervisor {
   }
 
   // Like RunQuery, but the task continues if the caller is cancelled, so it must own its arguments.
+  // Fails with kIo while the client has a lost lock.
   template <typename Operation>
   TaskOf<Operation> RunMutation(Operation operation) {
+    if (!IsInstanceUsable() || held_locks_.has_expired_locks())
+      CO_RETURN_IF_ERROR(co_await WaitForReclaims());
+    if (const Status status = held_locks_.CheckNotFenced(); !status) {
+      pool_.runtime().ReachTracePoint("client.mutation_fenced");
+      co_return std::unexpected(status.error());
+    }
+    co_return co_await RunDetached(operation(*instance_), mutations_);
+  }
+
+  // The same for an `operation` that needs an open file. It needs no fence: while a lock is expired
+  // or lost, all open files belong to evicted instances.
+  template <typename Operation>
+  TaskOf<Operation> RunFileMutation(Operation operation) {
     if (!IsInstanceUsable()) CO_RETURN_IF_ERROR(co_await WaitForInstance());
-    co_return co_await RunDetached(operation(*instance_));
+    co_return co_await RunDetached(operation(*instance_), mutations_);
   }
 
   // RunMutation for an `operation` that opens a file. Cancelling the task closes the file.
   template <typename Operation>
   Task<Result<OpenedFile>> RunOpen(Operation operation) {
     const FileHandle handle{++last_handle_};
-    files_.emplace_hint(files_.end(), handle, nullptr);
+    files_.emplace_hint(files_.end(), handle, HandleState());
     absl::Cleanup remove_handle = [&] { files_.erase(handle); };
     auto opened = co_await RunMutation(
         [&](ClientInstance& instance) { return StoreFile(handle, operation(instance)); });
@@ -74,20 +88,32 @@ class InstanceSupervisor {
 
   // Fails with kIo for a file that an evicted instance opened.
   Result<std::shared_ptr<OpenFile>> FindFile(FileHandle handle) const;
+  // Also succeeds for such a file.
+  Result<InodeId> FindInodeId(FileHandle handle) const;
+  // See Client.
+  Task<Status> SetLock(FileHandle handle, pb::FileLock lock);
   void ReleaseLocks(FileHandle handle);
   Status CloseFile(FileHandle handle);
   AbandonedMutations& abandoned_mutations() { return abandoned_mutations_; }
+  HeldLocks& held_locks() { return held_locks_; }
+  // Waits until the instance is usable, and has reclaimed or lost each lock of the evicted ones.
+  Task<Status> WaitForReclaims();
 
  private:
+  struct HandleState {
+    InodeId inode_id{};
+    std::shared_ptr<OpenFile> file;  // Null after an eviction.
+  };
+
   template <typename T>
-  Task<Result<T>> RunDetached(Task<Result<T>> task) {
+  Task<Result<T>> RunDetached(Task<Result<T>> task, TaskScope& scope) {
     struct Outcome {
       std::optional<Result<T>> result;
       Event ended;
       PendingOperations::Guard abandonment;
     };
     const auto outcome = std::make_shared<Outcome>();
-    mutations_.Spawn([](Task<Result<T>> mutation, std::shared_ptr<Outcome> shared) -> Task<> {
+    scope.Spawn([](Task<Result<T>> mutation, std::shared_ptr<Outcome> shared) -> Task<> {
       const absl::Cleanup notify_caller = [&] { shared->ended.Set(); };
       shared->result = co_await mutation;
     }(std::move(task), outcome));
@@ -111,15 +137,18 @@ class InstanceSupervisor {
   ConnectionPool& pool_;
   ClientOptions options_;
   AbandonedMutations abandoned_mutations_;
+  HeldLocks held_locks_;
   MapServiceClient map_service_;
   bool is_running_ = false;
   Status key_status_;  // A refusal of the key or of the history, until the next instance starts.
   std::unique_ptr<ClientInstance> instance_;
-  absl::btree_map<FileHandle, std::shared_ptr<OpenFile>> files_;  // Null after an eviction.
+  absl::btree_map<FileHandle, HandleState> files_;
   uint64_t last_handle_ = 0;
-  Condition instance_changed_;
+  Condition instance_changed_;  // Also notified at the end of its reclaims.
   CancellationGroup queries_;
   TaskScope mutations_;
+  TaskScope reclaims_;
+  TaskScope lock_requests_;
   TaskScope confirmations_;
   TaskScope supervision_;
 };

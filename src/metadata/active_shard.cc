@@ -6,6 +6,7 @@ namespace epochfs {
 
 void ActiveShard::RegisterMethods(const ShardRoutes<ActiveShard>& routes) {
   SessionService::RegisterMethods(routes.Select(&ActiveShard::session_service_));
+  Evictor::RegisterMethods(routes.Select(&ActiveShard::evictor_));
   FileService::RegisterMethods(routes.Select(&ActiveShard::file_service_));
   UnclosedFiles::RegisterMethods(routes.Select(&ActiveShard::unclosed_files_));
   LockService::RegisterMethods(routes.Select(&ActiveShard::lock_service_));
@@ -30,6 +31,7 @@ Task<Status> ActiveShard::Start() {
   evictor_.Start();
   background_tasks_.Spawn(monitor_.Run());
   background_tasks_.Spawn(unclosed_files_.Run());
+  background_tasks_.Spawn(locks_.Run());
   background_tasks_.Spawn(orphans_.Run());
   background_tasks_.Spawn(deletions_.Run());
   background_tasks_.Spawn(compactor_.Run());

@@ -54,11 +54,12 @@ class ActiveShard : public ShardServices {
   UnclosedFiles unclosed_files_{shard_, inodes_, capabilities_, executor_};
   StreamReclaimer reclaimer_{shard_, inodes_, streams_, unclosed_files_};
   SessionMonitor monitor_{shard_, sessions_, capabilities_};
-  Evictor evictor_{shard_, sessions_, reclaimer_, locks_};
+  PoisonedFiles poisoned_files_{shard_, inodes_, capabilities_, sessions_, locks_};
+  Evictor evictor_{shard_, sessions_, reclaimer_, locks_, poisoned_files_};
 
   SessionService session_service_{shard_, sessions_, executor_, locks_};
-  FileService file_service_{shard_,
-                            {inodes_, capabilities_, executor_, streams_, files_, compactor_}};
+  FileService file_service_{
+      shard_, {inodes_, capabilities_, executor_, streams_, files_, compactor_, poisoned_files_}};
   LockService lock_service_{shard_.runtime, inodes_, sessions_,
                             executor_,      locks_,  capabilities_.holder_checks()};
   MountRefreshService mount_refresh_service_{shard_.runtime, inodes_, capabilities_, executor_};

@@ -1,5 +1,6 @@
 """Clients that contend for shared and exclusive locks on whole files and on byte ranges."""
 
+import errno
 import fcntl
 import os
 import random
@@ -65,9 +66,22 @@ class LockWorkload:
             while counts.get(client, target_count) < target_count:
                 time.sleep(MAX_INTERVAL_S)
             last_held_ns = time.monotonic_ns()
-            os.pread(descriptor, 1, 0)  # Fails if an eviction has ended the lock.
+            self._confirm_lock(descriptor, operation)
             operation.held_interval_ns = [acquired_ns, last_held_ns]
             set_lock(descriptor, operation, fcntl.LOCK_UN)
         finally:
             with suppress(OSError):
                 os.close(descriptor)
+
+    def _confirm_lock(self, descriptor: int, operation: Operation) -> None:
+        """Raise OSError unless the mount claims that no other client can have held the lock."""
+        try:
+            os.pread(descriptor, 1, 0)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            # After an eviction, an open succeeds only if the mount has reclaimed the lock. A close
+            # of the locked file would release it.
+            (other_key,) = set(LOCK_KEYS) - {operation.key}
+            path = self._directories[operation.client] / f"{self._prefix}.{other_key}"
+            os.close(os.open(path, os.O_RDWR))

@@ -29,12 +29,20 @@ def test_mount_that_has_seen_lost_changes_is_evicted(unstarted_cluster: Cluster)
         other_mount = cluster.mount()
         (other_mount / "log").write_bytes(b"restored")
 
+        # The lock was lost with the changes, so it fences the mount until its unlock.
         def read_file() -> bytes | None:
-            with suppress(OSError):  # The eviction fails the calls in progress.
+            with suppress(OSError):
                 return (mount / "log").read_bytes()
             return None
 
-        assert wait_until(read_file, "the mount reads the file") == b"restored"
+        wait_until(
+            lambda: any(client["lost_locks"] for client in cluster.run_json("client", "list")),
+            "the mount has lost its lock",
+        )
+        assert read_file() is None
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        assert read_file() == b"restored"
         with open(mount / "log", "ab") as file:
             file.write(b"+new")
         assert (other_mount / "log").read_bytes() == b"restored+new"

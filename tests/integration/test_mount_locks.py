@@ -162,9 +162,12 @@ def test_locks_survive_a_failover_and_end_with_an_eviction(cluster: Cluster) -> 
         for set_lock in LOCK_FUNCTIONS:
             with pytest.raises(BlockingIOError):
                 set_lock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        cluster.run("client", "evict", *cluster.list_instance_ids(first.path))
-        for set_lock in LOCK_FUNCTIONS:
-            set_lock(other, fcntl.LOCK_EX)
+        first.pause()  # A running mount would reclaim the locks that nobody has taken yet.
+        try:
+            for set_lock in LOCK_FUNCTIONS:
+                set_lock(other, fcntl.LOCK_EX)
+        finally:
+            first.resume()
         with pytest.raises(OSError, match=os.strerror(errno.EIO)):
             os.write(holder.fileno(), b"unprotected")
 

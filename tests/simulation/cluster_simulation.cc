@@ -36,7 +36,8 @@ ClusterSimulation::ClusterSimulation(uint64_t seed, const DirectorySplitOptions&
   AddNamespaceWorkloads({simulator_, feed_}, workloads_);
   simulator_.AddAuditObserver(std::bind_front(&ClusterSimulation::CheckAuditEvent, this));
   simulator_.AddTracePointObserver([this](SimulatedProcess& process, std::string_view name) {
-    if (name == "client.evicted") ++eviction_counts_[&process];
+    // LockWorkload checks the cause of each fence.
+    if (name == "client.evicted" || name == "client.mutation_fenced") ++eviction_counts_[&process];
   });
 }
 
@@ -146,7 +147,8 @@ Task<> ClusterSimulation::RunStepsUntilCrash(Client& client) {
   cluster_.CrashClient(client);
 }
 
-// Permits kIo if `client` was evicted during `operation`, and kNoSpace after a space fault.
+// Permits kIo if `client` was evicted or fenced during `operation`, and kNoSpace after a space
+// fault.
 Task<> ClusterSimulation::CheckOutcome(Client& client, Task<Status> operation) {
   const uint64_t& eviction_count = eviction_counts_[&cluster_.GetClientProcess(client)];
   const uint64_t initial_eviction_count = eviction_count;

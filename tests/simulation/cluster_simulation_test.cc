@@ -29,6 +29,7 @@ constexpr std::array kExpectedTracePoints = {
     "client.evicted",
     "client.held_at_barrier",
     "compaction.file_completed",
+    "eviction.locks_expired",
     "eviction.stream_recovered",
     "fault.client_crash",
     "fault.stop_at_trace_point",

@@ -303,8 +303,8 @@ Task<> FaultInjector::FillNodes() {
     }
   }
   co_await SleepRandomDuration();
-  while (HasErrorCode(co_await UnlinkPath(client, path), ErrorCode::kIo)) {
-  }
+  while (HasErrorCode(co_await UnlinkPath(client, path), ErrorCode::kIo))
+    co_await simulator_.driver().Sleep(100ms);  // The client may be fenced.
 }
 
 Task<> FaultInjector::PauseProcess() {

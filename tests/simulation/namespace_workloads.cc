@@ -93,21 +93,41 @@ class NamespaceWorkload final : public Workload {
   }
 };
 
-// Critical sections under an exclusive lock must not overlap, unless their client was evicted.
+// Increments a counter in another file, which is often on another shard, under an exclusive lock.
+// No increment may be lost. Critical sections must not overlap, unless the unlock of one fails.
+// A client may be fenced only while it has a lock from before an eviction.
 class LockWorkload final : public Workload {
  public:
-  explicit LockWorkload(Context context) : Workload(context), path_(DrawDirectory() + "/lock") {}
+  explicit LockWorkload(Context context)
+      : Workload(context),
+        lock_path_(DrawDirectory() + "/lock"),
+        counter_path_(DrawDirectory() + "/counter") {
+    simulator_.AddTracePointObserver([this](SimulatedProcess& process, std::string_view name) {
+      const auto holders = holders_by_process_.equal_range(&process);
+      bool has_evicted_holder = false;
+      for (auto& [runtime, is_evicted] : std::ranges::subrange(holders.first, holders.second)) {
+        is_evicted |= name == "client.evicted";
+        has_evicted_holder |= is_evicted;
+      }
+      if (name == "client.mutation_fenced") EXPECT_TRUE(has_evicted_holder) << process.name();
+    });
+  }
 
-  Task<Status> CreateFiles(Client& client) override { return WriteFile(client, path_, ""); }
+  Task<Status> CreateFiles(Client& client) override {
+    CO_RETURN_IF_ERROR(co_await WriteFile(client, lock_path_, ""));
+    co_return co_await WriteFile(client, counter_path_, EncodeRecord(0));
+  }
   bool is_cancellable() const override { return false; }  // The lock would remain.
 
   Task<Status> RunStep(Client& client) override {
-    CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, path_, O_RDWR));
+    CO_ASSIGN_OR_RETURN(const FileHandle file, co_await OpenFileHandle(client, lock_path_, O_RDWR));
     const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
     pb::FileLock lock;
     lock.set_type(pb::FileLock::EXCLUSIVE);
     lock.set_owner(++last_owner_);
     lock.set_end(1);
+    const auto holder = holders_by_process_.emplace(&client.map_follower().runtime(), false);
+    const absl::Cleanup remove_holder = [&] { holders_by_process_.erase(holder); };
     Status status = co_await client.SetLock(file, lock);
     while (HasErrorCode(status, ErrorCode::kWouldBlock)) {
       CO_RETURN_IF_ERROR(co_await client.WaitForLock(file, lock));
@@ -115,8 +135,7 @@ class LockWorkload final : public Workload {
     }
     CO_RETURN_IF_ERROR(status);
     const Duration start_time = simulator_.elapsed();
-    co_await simulator_.driver().Sleep(5ms);
-    co_await SleepOccasionally();
+    status = co_await IncrementCounter(client);
     const Duration end_time = simulator_.elapsed();
     lock.set_type(pb::FileLock::UNLOCK);
     CO_RETURN_IF_ERROR(co_await client.SetLock(file, lock));
@@ -125,12 +144,43 @@ class LockWorkload final : public Workload {
           << "owner=" << lock.owner();
     }
     critical_sections_.emplace_back(start_time, end_time);
+    co_return status;
+  }
+
+  Task<Status> VerifyState(Client& client) override {
+    CO_RETURN_IF_ERROR(co_await ReadCounter(client));
     co_return {};
   }
 
  private:
-  std::string path_;
+  Task<Result<uint64_t>> ReadCounter(Client& client) {
+    const uint64_t min_value = acknowledged_value_;
+    CO_ASSIGN_OR_RETURN(const std::string record, co_await ReadFile(client, counter_path_));
+    const uint64_t value = DecodeRecord(record);
+    EXPECT_GE(value, min_value) << "lost increment";
+    co_return value;
+  }
+
+  // Opens the counter again for the write, as a shell script would.
+  Task<Status> IncrementCounter(Client& client) {
+    CO_ASSIGN_OR_RETURN(const uint64_t value, co_await ReadCounter(client));
+    co_await simulator_.driver().Sleep(5ms);
+    co_await SleepOccasionally();
+    CO_ASSIGN_OR_RETURN(const FileHandle file,
+                        co_await OpenFileHandle(client, counter_path_, O_WRONLY));
+    const absl::Cleanup close_file = [&] { EXPECT_OK(client.Close(file)); };
+    CO_RETURN_IF_ERROR(co_await client.Write(file, 0, Bytes::FromString(EncodeRecord(value + 1))));
+    EXPECT_TRUE(written_values_.insert(value + 1).second) << "value=" << value << " was read twice";
+    acknowledged_value_ = std::max(acknowledged_value_, value + 1);
+    co_return {};
+  }
+
+  std::string lock_path_;
+  std::string counter_path_;
   uint64_t last_owner_ = 0;
+  uint64_t acknowledged_value_ = 0;
+  std::set<uint64_t> written_values_;
+  std::multimap<const Runtime*, bool> holders_by_process_;  // Whether each was evicted.
   std::vector<std::pair<Duration, Duration>> critical_sections_;
 };
 

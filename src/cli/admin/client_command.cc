@@ -20,8 +20,15 @@ Task<Status> RunList(AdminConnection& connection, const ClientArguments& argumen
   const Watchers watchers =
       co_await ListWatchers(connection.rpc(), map, /*should_request_activity=*/true);
   const nlohmann::ordered_json clients = BuildClientReport(watchers)["clients"];
-  arguments.is_json ? PrintJson(clients)
-                    : PrintTable(BuildClientTable(clients, /*is_detailed=*/true));
+  if (arguments.is_json) {
+    PrintJson(clients);
+    co_return {};
+  }
+  PrintTable(BuildClientTable(clients, /*is_detailed=*/true));
+  if (const Table lost_locks = BuildLostLockTable(clients); lost_locks.size() > 1) {
+    fmt::print("\n");
+    PrintTable(lost_locks);
+  }
   co_return {};
 }
 

@@ -74,6 +74,16 @@ Json DescribeUsers(const RatesByUid& rates_by_uid) {
   return users;
 }
 
+Json DescribeLostLocks(const pb::ClientActivity& activity) {
+  Json locks = Json::array();
+  for (const pb::LostLock& lock : activity.lost_locks()) {
+    locks.push_back({{"inode", lock.inode()},
+                     {"path", lock.path().empty() ? Json() : Json(lock.path())},
+                     {"pid", lock.process_id()}});
+  }
+  return locks;
+}
+
 std::string FormatCell(const Json& value) {
   if (value.is_null()) return "-";
   return value.is_string() ? value.get<std::string>() : value.dump();
@@ -150,6 +160,9 @@ Json BuildClientReport(const Watchers& watchers, const Watchers& previous) {
     }
     SetRates(client.has_activity() ? std::optional(total) : std::nullopt, clients.back());
     clients.back()["users"] = DescribeUsers(rates_by_uid);
+    clients.back()["lost_lock_count"] =
+        client.has_activity() ? Json(client.activity().lost_lock_count()) : Json();
+    clients.back()["lost_locks"] = DescribeLostLocks(client.activity());
   }
   return {{"clients", std::move(clients)}, {"users", DescribeUsers(cluster_rates)}};
 }
@@ -177,6 +190,18 @@ Table BuildClientTable(const Json& clients, bool is_detailed) {
         {{"KEY", "/key"}, {"VERSION", "/version"}, {"LAST SEEN EPOCH", "/last_seen_epoch"}});
   }
   return BuildTable(clients, columns);
+}
+
+Table BuildLostLockTable(const Json& clients) {
+  Table table = {{"FENCED INSTANCE ID", "HOST", "HOLDER PID", "INODE", "PATH OF THE LOST LOCK"}};
+  for (const Json& client : clients) {
+    for (const Json& lock : client["lost_locks"]) {
+      table.push_back({FormatCell(client["instance_id"]), FormatCell(client["host"]),
+                       FormatCell(lock["pid"]), FormatCell(lock["inode"]),
+                       FormatCell(lock["path"])});
+    }
+  }
+  return table;
 }
 
 Table BuildUserTable(const Json& users) {

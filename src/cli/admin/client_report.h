@@ -26,6 +26,8 @@ nlohmann::ordered_json BuildClientReport(const Watchers& watchers, const Watcher
 void SortByLoad(nlohmann::ordered_json& rows);
 
 Table BuildClientTable(const nlohmann::ordered_json& clients, bool is_detailed);
+// Has only its header unless a client is fenced.
+Table BuildLostLockTable(const nlohmann::ordered_json& clients);
 Table BuildUserTable(const nlohmann::ordered_json& users);
 
 }  // namespace epochfs

@@ -18,7 +18,6 @@
 namespace epochfs {
 
 class InodeCache;
-class OpenFile;
 
 struct HeldGrant {
   uint64_t sequence = 0;  // 0 if the grant is not held.
@@ -85,9 +84,6 @@ struct CachedInode : RecencyListEntry {
   uint32_t writable_open_count = 0;
   uint64_t open_sequence = 0;  // Of CAPABILITY_OPEN, which the shard may hold if this is not 0.
   Semaphore write_mutex{1};    // Held to start a write, and throughout an attribute change.
-  // Each (owner, is_flock) that may hold locks, and the open file of its latest lock request.
-  absl::btree_map<std::pair<uint64_t, bool>, const OpenFile*> lock_owners;
-  Semaphore lock_mutex{1};  // Held throughout a change of the advisory locks.
 };
 
 using InodeReference = boost::intrusive_ptr<CachedInode>;

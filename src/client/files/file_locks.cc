@@ -1,7 +1,6 @@
 #include "client/files/file_locks.h"
 
-#include <vector>
-
+#include "client/instance_supervisor.h"
 #include "client/requests.h"
 
 namespace epochfs {
@@ -11,43 +10,72 @@ namespace {
 // event loop iteration and starts the releases among them at once.
 constexpr int kMaxDrainIterationCount = 512;
 
-}  // namespace
-
-Task<Status> SetFileLock(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
-                         std::shared_ptr<OpenFile> file, pb::FileLock lock) {
-  CachedInode& inode = file->inode();
-  const std::pair owner(lock.owner(), lock.is_flock());
-  if (lock.type() != pb::FileLock::UNLOCK) {
-    inode.lock_owners[owner] = file.get();
-  } else if (!inode.lock_owners.contains(owner)) {
-    co_return {};
-  } else if (lock.begin() == 0 && lock.end() >= INT64_MAX) {
-    inode.lock_owners.erase(owner);
-    lock.set_end(UINT64_MAX);  // No range beyond the largest offset may outlast the entry.
-  }
-  Task<> earlier_mutations = abandoned_mutations.WaitForEarlier();
-  const Semaphore::Permit permit = co_await inode.lock_mutex.Acquire();
-  if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
-  auto request = MakeInodeRequest<pb::LockRequest>(file->opener(), inode.id);
+Task<Status> SendLockRequest(ClientInstance& instance, HeldLocks::Owner& owner, pb::FileLock lock) {
+  const InodeId inode_id = owner.key.inode_id;
+  auto request = MakeInodeRequest<pb::LockRequest>(owner.credentials, inode_id);
   *request.mutable_lock() = lock;
-  CO_RETURN_IF_ERROR(
-      co_await sessions.GetSession(inode.id).Mutate(metadata_methods::kSetLock, request));
+  CO_RETURN_IF_ERROR(co_await instance.sessions().GetSession(inode_id).Mutate(
+      metadata_methods::kSetLock, request));
+  // Within the instance's task, so that no eviction separates the grant from its record.
+  if (lock.type() != pb::FileLock::UNLOCK)
+    HeldLocks::RecordGrant(owner, lock, instance.context().rpc.instance_id());
   co_return {};
 }
 
-void StartLockRemoval(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
-                      const std::shared_ptr<OpenFile>& file, TaskScope& scope) {
-  std::vector<pb::FileLock> unlocks;
-  for (const auto& [owner, owner_file] : file->inode().lock_owners) {
-    if (owner_file == file.get())
-      unlocks.push_back(MakeWholeFileLock(pb::FileLock::UNLOCK, owner.first, owner.second));
+Task<Status> AcquireLock(InstanceSupervisor& supervisor, HeldLocks::Owner& owner, FileHandle handle,
+                         const pb::FileLock& lock) {
+  return supervisor.RunFileMutation([&, handle](ClientInstance& instance) -> Task<Status> {
+    CO_RETURN_IF_ERROR(supervisor.FindFile(handle));
+    co_return co_await SendLockRequest(instance, owner, lock);
+  });
+}
+
+Task<Status> ReleaseLock(InstanceSupervisor& supervisor, HeldLocks::Owner& owner,
+                         const pb::FileLock& unlock) {
+  const Status reclaim_status = co_await supervisor.WaitForReclaims();
+  HeldLocks::Ranges earlier_ranges = owner.ranges;
+  supervisor.held_locks().RecordUnlock(owner, unlock);
+  CO_RETURN_IF_ERROR(reclaim_status);
+  co_return co_await supervisor.RunFileMutation([&](ClientInstance& instance) -> Task<Status> {
+    const Status status = co_await SendLockRequest(instance, owner, unlock);
+    // The shard has refused to split a range.
+    if (HasErrorCode(status, ErrorCode::kTooManyLocks)) owner.ranges = std::move(earlier_ranges);
+    co_return status;
+  });
+}
+
+}  // namespace
+
+Task<Status> SetFileLock(InstanceSupervisor& supervisor, FileHandle handle, pb::FileLock lock) {
+  CO_ASSIGN_OR_RETURN(const InodeId inode_id, supervisor.FindInodeId(handle));
+  const HeldLocks::Key key{inode_id, lock.owner(), lock.is_flock()};
+  const bool is_unlock = lock.type() == pb::FileLock::UNLOCK;
+  HeldLocks::OwnerPointer owner;
+  if (is_unlock) {
+    owner = supervisor.held_locks().FindOwner(key);
+    if (!owner || owner->handle == FileHandle{}) {
+      CO_RETURN_IF_ERROR(supervisor.FindFile(handle));
+      co_return {};
+    }
+    if (lock.begin() == 0 && lock.end() >= INT64_MAX) {
+      owner->handle = {};
+      lock.set_end(UINT64_MAX);  // No range beyond the largest offset may outlast the owner.
+    }
+  } else {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> file, supervisor.FindFile(handle));
+    owner = supervisor.held_locks().FindOrAddOwner(key);
+    owner->handle = handle;
+    owner->credentials = file->opener();
+    if (lock.pid() == 0) lock.set_pid(supervisor.options().process_id);
   }
-  for (const pb::FileLock& unlock : unlocks) {
-    scope.Spawn([&sessions, &abandoned_mutations, file, unlock]() -> Task<> {
-      // It fails only after an eviction, which has removed the locks.
-      std::ignore = co_await SetFileLock(sessions, abandoned_mutations, file, unlock);
-    });
-  }
+  Task<> earlier_mutations = supervisor.abandoned_mutations().WaitForEarlier();
+  const Semaphore::Permit permit = co_await owner->file_mutex->Acquire();
+  if (lock.type() != pb::FileLock::EXCLUSIVE) co_await std::move(earlier_mutations);
+  if (!is_unlock) co_return co_await AcquireLock(supervisor, *owner, handle, lock);
+  CO_RETURN_IF_ERROR(co_await ReleaseLock(supervisor, *owner, lock));
+  if (owner->is_intact || !HasErrorCode(supervisor.FindFile(handle), ErrorCode::kIo)) co_return {};
+  co_return MakeError(ErrorCode::kIo, "an eviction has ended {} before its unlock",
+                      DescribeLock(*owner));
 }
 
 Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessions,
@@ -68,12 +96,14 @@ Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessio
   }
 }
 
-Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, InodeReference inode) {
+Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, const HeldLocks& locks,
+                      InodeId inode_id) {
   for (int iteration = 0; iteration < kMaxDrainIterationCount; ++iteration) {
     if (!options.has_queued_requests || !options.has_queued_requests()) break;
     co_await runtime.Sleep(0s);
   }
-  (co_await inode->lock_mutex.Acquire()).reset();
+  if (const std::shared_ptr<Semaphore> mutex = locks.FindFileMutex(inode_id))
+    (co_await mutex->Acquire()).reset();
 }
 
 }  // namespace epochfs

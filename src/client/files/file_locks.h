@@ -1,25 +1,24 @@
-// Advisory locks. The shard holds their state; Client has the contracts.
+// Requests for advisory locks. The shard holds their state; Client has the contracts.
 //
-// Invariant: CachedInode::lock_owners changes when a request is queued, before any suspension, and
-// the shard applies an inode's requests in queue order. An unlock or a close therefore follows
-// every earlier request of its owner, whether or not that request's caller still waits.
+// Invariant: HeldLocks::Owner::handle changes when a request is queued, before any suspension, and
+// an inode's requests run in queue order. An unlock or a close therefore follows every earlier
+// request of its owner, whether or not that request's caller still waits. The queue outlives an
+// eviction, because an unlock can end the fence of the next instance.
 #pragma once
 
 #include <memory>
 #include <optional>
 
-#include "client/abandoned_mutations.h"
+#include "client/files/held_locks.h"
 #include "client/files/open_file.h"
 
 namespace epochfs {
 
-// Only the end of the instance may cancel the task.
-Task<Status> SetFileLock(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
-                         std::shared_ptr<OpenFile> file, pb::FileLock lock);
+class InstanceSupervisor;
 
-// Spawns in `scope` an unlock for each owner whose latest lock request used `file`.
-void StartLockRemoval(ShardSessions& sessions, AbandonedMutations& abandoned_mutations,
-                      const std::shared_ptr<OpenFile>& file, TaskScope& scope);
+// Only the end of the client may cancel the task. An unlock also accepts the `handle` of an evicted
+// instance.
+Task<Status> SetFileLock(InstanceSupervisor& supervisor, FileHandle handle, pb::FileLock lock);
 
 // Returns a conflict that its holder has confirmed or, with `should_wait`, waits for its end.
 // pb::LockRequest describes `wait_id`.
@@ -29,6 +28,7 @@ Task<Result<std::optional<pb::FileLock>>> FindLockConflict(ShardSessions& sessio
                                                            uint64_t wait_id = 0);
 
 // Waits until the shard has applied the unlocks of all earlier closes.
-Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, InodeReference inode);
+Task<> WaitForUnlocks(Runtime& runtime, const ClientOptions& options, const HeldLocks& locks,
+                      InodeId inode_id);
 
 }  // namespace epochfs

@@ -19,7 +19,7 @@ pb::FileLock ToFileLock(const struct flock& range, uint64_t owner) {
   return lock;
 }
 
-// It fails only after an eviction, which has removed the locks.
+// It fails only after an eviction, which has ended the locks.
 Task<> RemoveLocks(Client& client, FileHandle file, uint64_t owner, bool is_flock) {
   std::ignore =
       co_await client.SetLock(file, MakeWholeFileLock(pb::FileLock::UNLOCK, owner, is_flock));
@@ -75,6 +75,7 @@ Task<Status> SetFlockLock(Request& request, fuse_ino_t inode, fuse_file_info* fi
                           int operation) {
   // The kernel may reuse lock_owner for another file before it sends this file's release.
   pb::FileLock lock = MakeWholeFileLock(pb::FileLock::UNLOCK, file_info->fh, /*is_flock=*/true);
+  lock.set_pid(request.thread_id());
   if ((operation & LOCK_SH) != 0) lock.set_type(pb::FileLock::SHARED);
   if ((operation & LOCK_EX) != 0) lock.set_type(pb::FileLock::EXCLUSIVE);
   return SetLock(request, InodeId{inode}, FileHandle{file_info->fh}, lock,

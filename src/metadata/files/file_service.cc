@@ -39,14 +39,17 @@ void FileService::RegisterMethods(const ShardRoutes<FileService>& routes) {
 
 Task<Result<pb::InodeResponse>> FileService::GetInode(CallContext& call,
                                                       const pb::GetInodeRequest& request) {
-  const auto body = [this, &request](Transaction& transaction, RequestContext& context,
-                                     pb::InodeResponse& response) -> Status {
+  auto body = [this, &request, close_checks = poisoned_files_.MakeCloseChecks()](
+                  Transaction& transaction, RequestContext& context,
+                  pb::InodeResponse& response) mutable -> Status {
     const InodeId inode_id{request.inode()};
-    ASSIGN_OR_RETURN(const pb::StoredInode inode, inodes_.Load(transaction, inode_id));
+    ASSIGN_OR_RETURN(pb::StoredInode inode, inodes_.Load(transaction, inode_id));
     if (request.should_open()) {
       RETURN_IF_ERROR(
           CheckAccess(context.credentials(), inode.attributes(), request.access_mask()));
+      RETURN_IF_ERROR(poisoned_files_.AdmitOpen(transaction, close_checks, inode));
     }
+    if (request.has_extents_offset()) RETURN_IF_ERROR(CheckNotPoisoned(inode));
     if (request.removal_delay_ms() > 0 && BelongsToSplitDirectory(inode.attributes())) {
       transaction.OnCommit([this, inode_id, delay = request.removal_delay_ms() * 1ms] {
         inodes_.removal_delays().ExtendDelay(inode_id, delay);
@@ -80,6 +83,7 @@ Task<Result<pb::OpenStreamResponse>> FileService::OpenStream(CallContext& call,
                        inode_id, attributes.mode());
     }
     RETURN_IF_ERROR(files_.CheckWriteAccess(context, attributes, request.write_token()));
+    RETURN_IF_ERROR(CheckNotPoisoned(inode));
     // Reads need a page stream too, so its client refuses the pages of writable mappings itself.
     if (!request.is_page_stream()) RETURN_IF_ERROR(streams_.CheckSpace());
     ASSIGN_OR_RETURN(

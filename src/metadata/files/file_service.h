@@ -2,6 +2,7 @@
 
 #include "metadata/files/file_compactor.h"
 #include "metadata/files/file_operations.h"
+#include "metadata/files/poisoned_files.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {
@@ -16,6 +17,7 @@ class FileService {
     StreamTable& streams;
     FileOperations& files;
     FileCompactor& compactor;
+    PoisonedFiles& poisoned_files;
   };
 
   FileService(const ShardContext& shard, const Dependencies& dependencies)
@@ -25,7 +27,8 @@ class FileService {
         executor_(dependencies.executor),
         streams_(dependencies.streams),
         files_(dependencies.files),
-        compactor_(dependencies.compactor) {}
+        compactor_(dependencies.compactor),
+        poisoned_files_(dependencies.poisoned_files) {}
 
   static void RegisterMethods(const ShardRoutes<FileService>& routes);
 
@@ -56,6 +59,7 @@ class FileService {
   StreamTable& streams_;
   FileOperations& files_;
   FileCompactor& compactor_;
+  PoisonedFiles& poisoned_files_;
 };
 
 }  // namespace epochfs

@@ -68,7 +68,8 @@ Status DescribeInode(Transaction& transaction, CapabilityTable& capabilities,
     RETURN_IF_ERROR(
         DescribeExtents(transaction, inode.content(), extents_offset, extent_page_size, state));
   }
-  if (write_capability != pb::CAPABILITY_SHARED_WRITE && !has_other_writer) {
+  if (write_capability != pb::CAPABILITY_SHARED_WRITE && !has_other_writer &&
+      !inode.is_poisoned()) {
     capabilities.GrantOnInode(transaction, holder, pb::CAPABILITY_READ,
                               Epoch{inode.content().barrier_epoch()}, state);
   }

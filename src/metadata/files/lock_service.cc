@@ -1,13 +1,12 @@
 #include "metadata/files/lock_service.h"
 
-#include "metadata/sessions/session_table.h"
-#include "protocol/metadata_methods.h"
+#include "metadata/files/poisoned_files.h"
+#include "protocol/lock_methods.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kLockWaitTimeout = 2s;
-constexpr Duration kReconnectPollInterval = 100ms;
 
 Task<> WaitForNotification(Runtime& runtime, Condition& condition, TimePoint deadline) {
   co_await runtime.WaitUntil(condition, deadline);
@@ -18,6 +17,8 @@ Task<> WaitForNotification(Runtime& runtime, Condition& condition, TimePoint dea
 void LockService::RegisterMethods(const ShardRoutes<LockService>& routes) {
   routes.Add(metadata_methods::kSetLock, &LockService::SetLock);
   routes.Add(metadata_methods::kTestLock, &LockService::TestLock);
+  routes.Add(lock_methods::kReclaimLocks, &LockService::ReclaimLocks);
+  routes.Add(lock_methods::kGetLink, &LockService::GetLink);
 }
 
 Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
@@ -26,7 +27,8 @@ Task<Result<pb::EmptyResponse>> LockService::SetLock(CallContext& call,
                                      pb::EmptyResponse&) -> Status {
     const InodeId inode_id{request.inode()};
     if (request.lock().type() != pb::FileLock::UNLOCK) {
-      RETURN_IF_ERROR(inodes_.Load(transaction, inode_id, LockMode::kNone));
+      ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, inode_id, LockMode::kNone));
+      RETURN_IF_ERROR(CheckNotPoisoned(inode));
       RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
     }
     return locks_.SetLock(transaction, context.session, inode_id, request.lock());
@@ -41,16 +43,15 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
   if (request.should_wait() && request.wait_id() != 0)
     poll.emplace(waits_, call, request, deadline);
   std::vector<LockWaits::Edge> cycle;
-  absl::btree_set<InstanceId> confirmed_ids;
+  CloseChecks close_checks(runtime_, sessions_, checks_);
   const auto body = [&](Transaction& transaction, RequestContext& context,
                         pb::TestLockResponse& response) -> Status {
     const InodeId inode_id{request.inode()};
-    ASSIGN_OR_RETURN(
-        const auto conflict,
-        LockTable::FindConflict(transaction, context.instance_id(), inode_id, request.lock()));
+    ASSIGN_OR_RETURN(const auto conflict,
+                     locks_.TestLock(transaction, context.instance_id(), inode_id, request.lock()));
     if (!conflict) return {};
     const InstanceId holder_id{conflict->instance_id()};
-    response.set_is_confirmed(confirmed_ids.contains(holder_id));
+    response.set_is_confirmed(close_checks.HasAnswered(holder_id));
     if (poll && !call.is_cancelled) {
       ASSIGN_OR_RETURN(cycle,
                        waits_.FindCycle(transaction, {call.instance_id, request.lock().owner()},
@@ -63,7 +64,7 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
             WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id), deadline));
       }
       if (request.should_ask_holder() && !response.is_confirmed())
-        return transaction.RetryAfter(QueryHolder(holder_id, inode_id, deadline, confirmed_ids));
+        return transaction.RetryAfter(close_checks.QueryHolder(holder_id, inode_id, deadline));
     }
     *response.mutable_conflict() = conflict->lock();
     if (holder_id != context.instance_id()) response.mutable_conflict()->clear_pid();
@@ -77,15 +78,35 @@ Task<Result<pb::TestLockResponse>> LockService::TestLock(CallContext& call,
                       request.inode());
 }
 
-Task<> LockService::QueryHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
-                                absl::btree_set<InstanceId>& confirmed_ids) {
-  const SessionPointer holder = sessions_.FindSession(holder_id);
-  if (holder == nullptr || holder->state != SessionState::kConnected) {
-    co_await runtime_.Sleep(kReconnectPollInterval);
-    co_return;
-  }
-  if (co_await checks_.QueryHolder(holder->grants, pb::Revocation::UNLOCKS, inode_id, deadline))
-    confirmed_ids.insert(holder_id);
+Task<Result<pb::ReclaimLocksResponse>> LockService::ReclaimLocks(
+    CallContext& call, const pb::ReclaimLocksRequest& request) {
+  const InodeId inode_id{request.inode()};
+  const TimePoint deadline = runtime_.GetDeadline(kLockWaitTimeout);
+  const auto body = [&](Transaction& transaction, RequestContext& context,
+                        pb::ReclaimLocksResponse& response) -> Status {
+    // The file may have been deleted when the eviction closed it.
+    ASSIGN_OR_RETURN(const auto inode, inodes_.Find(transaction, inode_id, LockMode::kNone));
+    response.set_is_poisoned(inode && inode->is_poisoned());
+    const Status status = locks_.ReclaimLocks(transaction, context.session, request);
+    if (!HasErrorCode(status, ErrorCode::kBusy)) return status;
+    if (runtime_.GetTime() >= deadline)  // The client repeats the request.
+      return MakeError(ErrorCode::kUnavailable, "{}", status.error().message);
+    return transaction.RetryAfter(
+        WaitForNotification(runtime_, locks_.GetChangeCondition(inode_id), deadline));
+  };
+  co_return co_await executor_.ExecuteMutation<pb::ReclaimLocksResponse>(call, request.header(),
+                                                                         body);
+}
+
+Task<Result<pb::GetLinkResponse>> LockService::GetLink(CallContext& call,
+                                                       const pb::GetLinkRequest& request) {
+  const auto body = [this, &request](Transaction& transaction, RequestContext&,
+                                     pb::GetLinkResponse& response) -> Status {
+    ASSIGN_OR_RETURN(const auto inode, inodes_.Load(transaction, InodeId{request.inode()}));
+    if (!inode.link().name().empty()) *response.mutable_link() = inode.link();
+    return {};
+  };
+  return executor_.ExecuteQuery<pb::GetLinkResponse>(call, request.header(), body);
 }
 
 }  // namespace epochfs

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "metadata/files/lock_table.h"
 #include "metadata/files/lock_waits.h"
 #include "metadata/inode_table.h"
@@ -10,7 +8,7 @@
 
 namespace epochfs {
 
-// Serves the lock methods of proto/metadata.proto.
+// Serves the lock methods of proto/metadata.proto and proto/locks.proto.
 class LockService {
  public:
   LockService(Runtime& runtime, InodeTable& inodes, SessionTable& sessions,
@@ -27,9 +25,9 @@ class LockService {
  private:
   Task<Result<pb::EmptyResponse>> SetLock(CallContext& call, const pb::LockRequest& request);
   Task<Result<pb::TestLockResponse>> TestLock(CallContext& call, const pb::LockRequest& request);
-  // Sends a lock check, and adds `holder_id` to `confirmed_ids` if it answers before `deadline`.
-  Task<> QueryHolder(InstanceId holder_id, InodeId inode_id, TimePoint deadline,
-                     absl::btree_set<InstanceId>& confirmed_ids);
+  Task<Result<pb::ReclaimLocksResponse>> ReclaimLocks(CallContext& call,
+                                                      const pb::ReclaimLocksRequest& request);
+  Task<Result<pb::GetLinkResponse>> GetLink(CallContext& call, const pb::GetLinkRequest& request);
 
   Runtime& runtime_;
   InodeTable& inodes_;

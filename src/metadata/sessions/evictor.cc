@@ -26,6 +26,15 @@ void Evictor::AddProblems(pb::ShardReport& report) const {
   const TimePoint now = shard_.runtime.GetTime();
   for (const auto& [instance_id, start_time] : start_times_) {
     if (now - start_time < kStalledEvictionAge) continue;
+    if (const std::optional<ShardId> awaited_id = barrier_.FindAwaitedShard()) {
+      *report.add_problems() = MakeHealthWarning(
+          pb::HealthProblem::EVICTION_STALLED,
+          fmt::format("shard {} keeps the locks of evicted clients until shard {} has confirmed "
+                      "their eviction",
+                      shard_.shard_id, *awaited_id),
+          fmt::format("make shard {} available", *awaited_id));
+      return;
+    }
     *report.add_problems() = MakeHealthWarning(
         pb::HealthProblem::EVICTION_STALLED,
         fmt::format("shard {} cannot recover the files that evicted client {} was writing; access "
@@ -76,6 +85,7 @@ Task<> Evictor::EvictSession(SessionPointer session, Epoch blocklist_epoch) {
 }
 
 Task<Status> Evictor::RemoveSessionState(Session& session, Epoch blocklist_epoch) {
+  CO_RETURN_IF_ERROR(co_await poisoned_files_.PoisonFiles(session));
   std::vector<Task<Status>> recoveries;
   for (const HeldGrant* grant : session.grants.ListWriteGrants()) {
     recoveries.push_back(reclaimer_.ReclaimStream(StreamId{grant->sequence}, blocklist_epoch));
@@ -83,7 +93,11 @@ Task<Status> Evictor::RemoveSessionState(Session& session, Epoch blocklist_epoch
   for (const Status& status : co_await WaitForAll(std::move(recoveries))) {
     CO_RETURN_IF_ERROR(status);
   }
-  CO_RETURN_IF_ERROR(co_await locks_.RemoveSessionLocks(session));
+  if (!session.locked_inodes.empty()) {
+    CO_RETURN_IF_ERROR(co_await barrier_.WaitForAllShards(blocklist_epoch));
+    CO_RETURN_IF_ERROR(co_await locks_.RemoveSessionLocks(session));
+    shard_.runtime.ReachTracePoint("eviction.locks_expired");
+  }
   co_return co_await shard_.store.Execute(
       [&](Transaction& transaction) { return sessions_.RemoveSession(transaction, session); });
 }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/checksum.h"
+#include "protocol/lock_methods.h"
 #include "stream/storage_methods.h"
 #include "support/assertions.h"
 #include "support/test_seeds.h"
@@ -162,7 +163,9 @@ TEST_F(MalformedRequestTest, ShardSurvivesAndServesOtherClients) {
            SendRandomRequest<methods::kRemove>, SendRandomRequest<methods::kRename>,
            SendRandomRequest<methods::kSetAttributes>, SendRandomRequest<methods::kSetXattr>,
            SendRandomRequest<methods::kOpenStream>, SendRandomRequest<methods::kAddSegments>,
-           SendRandomRequest<methods::kCommitStream>, SendRandomRequest<methods::kSetLock>});
+           SendRandomRequest<methods::kCommitStream>, SendRandomRequest<methods::kSetLock>,
+           SendRandomRequest<lock_methods::kGetLink>,
+           SendRandomRequest<lock_methods::kReclaimLocks>});
       success_count += send_request(session, generator) ? 1 : 0;
     }
     ASSERT_OK(RunTask(cluster.client().Blocklist({session.instance_id()})));
