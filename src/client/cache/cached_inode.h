@@ -19,7 +19,7 @@ namespace epochfs {
 
 class InodeCache;
 
-struct HeldGrant {
+struct CachedGrant {
   uint64_t sequence = 0;  // 0 if the grant is not held.
   Epoch barrier_epoch{};
 
@@ -28,7 +28,7 @@ struct HeldGrant {
 
 struct CachedEntry {
   InodeId inode_id{};  // 0 if the name does not exist.
-  HeldGrant lookup_grant;
+  CachedGrant lookup_grant;
 };
 
 // What one client instance knows about an inode. The state is the newest that any reply has shown;
@@ -53,17 +53,17 @@ struct CachedInode : RecencyListEntry {
 
   pb::Attributes attributes;  // Committed at the shard.
   std::string symlink_target;
-  Epoch barrier_epoch{};       // The highest of any state or grant received.
-  bool was_granted = false;    // A state came with any grant, even one that was declined.
-  HeldGrant attributes_grant;  // CAPABILITY_READ, or CAPABILITY_PERMISSIONS for a directory.
+  Epoch barrier_epoch{};         // The highest of any state or grant received.
+  bool was_granted = false;      // A state came with any grant, even one that was declined.
+  CachedGrant attributes_grant;  // CAPABILITY_READ, or CAPABILITY_PERMISSIONS for a directory.
   // This client's mutations in flight that change the inode itself. They suspend its grants.
   uint32_t pending_change_count = 0;
   Condition changed;  // A name was unlocked, or a commit finished.
 
   // Directories. Invariant: without complete_grant, each entry has a lookup_grant.
   InodeId directory_id = id;  // Differs for a partition of a split directory.
-  HeldGrant complete_grant;
-  HeldGrant times_grant;
+  CachedGrant complete_grant;
+  CachedGrant times_grant;
   Semaphore refresh_mutex{1};        // Held while a call refreshes the splits.
   uint32_t split_refresh_count = 0;  // The calls that have started to refresh the splits.
   absl::btree_map<std::string, CachedEntry, std::less<>> entries;

@@ -43,7 +43,7 @@ void InodeCache::EraseIfUnused(CachedInode& inode) {
   inodes_.erase(InodeId{inode.id});
 }
 
-bool InodeCache::TryUseGrant(CachedInode& inode, const HeldGrant& grant) {
+bool InodeCache::TryUseGrant(CachedInode& inode, const CachedGrant& grant) {
   if (!grant || inode.pending_change_count > 0 || !sessions_.GetSession(inode.id).UseLease())
     return false;
   MarkRecentlyUsed(inode);
@@ -222,7 +222,7 @@ void InodeCache::ReportEviction() {
   }
 }
 
-bool InodeCache::AcceptGrant(CachedInode& inode, const GrantKey& key, HeldGrant& held,
+bool InodeCache::AcceptGrant(CachedInode& inode, const GrantKey& key, CachedGrant& held,
                              const pb::Grant& grant, CallStamp stamp, bool can_acquire) {
   const bool is_new = !held;
   if (is_new && !(can_acquire && sessions_.GetSession(inode.id).calls().IsCurrent(
@@ -260,7 +260,7 @@ void InodeCache::ReleaseLookupGrant(CachedInode& directory, const std::string& n
   StoreEntry(directory, name, entry);
 }
 
-void InodeCache::ReleaseHeldGrant(CachedInode& inode, GrantKey key, HeldGrant& held,
+void InodeCache::ReleaseHeldGrant(CachedInode& inode, GrantKey key, CachedGrant& held,
                                   uint64_t revoked_sequence) {
   // The cached state may be newer than a reply in flight, and is about to be discarded.
   sessions_.GetSession(inode.id).calls().RecordChange(key);

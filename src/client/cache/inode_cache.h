@@ -29,7 +29,7 @@ class InodeCache {
   void EraseIfUnused(CachedInode& inode);
 
   // Returns whether `grant` on `inode` is held, leased and past its barrier.
-  bool TryUseGrant(CachedInode& inode, const HeldGrant& grant);
+  bool TryUseGrant(CachedInode& inode, const CachedGrant& grant);
   // Returns the inode that `name` refers to (0 for none), if the cache knows that.
   std::optional<InodeId> TryUseEntry(CachedInode& directory, std::string_view name);
 
@@ -68,8 +68,8 @@ class InodeCache {
 
  private:
   // Renews `held`, acquires `grant` or releases it. Returns whether it is newly acquired.
-  bool AcceptGrant(CachedInode& inode, const GrantKey& key, HeldGrant& held, const pb::Grant& grant,
-                   CallStamp stamp, bool can_acquire);
+  bool AcceptGrant(CachedInode& inode, const GrantKey& key, CachedGrant& held,
+                   const pb::Grant& grant, CallStamp stamp, bool can_acquire);
   // Releases the closed files whose entries only the complete_grant of `directory` covers.
   void ReleaseListedFiles(const CachedInode& directory);
   // Keeps `entry` only if a grant covers it.
@@ -78,7 +78,7 @@ class InodeCache {
                               uint64_t revoked_sequence = 0);
   void ReleaseLookupGrant(CachedInode& directory, const std::string& name,
                           uint64_t revoked_sequence = 0);
-  void ReleaseHeldGrant(CachedInode& inode, GrantKey key, HeldGrant& held,
+  void ReleaseHeldGrant(CachedInode& inode, GrantKey key, CachedGrant& held,
                         uint64_t revoked_sequence);
   void ReleaseOpenGrantIfClosed(CachedInode& inode);
   void SendRelease(CachedInode& inode, GrantKey key, uint64_t sequence);
