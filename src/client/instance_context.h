@@ -3,6 +3,7 @@
 #include "client/activity_counters.h"
 #include "client/epoch_gate.h"
 #include "map/map_follower.h"
+#include "map/reachability/silence_reporter.h"
 #include "protocol/hybrid_clock.h"
 #include "rpc/rpc_client.h"
 #include "stream/storage_client.h"
@@ -30,6 +31,7 @@ struct InstanceContext {
   RpcClient rpc;
   ActivityCounters activity{runtime};
   MapFollower map_follower;
+  SilenceReporter silence_reporter{rpc, map_follower};
   EpochGate gate{map_follower, rpc.instance_id()};
   StorageClient storage{rpc, map_follower};
   HybridClock clock{runtime};

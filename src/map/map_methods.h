@@ -31,6 +31,14 @@ inline constexpr Method<pb::GetBackupRecordsRequest, pb::BackupRecords> kGetBack
 inline constexpr Method<pb::GetMapSummaryRequest, pb::MapSummary> kGetMapSummary{
     {105, "GetMapSummary", Role::kServer}};
 
+// Served by every metadata server. See LinkMonitor.
+inline constexpr Method<pb::ProbeLinkRequest, pb::ProbeLinkResponse> kProbeLink{
+    {150, "ProbeLink", kAnyRole, Priority::kUrgent}};
+
+// Served by every metadata server. See SilenceReporter.
+inline constexpr Method<pb::ReportSilentServerRequest, pb::ReportSilentServerResponse>
+    kReportSilentServer{{151, "ReportSilentServer", kAnyRole, Priority::kUrgent}};
+
 // Served by every server. Tells the leader whether this one can reach a silent server.
 inline constexpr Method<pb::ProbeServerRequest, pb::ProbeServerResponse> kProbeServer{
     {104, "ProbeServer", Role::kServer, Priority::kUrgent}};

@@ -73,6 +73,7 @@ struct Peer {
   }
 
   KeyIdentity key;
+  std::string host;
   Event key_refused;
   // By call id, which is the arrival order.
   absl::btree_map<uint64_t, PendingRequest> queued_requests;
@@ -123,6 +124,16 @@ class RpcServer::Impl {
     }
   }
 
+  std::vector<std::string> ListPeerHosts(Role role, size_t max_count) const {
+    std::vector<std::string> hosts;
+    for (const auto& [peer_number, peer] : authenticated_peers_) {
+      if (hosts.size() == max_count) break;
+      if (peer->key.label.role == role && std::ranges::count(hosts, peer->host) == 0)
+        hosts.push_back(peer->host);
+    }
+    return hosts;
+  }
+
  private:
   struct RegisteredMethod {
     MethodInfo info;
@@ -157,6 +168,7 @@ class RpcServer::Impl {
     if (!result) co_return MakeError(ErrorCode::kTimeout, "the handshake timed out");
     CO_ASSIGN_OR_RETURN(AuthenticatedClient client, *std::move(result));
     peer->key = std::move(client.key);
+    peer->host = GetHost(connection.GetPeerAddress());
     peer->writer = FrameWriter(std::move(client.signers.responses));
     FrameReader reader(connection, std::move(client.signers.requests));
     // The key may have been revoked during the handshake.
@@ -328,7 +340,8 @@ class RpcServer::Impl {
                         .instance_id = request.header.instance_id,
                         .payload = std::move(request.payload),
                         .is_server_overloaded = is_overloaded_,
-                        .key = &peer->key};
+                        .key = &peer->key,
+                        .peer_host = peer->host};
     peer->running_calls[header.call_id] = &context;
     const absl::Cleanup end_call = [&] { peer->running_calls.erase(header.call_id); };
     const Result<std::string> response = co_await ExecuteRequest(*peer, request, context);
@@ -389,6 +402,10 @@ void RpcServer::SetKeyPolicy(std::function<KeyState(const KeyIdentity&)> get_key
 }
 
 void RpcServer::CloseRefusedConnections() { impl_->CloseRefusedConnections(); }
+
+std::vector<std::string> RpcServer::ListPeerHosts(Role role, size_t max_count) const {
+  return impl_->ListPeerHosts(role, max_count);
+}
 
 void RpcServer::LimitPayloadMemory(uint64_t capacity_bytes, size_t max_exempt_size) {
   impl_->LimitPayloadMemory(capacity_bytes, max_exempt_size);

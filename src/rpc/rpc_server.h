@@ -31,6 +31,7 @@ struct CallContext {
   // When the handler started, the last time slice had not emptied the request queue.
   bool is_server_overloaded = false;
   const KeyIdentity* key = nullptr;  // RpcServer always sets it.
+  std::string_view peer_host;        // The source address of the connection, without its port.
 };
 
 // Requests are read ahead of their execution and queued, unless their method is urgent. The queue
@@ -73,6 +74,9 @@ class RpcServer {
   // Closes the connections whose key the policy no longer accepts. None of their requests starts
   // after this call.
   void CloseRefusedConnections();
+
+  // Returns up to `max_count` distinct source hosts of the open connections with `role`.
+  std::vector<std::string> ListPeerHosts(Role role, size_t max_count) const;
 
   // Bounds the total size of the pending requests' payloads above `max_exempt_size`, except those
   // from Role::kServer. A connection is not read while its next payload does not fit. Call it

@@ -116,13 +116,14 @@ void ShardSession::ApplyConfirmationOfAllWriters(TimePoint confirmed_time,
   }
 }
 
-// The map relay comes last, so that the home session can announce its failure.
-std::optional<std::pair<bool, uint64_t>> ShardSession::GetHomeRank() const {
+// A silent server comes last, so that another one forwards the renewals to it. The map relay comes
+// before it, so that the home session can announce the relay's failure.
+std::optional<std::tuple<bool, bool, uint64_t>> ShardSession::GetHomeRank() const {
   if (session_id_ == 0) return std::nullopt;
   const MapFollower& follower = context_.map_follower;
-  return std::pair(
-      follower.map().FindShard(shard_id_)->active().address() == follower.poll_source(),
-      random_rank_);
+  const pb::ShardAssignment::Server& server = follower.map().FindShard(shard_id_)->active();
+  return std::tuple(context_.silence_reporter.IsSilent(server.name()),
+                    server.address() == follower.poll_source(), random_rank_);
 }
 
 void ShardSession::AddRenewal(pb::PollSessionRequest& poll) {
@@ -250,7 +251,7 @@ Task<Status> ShardSession::CallServer(const MethodInfo& method, const Message& r
   if (*status && method.id != metadata_methods::kOpenSession.id)
     context_.is_bound_to_history = true;
   if (HasErrorCode(*status, ErrorCode::kBlocklisted)) context_.evicted.Set();
-  if (!*status && IsTransientError(status->error().code)) context_.map_follower.Refresh();
+  if (!*status && IsTransientError(status->error().code)) SuspectServer();
   co_return *std::move(status);
 }
 
@@ -332,14 +333,18 @@ bool ShardSession::HasDelayedStreamRequest() const {
   return false;
 }
 
-// A paused server may also be this client's map relay, which would hide the failover.
+void ShardSession::SuspectServer() {
+  // A paused server may also be this client's map relay, which would hide the failover.
+  context_.map_follower.Refresh();
+  context_.silence_reporter.CheckShard(shard_id_);
+}
+
 void ShardSession::WatchOldestCall() {
   const uint64_t call_number = calls_.GetOldestCall();
   if (call_number == 0) return;
   context_.runtime.StartTimer(slow_call_timer_, context_.runtime.GetDeadline(kSlowCallInterval),
                               [this, call_number] {
-                                if (calls_.GetOldestCall() == call_number)
-                                  context_.map_follower.Refresh();
+                                if (calls_.GetOldestCall() == call_number) SuspectServer();
                                 WatchOldestCall();
                               });
 }
@@ -466,16 +471,16 @@ Task<std::optional<Status>> ShardSession::SendPoll(pb::PollSessionRequest& reque
                                 lease_.WaitUntilRenewalIsOverdue());
   }
   TaskScope watchdogs;
-  watchdogs.Spawn(RefreshMapAfter(lease_.duration() / 4 + kPollReplyMargin));
+  watchdogs.Spawn(SuspectServerAfter(lease_.duration() / 4 + kPollReplyMargin));
   watchdogs.Spawn(
       SendKeepalives(is_renewal_overdue ? kPollReplyMargin : overdue_delay, overdue_delay));
   co_return co_await call_shard(kPollTimeout);
 }
 
-Task<> ShardSession::RefreshMapAfter(Duration delay) {
+Task<> ShardSession::SuspectServerAfter(Duration delay) {
   while (true) {
     co_await context_.runtime.Sleep(std::exchange(delay, kSlowCallInterval));
-    context_.map_follower.Refresh();
+    SuspectServer();
   }
 }
 

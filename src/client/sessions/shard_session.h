@@ -91,7 +91,7 @@ class ShardSession {
   void ApplyConfirmationOfAllWriters(TimePoint confirmed_time, uint64_t last_takeover_epoch);
   TimePoint lease_expiry() const { return lease_.expiry(); }
   // The open session with the lowest rank is the home session. Returns nullopt unless it is open.
-  std::optional<std::pair<bool, uint64_t>> GetHomeRank() const;
+  std::optional<std::tuple<bool, bool, uint64_t>> GetHomeRank() const;
   // Adds a renewal to the home session's `poll`, if one is due and the session can be passive.
   void AddRenewal(pb::PollSessionRequest& poll);
   void ApplyRenewal(const pb::LeaseRenewal& renewal);
@@ -139,6 +139,8 @@ class ShardSession {
   template <typename Request>
   void FillConfirmation(Request& request) const;
   bool HasDelayedStreamRequest() const;
+  // Call it when the server is late or has failed a call.
+  void SuspectServer();
   void WatchOldestCall();
   // Waits for `delay`, or until the session or its server changes.
   Task<bool> WaitToRetry(Duration delay);
@@ -156,7 +158,7 @@ class ShardSession {
   Task<std::optional<Status>> SendPoll(pb::PollSessionRequest& request,
                                        pb::PollSessionResponse& response);
   // Looks for a takeover once a poll is overdue, because the silent server may be the map relay.
-  Task<> RefreshMapAfter(Duration delay);
+  Task<> SuspectServerAfter(Duration delay);
   // Shows the shard that the instance is alive while a poll is overdue: after `delay`, and then
   // every `interval`.
   Task<> SendKeepalives(Duration delay, Duration interval);

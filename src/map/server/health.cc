@@ -282,9 +282,10 @@ void CheckShards(const ClusterMap& map, const ServerMonitor& monitor, ProblemLis
         pb::HealthProblem::METADATA_SERVER_DOWN, fmt::format("metadata server {} is down", name),
         fmt::format("{}; to remove it: `epochfs node remove {}`", DescribeStart(name), name));
   }
+  for (const pb::HealthProblem& problem : assigner.serving().ListProblems()) problems.Add(problem);
   for (const pb::ShardAssignment& shard : map.shards()) {
     const auto server = map.metadata_servers().find(shard.active().name());
-    const pb::ShardReport* report = assigner.FindActiveReport(shard);
+    const pb::ShardReport* report = assigner.serving().FindActiveReport(shard);
     if (server == map.metadata_servers().end() || !server->second.is_up()) {
       problems.AddError(pb::HealthProblem::SHARD_UNASSIGNED,
                         fmt::format("shard {} has no running server", shard.shard_id()),
@@ -296,6 +297,14 @@ void CheckShards(const ClusterMap& map, const ServerMonitor& monitor, ProblemLis
           "wait; if this persists, read that server's log");
     } else {
       for (const pb::HealthProblem& problem : report->problems()) problems.Add(problem);
+      if (const Duration stall = GetShardStall(*report); stall >= kStallLimit) {
+        problems.AddWarning(
+            pb::HealthProblem::SHARD_STALLED,
+            fmt::format("shard {} has waited {} s for its {} on {}", shard.shard_id(), stall / 1s,
+                        report->journal_stall_ms() * 1ms == stall ? "journal" : "checkpoint",
+                        server->first),
+            "resolve the other problems; if there are none, read that server's log");
+      }
       if (assigner.IsStandbyCatchingUp(shard)) {
         problems.AddWarning(
             pb::HealthProblem::STANDBY_CATCHING_UP,

@@ -151,12 +151,14 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
     co_return MakeError(ErrorCode::kBlocklisted,
                         "instance_id={} is no longer a server of the cluster", context.instance_id);
   }
-  detector_.RecordHeartbeat(context.instance_id, request.disk().stall_ms() * 1ms);
   const NodeId node_id = server->second.node_id;
+  // The shard assigner judges a metadata server's disk.
+  detector_.RecordHeartbeat(context.instance_id,
+                            (node_id == NodeId{} ? 0 : request.disk().stall_ms()) * 1ms);
   slow_servers_.RecordLatency(context.instance_id, node_id == NodeId{} ? "metadata" : "storage",
                               Duration(request.response_delay_ns()));
   if (node_id == NodeId{}) {
-    shard_assigner_.RecordReports(context.instance_id, request.shards());
+    shard_assigner_.RecordHeartbeat(context.instance_id, request);
   } else {
     slow_disks_.RecordLatency(context.instance_id, editor_.map().FindNode(node_id)->device_class(),
                               Duration(request.disk().mean_latency_ns()));

@@ -8,8 +8,9 @@ namespace {
 
 // How long an unassigned shard waits for a server of its own before it shares one.
 constexpr Duration kStartupGrace = 3s;
-constexpr Duration kJournalStallTimeout = 10s;
-constexpr Duration kStallExclusion = 2min;
+// How long a failover waits for a standby that is neither stable nor down. Any other successor has
+// to restore a checkpoint. A standby that has failed with the active server is down well before.
+constexpr Duration kMaxStandbyWait = kMetadataHeartbeatTiming.timeout;
 constexpr Duration kMinSlowMoveInterval = 10min;
 constexpr int kRoleCountTolerance = 1;
 
@@ -20,6 +21,11 @@ void SetRole(const pb::MetadataServerInfo& server, pb::ShardAssignment::Server& 
   role.set_name(server.name());
   role.set_address(server.address());
   role.set_instance_id(server.instance_id());
+}
+
+bool HasWritableGroup(const ClusterMap& map) {
+  return std::ranges::any_of(map.groups(PoolId::kMetadata),
+                             [&](const ReplicaGroup& group) { return map.IsGroupWritable(group); });
 }
 
 }  // namespace
@@ -33,7 +39,7 @@ Status ShardAssigner::StartServer(const pb::StartMetadataServerRequest& request,
   }
   Server& server = editor_.EditMetadataServer(request.name());
   editor_.Blocklist(InstanceId{server.instance_id()});
-  reports_.erase(InstanceId{server.instance_id()});
+  serving_.RemoveInstance(InstanceId{server.instance_id()});
   server.set_address(request.address());
   server.set_software_version(request.software_version());
   server.set_failure_domain(request.failure_domain().empty() ? request.name()
@@ -59,7 +65,7 @@ Status ShardAssigner::RemoveServer(const std::string& name) {
                      name);
   }
   editor_.Blocklist(InstanceId{server.instance_id()});
-  reports_.erase(InstanceId{server.instance_id()});
+  serving_.RemoveInstance(InstanceId{server.instance_id()});
   editor_.RemoveMetadataServer(name);
   return {};
 }
@@ -72,30 +78,16 @@ void ShardAssigner::RestartWriters(std::string_view reason) {
 
 void ShardAssigner::Reconcile() {
   UpdateLiveness();
+  serving_.Update(editor_.map(), HasWritableGroup(editor_.map()), detector_.observed_time());
   CountLoads();
   for (const pb::ShardAssignment& shard : editor_.map().shards()) ReconcileActive(shard);
   for (const pb::ShardAssignment& shard : editor_.map().shards()) ReconcileStandby(shard);
 }
 
-const pb::ShardReport* ShardAssigner::FindActiveReport(const pb::ShardAssignment& shard) const {
-  return FindReport(shard.active().instance_id(), shard.shard_id(), shard.writer_instance_id());
-}
-
 bool ShardAssigner::IsStandbyCatchingUp(const pb::ShardAssignment& shard) const {
-  const pb::ShardReport* report = FindReport(shard.standby().instance_id(), shard.shard_id(), 0);
+  const pb::ShardReport* report =
+      serving_.FindReport(shard.standby().instance_id(), shard.shard_id(), 0);
   return FindUpServer(shard.standby()) != nullptr && (report == nullptr || !report->is_ready());
-}
-
-const pb::ShardReport* ShardAssigner::FindReport(uint64_t server_instance_id, uint32_t shard_id,
-                                                 uint64_t writer_instance_id) const {
-  const auto entry = reports_.find(InstanceId{server_instance_id});
-  if (entry == reports_.end()) return nullptr;
-  for (const pb::ShardReport& report : entry->second) {
-    if (report.shard_id() == shard_id && report.writer_instance_id() == writer_instance_id) {
-      return &report;
-    }
-  }
-  return nullptr;
 }
 
 const ShardAssigner::Server* ShardAssigner::FindUpServer(
@@ -108,30 +100,42 @@ const ShardAssigner::Server* ShardAssigner::FindUpServer(
 const ShardAssigner::Server* ShardAssigner::FindReadyStandby(
     const pb::ShardAssignment& shard) const {
   const Server* standby = FindUpServer(shard.standby());
-  return IsStable(standby) && !IsStandbyCatchingUp(shard) ? standby : nullptr;
+  const bool is_ready = IsStable(standby) && !IsStandbyCatchingUp(shard) &&
+                        serving_.GetFitness(standby->name()) < Fitness::kSuspect;
+  return is_ready ? standby : nullptr;
 }
 
-ShardAssigner::Cost ShardAssigner::GetCost(const pb::ShardAssignment& shard, const Server& server) {
-  const Server* active = FindUpServer(shard.active());
+bool ShardAssigner::SharesFailureDomain(const pb::ShardAssignment& shard,
+                                        const Server& server) const {
+  const ClusterMap::MetadataServers& servers = editor_.map().metadata_servers();
+  const auto active = servers.find(shard.active().name());
+  return active != servers.end() && active->second.failure_domain() == server.failure_domain();
+}
+
+ShardAssigner::Cost ShardAssigner::GetCost(const pb::ShardAssignment& shard, const Server& server,
+                                           ShardRole role) {
   const ServerLoad load = loads_[server.name()];
-  const int other_standby_count =
-      load.standby_count - (shard.standby().name() == server.name() ? 1 : 0);
-  return {.leaves_load_unbalanced = !WouldBalanceLoad(shard, server),
-          .shares_failure_domain =
-              active != nullptr && active->failure_domain() == server.failure_domain(),
-          .active_count = active == nullptr ? load.active_count : 0,
-          .role_count = load.active_count + other_standby_count};
+  const bool is_standby = shard.standby().name() == server.name();
+  const bool is_active_role = role == ShardRole::kActive;
+  return {.fitness = serving_.GetFitness(server.name()),
+          .needs_restore = is_active_role && !is_standby,
+          .leaves_load_unbalanced = !is_active_role && !IsNeededForBalance(shard, server),
+          .shares_failure_domain = SharesFailureDomain(shard, server),
+          .active_count = is_active_role ? load.active_count : 0,
+          .role_count = load.active_count + load.standby_count - (is_standby ? 1 : 0)};
 }
 
-const ShardAssigner::Server* ShardAssigner::ChooseServer(const pb::ShardAssignment& shard) {
+const ShardAssigner::Server* ShardAssigner::ChooseServer(const pb::ShardAssignment& shard,
+                                                         ShardRole role, bool should_be_stable) {
   const Server* best = nullptr;
   Cost best_cost;
   for (const auto& [name, server] : editor_.map().metadata_servers()) {
     if (name == shard.active().name() ||
-        detector_.GetLiveness(InstanceId{server.instance_id()}) != Liveness::kAlive) {
+        detector_.GetLiveness(InstanceId{server.instance_id()}) != Liveness::kAlive ||
+        (should_be_stable && !IsStable(&server))) {
       continue;
     }
-    if (const Cost cost = GetCost(shard, server); best == nullptr || cost < best_cost) {
+    if (const Cost cost = GetCost(shard, server, role); best == nullptr || cost < best_cost) {
       best = &server;
       best_cost = cost;
     }
@@ -139,15 +143,23 @@ const ShardAssigner::Server* ShardAssigner::ChooseServer(const pb::ShardAssignme
   return best;
 }
 
+bool ShardAssigner::IsNeededForBalance(const pb::ShardAssignment& shard, const Server& server) {
+  if (!WouldBalanceLoad(shard, server)) return false;
+  return !SharesFailureDomain(shard, server) ||
+         std::ranges::none_of(editor_.map().shards(), [&](const pb::ShardAssignment& other) {
+           return FindUpServer(other.active()) != nullptr && !SharesFailureDomain(other, server) &&
+                  WouldBalanceLoad(other, server);
+         });
+}
+
 bool ShardAssigner::WouldBalanceLoad(const pb::ShardAssignment& shard, const Server& server) {
   const bool should_leave_slow_server =
       IsSlow(shard.active().instance_id()) &&
-      detector_.observed_time() >= next_slow_move_times_[shard.shard_id()];
+      detector_.observed_time() >= shard_states_[shard.shard_id()].next_slow_move_time;
   const int active_count =
       loads_[shard.active().name()].active_count + (should_leave_slow_server ? 1 : 0);
-  const auto stall = stalls_.find(server.name());
   return loads_[server.name()].active_count + 1 < active_count && !IsSlow(server.instance_id()) &&
-         (stall == stalls_.end() || detector_.observed_time() >= stall->second);
+         serving_.GetFitness(server.name()) == Fitness::kHealthy;
 }
 
 bool ShardAssigner::IsStable(const Server* server) const {
@@ -158,21 +170,18 @@ bool ShardAssigner::IsSlow(uint64_t server_instance_id) const {
   return slow_servers_.FindSlowness(InstanceId{server_instance_id}).has_value();
 }
 
-bool ShardAssigner::IsServerAtFaultForStall(const pb::ShardAssignment& shard) const {
-  const pb::ShardReport* report = FindActiveReport(shard);
-  if (report == nullptr || report->journal_stall_ms() * 1ms < kJournalStallTimeout ||
-      editor_.map().ChooseWritableGroup(runtime_, PoolId::kMetadata) == nullptr) {
-    return false;
+std::optional<Symptom> ShardAssigner::FindFault(const pb::ShardAssignment& shard) {
+  const std::optional<Symptom> fault = serving_.FindFault(shard.active().name());
+  // The cause of a stall may be in the shard, so the server's other shards stay.
+  const pb::ShardReport* report = serving_.FindActiveReport(shard);
+  if (fault == Symptom::kStalledShard &&
+      (report == nullptr || GetShardStall(*report) < kStallLimit))
+    return std::nullopt;
+  if (fault == Symptom::kPacketLoss &&
+      shard_states_[shard.shard_id()].lossy_move_hold_down.IsRunning(detector_.observed_time())) {
+    return std::nullopt;
   }
-  // If the journals on all other servers stall too, storage is at fault and a failover is useless.
-  bool has_stalled_peer = false;
-  for (const pb::ShardAssignment& other : editor_.map().shards()) {
-    const pb::ShardReport* other_report = FindActiveReport(other);
-    if (other_report == nullptr || other.active().name() == shard.active().name()) continue;
-    if (other_report->journal_stall_ms() * 1ms < kJournalStallTimeout / 2) return true;
-    has_stalled_peer = true;
-  }
-  return !has_stalled_peer;
+  return fault;
 }
 
 void ShardAssigner::UpdateLiveness() {
@@ -196,7 +205,7 @@ void ShardAssigner::CountLoads() {
 
 void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
   if (shard.active().instance_id() == 0) {
-    const Server* server = ChooseServer(shard);
+    const Server* server = ChooseServer(shard, ShardRole::kActive);
     if (server != nullptr &&
         (loads_[server->name()].active_count == 0 || detector_.observed_time() >= sharing_time_)) {
       SetActive(shard, *server, "it had no server");
@@ -204,11 +213,11 @@ void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
     return;
   }
   // Another server reports the writer's instance id if that writer has called its RequestTakeover.
-  if (const pb::ShardReport* report = FindActiveReport(shard);
+  if (const pb::ShardReport* report = serving_.FindActiveReport(shard);
       report != nullptr && !report->is_ready()) {
     for (const auto& [name, server] : editor_.map().metadata_servers()) {
       if (name != shard.active().name() && server.is_up() && IsStable(&server) &&
-          FindReport(server.instance_id(), shard.shard_id(), shard.writer_instance_id()) !=
+          serving_.FindReport(server.instance_id(), shard.shard_id(), shard.writer_instance_id()) !=
               nullptr) {
         SetActive(shard, server, "that server has its newest replica");
         return;
@@ -216,45 +225,69 @@ void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
     }
   }
   const bool is_down = FindUpServer(shard.active()) == nullptr;
-  if (is_down || IsServerAtFaultForStall(shard)) {
-    const Server* successor = FindUpServer(shard.standby());
-    if (successor == nullptr) successor = ChooseServer(shard);
-    if (!IsStable(successor)) return;
-    runtime_.ReachTracePoint("map.shard_failover");
-    if (!is_down) stalls_[shard.active().name()] = detector_.observed_time() + kStallExclusion;
-    SetActive(shard, *successor, is_down ? "its server is down" : "its journal has stalled");
+  if (const std::optional<Symptom> fault = FindFault(shard); is_down || fault) {
+    FailOver(shard, fault);
     return;
   }
+  shard_states_[shard.shard_id()].failure_time.reset();
   const Server* standby = FindReadyStandby(shard);
-  const pb::ShardReport* report = FindActiveReport(shard);
+  const pb::ShardReport* report = serving_.FindActiveReport(shard);
   if (standby != nullptr && report != nullptr && report->is_ready() &&
       WouldBalanceLoad(shard, *standby)) {
     runtime_.ReachTracePoint("map.shard_moved");
     const bool is_slow = IsSlow(shard.active().instance_id());
     if (is_slow) {
-      next_slow_move_times_[shard.shard_id()] = detector_.observed_time() + kMinSlowMoveInterval;
+      shard_states_[shard.shard_id()].next_slow_move_time =
+          detector_.observed_time() + kMinSlowMoveInterval;
     }
     SetActive(shard, *standby, is_slow ? "its server is slow" : "that server has fewer shards");
   }
 }
 
+void ShardAssigner::FailOver(const pb::ShardAssignment& shard, std::optional<Symptom> fault) {
+  const Duration now = detector_.observed_time();
+  ShardState& state = shard_states_[shard.shard_id()];
+  if (!state.failure_time) state.failure_time = now;
+  const Server* standby = FindUpServer(shard.standby());
+  if (standby != nullptr && !IsStable(standby) && now < *state.failure_time + kMaxStandbyWait &&
+      serving_.GetFitness(standby->name()) < Fitness::kSuspect) {
+    return;
+  }
+  // A fault that has ended is no reason to restore a checkpoint, unless it may have been this one.
+  const Server* successor = fault ? nullptr : FindReadyStandby(shard);
+  if (successor == nullptr)
+    successor = ChooseServer(shard, ShardRole::kActive, /*should_be_stable=*/true);
+  // Any server is better than one that is down, but a faulty one may still serve in part.
+  if (successor == nullptr ||
+      (fault && serving_.GetFitness(successor->name()) >= Fitness::kSuspect))
+    return;
+  runtime_.ReachTracePoint("map.shard_failover");
+  if (fault == Symptom::kPacketLoss) state.lossy_move_hold_down.Restart(now);
+  SetActive(shard, *successor, fault ? DescribeSymptom(*fault) : "its server is down");
+}
+
 void ShardAssigner::ReconcileStandby(const pb::ShardAssignment& shard) {
   if (shard.active().instance_id() == 0) return;
   const Server* standby = FindUpServer(shard.standby());
-  const Server* best = ChooseServer(shard);
+  const Server* best = ChooseServer(shard, ShardRole::kStandby);
   if (standby == nullptr) {
     if (best != nullptr || shard.standby().instance_id() != 0) SetStandby(shard, best);
     return;
   }
   // A new standby cannot catch up before the shard serves, and the current one may have the only
   // copy of batches that the storage nodes have lost.
-  const pb::ShardReport* report = FindActiveReport(shard);
+  const pb::ShardReport* report = serving_.FindActiveReport(shard);
   if (report == nullptr || !report->is_ready()) return;
-  // A new standby must restore a checkpoint, so a slightly smaller load is no reason for one.
-  if (best == nullptr || FindUpServer(shard.active()) == nullptr) return;
-  const Cost best_cost = GetCost(shard, *best);
-  Cost cost = GetCost(shard, *standby);
+  if (!IsStable(best) || best == standby || FindUpServer(shard.active()) == nullptr) return;
+  const Cost best_cost = GetCost(shard, *best, ShardRole::kStandby);
+  if (best_cost.fitness >= Fitness::kSuspect) return;
+  // A new standby must restore a checkpoint, so a slightly smaller load is no reason for one, nor
+  // is a suspicion or the stall of another shard.
+  Cost cost = GetCost(shard, *standby, ShardRole::kStandby);
   cost.role_count -= kRoleCountTolerance;
+  if (const auto fault = serving_.FindFault(standby->name());
+      !fault || fault == Symptom::kStalledShard)
+    cost.fitness = Fitness::kHealthy;
   if (best_cost < cost) SetStandby(shard, best);
 }
 
@@ -262,6 +295,7 @@ void ShardAssigner::SetActive(const pb::ShardAssignment& shard, const Server& se
                               std::string_view reason) {
   LOG(kInfo, "assigning shard={} to {} because {}", shard.shard_id(), server.name(), reason);
   kAssignmentCount.Increment();
+  shard_states_[shard.shard_id()].failure_time.reset();
   // The previous server has the shard's state on its disk, which makes it the best standby.
   if (shard.standby().name() == server.name()) SetStandby(shard, FindUpServer(shard.active()));
   editor_.Blocklist(InstanceId{shard.writer_instance_id()});

@@ -18,21 +18,27 @@ constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
 const Counter kUploadedBytes("epochfs_shard_checkpoint_bytes_total",
                              "Checkpoint bytes written to the metadata pool.");
 
-Task<Status> UploadFile(Disk& disk, const std::string& path, StreamWriter& stream,
-                        uint64_t chunk_size, pb::Checkpoint::File& file, uint64_t& uploaded_bytes) {
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DiskFile> input, co_await disk.OpenFile(path, {}));
+Task<Result<StreamWrite>> UploadChunk(DiskFile& input, const std::string& path,
+                                      StreamWriter& stream, uint64_t offset, uint64_t length) {
+  CO_ASSIGN_OR_RETURN(Bytes chunk, co_await input.Read(offset, length));
+  if (chunk.size() < length)
+    co_return MakeError(ErrorCode::kCorrupt, "{} is shorter than {} bytes", path, offset + length);
+  co_return co_await stream.Write(offset, /*mtime_ns=*/0, std::move(chunk),
+                                  pb::SPACE_CLASS_CHECKPOINT);
+}
+
+Task<Status> UploadFile(Runtime& runtime, const std::string& path, StreamWriter& stream,
+                        uint64_t chunk_size, pb::Checkpoint::File& file, UploadProgress& progress) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DiskFile> input,
+                      co_await runtime.disk().OpenFile(path, {}));
   ExtentMap extents;
   for (uint64_t offset = 0; offset < file.size(); offset += chunk_size) {
     const uint64_t length = std::min(file.size() - offset, chunk_size);
-    CO_ASSIGN_OR_RETURN(Bytes chunk, co_await input->Read(offset, length));
-    if (chunk.size() < length) {
-      co_return MakeError(ErrorCode::kCorrupt, "{} is shorter than {} bytes", path, file.size());
-    }
     CO_ASSIGN_OR_RETURN(const StreamWrite write,
-                        co_await stream.Write(offset, /*mtime_ns=*/0, std::move(chunk),
-                                              pb::SPACE_CLASS_CHECKPOINT));
+                        co_await progress.steps.MeasureOperation(
+                            runtime, UploadChunk(*input, path, stream, offset, length)));
     for (const pb::Extent& extent : write.extents) extents.Insert(extent);
-    uploaded_bytes += length;
+    progress.uploaded_bytes += length;
     kUploadedBytes.Increment(static_cast<double>(length));
   }
   for (pb::Extent& extent : extents.GetExtents()) *file.add_extents() = std::move(extent);
@@ -43,9 +49,11 @@ Task<Status> UploadFile(Disk& disk, const std::string& path, StreamWriter& strea
 
 Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalReplica& replica,
                                               const pb::Checkpoint& base, uint64_t capacity_bytes,
-                                              uint64_t& uploaded_bytes) {
-  uploaded_bytes = 0;
-  CO_ASSIGN_OR_RETURN(LocalReplica::Snapshot snapshot, co_await replica.CreateSnapshot());
+                                              UploadProgress& progress) {
+  progress.uploaded_bytes = 0;
+  CO_ASSIGN_OR_RETURN(
+      LocalReplica::Snapshot snapshot,
+      co_await progress.steps.MeasureOperation(writer.runtime(), replica.CreateSnapshot()));
   std::map<std::string_view, const pb::Checkpoint::File*> base_files;
   for (const pb::Checkpoint::File& file : base.files()) base_files[file.name()] = &file;
 
@@ -70,8 +78,8 @@ Task<Result<pb::Checkpoint>> UploadCheckpoint(const ShardWriter& writer, LocalRe
     file.set_name(name);
     file.set_size(size);
     const std::string path = fmt::format("{}/{}", snapshot.directory, name);
-    CO_RETURN_IF_ERROR(co_await UploadFile(writer.runtime().disk(), path, stream, chunk_size, file,
-                                           uploaded_bytes));
+    CO_RETURN_IF_ERROR(
+        co_await UploadFile(writer.runtime(), path, stream, chunk_size, file, progress));
     if (is_immutable) {
       stream.SealSegment();
       new_file_names.push_back(name);

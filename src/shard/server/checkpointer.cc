@@ -2,7 +2,6 @@
 
 #include "map/health_problem.h"
 #include "runtime/backoff.h"
-#include "shard/replica/checkpoint_upload.h"
 
 namespace epochfs {
 namespace {
@@ -34,7 +33,7 @@ Task<> Checkpointer::Run() {
     JournalCompactor compactor(shard_.writer, shard_.manifest, shard_.space, shard_.standby);
     for (Backoff backoff(runtime_, 200ms, 10s);;) {
       last_status_ = co_await WriteCheckpoint();
-      shard_.space.HandleCheckpoint(last_status_, snapshot_sequence_, uploaded_bytes_);
+      shard_.space.HandleCheckpoint(last_status_, snapshot_sequence_, progress_.uploaded_bytes);
       shard_.journal.set_is_trimmable(last_status_.has_value());
       shard_.feed_buffer.set_is_journal_trimmable(last_status_.has_value());
       if (last_status_) break;
@@ -45,10 +44,12 @@ Task<> Checkpointer::Run() {
   }
 }
 
-void Checkpointer::ReportProblems(pb::ShardReport& report) const {
+void Checkpointer::FillReport(pb::ShardReport& report) const {
   // Set here, because the journal grows most while Run waits for an upload or the map service.
   const JournalManifest& manifest = shard_.manifest;
   journal_size_gauge_.Set(static_cast<double>(manifest.end_offset() - manifest.begin_offset()));
+  if (shard_.space.IsChangeWaitingForCheckpoint())
+    report.set_checkpoint_stall_ms(progress_.steps.GetStallDuration(runtime_.GetTime()) / 1ms);
   if (last_status_) return;
   *report.add_problems() =
       MakeHealthWarning(pb::HealthProblem::CHECKPOINT_FAILED,
@@ -112,7 +113,7 @@ Task<Status> Checkpointer::WriteCheckpoint() {
   if (last_status_ || manifest.last_sequence() != snapshot_sequence_) co_await SealJournal();
   snapshot_sequence_ = manifest.last_sequence();
   Result<pb::Checkpoint> upload = co_await UploadCheckpoint(
-      shard_.writer, shard_.replica, last_upload_, shard_.space.ComputeCapacity(), uploaded_bytes_);
+      shard_.writer, shard_.replica, last_upload_, shard_.space.ComputeCapacity(), progress_);
   shard_.journal.ReportFinishedSegments();
   if (HasErrorCode(upload, ErrorCode::kCorrupt) || HasErrorCode(upload, ErrorCode::kIo)) {
     shard_.replica.ReportFailure(upload.error());

@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "shard/feed_buffer.h"
 #include "shard/journal/journal_writer.h"
-#include "shard/replica/local_replica.h"
+#include "shard/replica/checkpoint_upload.h"
 #include "shard/server/journal_compactor.h"
 #include "shard/store/space_budget.h"
 
@@ -25,7 +25,7 @@ class Checkpointer {
   Checkpointer(const Dependencies& dependencies, uint64_t max_interval_bytes);
 
   Task<> Run();
-  void ReportProblems(pb::ShardReport& report) const;
+  void FillReport(pb::ShardReport& report) const;
 
  private:
   Task<> WaitUntilDue();
@@ -39,7 +39,7 @@ class Checkpointer {
   Runtime& runtime_;
   uint64_t max_interval_bytes_;
   uint64_t snapshot_sequence_ = 0;  // The latest attempt covers the journal writes through it.
-  uint64_t uploaded_bytes_ = 0;     // By the latest attempt.
+  UploadProgress progress_;         // Of the latest attempt.
   pb::Checkpoint last_upload_;
   Status last_status_;
   Gauge journal_size_gauge_;

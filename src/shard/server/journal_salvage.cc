@@ -209,12 +209,11 @@ Task<Result<std::optional<SalvagedState>>> SalvageJournal(const ShardWriter& wri
       "shard={} has lost stored metadata, and continues from offset={}; its journal ended at "
       "offset={}",
       writer.shard_id, image.end_offset(), recorded_image.end_offset());
-  uint64_t uploaded_bytes = 0;
-  CO_ASSIGN_OR_RETURN(
-      pb::Checkpoint checkpoint,
-      co_await UploadCheckpoint(writer, replica, {},
-                                writer.storage.map().ComputePoolCapacity(PoolId::kMetadata),
-                                uploaded_bytes));
+  UploadProgress progress;
+  CO_ASSIGN_OR_RETURN(pb::Checkpoint checkpoint,
+                      co_await UploadCheckpoint(
+                          writer, replica, {},
+                          writer.storage.map().ComputePoolCapacity(PoolId::kMetadata), progress));
   co_return SalvagedState{std::move(checkpoint), replica.position().takeover()};
 }
 

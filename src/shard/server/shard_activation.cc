@@ -162,7 +162,7 @@ void ShardActivation::FillReport(pb::ShardReport& report) const {
              : std::max(manifest_.GetRecoveryDuration() - kRecoveryGracePeriod, 0ns);
   report.set_journal_stall_ms(stall_duration / 1ms);
   if (!is_serving()) return;
-  state_->checkpointer.ReportProblems(report);
+  state_->checkpointer.FillReport(report);
   target_->services().ReportProblems(report);
 }
 

@@ -8,8 +8,11 @@
 #include "map/cluster_id_file.h"
 #include "map/heartbeat_sender.h"
 #include "map/map_summary.h"
+#include "map/reachability/complaint_collector.h"
+#include "map/reachability/link_monitor.h"
 #include "map/server_ping.h"
 #include "runtime/wait_for_first.h"
+#include "shard/server/disk_probe.h"
 #include "shard/server/shard_host.h"
 #include "shard/server/shard_methods.h"
 
@@ -68,6 +71,8 @@ class ShardServer {
       summary_file_.Discard();
     }
     server_.rpc_server.set_name(server_.server_options.name);
+    TaskScope disk_probes;
+    disk_probes.Spawn(RunDiskProbes(server_.runtime, server_.server_options.data_directory));
     while (true) {
       const Status status = co_await RunInstance();
       if (!HasErrorCode(status, ErrorCode::kRetry)) co_return status;
@@ -158,6 +163,8 @@ class ShardServer {
       pb::HeartbeatRequest heartbeat;
       heartbeat.set_epoch(ToInteger(map_.epoch()));
       for (const ShardHost& host : hosts_) host.AddReport(heartbeat);
+      link_monitor_.FillReport(*heartbeat.mutable_reachability());
+      complaint_collector_.FillReport(*heartbeat.mutable_reachability());
       return heartbeat;
     });
     TaskScope notifications;
@@ -218,6 +225,9 @@ class ShardServer {
   uint64_t persisted_epoch_ = 0;
   MapSummaryFile summary_file_{server_.map_follower, server_.server_options.data_directory,
                                /*should_list_nodes=*/true};
+  LinkMonitor link_monitor_{server_.runtime, server_.server_options.keyring, map_,
+                            server_.rpc_server, server_.server_options.name};
+  ComplaintCollector complaint_collector_{server_.runtime, map_, server_.rpc_server};
   std::deque<ShardHost> hosts_;  // Indexed by ShardId.
 };
 

@@ -32,6 +32,7 @@ class SpaceBudget {
   Task<> WaitForSpace(Admission admission, FeedBuffer& feed_buffer);
 
   uint64_t ComputeCapacity() const { return map_.ComputePoolCapacity(PoolId::kMetadata); }
+  bool IsChangeWaitingForCheckpoint() const { return checkpoint_ended_.has_waiters(); }
   // True from half of the journal's limit on.
   bool IsCheckpointDue();
   // Call after each attempt. A committed checkpoint covers the journal writes through `sequence`.

@@ -69,6 +69,7 @@ TEST_P(LeaseForwardingTest, IsolatedClientStopsUsingItsCacheBeforeAChange) {
 }
 
 TEST_P(LeaseForwardingTest, PartitionBetweenShardsEndsNoLease) {
+  fixture_.cluster().etcd().SetAvailable(false);  // Otherwise a failover would end the partition.
   for (const SimulatedProcess* peer : fixture_.cluster().metadata_servers()) {
     if (peer != &server_) simulator_.network().Partition(server_, *peer);
   }

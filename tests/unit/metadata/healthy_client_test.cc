@@ -163,9 +163,12 @@ TEST(HealthyWriterTest, WaitForAQuotaDuringAnOutageOfOtherShardsEvictsNobody) {
   Client& writer = cluster.AddClient();
   ASSERT_OK_AND_ASSIGN(const FileHandle file,
                        simulator.Run(OpenFileHandle(writer, "/file", O_RDWR | O_CREAT)));
-  // The map service still reaches the server, so there is no failover.
-  simulator.network().Partition(cluster.GetActiveServer(kQuotaAuthorityShard),
-                                cluster.GetActiveServer(ShardId{1}));
+  // With every server cut off from the others, none is at fault, so there is no failover.
+  for (const SimulatedProcess* first : cluster.metadata_servers()) {
+    for (const SimulatedProcess* second : cluster.metadata_servers()) {
+      if (first != second) simulator.network().Block(*first, *second);
+    }
+  }
   simulator.Run([&]() -> Task<> {
     TaskScope calls;
     calls.Spawn([&]() -> Task<> {

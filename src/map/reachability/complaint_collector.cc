@@ -1,0 +1,79 @@
+#include "map/reachability/complaint_collector.h"
+
+#include "map/map_methods.h"
+#include "map/reachability/link_probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kComplaintLifetime = kProbeRetryInterval * 5 / 2;
+// The leader needs to know only whether there are several.
+constexpr size_t kMaxClientHostCount = 2;
+
+}  // namespace
+
+ComplaintCollector::ComplaintCollector(Runtime& runtime, const ClusterMap& map, RpcServer& server)
+    : runtime_(runtime), map_(map), server_(server) {
+  server.Register(kReportSilentServer,
+                  [this](CallContext& context, pb::ReportSilentServerRequest& request)
+                      -> Task<Result<pb::ReportSilentServerResponse>> {
+                    CO_RETURN_IF_ERROR(RecordReport(context, request));
+                    co_return pb::ReportSilentServerResponse();
+                  });
+}
+
+Status ComplaintCollector::RecordReport(const CallContext& context,
+                                        const pb::ReportSilentServerRequest& request) {
+  if (context.instance_id == InstanceId{} || map_.IsBlocklisted(context.instance_id)) {
+    return MakeError(ErrorCode::kNotPermitted, "instance_id={} is anonymous or blocklisted",
+                     context.instance_id);
+  }
+  if (!map_.metadata_servers().contains(request.server_name())) {
+    return MakeError(ErrorCode::kNotFound,
+                     "the map has no metadata server with server_name={:.100}",
+                     request.server_name());
+  }
+  Complaints& complaints = complaints_by_server_name_[request.server_name()];
+  if (request.has_answered()) {
+    complaints.erase(context.instance_id);
+    return {};
+  }
+  const TimePoint now = runtime_.GetTime();
+  const auto [entry, is_new] = complaints.try_emplace(context.instance_id);
+  Complaint& complaint = entry->second;
+  if (is_new || now - complaint.last_time > kComplaintLifetime) complaint.first_time = now;
+  complaint.last_time = now;
+  complaint.host = context.peer_host;
+  return {};
+}
+
+void ComplaintCollector::FillReport(pb::ReachabilityReport& report) {
+  for (std::string& host : server_.ListPeerHosts(Role::kClient, kMaxClientHostCount))
+    report.add_client_hosts(std::move(host));
+  const TimePoint now = runtime_.GetTime();
+  for (auto& [server_name, complaints] : complaints_by_server_name_) {
+    absl::erase_if(complaints, [&](const Complaints::value_type& entry) {
+      return now - entry.second.last_time > kComplaintLifetime;
+    });
+    if (complaints.empty()) continue;
+    const auto get_silence = [](const Complaints::value_type& entry) {
+      return entry.second.last_time - entry.second.first_time + kProbeRetryInterval;
+    };
+    const auto add_complaint = [&](const Complaints::value_type& entry) {
+      pb::ClientComplaint& complaint = *report.add_complaints();
+      complaint.set_server_name(server_name);
+      complaint.set_instance_id(ToInteger(entry.first));
+      complaint.set_host(entry.second.host);
+      complaint.set_silence_ms(get_silence(entry) / 1ms);
+    };
+    const auto& longest = *std::ranges::max_element(complaints, {}, get_silence);
+    add_complaint(longest);
+    if (complaints.size() == 1) continue;
+    add_complaint(*std::ranges::max_element(complaints, {}, [&](const auto& entry) {
+      return std::tuple(entry.first != longest.first, entry.second.host != longest.second.host,
+                        get_silence(entry));
+    }));
+  }
+}
+
+}  // namespace epochfs

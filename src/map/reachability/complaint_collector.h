@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "map/cluster_map.h"
+#include "proto/map_service.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace epochfs {
+
+// Receives the reports of the clients' SilenceReporters on a metadata server, and reduces them to
+// the two strongest complaints about each other server.
+//
+// A silence is measured between a client's reports. So it covers only time in which that client
+// reached this server, and a client that has been cut off from all servers accuses none.
+class ComplaintCollector {
+ public:
+  // Registers kReportSilentServer.
+  ComplaintCollector(Runtime& runtime, const ClusterMap& map, RpcServer& server);
+
+  // Fills `complaints` and `client_hosts`.
+  void FillReport(pb::ReachabilityReport& report);
+
+ private:
+  struct Complaint {
+    std::string host;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+  using Complaints = absl::btree_map<InstanceId, Complaint>;
+
+  Status RecordReport(const CallContext& context, const pb::ReportSilentServerRequest& request);
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  const RpcServer& server_;
+  absl::btree_map<std::string, Complaints> complaints_by_server_name_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "map/cluster_map.h"
+#include "map/reachability/link_probe.h"
+#include "proto/map_service.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace epochfs {
+
+// A metadata server's probes of the other metadata servers and of the storage nodes. They have
+// connections of their own and bypass the request queues. A probe is late only if it took as long
+// as a retransmission while both event loops ran, so load on the CPUs makes none late.
+class LinkMonitor {
+ public:
+  // Registers kProbeLink. `server_name` is this process's name in the map.
+  LinkMonitor(Runtime& runtime, const Keyring& keyring, const ClusterMap& map, RpcServer& server,
+              std::string server_name);
+
+  // Fills `links`.
+  void FillReport(pb::ReachabilityReport& report) const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    bool is_late = false;
+  };
+  struct Link {
+    std::optional<ConnectionPool> pool;
+    Duration silence{};  // Counted in ticks, so a pause of this process adds little.
+    TimePoint probe_start_time = TimePoint::min();
+    std::deque<Sample> samples;
+    TaskScope probe;
+  };
+
+  Task<> RunTicks();
+  // An empty `name` stands for the storage nodes.
+  void UpdateLink(const std::string& name, bool is_up);
+  Task<> ProbeLink(std::string name, Link& link);
+  // Moves to another node unless `should_keep_node`.
+  Task<std::optional<ProbeAnswer>> PingStorageNode(ConnectionPool& pool, bool should_keep_node);
+  Duration GetProbeInterval() const;
+  Duration GetUninterruptedDuration() const;
+
+  Runtime& runtime_;
+  const Keyring& keyring_;
+  const ClusterMap& map_;
+  std::string server_name_;
+  TimePoint tick_time_;
+  TimePoint delay_end_time_;       // Of the latest delay of the event loop.
+  TimePoint fast_probe_end_time_;  // Until then, a late probe makes all probes frequent.
+  NodeId probed_node_id_{};
+  std::map<std::string, Link> links_;
+  TaskScope ticks_;
+};
+
+}  // namespace epochfs

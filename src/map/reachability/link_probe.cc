@@ -1,0 +1,36 @@
+#include "map/reachability/link_probe.h"
+
+#include "map/map_methods.h"
+
+namespace epochfs {
+
+Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address) {
+  const RpcClient rpc(pool);
+  const auto response =
+      co_await rpc.Call(kProbeLink, address, {}, {.timeout = kProbeAttemptTimeout});
+  if (response) co_return ProbeAnswer{.uninterrupted_duration = response->uninterrupted_ms() * 1ms};
+  if (IsTransientError(response.error().code)) co_return std::nullopt;
+  co_return ProbeAnswer{};
+}
+
+Task<ProbeAnswer> ProbeUntilAnswered(ConnectionPool& pool, ProbeSender send_probe) {
+  Runtime& runtime = pool.runtime();
+  std::optional<ProbeAnswer> answer;
+  Condition answered;
+  const auto make_attempt = [&](bool needs_new_connection) -> Task<> {
+    std::optional<ConnectionPool> new_pool;
+    if (needs_new_connection) new_pool.emplace(runtime, pool.keyring());
+    const std::optional<ProbeAnswer> result = co_await send_probe(new_pool ? *new_pool : pool);
+    if (!result || answer) co_return;
+    answer = result;
+    answered.NotifyAll();
+  };
+  TaskScope attempts;
+  for (bool is_retry = false; !answer; is_retry = true) {
+    attempts.Spawn(make_attempt(is_retry));
+    if (!answer) co_await runtime.WaitUntil(answered, runtime.GetDeadline(kProbeRetryInterval));
+  }
+  co_return *answer;
+}
+
+}  // namespace epochfs

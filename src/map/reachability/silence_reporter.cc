@@ -1,0 +1,77 @@
+#include "map/reachability/silence_reporter.h"
+
+#include "map/map_methods.h"
+#include "map/reachability/link_probe.h"
+
+namespace epochfs {
+namespace {
+
+// Bounds the probes that an overloaded server gets from each client.
+constexpr Duration kMinCheckInterval = 2s;
+
+const pb::MetadataServerInfo* FindUpServer(const ClusterMap& map, const std::string& name) {
+  const auto entry = map.metadata_servers().find(name);
+  return entry != map.metadata_servers().end() && entry->second.is_up() ? &entry->second : nullptr;
+}
+
+}  // namespace
+
+void SilenceReporter::CheckShard(ShardId shard_id) {
+  const pb::ShardAssignment* shard = map_.FindShard(shard_id);
+  if (shard == nullptr || FindUpServer(map_, shard->active().name()) == nullptr) return;
+  Check& check = checks_[shard->active().name()];
+  if (check.task.empty()) check.task.Spawn(RunCheck(shard->active().name(), check));
+}
+
+bool SilenceReporter::IsSilent(const std::string& server_name) const {
+  const auto check = checks_.find(server_name);
+  return check != checks_.end() && check->second.is_silent;
+}
+
+Task<> SilenceReporter::RunCheck(std::string server_name, Check& check) {
+  const auto send_probe = [&](ConnectionPool& pool) -> Task<std::optional<ProbeAnswer>> {
+    const pb::MetadataServerInfo* server = FindUpServer(map_, server_name);
+    if (server == nullptr) co_return std::nullopt;
+    co_return co_await SendLinkProbe(pool, server->address());
+  };
+  co_await RunUntil(ProbeUntilAnswered(rpc_.pool(), send_probe), SendReports(server_name, check));
+  check.is_silent = false;
+  if (!check.collector_address.empty()) co_await SendReport(server_name, check);
+  check.collector_address.clear();
+  co_await rpc_.runtime().Sleep(kMinCheckInterval);
+}
+
+Task<> SilenceReporter::SendReports(std::string server_name, Check& check) {
+  Runtime& runtime = rpc_.runtime();
+  TimePoint report_time = runtime.GetDeadline(kProbeRetryInterval);
+  while (true) {
+    co_await runtime.Sleep(std::max(report_time - runtime.GetTime(), 0ns));
+    if (FindUpServer(map_, server_name) == nullptr) co_return;
+    report_time = runtime.GetDeadline(kProbeRetryInterval);
+    check.is_silent = true;
+    // A collector measures the silence from its first report, so the reports stay with one.
+    if (check.collector_address.empty()) check.collector_address = ChooseCollector();
+    if (check.collector_address.empty()) continue;
+    runtime.ReachTracePoint("client.silent_server_reported");
+    if (!co_await SendReport(server_name, check)) check.collector_address.clear();
+  }
+}
+
+Address SilenceReporter::ChooseCollector() const {
+  std::vector<Address> addresses;
+  for (const auto& [name, server] : map_.metadata_servers()) {
+    if (server.is_up() && !IsSilent(name)) addresses.push_back(server.address());
+  }
+  return addresses.empty() ? Address() : addresses[rpc_.runtime().GetRandom(addresses.size())];
+}
+
+Task<bool> SilenceReporter::SendReport(std::string server_name, const Check& check) {
+  pb::ReportSilentServerRequest request;
+  request.set_server_name(std::move(server_name));
+  request.set_has_answered(!check.is_silent);
+  const auto response = co_await rpc_.Call(kReportSilentServer, check.collector_address, request,
+                                           {.timeout = kProbeRetryInterval});
+  co_return response.has_value();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,240 @@
+#include "map/server/serving_monitor.h"
+
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+
+#include "map/health_problem.h"
+
+namespace epochfs {
+namespace {
+
+// When a fault starts or ends, its reports arrive over more than a second.
+constexpr Duration kConfirmationDelay = 2s;
+constexpr Duration kMaxHeartbeatAge = 3s;
+constexpr Duration kMinReturnInterval = 2min;
+constexpr int kMaxListedNameCount = 3;
+
+std::string JoinNames(const absl::btree_set<std::string>& names) {
+  const auto end = std::ranges::next(names.begin(), kMaxListedNameCount, names.end());
+  return fmt::format("{}{}", fmt::join(names.begin(), end, ", "),
+                     end == names.end() ? "" : " and others");
+}
+
+// `others` names the client hosts or the servers at the other end of the bad links.
+std::optional<pb::HealthProblem> DescribeFinding(Symptom symptom, const std::string& server_name,
+                                                 const std::string& others) {
+  const auto make_problem = [&](pb::HealthProblem::Code code, const std::string& finding) {
+    return MakeHealthWarning(code, fmt::format("metadata server {} {}", server_name, finding),
+                             code == pb::HealthProblem::DISK_HUNG
+                                 ? "read its host's kernel log; its disk is only a cache"
+                                 : "check the network and the firewalls between these hosts");
+  };
+  switch (symptom) {
+    case Symptom::kHungDisk:
+      return make_problem(pb::HealthProblem::DISK_HUNG,
+                          fmt::format("has a disk operation that has been pending for over {} s",
+                                      (kStallLimit + kConfirmationDelay) / 1s));
+    case Symptom::kUnreachableStorage:
+      return make_problem(pb::HealthProblem::SERVER_UNREACHABLE, "reaches no storage node");
+    case Symptom::kUnreachableForClients:
+      return make_problem(pb::HealthProblem::SERVER_UNREACHABLE,
+                          "does not answer clients on " + others);
+    case Symptom::kUnreachablePeers:
+      return make_problem(pb::HealthProblem::SERVER_UNREACHABLE, "is cut off from " + others);
+    case Symptom::kPacketLoss:
+      return make_problem(pb::HealthProblem::PACKET_LOSS,
+                          "loses or delays packets to or from " + others);
+    case Symptom::kStalledShard:
+      return std::nullopt;  // The shard's own problem names it.
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+std::string_view DescribeSymptom(Symptom symptom) {
+  switch (symptom) {
+    case Symptom::kHungDisk:
+      return "its server's disk is hung";
+    case Symptom::kUnreachableStorage:
+      return "its server reaches no storage node";
+    case Symptom::kUnreachableForClients:
+      return "clients cannot reach its server";
+    case Symptom::kUnreachablePeers:
+      return "its server is cut off from other metadata servers";
+    case Symptom::kPacketLoss:
+      return "its server loses packets";
+    case Symptom::kStalledShard:
+      return "its journal has stalled";
+  }
+  std::unreachable();
+}
+
+void HoldDown::Restart(Duration now) {
+  if (!IsRunning(now)) {
+    const bool has_recurred = end_time_ && now < *end_time_ + max_duration_;
+    duration_ = has_recurred ? std::min(2 * duration_, max_duration_) : min_duration_;
+  }
+  end_time_ = now + duration_;
+}
+
+void ServingMonitor::RecordHeartbeat(InstanceId instance_id, const pb::HeartbeatRequest& heartbeat,
+                                     Duration now) {
+  heartbeats_[instance_id] = {.request = heartbeat, .time = now};
+}
+
+const pb::ShardReport* ServingMonitor::FindReport(uint64_t server_instance_id, uint32_t shard_id,
+                                                  uint64_t writer_instance_id) const {
+  const auto entry = heartbeats_.find(InstanceId{server_instance_id});
+  if (entry == heartbeats_.end()) return nullptr;
+  for (const pb::ShardReport& report : entry->second.request.shards()) {
+    if (report.shard_id() == shard_id && report.writer_instance_id() == writer_instance_id) {
+      return &report;
+    }
+  }
+  return nullptr;
+}
+
+const pb::ShardReport* ServingMonitor::FindActiveReport(const pb::ShardAssignment& shard) const {
+  return FindReport(shard.active().instance_id(), shard.shard_id(), shard.writer_instance_id());
+}
+
+void ServingMonitor::Update(const ClusterMap& map, bool is_storage_writable, Duration now) {
+  now_ = now;
+  const Evidence evidence = CollectEvidence(map, is_storage_writable);
+  std::vector<Verdict> verdicts = JudgeServers(evidence.servers, evidence.has_one_client_host);
+  for (size_t index = 0; index < verdicts.size(); ++index)
+    ApplyVerdict(evidence, index, std::move(verdicts[index]));
+  absl::erase_if(states_,
+                 [&](const auto& entry) { return !map.metadata_servers().contains(entry.first); });
+  for (const auto& [name, server] : map.metadata_servers()) UpdateLiveness(server);
+}
+
+void ServingMonitor::UpdateLiveness(const pb::MetadataServerInfo& server) {
+  ServerState& state = states_[server.name()];
+  if (!server.is_up()) {
+    state = {.exclusion = state.exclusion,
+             .down_instance_id = server.instance_id(),
+             .return_time = state.return_time};
+    return;
+  }
+  if (std::exchange(state.down_instance_id, 0) != server.instance_id()) return;
+  // A fault that interrupts the heartbeats again and again leaves no other evidence.
+  if (state.return_time && now_ - *state.return_time < kMinReturnInterval)
+    state.exclusion.Restart(now_);
+  state.return_time = now_;
+}
+
+ServingMonitor::Evidence ServingMonitor::CollectEvidence(const ClusterMap& map,
+                                                         bool is_storage_writable) const {
+  Evidence evidence;
+  std::vector<const pb::HeartbeatRequest*> requests;
+  for (const auto& [name, server] : map.metadata_servers()) {
+    if (!server.is_up()) continue;
+    const auto heartbeat = heartbeats_.find(InstanceId{server.instance_id()});
+    const bool is_recent =
+        heartbeat != heartbeats_.end() && now_ - heartbeat->second.time <= kMaxHeartbeatAge;
+    requests.push_back(is_recent ? &heartbeat->second.request
+                                 : &pb::HeartbeatRequest::default_instance());
+    const auto state = states_.find(name);
+    evidence.names.push_back(name);
+    evidence.servers.push_back(
+        {.failure_domain = server.failure_domain(),
+         .was_faulty = state != states_.end() && state->second.exclusion.IsRunning(now_),
+         .disk_stall = requests.back()->disk().stall_ms() * 1ms});
+  }
+  const auto find_index = [&](const std::string& name) -> std::optional<size_t> {
+    const auto entry = std::ranges::lower_bound(evidence.names, name);
+    if (entry == evidence.names.end() || *entry != name) return std::nullopt;
+    return entry - evidence.names.begin();
+  };
+
+  for (const pb::ShardAssignment& shard : map.shards()) {
+    const std::optional<size_t> index = find_index(shard.active().name());
+    if (!index) continue;
+    ServerEvidence& server = evidence.servers[*index];
+    ++server.active_shard_count;
+    if (const pb::ShardReport* report = FindActiveReport(shard); report && is_storage_writable)
+      server.shard_stall = std::max(server.shard_stall.value_or(0s), GetShardStall(*report));
+  }
+
+  absl::btree_set<std::string_view> client_hosts;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const pb::ReachabilityReport& report = requests[index]->reachability();
+    client_hosts.insert(report.client_hosts().begin(), report.client_hosts().end());
+    for (const pb::LinkReport& link : report.links()) {
+      const LinkEvidence link_evidence{.silence = link.silence_ms() * 1ms,
+                                       .probe_count = link.probe_count(),
+                                       .late_probe_count = link.late_probe_count()};
+      if (link.server_name().empty()) evidence.servers[index].storage = link_evidence;
+      if (const auto peer_index = find_index(link.server_name()); peer_index && peer_index != index)
+        evidence.servers[index].peers.push_back({*peer_index, link_evidence});
+    }
+    for (const pb::ClientComplaint& complaint : report.complaints()) {
+      const std::optional<size_t> accused_index = find_index(complaint.server_name());
+      if (!accused_index) continue;
+      evidence.servers[*accused_index].clients.push_back(
+          {.instance_id = InstanceId{complaint.instance_id()},
+           .host = complaint.host(),
+           .silence = complaint.silence_ms() * 1ms});
+    }
+  }
+  evidence.has_one_client_host = client_hosts.size() <= 1;
+  return evidence;
+}
+
+void ServingMonitor::ApplyVerdict(const Evidence& evidence, size_t index, Verdict verdict) {
+  const std::string& name = evidence.names[index];
+  ServerState& state = states_[name];
+  absl::btree_map<Symptom, ProblemState> problems;
+  for (const auto& [symptom, peer_indexes] : verdict.findings) {
+    absl::btree_set<std::string> others;
+    for (const size_t peer_index : peer_indexes) others.insert(evidence.names[peer_index]);
+    if (symptom == Symptom::kUnreachableForClients) {
+      for (const ClientEvidence& client : evidence.servers[index].clients)
+        others.insert(client.host);
+    }
+    std::optional<pb::HealthProblem> problem = DescribeFinding(symptom, name, JoinNames(others));
+    if (!problem) continue;
+    const auto previous = state.problems.find(symptom);
+    const Duration start_time =
+        previous == state.problems.end() ? now_ : previous->second.start_time;
+    problems[symptom] = {.start_time = start_time, .problem = *std::move(problem)};
+  }
+  state.problems = std::move(problems);
+
+  state.verdict = std::move(verdict);
+  if (state.verdict.health != ServerHealth::kFaulty) {
+    state.fault_start_time.reset();
+  } else if (!state.fault_start_time) {
+    state.fault_start_time = now_;
+  }
+  if (FindFault(name)) state.exclusion.Restart(now_);
+}
+
+Fitness ServingMonitor::GetFitness(const std::string& server_name) const {
+  const auto entry = states_.find(server_name);
+  if (entry == states_.end()) return Fitness::kHealthy;
+  const ServerState& state = entry->second;
+  if (state.fault_start_time && now_ - *state.fault_start_time >= kConfirmationDelay)
+    return Fitness::kFaulty;
+  if (state.verdict.health != ServerHealth::kHealthy) return Fitness::kSuspect;
+  return state.exclusion.IsRunning(now_) ? Fitness::kRecentlyFaulty : Fitness::kHealthy;
+}
+
+std::optional<Symptom> ServingMonitor::FindFault(const std::string& server_name) const {
+  if (GetFitness(server_name) != Fitness::kFaulty) return std::nullopt;
+  return states_.at(server_name).verdict.cause;
+}
+
+std::vector<pb::HealthProblem> ServingMonitor::ListProblems() const {
+  std::vector<pb::HealthProblem> problems;
+  for (const auto& [name, state] : states_) {
+    for (const auto& [symptom, entry] : state.problems) {
+      if (now_ - entry.start_time >= kConfirmationDelay) problems.push_back(entry.problem);
+    }
+  }
+  return problems;
+}
+
+}  // namespace epochfs

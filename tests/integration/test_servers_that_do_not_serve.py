@@ -1,0 +1,167 @@
+"""Long scenarios with metadata servers that send heartbeats, but do not serve. Each fault lasts
+until the shard has another server and the clients have made progress without an operator."""
+
+import itertools
+import os
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from checker.partition import (
+    drop_packets,
+    drop_random_packets,
+    restart_with_group_ids,
+)
+from checker.scenario import Scenario, check_promises, enable_audit_trace
+from harness import Cluster, DiskFault, DiskFaultInjector, wait_until
+from harness.waiting import DEFAULT_TIMEOUT_S
+
+pytestmark = pytest.mark.long_scenario
+
+LOSS_PERCENT = 20
+
+
+@pytest.fixture
+def cluster(
+    unstarted_cluster: Cluster, disk_faults: DiskFaultInjector, monkeypatch: pytest.MonkeyPatch
+) -> Cluster:
+    # A child may block in closing a file, and vfork would hold the interpreter lock meanwhile.
+    monkeypatch.setattr("subprocess._USE_VFORK", False)
+    for name, value in disk_faults.environment.items():
+        monkeypatch.setenv(name, value)  # Restarted nodes inherit it too.
+    enable_audit_trace(unstarted_cluster, monkeypatch)
+    unstarted_cluster.start_all()
+    return unstarted_cluster
+
+
+def make_shard_directories(cluster: Cluster, mount_path: Path) -> list[Path]:
+    """Return a new directory on each shard."""
+    shard_count = len(cluster.get_status()["shards"])
+    directories: dict[int, Path] = {}
+    for name in (f"directory-{index}" for index in range(10 * shard_count)):
+        (mount_path / name).mkdir()
+        directories[cluster.run_json("info", f"/{name}")["shard"]] = mount_path / name
+        if len(directories) == shard_count:
+            return list(directories.values())
+    raise AssertionError(f"new directories reached only shards={sorted(directories)}")
+
+
+def rename_between_shards(directories: list[Path], stop_event: threading.Event) -> float:
+    """Write a file and rename it, for each pair of `directories` in turn. Return the longest
+    duration of that in seconds."""
+    max_duration_s = 0.0
+    for source, target in itertools.cycle(itertools.permutations(directories, 2)):
+        if stop_event.wait(0.02):
+            break
+        start_time = time.monotonic()
+        (source / "new").write_bytes(b"content")
+        (source / "new").rename(target / "renamed")
+        max_duration_s = max(max_duration_s, time.monotonic() - start_time)
+    return max_duration_s
+
+
+@contextmanager
+def check_every_shard(cluster: Cluster) -> Iterator[Scenario]:
+    """Like check_promises, whose workloads may miss the faulty shard or link."""
+    directories = make_shard_directories(cluster, cluster.mount().path)
+    stop_event = threading.Event()
+    executor = ThreadPoolExecutor()
+    with check_promises(cluster) as scenario:
+        renames = executor.submit(rename_between_shards, directories, stop_event)
+        try:
+            yield scenario
+        finally:
+            stop_event.set()
+            executor.shutdown(wait=False)  # Cluster.close ends a blocked call.
+        print(f"max_stall_s={renames.result(DEFAULT_TIMEOUT_S):.1f} load={os.getloadavg()[0]:.0f}")
+
+
+def get_servers(cluster: Cluster) -> tuple[str, str]:
+    """Return the active server and the standby of shard 0."""
+    shard = cluster.get_status()["shards"][0]
+    return shard["server"], shard["standby"]
+
+
+@contextmanager
+def hang_disk(disk_faults: DiskFaultInjector, node_name: str) -> Iterator[None]:
+    disk_faults.set_fault(node_name, DiskFault(is_hung=True))
+    try:
+        yield
+    finally:
+        disk_faults.clear_fault(node_name)
+
+
+def wait_for_exclusion(cluster: Cluster, scenario: Scenario, code: str, *names: str) -> None:
+    """Wait until a problem with `code` names all of `names`, one of them has no role left, and the
+    clients have made progress."""
+
+    def is_excluded() -> bool:
+        status = cluster.get_status()
+        used_names = {shard[role] for shard in status["shards"] for role in ("server", "standby")}
+        return not used_names.issuperset(names) and any(
+            problem["code"] == code and all(name in problem["message"] for name in names)
+            for problem in status["problems"]
+        )
+
+    wait_until(is_excluded, f"status reports {code} for {names}, and one of them has no role")
+    scenario.recorder.wait_for_progress()
+    assert cluster.get_status()["recent_evictions"] == []
+
+
+def test_hung_disk_of_the_active_server(cluster: Cluster, disk_faults: DiskFaultInjector) -> None:
+    with check_every_shard(cluster) as scenario:
+        active, _ = get_servers(cluster)
+        with hang_disk(disk_faults, active):
+            wait_for_exclusion(cluster, scenario, "disk_hung", active)
+
+
+def test_hung_disk_of_the_standby(cluster: Cluster, disk_faults: DiskFaultInjector) -> None:
+    with check_every_shard(cluster) as scenario:
+        active, standby = get_servers(cluster)
+        with hang_disk(disk_faults, standby):
+            cluster.kill_nodes(active)
+            wait_for_exclusion(cluster, scenario, "disk_hung", standby)
+        cluster.start_nodes(active)
+
+
+def test_server_that_only_clients_cannot_reach(cluster: Cluster) -> None:
+    restart_with_group_ids(cluster)
+    with check_every_shard(cluster) as scenario:
+        active, _ = get_servers(cluster)
+        with drop_packets(cluster, os.getgid(), [active]):
+            wait_for_exclusion(cluster, scenario, "server_unreachable", active)
+
+
+def test_servers_that_cannot_reach_each_other(cluster: Cluster) -> None:
+    group_ids = restart_with_group_ids(cluster)
+    with check_every_shard(cluster) as scenario:
+        first, second = (shard["server"] for shard in cluster.get_status()["shards"][:2])
+        with (
+            drop_packets(cluster, group_ids[first], [second]),
+            drop_packets(cluster, group_ids[second], [first]),
+        ):
+            wait_for_exclusion(cluster, scenario, "server_unreachable", first, second)
+
+
+def test_packet_loss(cluster: Cluster) -> None:
+    group_ids = restart_with_group_ids(cluster)
+    with check_every_shard(cluster) as scenario:
+        active, _ = get_servers(cluster)
+        with drop_random_packets(cluster, group_ids[active], LOSS_PERCENT):
+            wait_for_exclusion(cluster, scenario, "packet_loss", active)
+
+
+def test_active_server_and_standby_without_storage(cluster: Cluster) -> None:
+    group_ids = restart_with_group_ids(cluster)
+    storage_names = cluster.list_node_names("storage")
+    with check_every_shard(cluster) as scenario, ExitStack() as faults:
+        names = get_servers(cluster)
+        for name in names:
+            faults.enter_context(drop_packets(cluster, group_ids[name], storage_names))
+        for name in names:
+            wait_for_exclusion(cluster, scenario, "server_unreachable", name)

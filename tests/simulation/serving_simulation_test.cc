@@ -1,0 +1,332 @@
+// Metadata servers that send heartbeats but do not serve, under a load on every shard.
+#include <gmock/gmock.h>
+
+#include "map/health_problem.h"
+#include "map/reachability/complaint_collector.h"
+#include "support/client_files.h"
+#include "support/namespace_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration kMaxStall = 15s;
+constexpr std::array kDirectories = {"/a", "/b", "/c", "/d"};
+
+// Four shards on five servers. Each client creates files in all shards, and renames them into the
+// next shard.
+class LoadedCluster : public NamespaceFixture {
+ public:
+  explicit LoadedCluster(uint64_t seed, size_t server_count = 5, size_t client_count = 3)
+      : NamespaceFixture({.shard_count = 4, .metadata_server_count = server_count}, {}, seed,
+                         client_count) {
+    for (size_t client_index = 0; client_index < clients().size(); ++client_index) {
+      for (size_t index = 0; index < kDirectories.size(); ++index)
+        load_.Spawn(RunLoad(client_index, index));
+    }
+    simulator().RunFor(5s + simulator().random().DrawDuration({0s, 3s}));
+    initial_takeover_count_ = simulator().GetTracePointCount("shard.serving");
+  }
+
+  SimulatedNetwork& network() { return simulator().network(); }
+  SimulatedProcess& GetActiveServer(uint32_t index = 0) {
+    return cluster().GetActiveServer(ShardId{index});
+  }
+  SimulatedProcess& GetStandbyServer() { return cluster().GetStandbyServer(ShardId{0}); }
+  SimulatedProcess& GetClientProcess(size_t index) {
+    return cluster().GetClientProcess(*clients()[index]);
+  }
+  uint64_t CountTakeovers() {
+    return simulator().GetTracePointCount("shard.serving") - initial_takeover_count_;
+  }
+  int CountRoles(const SimulatedProcess& server) {
+    return std::ranges::count_if(cluster().map().shards(), [&](const pb::ShardAssignment& shard) {
+      return shard.active().name() == server.name() || shard.standby().name() == server.name();
+    });
+  }
+
+  // Returns "<code>: <message>" for each problem.
+  std::vector<std::string> ListProblems() {
+    std::vector<std::string> problems;
+    const pb::ClusterStatus status = GetStatus();
+    for (const pb::HealthProblem& problem : status.problems())
+      problems.push_back(fmt::format("{}: {}", GetProblemCodeName(problem), problem.message()));
+    return problems;
+  }
+
+  // Expects that within kMaxStall `server` loses its shards and the status names it, and that this
+  // lasts without a further takeover.
+  void ExpectLastingExclusion(const SimulatedProcess& server, std::string_view code) {
+    const std::string problem = fmt::format("{}: metadata server {} ", code, server.name());
+    simulator().RunFor(kMaxStall);
+    for (uint32_t index = 0; index < kDirectories.size(); ++index)
+      EXPECT_NE(GetActiveServer(index).name(), server.name());
+    const uint64_t takeover_count = CountTakeovers();
+    load_interval_ = 2s;
+    for (int count = 0; count < 5; ++count) {
+      EXPECT_THAT(ListProblems(), Contains(HasSubstr(problem)));
+      simulator().RunFor(30s);
+    }
+    EXPECT_EQ(CountRoles(server), 0);
+    EXPECT_EQ(CountTakeovers(), takeover_count);
+  }
+
+  // Ends the load. Expects that no call took kMaxStall, and that no client was evicted.
+  void ExpectBoundedStalls() {
+    should_stop_ = true;
+    simulator().Run(load_.Join(), kMaxStall);
+    EXPECT_LT(ToSeconds(max_stall_), ToSeconds(kMaxStall));
+    testing::Test::RecordProperty("max_stall_ms", max_stall_ / 1ms);
+    EXPECT_THAT(GetStatus().recent_evictions(), IsEmpty());
+  }
+
+  void ExpectRecovery() {
+    simulator().RunFor(15s);
+    EXPECT_THAT(ListProblems(), IsEmpty());
+    ExpectConsistency();
+  }
+
+ private:
+  pb::ClusterStatus GetStatus() {
+    return simulator().Run(cluster().client().Call(kGetClusterStatus, {})).value();
+  }
+
+  Task<> MeasureCall(Task<Status> call) {
+    const Duration start_time = simulator().elapsed();
+    EXPECT_OK(co_await call);
+    max_stall_ = std::max(max_stall_, simulator().elapsed() - start_time);
+  }
+
+  Task<> RunLoad(size_t client_index, size_t index) {
+    Client& client = *clients()[client_index];
+    const std::string name = fmt::format("{}-{}", client_index, index);
+    const std::string path = fmt::format("{}/new-{}", kDirectories[index], name);
+    const std::string new_path =
+        fmt::format("{}/{}", kDirectories[(index + 1) % kDirectories.size()], name);
+    while (!should_stop_) {
+      co_await MeasureCall(WriteFile(client, path, "content"));
+      co_await MeasureCall(RenamePath(client, path, new_path));
+      co_await simulator().driver().Sleep(load_interval_);
+    }
+  }
+
+  Duration load_interval_ = 300ms;
+  Duration max_stall_{};
+  uint64_t initial_takeover_count_ = 0;
+  bool should_stop_ = false;
+  TaskScope load_;
+};
+
+class ServingTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ServingTest, ShardLeavesAHungDisk) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  server.disk().SetHung(true);
+  cluster.ExpectLastingExclusion(server, "disk_hung");
+  cluster.ExpectBoundedStalls();
+  server.disk().SetHung(false);
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, ShardLeavesAStandbyWhoseDiskHangsDuringItsTakeover) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& standby = cluster.GetStandbyServer();
+  standby.disk().SetHung(true);
+  cluster.GetActiveServer().Crash();
+  cluster.ExpectLastingExclusion(standby, "disk_hung");
+  cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, ShardLeavesAServerThatClientsCannotReach) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  // The third client still reaches it.
+  cluster.network().Block(cluster.GetClientProcess(0), server);
+  cluster.network().Block(server, cluster.GetClientProcess(1));
+  cluster.ExpectLastingExclusion(server, "server_unreachable");
+  cluster.ExpectBoundedStalls();
+  cluster.network().Heal();
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, IdleClientsThatCannotReachAServerAreNotEvicted) {
+  LoadedCluster cluster(GetParam());
+  cluster.ExpectBoundedStalls();
+  cluster.simulator().RunFor(10s);
+  SimulatedProcess& server = cluster.GetActiveServer(GetParam() % kDirectories.size());
+  for (const size_t index : {0, 1, 2})
+    cluster.network().Partition(cluster.GetClientProcess(index), server);
+  cluster.simulator().RunFor(30s);
+  cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, OneOfTwoServersThatCannotReachEachOtherLosesItsShards) {
+  for (const size_t server_count : {2, 5}) {
+    LoadedCluster cluster(GetParam(), server_count);
+    SimulatedProcess& first = cluster.GetActiveServer();
+    uint32_t index = 1;
+    while (&cluster.GetActiveServer(index) == &first) ++index;
+    SimulatedProcess& second = cluster.GetActiveServer(index);
+    cluster.network().Block(first, second);
+    cluster.simulator().RunFor(kMaxStall);
+    const uint64_t takeover_count = cluster.CountTakeovers();
+    EXPECT_EQ(cluster.simulator().GetTracePointCount("map.shard_failover"),
+              server_count == 2 ? 2 : 1);
+    cluster.simulator().RunFor(1min);
+    EXPECT_THAT(cluster.ListProblems(),
+                Contains(testing::AllOf(HasSubstr("server_unreachable"), HasSubstr(first.name()),
+                                        HasSubstr(second.name()))));
+    EXPECT_EQ(cluster.CountTakeovers(), takeover_count);
+    cluster.ExpectBoundedStalls();
+    cluster.network().Heal();
+    cluster.ExpectRecovery();
+  }
+}
+
+TEST_P(ServingTest, ShardLeavesAServerThatLosesPackets) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& server = cluster.GetActiveServer();
+  cluster.network().SetLinkFaults(server, {.loss_probability = 0.2});
+  cluster.simulator().RunFor(kMaxStall);
+  EXPECT_NE(&cluster.GetActiveServer(), &server);
+  const uint64_t takeover_count = cluster.CountTakeovers();
+  for (int count = 0; count < 5; ++count) {
+    // Its heartbeats may time out too.
+    EXPECT_THAT(cluster.ListProblems(),
+                Contains(testing::AnyOf(
+                    HasSubstr("packet_loss: metadata server " + server.name()),
+                    HasSubstr("metadata_server_down: metadata server " + server.name()))));
+    cluster.simulator().RunFor(30s);
+  }
+  EXPECT_EQ(cluster.CountTakeovers(), takeover_count);
+  cluster.ExpectBoundedStalls();
+  cluster.network().ClearLinkFaults(server);
+  cluster.ExpectRecovery();
+}
+
+TEST_P(ServingTest, ShardStaysAwayFromAServerThatLosesHalfOfItsPackets) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/4);
+  cluster.network().SetLinkFaults(cluster.GetActiveServer(), {.loss_probability = 0.5});
+  cluster.simulator().RunFor(30s);
+  const uint64_t takeover_count = cluster.CountTakeovers();
+  cluster.ExpectBoundedStalls();
+  cluster.simulator().RunFor(5min);
+  EXPECT_EQ(cluster.CountTakeovers(), takeover_count);
+}
+
+TEST_P(ServingTest, ShardSkipsAStandbyThatCannotReachStorageEither) {
+  LoadedCluster cluster(GetParam());
+  SimulatedProcess& standby = cluster.GetStandbyServer();
+  for (const SimulatedProcess* node : cluster.cluster().nodes()) {
+    cluster.network().Block(*node, cluster.GetActiveServer());
+    cluster.network().Block(*node, standby);
+  }
+  cluster.ExpectLastingExclusion(standby, "server_unreachable");
+  cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, OneClientMovesNoShard) {
+  LoadedCluster cluster(GetParam());
+  cluster.ExpectBoundedStalls();
+  const SimulatedProcess& server =
+      cluster.cluster().GetActiveServer(GetShard(cluster.GetInodeId("/a")));
+  cluster.network().Partition(cluster.GetClientProcess(0), server);
+  TaskScope calls;
+  calls.Spawn([&]() -> Task<> {
+    std::ignore = co_await WriteFile(*cluster.clients()[0], "/a/file", "content");
+  });
+  cluster.simulator().RunFor(1min);
+  EXPECT_THAT(cluster.ListProblems(),
+              Contains(HasSubstr(server.name() + " does not answer clients on " +
+                                 cluster.GetClientProcess(0).name())));
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+}
+
+TEST_P(ServingTest, ClientsThatAreCutOffFromAllServersMoveNoShard) {
+  LoadedCluster cluster(GetParam());
+  for (const size_t index : {0, 1, 2}) cluster.network().Isolate(cluster.GetClientProcess(index));
+  cluster.simulator().RunFor(6s);
+  cluster.network().Heal();
+  cluster.simulator().RunFor(20s);
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+  cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, PacketLossOfClientsMovesNoShard) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/5, /*client_count=*/8);
+  for (size_t index = 0; index < cluster.clients().size(); ++index)
+    cluster.network().SetLinkFaults(cluster.GetClientProcess(index), {.loss_probability = 0.2});
+  cluster.simulator().RunFor(1min);
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+}
+
+TEST_P(ServingTest, OverloadOfSomeServersCausesNoFailover) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/4);
+  cluster.GetActiveServer(0).SetSchedulingDelay(100ms);
+  cluster.GetActiveServer(1).SetSchedulingDelay(50ms);
+  cluster.simulator().RunFor(1min);
+  EXPECT_THAT(cluster.ListProblems(), testing::Not(Contains(HasSubstr("packet_loss"))));
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+}
+
+TEST_P(ServingTest, CongestionOfAllLinksCausesNoFailover) {
+  LoadedCluster cluster(GetParam());
+  for (const SimulatedProcess* server : cluster.cluster().metadata_servers())
+    cluster.network().SetLinkFaults(*server, {.max_extra_latency = 100ms});
+  cluster.simulator().RunFor(1min);
+  EXPECT_THAT(cluster.ListProblems(), Contains(HasSubstr("packet_loss")));
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+}
+
+TEST_P(ServingTest, ShardLeavesAServerWhoseCheckpointStalls) {
+  NamespaceFixture fixture({.shard_count = 1, .storage = {.quota_bytes = 64 * kMiB}}, {},
+                           GetParam(),
+                           /*client_count=*/1);
+  fixture.ExpectSuccess({MakeFile("/file"), SetXattr("/file", "user.value", "")});
+  SimulatedProcess& server = fixture.cluster().GetActiveServer(ShardId{0});
+  // Too short for the disk's own limit, but a snapshot has several operations.
+  server.disk().SetLatency({3900ms, 3900ms});
+  const Duration start_time = fixture.simulator().elapsed();
+  for (int count = 0; count < 2000; ++count)
+    fixture.ExpectSuccess({SetXattr("/file", "user.value", fmt::format("{:10000}", count))});
+  EXPECT_NE(&fixture.cluster().GetActiveServer(ShardId{0}), &server);
+  EXPECT_LT(fixture.simulator().elapsed() - start_time, 2 * kMaxStall);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ServingTest,
+                         testing::ValuesIn(GetTestSeeds(/*default_seed_count=*/1)));
+
+// Returns what the complaints of `client_count` clients add to a heartbeat.
+size_t MeasureComplaintReportSize(size_t client_count) {
+  Simulator simulator;
+  SimulatedCluster cluster(simulator);
+  RpcServer server(simulator.driver(), MapServiceFixture::GetKeyring());
+  ComplaintCollector collector(simulator.driver(), cluster.map(), server);
+  const Address address = server.Listen(simulator.driver().GetAddress(1)).value();
+  pb::ReportSilentServerRequest request;
+  request.set_server_name("metadata-1");
+  const Keyring keyring = MapServiceFixture::GetKeyring(Role::kClient);
+  std::deque<ConnectionPool> pools;
+  for (size_t index = 0; index < client_count; ++index) {
+    const RpcClient rpc(
+        pools.emplace_back(simulator.AddProcess(fmt::format("host-{:04}", index)), keyring),
+        MapServiceFixture::GetKeyring().IssueIdentity(Role::kClient, InstanceId{100'000 + index}));
+    EXPECT_OK(simulator.Run(rpc.Call(kReportSilentServer, address, request)));
+  }
+  pb::ReachabilityReport report;
+  collector.FillReport(report);
+  EXPECT_EQ(report.complaints_size(), 2);
+  return report.ByteSizeLong();
+}
+
+TEST(ComplaintCollectorTest, ReportSizeIsIndependentOfTheClientCount) {
+  EXPECT_EQ(MeasureComplaintReportSize(/*client_count=*/500),
+            MeasureComplaintReportSize(/*client_count=*/2));
+}
+
+}  // namespace
+}  // namespace epochfs
