@@ -33,19 +33,20 @@ class LookupHistory {
   };
 
   // A repeated name replaces its result: the kernel repeats a lookup after a failed revalidation.
-  void BeginLookup(KernelNode parent, const std::string& name) {
+  void BeginLookup(KernelNode parent, const std::string& name, uint64_t start_sequence) {
     if (last_.parent_node_id != parent.id || last_.name != name) previous_ = std::move(last_);
-    last_ = {.parent_node_id = parent.id, .name = name};
+    last_ = {.parent_node_id = parent.id, .name = name, .start_sequence = start_sequence};
   }
 
-  void RecordEntry(InodeId inode, uint64_t name_change_count, uint64_t start_sequence) {
+  void RecordEntry(InodeId inode, uint64_t name_change_count) {
     last_.inode = inode;
     last_.name_change_count = name_change_count;
-    last_.start_sequence = start_sequence;
   }
 
   void RecordFile(KernelNode node) { last_.node_id = node.id; }
 
+  // Whether the last lookup may be that of a rename's new name.
+  bool is_destination() const { return previous_.inode != InodeId{}; }
   const Lookup& last() const { return last_; }
   const Lookup& previous() const { return previous_; }
 

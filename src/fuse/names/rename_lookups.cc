@@ -18,8 +18,6 @@ Task<std::optional<pb::Attributes>> RepeatLookup(CallingThread& request, Client&
   co_return *std::move(attributes);
 }
 
-}  // namespace
-
 // A rename changes name_change_count. So if the second name is found between two lookups of the
 // first that have equal counts, both names have existed at once.
 Task<bool> NeedsAlias(CallingThread& request, Client& client) {
@@ -37,6 +35,27 @@ Task<bool> NeedsAlias(CallingThread& request, Client& client) {
     if (!co_await repeat_lookup(history.last())) break;
   }
   co_return MayBeRename(co_await ReadSystemCallOrUnknown(request, inode));
+}
+
+}  // namespace
+
+Task<KernelNode> RecordLookupResult(CallingThread& request, Client& client, const FileNodes& nodes,
+                                    const Result<pb::Attributes>& attributes) {
+  LookupHistory& history = request.lookup_history();
+  if (attributes)
+    history.RecordEntry(InodeId{attributes->inode()}, attributes->name_change_count());
+  const bool is_directory = attributes && S_ISDIR(attributes->mode());
+  KernelNode file = attributes && !is_directory ? nodes.GetNode(history.last().inode) : 0;
+  if (file.id != 0 && history.previous().node_id == file.id && co_await NeedsAlias(request, client))
+    file = KernelNode(file.inode(), file.alias_index() + 1);
+  history.RecordFile(file);
+  ThreadRecord& thread = request.thread();
+  thread.trace.lookup_history = history;
+  thread.has_looked_up_destination = history.is_destination();
+  thread.found_file = file;
+  thread.found_directory_name = is_directory ? history.last().name : "";
+  if (!is_directory) thread.has_found_symlink = attributes && S_ISLNK(attributes->mode());
+  co_return file;
 }
 
 Task<bool> ShouldHideDestination(CallingThread& request, Client& client,

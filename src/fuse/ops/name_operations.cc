@@ -27,37 +27,22 @@ void ForgetInode(fuse_req_t handle, fuse_ino_t inode, uint64_t lookup_count) {
   fuse_reply_none(handle);
 }
 
-Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
+// Repeats the lookup until the kernel can use its result for the rest of the call.
+Task<Result<pb::Attributes>> FindUsableEntry(Request& request, KernelNode parent,
+                                             const std::string& name) {
   MountState& mount = request.mount();
-  if (mount.directory_mover.has_moves()) {
-    const auto send_entry = [&](KernelNode node, const pb::Attributes& attributes) {
-      const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
-      return request.Reply(fuse_reply_entry, &entry);
-    };
-    if (co_await mount.directory_mover.TryReplyToLookup(request, parent, name, send_entry))
-      co_return {};
-  }
-  const RenameBarrier::Guard running_lookup =
-      mount.rename_barrier.BeginLookup(request.shared_thread(), {parent.id, name});
-  request.KeepAdmission();
-  RecordLookupDuringListing(request, parent.inode());
   const auto look_up = [&] {
     return mount.client.Lookup(request.caller(), parent.inode(), name,
                                Freshness::kDirectoryPermissions);
   };
   const bool is_restarted = request.IsRestarted();
-  LookupHistory& history = request.lookup_history();
-  history.BeginLookup(parent, name);
-  const bool is_destination = history.previous().inode != InodeId{};
-  const uint64_t start_sequence = mount.reported_attributes.sequence();
   auto attributes = co_await look_up();
   while (attributes) {
     const InodeId inode{attributes->inode()};
-    if (is_destination &&
+    if (request.lookup_history().is_destination() &&
         co_await ShouldHideDestination(request, mount.client, mount.reported_attributes,
                                        mount.directory_nodes, inode)) {
-      attributes = MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
-      break;
+      co_return MakeError(ErrorCode::kNotFound, "name={:?} may be newer than the call", name);
     }
     bool exists = true;
     if (S_ISLNK(attributes->mode())) exists = co_await TryRetainSymlink(mount, inode);
@@ -76,26 +61,30 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   }
   // A deleted directory is empty.
   if (HasErrorCode(attributes, ErrorCode::kStale)) attributes.error().code = ErrorCode::kNotFound;
+  co_return attributes;
+}
+
+Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
+  MountState& mount = request.mount();
+  const auto send_moved_entry = [&](KernelNode node, const pb::Attributes& attributes) {
+    const fuse_entry_param entry{.ino = node.id, .attr = ToStat(attributes)};
+    return request.Reply(fuse_reply_entry, &entry);
+  };
+  if (mount.directory_mover.has_moves() &&
+      co_await mount.directory_mover.TryReplyToLookup(request, parent, name, send_moved_entry)) {
+    co_return {};
+  }
+  const RenameBarrier::Guard running_lookup =
+      mount.rename_barrier.BeginLookup(request.shared_thread(), {parent.id, name});
+  request.KeepAdmission();
+  RecordLookupDuringListing(request, parent.inode());
+  request.lookup_history().BeginLookup(parent, name, mount.reported_attributes.sequence());
+  auto attributes = co_await FindUsableEntry(request, parent, name);
   if (request.thread().create_conflict)
     co_await ApplyCreateConflict(request, parent.inode(), name, attributes);
-  if (attributes) {
-    history.RecordEntry(InodeId{attributes->inode()}, attributes->name_change_count(),
-                        start_sequence);
-  }
-  const bool is_file = attributes && !S_ISDIR(attributes->mode());
-  KernelNode node = is_file ? mount.file_nodes.GetNode(InodeId{attributes->inode()}) : 0;
-  if (is_file) {
-    if (history.previous().node_id == node.id && co_await NeedsAlias(request, mount.client))
-      node = KernelNode(node.inode(), node.alias_index() + 1);
-    history.RecordFile(node);
-  }
-  request.thread().trace.lookup_history = history;
-  request.thread().has_looked_up_destination = is_destination;
-  request.thread().found_file = node;
-  request.thread().found_directory_name = attributes && !is_file ? name : "";
-  if (is_file || !attributes)
-    request.thread().has_found_symlink = is_file && S_ISLNK(attributes->mode());
-  if (is_destination) {
+  const KernelNode file =
+      co_await RecordLookupResult(request, mount.client, mount.file_nodes, attributes);
+  if (const LookupHistory& history = request.lookup_history(); history.is_destination()) {
     CO_RETURN_IF_ERROR(co_await mount.directory_mover.CheckRenameAncestors(
         request, {history.previous().parent_node_id, history.previous().name}, {parent.id, name}));
   }
@@ -103,9 +92,9 @@ Task<Status> LookUpName(Request& request, KernelNode parent, std::string name) {
   if (HasErrorCode(attributes, ErrorCode::kNotFound))
     barrier = co_await mount.create_barrier.PrepareNegativeReply(request, parent, name);
   request.AllowThreadedReply();
-  if (!is_file) co_return ReplyWithEntry(request, parent, name, attributes);
+  if (file.id == 0) co_return ReplyWithEntry(request, parent, name, attributes);
   fuse_entry_param entry = MakeFileEntry(mount, parent, name, *attributes);
-  entry.ino = node.id;
+  entry.ino = file.id;
   SendFileEntry(request, entry);
   co_return {};
 }

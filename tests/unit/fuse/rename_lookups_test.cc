@@ -22,24 +22,22 @@ class RenameLookupsTest : public CallerTest {
                                .arguments = {0, 0, 0, 0, RENAME_NOREPLACE}};
   }
 
-  InodeId LookUpName(const std::string& name) {
-    const uint64_t start_sequence = reported_attributes_.sequence();
-    const pb::Attributes attributes = simulator_.Run(StatPath(client_, "/" + name)).value();
-    request_.lookup_history().BeginLookup(ToInteger(kRootInodeId), name);
-    request_.lookup_history().RecordEntry(InodeId{attributes.inode()},
-                                          attributes.name_change_count(), start_sequence);
-    return InodeId{attributes.inode()};
+  Result<pb::Attributes> BeginLookup(const std::string& name) {
+    request_.lookup_history().BeginLookup(ToInteger(kRootInodeId), name,
+                                          reported_attributes_.sequence());
+    return simulator_.Run(StatPath(client_, "/" + name));
+  }
+  KernelNode LookUpName(const std::string& name) {
+    const Result<pb::Attributes> attributes = BeginLookup(name);
+    return simulator_.Run(RecordLookupResult(request_, client_, FileNodes(), attributes));
   }
   void LinkSource(std::string_view name) {
     const InodeId inode{simulator_.Run(StatPath(other_, "/source")).value().inode()};
     EXPECT_OK(simulator_.Run(other_.Link(GetSuperuser(), inode, kRootInodeId, name)));
   }
-  bool IsTargetAliased() {
-    LookUpName("target");
-    return simulator_.Run(NeedsAlias(request_, client_));
-  }
+  bool IsTargetAliased() { return LookUpName("target").alias_index() != 0; }
   bool IsTargetHidden() {
-    const InodeId inode = LookUpName("target");
+    const InodeId inode{BeginLookup("target").value().inode()};
     return simulator_.Run(
         ShouldHideDestination(request_, client_, reported_attributes_, DirectoryNodes(), inode));
   }

@@ -71,8 +71,8 @@ class RestartedChangeTest : public CallerTest {
   Task<Status> RunAttempt(std::function<Task<Status>()> restore_name = nullptr) {
     CO_ASSIGN_OR_RETURN(const InodeId inode, co_await MakeDirectory(other_, "/name"));
     FakeRequest request(callers_, kCaller);
-    request.lookup_history().BeginLookup(ToInteger(kRootInodeId), "name");
-    request.lookup_history().RecordEntry(inode, /*name_change_count=*/0, /*start_sequence=*/0);
+    request.lookup_history().BeginLookup(ToInteger(kRootInodeId), "name", /*start_sequence=*/0);
+    request.lookup_history().RecordEntry(inode, /*name_change_count=*/0);
     CO_RETURN_IF_ERROR(co_await other_.RemoveDirectory(GetSuperuser(), kRootInodeId, "name"));
     if (restore_name) CO_RETURN_IF_ERROR(co_await restore_name());
     co_return co_await CheckNameOfDeletedInode(request, client_, inode, {.number = SYS_fchmodat});
