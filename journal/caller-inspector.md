@@ -15,3 +15,6 @@ between two steps of virtual time. The classes that need a client get a simulate
 The fake cannot show that the kernel behaves as scripted, so the tests on real mounts stay. Three copies of the code that reads a caller's memory became one.
 
 Each of nine deliberate faults, one in each class, failed one of these cases.
+
+**What it did not do.** `src/fuse` grew by 442 lines with the interface, the privilege check and the io_uring rule, because a read-only mount without root still needs most
+fallbacks. The scans for mappings and for active reads, and the attribute refresher, still read `/proc` directly.
