@@ -22,6 +22,8 @@ add_module(config epochfs_rpc tomlplusplus::tomlplusplus)
 
 add_module(map epochfs_rpc nlohmann_json::nlohmann_json)
 
+add_module(etcd epochfs_config epochfs_map)
+
 add_module(stream epochfs_map)
 
 add_module(storage epochfs_stream)
@@ -44,8 +46,8 @@ add_module(inspection epochfs_client)
 
 add_module(indexer epochfs_feed epochfs_inspection SQLiteCpp)
 
-add_module(cli epochfs_bench epochfs_fuse epochfs_indexer epochfs_metadata epochfs_storage
-           CLI11::CLI11)
+add_module(cli epochfs_bench epochfs_etcd epochfs_fuse epochfs_indexer epochfs_metadata
+           epochfs_storage CLI11::CLI11)
 
 add_executable(epochfs cli/main.cc)
 target_link_libraries(epochfs PRIVATE epochfs_cli)

@@ -4,7 +4,6 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
-#include "base/metrics.h"
 #include "runtime/accept_loop.h"
 
 namespace epochfs {
@@ -35,13 +34,13 @@ Task<Result<Request>> ReadRequest(Connection& connection) {
   co_return parser.release();
 }
 
-Bytes MakeResponse(const Result<Request>& request) {
+Bytes MakeResponse(const Result<Request>& request, const MetricsServer::BodySource& get_body) {
   http::response<http::string_body> response;
   if (!request) {
     response.result(http::status::bad_request);
     response.body() = request.error().message + "\n";
   } else if (request->method() == http::verb::get && request->target() == "/metrics") {
-    response.body() = SerializeMetrics();
+    response.body() = get_body();
   } else {
     response.result(http::status::not_found);
     response.body() = "only GET /metrics is served\n";
@@ -54,8 +53,9 @@ Bytes MakeResponse(const Result<Request>& request) {
   return Bytes::FromString(std::move(stream).str());
 }
 
-Task<Status> ServeRequest(std::unique_ptr<Connection> connection) {
-  const Bytes response = MakeResponse(co_await ReadRequest(*connection));
+Task<Status> ServeRequest(std::unique_ptr<Connection> connection,
+                          const MetricsServer::BodySource& get_body) {
+  const Bytes response = MakeResponse(co_await ReadRequest(*connection), get_body);
   co_return co_await connection->Write({&response, 1});
 }
 
@@ -64,8 +64,8 @@ Task<Status> ServeRequest(std::unique_ptr<Connection> connection) {
 Result<Address> MetricsServer::Listen(const Address& address) {
   return StartAcceptLoop(runtime_, network_, tasks_, address,
                          [this](std::unique_ptr<Connection> connection) -> Task<> {
-                           co_await runtime_.RunWithTimeout(ServeRequest(std::move(connection)),
-                                                            kRequestTimeout);
+                           co_await runtime_.RunWithTimeout(
+                               ServeRequest(std::move(connection), get_body_), kRequestTimeout);
                          });
 }
 

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "cli/cluster/etcd_admission.h"
 #include "cli/cluster/node_process.h"
 #include "config/key_files.h"
+#include "etcd/admission.h"
+#include "etcd/membership_client.h"
 #include "runtime/disk.h"
 #include "runtime/tls/tls_network.h"
 

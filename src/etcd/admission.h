@@ -20,8 +20,8 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/cluster/etcd_log_position.h"
 #include "config/cluster_config.h"
+#include "etcd/log_position.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
@@ -40,11 +40,6 @@ struct InitialCluster {
   uint64_t token = 0;  // Of a new cluster.
 };
 
-std::string FormatEtcdUrl(const Address& address);
-Address GetPeerListenAddress(const NodeConfig& node);
-std::vector<NodeConfig> ListEtcdNodes(const ClusterConfig& config);
-std::vector<std::string> ListPeerUrls(const std::vector<NodeConfig>& etcd_nodes);
-
 // Returns whether a linearizable read succeeds on another member.
 Task<bool> HasQuorumWithoutMember(const EtcdMemberContext& context);
 
@@ -54,10 +49,5 @@ Task<Result<bool>> AdmitMemberWithData(const EtcdMemberContext& context, EtcdLog
 
 // Waits until the member may start without data.
 Task<Result<InitialCluster>> AdmitMemberWithoutData(const EtcdMemberContext& context);
-
-// Tells etcd the new peer URL of each member that has moved with its data. Returns the peer URLs of
-// the remaining members that neither run there nor have them in `config`. Needs a quorum.
-Task<Result<std::vector<std::string>>> ReconcileEtcdMembers(Runtime& runtime, Network& network,
-                                                            const ClusterConfig& config);
 
 }  // namespace epochfs

@@ -1,4 +1,4 @@
-#include "cli/cluster/etcd_log_position.h"
+#include "etcd/log_position.h"
 
 #include <algorithm>
 #include <filesystem>
