@@ -3,6 +3,7 @@
 
 #include "base/host_name.h"
 #include "cli/admin/shard_command.h"
+#include "cli/admin/upgrade_command.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/configured_layout.h"
 #include "cli/cluster/node_process.h"
@@ -261,6 +262,8 @@ void AddClusterCommand(Command root) {
                          "Add a metadata server and a shard to a local cluster, and print its name",
                          "epochfs cluster add-metadata /tmp/cluster"),
       RunAddMetadata);
+
+  AddUpgradeCommand(cluster);
 
   Command init =
       cluster.AddCommand("init", "Write the configuration and keys of a cluster on several hosts",

@@ -134,9 +134,9 @@ Task<Result<pb::MapUpdate>> MapFollower::RequestUpdate(Address source, Duration 
                                                        bool should_send_activity) {
   pb::WatchMapRequest request;
   request.set_known_epoch(ToInteger(epoch()));
-  request.set_feature_level(ToInteger(kHighestFeatureLevel));
   request.set_max_wait_ms(max_wait / 1ms);
   *request.mutable_description() = options_.description;
+  request.mutable_description()->set_feature_level(ToInteger(kHighestFeatureLevel));
   if (should_send_activity) {
     *request.mutable_activity() =
         options_.get_activity ? options_.get_activity() : pb::ClientActivity();

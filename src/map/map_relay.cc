@@ -71,14 +71,19 @@ pb::ListWatchersResponse MapRelay::ListWatchers(const pb::ListWatchersRequest& r
 
 void MapRelay::RecordWatcher(const CallContext& context, const pb::WatchMapRequest& request) {
   if (runtime_.GetTime() >= next_removal_time_) RemoveEndedWatchers();
-  Watcher& watcher = watchers_[context.instance_id];
+  const auto [entry, is_new] = watchers_.try_emplace(context.instance_id);
+  Watcher& watcher = entry->second;
+  // A single fetch says nothing about whether the instance is still connected afterwards.
+  if (request.max_wait_ms() > 0) {
+    watcher.running_poll = &context;
+  } else if (is_new) {
+    watcher.info.set_is_poll_cancelled(true);
+  }
   watcher.info.set_role(ToInteger(context.role));
   watcher.info.set_last_seen_epoch(request.known_epoch());
   *watcher.info.mutable_description() = request.description();
   watcher.info.set_key_name(context.key->label.GetDisplayName());
   watcher.info.set_key_fingerprint(context.key->fingerprint);
-  watcher.info.set_feature_level(request.feature_level());
-  watcher.running_poll = &context;
   watcher.expiry_time = runtime_.GetTime() + kWatcherLifetime;
   if (!request.has_activity()) return;
   *watcher.info.mutable_activity() = request.activity();

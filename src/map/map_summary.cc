@@ -27,6 +27,8 @@ pb::MapSummary SummarizeMap(const ClusterMap& map) {
   pb::MapSummary summary;
   summary.set_history_id(map.history_id());
   summary.set_epoch(ToInteger(map.epoch()));
+  if (map.feature_level() > FeatureLevel::kLevel1)
+    summary.set_feature_level(ToInteger(map.feature_level()));
   for (const auto& [node_id, node] : map.nodes()) {
     if (node.is_lost()) continue;
     pb::NodeInfo& entry = *summary.add_nodes();
@@ -69,7 +71,10 @@ Task<> MapSummaryFile::Load() {
 void MapSummaryFile::StartUpdates() {
   if (subscription_) return;
   subscription_ = follower_.Subscribe([this](const MapChange& change) {
-    if (!change.has_key_changes && (!should_list_nodes_ || change.node_ids.empty())) return;
+    const bool has_listed_changes =
+        !change.node_ids.empty() ||
+        follower_.map().feature_level() > DecodeFeatureLevel(summary_.feature_level());
+    if (!change.has_key_changes && (!should_list_nodes_ || !has_listed_changes)) return;
     is_update_needed_ = true;
     update_needed_.NotifyAll();
   });

@@ -10,7 +10,7 @@ namespace epochfs {
 namespace {
 
 // Covers the identity file, the containers and the index.
-constexpr uint32_t kFormatVersion = 1;
+constexpr FormatVersions kDiskFormats{.at_level_1 = 1};
 
 uint32_t ComputeChecksum(pb::DiskIdentity identity) {
   identity.clear_checksum();
@@ -27,7 +27,7 @@ bool MayContainStart(const NodeStarts& starts, const pb::NodeStart& start) {
 }  // namespace
 
 Task<Status> DiskIdentity::Load(const std::string& node_name) {
-  content_.set_format_version(kFormatVersion);
+  content_.set_format_version(kDiskFormats.GetVersion(feature_level_));
   content_.set_node_name(node_name);
   const auto file = co_await runtime_.disk().OpenFile(path_, {});
   if (HasErrorCode(file, ErrorCode::kNotFound)) co_return {};
@@ -40,12 +40,14 @@ Task<Status> DiskIdentity::Load(const std::string& node_name) {
     LOG(kError, "{} is damaged or unreadable, so the disk check fails", path_);
     co_return {};
   }
-  if (stored.format_version() != kFormatVersion || stored.node_name() != node_name) {
+  if (!kDiskFormats.IsKnown(stored.format_version()) || stored.node_name() != node_name) {
     co_return MakeError(ErrorCode::kInvalidArgument,
-                        "{} has node_name={} format_version={}, expected {} and {}", path_,
-                        stored.node_name(), stored.format_version(), node_name, kFormatVersion);
+                        "{} has node_name={} format_version={}, expected {} and 1 to {}", path_,
+                        stored.node_name(), stored.format_version(), node_name,
+                        kDiskFormats.GetHighestVersion());
   }
   content_ = std::move(stored);
+  feature_level_ = kDiskFormats.GetLevel(content_.format_version());
   co_return {};
 }
 
@@ -94,6 +96,14 @@ Task<Status> DiskIdentity::RecordEpoch(Epoch epoch) {
 Task<Status> DiskIdentity::AdvanceProgressMark() {
   content_.set_progress_mark(progress_mark() + 1);
   return WriteFile();
+}
+
+Task<Status> DiskIdentity::RecordFeatureLevel(FeatureLevel level) {
+  if (level == feature_level_) co_return {};
+  content_.set_format_version(kDiskFormats.GetVersion(level));
+  CO_RETURN_IF_ERROR(co_await WriteFile());
+  feature_level_ = level;
+  co_return {};
 }
 
 Task<Status> DiskIdentity::WriteFile() {

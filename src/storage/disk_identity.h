@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/feature_level.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/map.pb.h"
@@ -46,7 +47,10 @@ class DiskIdentity {
                            Epoch epoch);
   Task<Status> RecordEpoch(Epoch epoch);
   Task<Status> AdvanceProgressMark();
+  // Sets the format version of `level`. A release without that level then refuses the disk.
+  Task<Status> RecordFeatureLevel(FeatureLevel level);
 
+  FeatureLevel feature_level() const { return feature_level_; }  // The durable one.
   uint64_t disk_id() const { return content_.disk_id(); }
   uint64_t boot_count() const { return content_.boot_count(); }
   // Its upper half is the boot count, so it also increases when the disk is replaced.
@@ -61,6 +65,7 @@ class DiskIdentity {
   std::string data_directory_;
   std::string path_;
   pb::DiskIdentity content_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
 };
 
 }  // namespace epochfs

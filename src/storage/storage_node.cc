@@ -6,6 +6,7 @@
 #include "map/map_relay.h"
 #include "map/map_summary.h"
 #include "map/server_ping.h"
+#include "map/stored_feature_level.h"
 #include "runtime/backoff.h"
 #include "storage/bad_sectors.h"
 #include "storage/disk_identity.h"
@@ -202,6 +203,7 @@ class NodeInstance {
       }
       CO_RETURN_IF_ERROR(co_await backup_mirror_.MoveAside());
       disk_identity_.ClearStart();
+      CO_RETURN_IF_ERROR(co_await disk_identity_.RecordFeatureLevel(FeatureLevel::kLevel1));
       if (disk_identity_.epoch() != Epoch{})
         CO_RETURN_IF_ERROR(co_await disk_identity_.RecordEpoch(Epoch{}));
     }
@@ -214,6 +216,10 @@ class NodeInstance {
     disk.set_node_name(server_options_.name);
     disk.set_disk_id(disk_identity_.disk_id());
     disk.set_boot_count(disk_identity_.boot_count());
+    if (disk_identity_.feature_level() > FeatureLevel::kLevel1) {
+      disk.set_feature_level(ToInteger(disk_identity_.feature_level()));
+      disk.set_history_id(cluster_id_file_.history_id().value_or(0));
+    }
     return disk;
   }
 
@@ -231,6 +237,8 @@ class NodeInstance {
         std::ignore = co_await map_client_.Call(kHeartbeat, request, 1s);
       } while (!co_await follower_.WaitForEpoch(disk_identity_.epoch(), 1s));
     }
+    co_await WaitForStoredFeatureLevel(follower_, disk_identity_.feature_level(),
+                                       server_options_.data_directory);
     CO_RETURN_IF_ERROR(co_await CheckDiskMatchesMap());
     CO_RETURN_IF_ERROR(CheckLoweredQuota());
     service_.MarkDiskAdopted();
@@ -263,6 +271,7 @@ class NodeInstance {
       CO_RETURN_IF_ERROR(co_await AdoptDisk());
       server_.set_name(server_options_.name);
     }
+    CO_RETURN_IF_ERROR(co_await PersistFeatureLevel());
     node_epoch_.Start(*registration);
     LOG(kInfo, "started as node_id={} at epoch={} with used_bytes={}", registration->node_id,
         registration->epoch, store_.GetUsedBytes());
@@ -320,10 +329,27 @@ class NodeInstance {
     co_return {};
   }
 
-  // One task makes both changes, because writes of the identity file must not overlap.
+  // Without space on the disk, a later call stores it.
+  Task<Status> PersistFeatureLevel() {
+    const ClusterMap& map = follower_.map();
+    if (map.feature_level() <= disk_identity_.feature_level() || !HasHistoryOfMap()) co_return {};
+    const Status status = co_await disk_identity_.RecordFeatureLevel(map.feature_level());
+    co_return HasErrorCode(status, ErrorCode::kNoSpace) ? Status{} : status;
+  }
+
+  Task<bool> WaitForFeatureLevelChange() {
+    for (const FeatureLevel level = follower_.map().feature_level();
+         follower_.map().feature_level() == level;) {
+      co_await follower_.history().epoch_advanced().Wait();
+    }
+    co_return true;
+  }
+
+  // One task makes all changes, because writes of the identity file must not overlap.
   Task<Status> PersistEpochs() {
     while (true) {
-      co_await runtime_.Sleep(kEpochPersistInterval);
+      CO_RETURN_IF_ERROR(co_await PersistFeatureLevel());
+      co_await runtime_.RunWithTimeout(WaitForFeatureLevelChange(), kEpochPersistInterval);
       CO_RETURN_IF_ERROR(co_await AdvanceProgressMarkIfWritten());
       // The epoch of a restore that has replaced this instance would hide an omitted node.
       if (disk_identity_.epoch() == follower_.epoch() || !node_epoch_.IsCurrentInstance()) continue;

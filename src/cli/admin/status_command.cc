@@ -77,6 +77,7 @@ Json BuildJson(const pb::ClusterStatus& status, const ClusterMap& map, const Jso
   Json json = {{"health", GetHealth(status)},
                {"epoch", ToInteger(map.epoch())},
                {"map_leader", status.leader_name()},
+               {"feature_level", ToInteger(map.feature_level())},
                {"versions", versions},
                {"blocklist_range_count", map.blocklist().ranges().size()}};
   for (const char* key : {"problems", "pools", "shards", "metadata_servers", "nodes"})
@@ -185,6 +186,11 @@ void PrintSummary(const pb::ClusterStatus& status, const ClusterMap& map) {
                problem.resolution());
   }
   fmt::print("Epoch: {} (leader {})\n", map.epoch(), status.leader_name());
+  fmt::print("Feature level: {}\n", map.feature_level());
+  if (map.feature_level() < kHighestFeatureLevel) {
+    fmt::print(
+        "    -> once every server and client runs this release: `epochfs cluster upgrade`\n");
+  }
   if (!status.recent_evictions().empty()) {
     fmt::print("Recently evicted clients:");
     for (const auto& eviction : status.recent_evictions())

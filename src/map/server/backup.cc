@@ -143,8 +143,27 @@ Status KeepRevocations(ClusterMap& map, std::span<const pb::BackupRecords> mirro
   return map.ApplyDelta(delta);
 }
 
-Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool should_revoke_keys,
-                             int64_t wall_time_ns) {
+// Data of a level remains, also if the restore discards the commit that raised it.
+FeatureLevel FindHighestFeatureLevel(const ClusterMap& map, const pb::RestoreRequest& request,
+                                     std::span<const pb::BackupRecords> mirrors,
+                                     std::span<const pb::MapSummary> summaries) {
+  FeatureLevel highest = map.feature_level();
+  const auto add_level = [&](uint64_t history_id, FeatureLevel level) {
+    if (history_id == map.history_id()) highest = std::max(highest, level);
+  };
+  const auto add_records = [&](const pb::BackupRecords& records) {
+    add_level(records.lineage().history_id(), kBackupFormats.GetLevel(records.format_version()));
+    add_level(records.disk().history_id(), DecodeFeatureLevel(records.disk().feature_level()));
+  };
+  add_records(request.backup());
+  std::ranges::for_each(mirrors, add_records);
+  for (const pb::MapSummary& summary : summaries)
+    add_level(summary.history_id(), DecodeFeatureLevel(summary.feature_level()));
+  return highest;
+}
+
+Status FenceEarlierInstances(MapServiceState& state, FeatureLevel level, bool may_lack_commits,
+                             bool should_revoke_keys, int64_t wall_time_ns) {
   for (auto& [shard_id, manifest] : state.manifests) {
     manifest.set_change_count(manifest.change_count() + kCounterMargin);
   }
@@ -162,6 +181,7 @@ Status FenceEarlierInstances(MapServiceState& state, bool may_lack_commits, bool
   counters.set_group_counter(counters.group_counter() + topology_margin);
 
   pb::MapDelta delta = state.map.ComputeDeltaFrom(ClusterMap());
+  delta.set_format_version(kMapFormats.GetVersion(level));
   delta.set_epoch(delta.epoch() + kCounterMargin + ComputeRollbackEpochOffset(wall_time_ns));
   pb::RestoreInfo& restore = *delta.add_restores();
   restore.set_source_epoch(ToInteger(state.map.epoch()));
@@ -248,7 +268,9 @@ Task<Result<MapServiceState>> RebuildState(RpcClient rpc, const pb::RestoreReque
   const bool should_revoke_keys = !answer_status && !request.should_keep_keys();
   CO_RETURN_IF_ERROR(KeepRevocations(state.map, mirrors));
   state.lineage.set_cluster_id(etcd_lineage.cluster_id());
-  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, /*may_lack_commits=*/request.should_force(),
+  const FeatureLevel level = FindHighestFeatureLevel(state.map, request, mirrors, summaries);
+  CO_RETURN_IF_ERROR(FenceEarlierInstances(state, level,
+                                           /*may_lack_commits=*/request.should_force(),
                                            should_revoke_keys, rpc.runtime().GetWallTimeNs()));
   co_return state;
 }

@@ -47,16 +47,36 @@ Task<> InstanceRegistry::Run() {
       }
     }
     BlocklistUnlessServer(absent);
+    upgradable_ids_ = upgradable_ids_.ComputeDifference(committer_.state().map.blocklist());
   }
 }
 
+void InstanceRegistry::RecordFeatureLevel(InstanceId instance_id, FeatureLevel level) {
+  if (level > committer_.state().map.feature_level()) upgradable_ids_.Insert(instance_id);
+}
+
+InstanceSet InstanceRegistry::ListClientsNotUpgradable() const {
+  return ListLiveInstances(committer_.state())
+      .ComputeDifference(ListServerInstances(committer_.state().map))
+      .ComputeDifference(upgradable_ids_);
+}
+
 Task<Result<pb::RegisterInstanceResponse>> InstanceRegistry::RegisterInstance(
-    const CallContext& context, const pb::RegisterInstanceRequest& /*request*/) {
+    const CallContext& context, const pb::RegisterInstanceRequest& request) {
+  const FeatureLevel level = DecodeFeatureLevel(request.feature_level());
+  // After this code, an evicted client fails its calls. After any other, they wait without an end.
+  if (const FeatureLevel map_level = committer_.state().map.feature_level(); level < map_level) {
+    co_return MakeError(ErrorCode::kUnauthenticated,
+                        "this program supports feature_level={}, but the cluster has "
+                        "feature_level={}; start it from the release that the servers run",
+                        level, map_level);
+  }
   const std::vector<Address> relays = committer_.committed_map().ListRelayAddresses();
   if (relays.empty() && context.role != Role::kServer) {
     co_return MakeError(ErrorCode::kUnavailable, "no metadata server is up");
   }
   const InstanceId instance_id = committer_.AllocateInstanceId();
+  RecordFeatureLevel(instance_id, level);
   CO_RETURN_IF_ERROR(co_await committer_.Commit());
   kRegistrationCount.Increment();
   pb::RegisterInstanceResponse response;

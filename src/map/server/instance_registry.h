@@ -25,6 +25,15 @@ class InstanceRegistry {
   // No server accepts any other instance of that key, so it ends like a crashed one.
   Task<> EvictInstancesOfKeys(absl::btree_set<uint64_t> key_fingerprints);
 
+  // An instance is upgradable if this leader knows that it supports a level above the map's.
+  void RecordFeatureLevel(InstanceId instance_id, FeatureLevel level);
+  bool IsUpgradable(InstanceId instance_id) const { return upgradable_ids_.Contains(instance_id); }
+  // Returns the other live instances of the uncommitted map, except its servers.
+  InstanceSet ListClientsNotUpgradable() const;
+  pb::ListWatchersResponse ListOwnWatchers(const pb::ListWatchersRequest& request) {
+    return relay_.ListWatchers(request);
+  }
+
   Task<Result<pb::RegisterInstanceResponse>> RegisterInstance(
       const CallContext& context, const pb::RegisterInstanceRequest& request);
   Task<Result<pb::EpochResponse>> EndInstance(const CallContext& context,
@@ -44,6 +53,7 @@ class InstanceRegistry {
   Committer& committer_;
   MapRelay relay_;
   InstanceSet ended_instance_ids_;
+  InstanceSet upgradable_ids_;
   std::deque<pb::Eviction> recent_evictions_;
   Timer blocklist_timer_;
 };

@@ -6,6 +6,7 @@
 #include "map/key_policy.h"
 #include "map/leader_redirect.h"
 #include "map/server/admin_service.h"
+#include "map/server/cluster_upgrader.h"
 #include "map/server/committer.h"
 #include "map/server/instance_registry.h"
 #include "map/server/key_service.h"
@@ -42,6 +43,7 @@ struct Term {
         registry(rpc, committer),
         keys(rpc.pool().keyring(), committer, registry),
         monitor(rpc, committer, keys, server_options, options, watcher),
+        upgrader(rpc, committer, registry, monitor, server_options.map_addresses),
         authority(rpc.runtime(), rpc.pool().keyring(), committer),
         admin(rpc, server_options.name, committer, monitor, registry, options) {}
 
@@ -50,6 +52,7 @@ struct Term {
   InstanceRegistry registry;
   KeyService keys;
   ServerMonitor monitor;
+  ClusterUpgrader upgrader;
   SegmentAuthority authority;
   AdminService admin;
 };
@@ -85,6 +88,7 @@ class MapServer::Impl {
     Route(kGetSpaceUsage, &Term::admin, &AdminService::GetSpaceUsage);
     Route(kSetPoolQuota, &Term::admin, &AdminService::SetPoolQuota);
     Route(kAddShards, &Term::admin, &AdminService::AddShards);
+    Route(kUpgradeCluster, &Term::upgrader, &ClusterUpgrader::UpgradeCluster);
     Route(kCreateKey, &Term::keys, &KeyService::CreateKey);
     Route(kRevokeKey, &Term::keys, &KeyService::RevokeKey);
     Route(kListKeys, &Term::keys, &KeyService::ListKeys);

@@ -151,6 +151,7 @@ Task<Result<pb::HeartbeatResponse>> ServerMonitor::HandleHeartbeat(
     co_return MakeError(ErrorCode::kBlocklisted,
                         "instance_id={} is no longer a server of the cluster", context.instance_id);
   }
+  server->second.feature_level = DecodeFeatureLevel(request.feature_level());
   const NodeId node_id = server->second.node_id;
   // The shard assigner judges a metadata server's disk.
   detector_.RecordHeartbeat(context.instance_id,

@@ -30,6 +30,11 @@ class ServerMonitor {
   // map server did reach.
   bool HasNetworkFault() const;
 
+  // Returns the lowest level for a server that has sent this leader no heartbeat.
+  FeatureLevel GetFeatureLevel(InstanceId instance_id) const {
+    return servers_.at(instance_id).feature_level;
+  }
+
   UsageTracker& usage() { return storage_controller_.usage(); }
   const UsageTracker& usage() const { return storage_controller_.usage(); }
   const FailureDetector& detector() const { return detector_; }
@@ -54,6 +59,7 @@ class ServerMonitor {
     std::string name;
     Address address;
     std::string failure_domain;
+    FeatureLevel feature_level = FeatureLevel::kLevel1;
     // The observed time until which it counts as evidence for HasNetworkFault.
     Duration network_fault_expiry{};
   };

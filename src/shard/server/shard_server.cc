@@ -11,6 +11,7 @@
 #include "map/reachability/complaint_collector.h"
 #include "map/reachability/link_monitor.h"
 #include "map/server_ping.h"
+#include "map/stored_feature_level.h"
 #include "runtime/wait_for_first.h"
 #include "shard/server/disk_probe.h"
 #include "shard/server/shard_host.h"
@@ -139,6 +140,13 @@ class ShardServer {
   }
 
   Task<Result<InstanceId>> JoinCluster(MapServiceClient& map_service) {
+    // Against a map with an earlier epoch, the start request is the evidence of lost state.
+    if (const pb::MapSummary& summary = summary_file_.summary();
+        summary.history_id() == map_.history_id() && Epoch{summary.epoch()} <= map_.epoch()) {
+      co_await WaitForStoredFeatureLevel(server_.map_follower,
+                                         DecodeFeatureLevel(summary.feature_level()),
+                                         server_.server_options.data_directory);
+    }
     pb::StartMetadataServerRequest request;
     request.set_name(server_.server_options.name);
     request.set_address(server_.server_options.address);

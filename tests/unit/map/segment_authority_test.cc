@@ -98,6 +98,10 @@ class RestoreTest : public SegmentAuthorityTest {
     EXPECT_EQ(GetProblemCodes(), std::set<std::string>{"etcd_state_lost"});
     EXPECT_ERROR(Call(kReadManifest), ErrorCode::kUnavailable);
   }
+  Result<Registration> RegisterInstance() {
+    MapServiceClient client(service.pool(), service.addresses());
+    return simulator.Run(client.RegisterInstance());
+  }
   void RestoreAndRestart(const pb::RestoreRequest& request) {
     const Epoch old_epoch = map().epoch();
     ASSERT_OK_AND_ASSIGN(const auto response,
@@ -156,9 +160,9 @@ TEST_F(RestoreTest, LostEpochIsDetectedAndRestoredAlthoughNoServerRemembersIt) {
 
 TEST_F(RestoreTest, LostRegistrationIsDetectedBeforeItsIdIsReused) {
   const SimulatedEtcd::Contents old_contents = service.etcd().contents();
-  ASSERT_OK(Call(kRegisterInstance));
+  ASSERT_OK(RegisterInstance());
   ReplaceEtcdContents(old_contents);
-  EXPECT_ERROR(Call(kRegisterInstance), ErrorCode::kUnavailable);
+  EXPECT_ERROR(RegisterInstance(), ErrorCode::kUnavailable);
 }
 
 TEST_F(RestoreTest, RollbackIsDetectedAfterEtcdHasOvertakenTheLostVersions) {
@@ -170,7 +174,7 @@ TEST_F(RestoreTest, RollbackIsDetectedAfterEtcdHasOvertakenTheLostVersions) {
   simulator.RunFor(15s);
   for (uint64_t count = 1; count <= 5; ++count) {
     SetDataQuota(count * kMiB);
-    ASSERT_OK(Call(kRegisterInstance));
+    ASSERT_OK(RegisterInstance());
   }
   for (const char* name : kServerNames) GetProcess(name).Restart();
   simulator.RunFor(15s);

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace epochfs {
+
+// Adds `upgrade` to the command group `cluster`.
+void AddUpgradeCommand(Command cluster);
+
+}  // namespace epochfs
