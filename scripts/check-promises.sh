@@ -7,5 +7,6 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh run test partition
 scripts/build.sh epochfs epochfs_shared
+scripts/build-previous-release.sh
 unshare --net sh -c 'ip link set lo up && exec "$@"' sh \
   /usr/bin/python3 -m pytest -m long_scenario -rA "$@"

@@ -86,6 +86,19 @@ def test_stored_cluster_starts_and_accepts_changes(
         assert database.execute("SELECT count(*) FROM entries").fetchone() == (path_count,)
 
 
+def test_stored_cluster_is_whole_after_cluster_upgrade(
+    cluster: Cluster, content_directory: Path
+) -> None:
+    cluster.start_all()
+    assert cluster.get_status()["feature_level"] == 1
+    cluster.run("cluster", "upgrade")
+    check_content(cluster, content_directory)
+    cluster.stop_all()
+    cluster.start_all()
+    assert cluster.get_status()["feature_level"] == 2
+    check_content(cluster, content_directory)
+
+
 def test_stored_checkpoints_and_backups_replace_lost_disks(
     cluster: Cluster, content_directory: Path
 ) -> None:
@@ -101,6 +114,7 @@ def test_stored_checkpoints_and_backups_replace_lost_disks(
     cluster.stop_all()
     cluster.start_all()
     check_content(cluster, content_directory, has_rollback=True)
+    assert cluster.get_status()["feature_level"] == 1  # The empty etcd's first map had level 2.
 
 
 def wait_for_log_message(cluster: Cluster, log_pattern: str, message: str) -> None:

@@ -15,9 +15,12 @@ from stored_cluster import ARCHIVE_DIRECTORY, CONSUMER_NAME, describe_tree, inst
 from test_stored_formats import RELEASES
 
 
-@pytest.mark.parametrize("release", [*RELEASES, "11556a4"])
+@pytest.mark.parametrize(
+    ("release", "should_raise_level"),
+    [*((release, False) for release in [*RELEASES, "11556a4"]), (RELEASES[-1], True)],
+)
 def test_crashed_cluster_opens_whole(
-    unstarted_cluster: Cluster, tmp_path: Path, release: str
+    unstarted_cluster: Cluster, tmp_path: Path, release: str, should_raise_level: bool
 ) -> None:
     cluster = unstarted_cluster
     with tarfile.open(ARCHIVE_DIRECTORY / f"{release}-crashed.tar.xz") as archive:
@@ -27,6 +30,8 @@ def test_crashed_cluster_opens_whole(
     config = cluster.config_path.read_text()
     cluster.config_path.write_text(f"directory_split_entries = {LARGE_ENTRY_COUNT}\n{config}")
     cluster.start_all()
+    if should_raise_level:
+        assert "Evicted the clients" in cluster.run("cluster", "upgrade").stdout
 
     with Client(cluster.config_path) as client:
         assert sorted(client.scandir("/source")) == ["open"]

@@ -70,10 +70,15 @@ class Cluster:
         self._cleanup.close()
 
     def run(
-        self, *arguments: Argument, check: bool = True, environment: Environment | None = None
+        self,
+        *arguments: Argument,
+        check: bool = True,
+        environment: Environment | None = None,
+        program: Path = EPOCHFS,
     ) -> subprocess.CompletedProcess[str]:
         """Run `epochfs` with this cluster's configuration."""
-        return run_epochfs(*arguments, check=check, environment=self._add_config(environment))
+        environment = self._add_config(environment)
+        return run_epochfs(*arguments, check=check, environment=environment, program=program)
 
     def run_json(self, *arguments: Argument) -> Any:
         """Run `epochfs ... --json` and parse its output."""
@@ -84,12 +89,13 @@ class Cluster:
         *arguments: Argument,
         environment: Environment | None = None,
         command_prefix: Sequence[str] = (),
+        program: Path = EPOCHFS,
     ) -> subprocess.Popen[str]:
         """Start `epochfs` in the background, with stdout on a pipe and stderr in a log file."""
         self._process_count += 1
         with open(self.log_directory / f"{arguments[0]}-{self._process_count}.log", "w") as log:
             process = subprocess.Popen(
-                [*command_prefix, *make_command(*arguments)],
+                [*command_prefix, *make_command(*arguments, program=program)],
                 env=make_environment(self._add_config(environment)),
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,

@@ -13,10 +13,17 @@ BUILD_DIRECTORY = Path(
     os.environ.get("EPOCHFS_BUILD_DIRECTORY", REPOSITORY_DIRECTORY / "build" / "release")
 ).resolve()
 EPOCHFS = BUILD_DIRECTORY / "bin" / "epochfs"
+# The program that scripts/build-previous-release.sh builds.
+PREVIOUS_EPOCHFS = Path(
+    os.environ.get(
+        "EPOCHFS_PREVIOUS_RELEASE",
+        REPOSITORY_DIRECTORY / "build/previous-release/build/release/bin/epochfs",
+    )
+)
 
 
-def make_command(*arguments: Argument) -> list[str]:
-    return [str(argument) for argument in (EPOCHFS, *arguments)]
+def make_command(*arguments: Argument, program: Path = EPOCHFS) -> list[str]:
+    return [str(argument) for argument in (program, *arguments)]
 
 
 def make_environment(overrides: Environment | None) -> dict[str, str]:
@@ -26,11 +33,14 @@ def make_environment(overrides: Environment | None) -> dict[str, str]:
 
 
 def run_epochfs(
-    *arguments: Argument, check: bool = True, environment: Environment | None = None
+    *arguments: Argument,
+    check: bool = True,
+    environment: Environment | None = None,
+    program: Path = EPOCHFS,
 ) -> subprocess.CompletedProcess[str]:
     """Run a command to its end and capture its output. With `check`, it must exit with 0."""
     result = subprocess.run(
-        make_command(*arguments),
+        make_command(*arguments, program=program),
         env=make_environment(environment),
         stdin=subprocess.DEVNULL,
         capture_output=True,
