@@ -47,10 +47,11 @@ closes normally or a newcomer opens the database beside it. So failing only lock
 **Cost.** No request outside an eviction. An eviction with locks adds one round trip to each shard, shared by concurrent evictions, and one
 journaled request for each owner and file.
 
-**Test under faults.** Three mounts ran `flock FILE COMMAND` and SQLite in both journal modes for 90 and 100 s, through 62 rounds of evictions: of running, paused
-and killed mounts, twice in a row, and during failovers. They lost 22 locks and poisoned 8 files. No increment of 2,171 and no acknowledged commit of 1,287 was missing.
+**Test under faults.** Three mounts ran `flock FILE COMMAND` and SQLite in both journal modes for 90, 100 and 150 s, through 132 rounds of evictions: of running, paused
+and killed mounts, twice in a row, during failovers and on a full pool. The logs had 45 lost locks and 17 poisoned files. None of 3,636 acknowledged increments and 2,961
+acknowledged commits was missing.
 The first run also saw "database disk image is malformed" three times, with an intact database. That looks like SQLite's text for `EIO` from a read:
-the second run counted it only without a failing descriptor, and saw none.
+the later runs counted it only without a failing descriptor, and saw none.
 
 **What remains.** A new mount on the same directory knows nothing of its predecessor's locks, and an absolute path leads their holders to it.
 `test_known_issues_locks.py` has the expected failure. The kernel keeps no record of FUSE locks. So a mount would have to record its locked inodes on
