@@ -99,6 +99,7 @@ Task<> FaultInjector::InjectTransientFault() {
       {"fault.isolation", &FaultInjector::IsolateProcess},
       {"fault.one_way_partition", &FaultInjector::BlockOneDirection},
       {"fault.many_partitions", &FaultInjector::BlockManyDirections},
+      {"fault.role_partition", &FaultInjector::BlockOneRole},
       {"fault.connection_reset", &FaultInjector::ResetConnections},
       {"fault.slow_network", &FaultInjector::SlowNetwork},
       {"fault.slow_link", &FaultInjector::SlowLink},
@@ -343,6 +344,26 @@ Task<> FaultInjector::BlockManyDirections() {
     receiver = &DrawElement(processes_);
     network_.Block(*sender, *receiver);
   }
+  co_await SleepRandomDuration();
+  for (const auto& [sender, receiver] : directions) network_.Unblock(*sender, *receiver);
+}
+
+// A metadata server loses one direction to all clients, all storage nodes or all of its peers.
+Task<> FaultInjector::BlockOneRole() {
+  std::vector<SimulatedProcess*> client_processes;
+  client_processes.reserve(clients_.size());
+  for (const Client* client : clients_)
+    client_processes.push_back(&cluster_.GetClientProcess(*client));
+  const std::array<const std::vector<SimulatedProcess*>*, 3> roles{&client_processes, &nodes_,
+                                                                   &cluster_.metadata_servers()};
+  const SimulatedProcess& server = DrawElement(cluster_.metadata_servers());
+  const bool is_outbound = random_.DrawInteger(2) == 0;
+  std::vector<std::pair<const SimulatedProcess*, const SimulatedProcess*>> directions;
+  for (const SimulatedProcess* other : DrawElement(roles)) {
+    if (other != &server)
+      directions.emplace_back(is_outbound ? &server : other, is_outbound ? other : &server);
+  }
+  for (const auto& [sender, receiver] : directions) network_.Block(*sender, *receiver);
   co_await SleepRandomDuration();
   for (const auto& [sender, receiver] : directions) network_.Unblock(*sender, *receiver);
 }

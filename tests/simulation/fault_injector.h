@@ -77,6 +77,7 @@ class FaultInjector {
   Task<> IsolateProcess();
   Task<> BlockOneDirection();
   Task<> BlockManyDirections();
+  Task<> BlockOneRole();
   Task<> ResetConnections();
   Task<> SlowNetwork();
   Task<> SlowLink();

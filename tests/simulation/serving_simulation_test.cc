@@ -300,6 +300,27 @@ TEST_P(ServingTest, ShardLeavesAServerWhoseCheckpointStalls) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ServingTest,
                          testing::ValuesIn(GetTestSeeds(/*default_seed_count=*/1)));
 
+TEST(NewMapLeaderTest, ReturnsNoRoleToAServerThatClientsCannotReach) {
+  for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/3)) {
+    LoadedCluster cluster(seed, /*server_count=*/4);
+    SimulatedProcess& server = cluster.GetActiveServer();
+    for (const size_t index : {0, 1})
+      cluster.network().Partition(cluster.GetClientProcess(index), server);
+    cluster.simulator().RunFor(kMaxStall);
+    const uint64_t takeover_count = cluster.CountTakeovers();
+    // The servers that hold the clients' reports reach the new leader last.
+    for (const SimulatedProcess* other : cluster.cluster().metadata_servers()) {
+      if (other != &server) cluster.network().SetLinkFaults(*other, {.max_extra_latency = 40ms});
+    }
+    for (int count = 0; count < 4; ++count) {
+      cluster.cluster().leader()->Restart();
+      EXPECT_FALSE(
+          cluster.simulator().RunUntil([&] { return cluster.CountRoles(server) > 0; }, 8s));
+    }
+    EXPECT_EQ(cluster.CountTakeovers(), takeover_count);
+  }
+}
+
 // Returns what the complaints of `client_count` clients add to a heartbeat.
 size_t MeasureComplaintReportSize(size_t client_count) {
   Simulator simulator;

@@ -101,6 +101,9 @@ const pb::ShardReport* ServingMonitor::FindActiveReport(const pb::ShardAssignmen
 
 void ServingMonitor::Update(const ClusterMap& map, bool is_storage_writable, Duration now) {
   now_ = now;
+  has_all_reports_ = std::ranges::all_of(map.metadata_servers(), [&](const auto& entry) {
+    return !entry.second.is_up() || heartbeats_.contains(InstanceId{entry.second.instance_id()});
+  });
   const Evidence evidence = CollectEvidence(map, is_storage_writable);
   std::vector<Verdict> verdicts = JudgeServers(evidence.servers, evidence.has_one_client_host);
   for (size_t index = 0; index < verdicts.size(); ++index)
@@ -113,9 +116,10 @@ void ServingMonitor::Update(const ClusterMap& map, bool is_storage_writable, Dur
 void ServingMonitor::UpdateLiveness(const pb::MetadataServerInfo& server) {
   ServerState& state = states_[server.name()];
   if (!server.is_up()) {
-    state = {.exclusion = state.exclusion,
-             .down_instance_id = server.instance_id(),
-             .return_time = state.return_time};
+    // Its problems stay, so that one which outlasts the outage needs no second confirmation.
+    state.verdict = {};
+    state.fault_start_time.reset();
+    state.down_instance_id = server.instance_id();
     return;
   }
   if (std::exchange(state.down_instance_id, 0) != server.instance_id()) return;
@@ -230,6 +234,7 @@ std::optional<Symptom> ServingMonitor::FindFault(const std::string& server_name)
 std::vector<pb::HealthProblem> ServingMonitor::ListProblems() const {
   std::vector<pb::HealthProblem> problems;
   for (const auto& [name, state] : states_) {
+    if (state.down_instance_id != 0) continue;
     for (const auto& [symptom, entry] : state.problems) {
       if (now_ - entry.start_time >= kConfirmationDelay) problems.push_back(entry.problem);
     }

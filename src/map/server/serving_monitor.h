@@ -46,6 +46,8 @@ class ServingMonitor {
   const pb::ShardReport* FindActiveReport(const pb::ShardAssignment& shard) const;
 
   // The remaining methods describe the latest Update.
+  // False while a server that is up has sent no heartbeat, which may have evidence against another.
+  bool has_all_reports() const { return has_all_reports_; }
   Fitness GetFitness(const std::string& server_name) const;
   // Returns nullopt unless the server's fitness is kFaulty.
   std::optional<Symptom> FindFault(const std::string& server_name) const;
@@ -80,6 +82,7 @@ class ServingMonitor {
   void ApplyVerdict(const Evidence& evidence, size_t index, Verdict verdict);
 
   Duration now_{};
+  bool has_all_reports_ = false;
   absl::btree_map<InstanceId, Heartbeat> heartbeats_;
   absl::btree_map<std::string, ServerState> states_;  // By server name.
 };

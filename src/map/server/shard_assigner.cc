@@ -232,7 +232,7 @@ void ShardAssigner::ReconcileActive(const pb::ShardAssignment& shard) {
   shard_states_[shard.shard_id()].failure_time.reset();
   const Server* standby = FindReadyStandby(shard);
   const pb::ShardReport* report = serving_.FindActiveReport(shard);
-  if (standby != nullptr && report != nullptr && report->is_ready() &&
+  if (standby != nullptr && report != nullptr && report->is_ready() && serving_.has_all_reports() &&
       WouldBalanceLoad(shard, *standby)) {
     runtime_.ReachTracePoint("map.shard_moved");
     const bool is_slow = IsSlow(shard.active().instance_id());
@@ -280,7 +280,7 @@ void ShardAssigner::ReconcileStandby(const pb::ShardAssignment& shard) {
   if (report == nullptr || !report->is_ready()) return;
   if (!IsStable(best) || best == standby || FindUpServer(shard.active()) == nullptr) return;
   const Cost best_cost = GetCost(shard, *best, ShardRole::kStandby);
-  if (best_cost.fitness >= Fitness::kSuspect) return;
+  if (best_cost.fitness >= Fitness::kSuspect || !serving_.has_all_reports()) return;
   // A new standby must restore a checkpoint, so a slightly smaller load is no reason for one, nor
   // is a suspicion or the stall of another shard.
   Cost cost = GetCost(shard, *standby, ShardRole::kStandby);

@@ -1,0 +1,59 @@
+# Shard health: servers that send heartbeats but do not serve
+
+A metadata server lost its shards only if it was silent or its journal stalled. A hung disk stopped the
+checkpoint and so all changes, with the health `ok`. A server that only clients could not reach evicted
+them, and two servers that could not reach each other blocked their renames. Each lasted until an
+operator acted. A stalled shard always went to its standby, so it alternated between two faulty servers.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A detector for each symptom | Not built. Each needs its own defence against flapping and against a common cause, and two of them can undo each other's moves |
+| Relay the traffic of a bad link through a third server | Not built. It would also help a lone client, but needs a tunnel in the RPC layer, and does nothing for disks or packet loss |
+| Clients report to the map leader | Not built: 4,000 requests a second during the fault |
+| The kernel's retransmission counters as evidence of loss | Not built. They count only one direction, and the simulator has none |
+| Clients report through another metadata server, servers probe each other, and one function judges | Chosen |
+
+A report through another server also proves that the client's own network works. That server measures the silence
+between the reports. With the client's own figure, clients that return from a partition would accuse whichever
+server they happen to reach last.
+
+A bad link has two ends, and nothing tells which is broken. It is enough that one has no shards, so the rule blames a
+greedy vertex cover of the bad links. A lone reporter can only put itself into that cover.
+
+A late probe looks the same under packet loss and without CPU time. So both ends state when their event loop
+was last delayed, and a probe that overlaps such a delay is not late.
+
+## Longest stalls
+
+The target is 15 s. The real runs are one each of `test_servers_that_do_not_serve.py`, on a shared machine at a load
+average of 39 to 62. The simulated ones are the worst of 12 seeds of `ServingTest`.
+
+| Fault | Real | Simulated |
+| --- | --- | --- |
+| Hung disk of the active server, which moves before its journal is at the limit | 0.3 s | 0.3 s |
+| Hung disk of the standby, and the active server killed | 11.3 s | 12.0 s |
+| Only clients cannot reach the server | 5.9 s | 7.1 s |
+| Two servers cannot reach each other | 6.5 s | 6.7 s |
+| 20% packet loss: outbound in the real run, both ways in the simulation | 1.1 s | 5.4 s |
+| The active server and the standby reach no storage node | 10.4 s | 10.4 s |
+
+The disk's limit sets the worst case: up to 1 s until the next probe, 8 s, 2 s of confirmation, and the takeover.
+A shorter one would move shards off disks that are only busy.
+
+## Wrong guesses
+
+- **A failover within 9 s prevents every eviction.** Of three idle clients that lost one server, only one polled it;
+  the others renewed their leases there through other shards and noticed nothing. The lone reporter was evicted
+  after 12 s. A client now moves its polls away from a silent server, which then gets forwarded renewals.
+- **A new leader needs no state, because the evidence is repeated every 250 ms.** The accused server can be the first
+  to send a heartbeat. It then got a role back, in 3 of 6 seeds. Optional moves now wait for a heartbeat from every server.
+- **A server that is down needs no findings.** Packet loss marks it down for under a second now and then. Its problem
+  then needed a new confirmation, and `status` did not name the cause for 2 s.
+- **Standbys were always in another failure domain if possible.** Not while an added server loaded a shard from its own
+  domain, although a shard of another domain would have balanced the load too.
+
+## Left open
+
+One client host cannot move a shard, even if it is right. The rule cannot tell it from a host with a broken route.
