@@ -261,40 +261,17 @@ Task<Result<pb::Attributes>> Client::GetOpenFileAttributes(FileHandle file) {
       }));
 }
 
-Task<Status> Client::AcquirePageGrant(FileHandle file, PageGrantPurpose purpose) {
-  return supervisor_->RunFileMutation(BindFile(
-      *supervisor_, file, [this, purpose](ClientInstance& instance, const FilePointer& open_file) {
-        return instance.file_writer().AcquirePageGrant(
-            open_file, supervisor_->options().release_pages, purpose);
-      }));
-}
-
-bool Client::HasZeroingGrant(InodeId inode) const {
-  return supervisor_->IsInstanceUsable() &&
-         supervisor_->instance().file_writer().HasZeroingGrant(inode);
-}
-
-bool Client::NeedsPageReservation(InodeId inode) const {
-  return supervisor_->IsInstanceUsable() &&
-         supervisor_->instance().file_writer().NeedsPageReservation(inode);
-}
-
-Task<Status> Client::ReserveForPageRead(FileHandle file) {
+Task<Status> Client::AcquirePageGrant(FileHandle file) {
   return supervisor_->RunFileMutation(
-      BindFile(*supervisor_, file, [](ClientInstance& instance, const FilePointer& open_file) {
-        return instance.file_writer().ReserveForPageRead(open_file);
+      BindFile(*supervisor_, file, [this](ClientInstance& instance, const FilePointer& open_file) {
+        return instance.file_writer().AcquirePageGrant(open_file,
+                                                       supervisor_->options().release_pages);
       }));
 }
 
 bool Client::HasPageGrant(InodeId inode) const {
   return supervisor_->IsInstanceUsable() &&
          supervisor_->instance().file_writer().HasPageGrant(inode);
-}
-
-void Client::StartPageGrantRelease(InodeId inode) {
-  if (!supervisor_->IsInstanceUsable()) return;
-  FileWriter& writer = supervisor_->instance().file_writer();
-  if (writer.ExcludesOtherPages(inode)) writer.CloseStream(inode);
 }
 
 void Client::RecordPageRead(InodeId inode, uint64_t length) {
@@ -312,6 +289,11 @@ Task<Status> Client::WriteBackPages(FileHandle file, uint64_t offset, Bytes data
 
 void Client::SetPageReleaseHandler(PageReleaseHandler handler) {
   supervisor_->options().release_pages = std::move(handler);
+}
+
+TimePoint Client::GetLeaseExpiry(InodeId inode) const {
+  if (!supervisor_->IsInstanceUsable()) return {};
+  return supervisor_->instance().sessions().GetSession(inode).lease_expiry();
 }
 
 void Client::SetKernelCacheObserver(KernelCacheObserver* observer) {

@@ -134,17 +134,9 @@ class Client {
 
   // A page grant lets the caller keep writable copies of a file's pages: a read or change by
   // another client first waits for the release handler. It is granted on a full pool too.
-  Task<Status> AcquirePageGrant(FileHandle file,
-                                PageGrantPurpose purpose = PageGrantPurpose::kStores);
+  Task<Status> AcquirePageGrant(FileHandle file);
   // Returns whether the grant covers further pages. It may end at any suspension.
   bool HasPageGrant(InodeId inode) const;
-  // Also true for a grant with kZeroing that covers no page, until its release starts.
-  bool HasZeroingGrant(InodeId inode) const;
-  // The release of such a grant may need a writable page. These two reserve quota for its stores.
-  bool NeedsPageReservation(InodeId inode) const;
-  Task<Status> ReserveForPageRead(FileHandle file);
-  // Starts to end the grant, if there is one, as a revocation does.
-  void StartPageGrantRelease(InodeId inode);
   // Counts loaded pages against the file's quota, which can end HasPageGrant.
   void RecordPageRead(InodeId inode, uint64_t length);
   // Writes changed pages, up to the file's size, also on a pool that has filled since the grant.
@@ -152,6 +144,8 @@ class Client {
   Task<Status> WriteBackPages(FileHandle file, uint64_t offset, Bytes data);
   // `handler`, which may be null, runs before each end of a page grant other than an eviction.
   void SetPageReleaseHandler(PageReleaseHandler handler);
+  // Returns the time until which no eviction of this instance lets another client change `inode`.
+  TimePoint GetLeaseExpiry(InodeId inode) const;
   // `observer` may be null. Cancels the tasks of the previous one.
   void SetKernelCacheObserver(KernelCacheObserver* observer);
 

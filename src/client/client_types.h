@@ -126,9 +126,4 @@ struct SpaceUsage {
   uint64_t available_file_count = 0;
 };
 
-enum class PageGrantPurpose : uint8_t {
-  kStores,   // Fails if the file's quota has no space for them.
-  kZeroing,  // Must exclude other clients while a kernel zeroes its pages, even at the quota.
-};
-
 }  // namespace epochfs

@@ -105,7 +105,11 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
           status ? "it was aborted" : status.error().message);
     });
   }
-  if (const Status started = watchdog.Start(mount_points); !started) {
+  const auto drop_expired_pages = [&mount, process_id = getpid()] {
+    return mount.page_leases.DropExpiredPages(process_id, mount.session.device(),
+                                              mount.hidden_connection.device());
+  };
+  if (const Status started = watchdog.Start(mount_points, drop_expired_pages); !started) {
     LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
         started.error().message);
   }

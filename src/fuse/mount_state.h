@@ -86,9 +86,14 @@ struct MountState {
   SplitWrites split_writes{SplitWrites::ReadMaxRequestPageCount()};
   KernelSizes kernel_sizes{runtime, client, session};
   IoUringTracker io_uring_tracker;
+  PageLeaseTable page_leases;
   ProcMappingScanner mapping_scanner{runtime};
   HiddenConnection hidden_connection{runtime, *this, session};
-  PageCache page_cache{runtime, client, hidden_connection, mapping_scanner,
+  PageCache page_cache{runtime,
+                       client,
+                       hidden_connection,
+                       mapping_scanner,
+                       page_leases,
                        [this](KernelNode node, uint64_t size) {
                          return kernel_sizes.FollowGrowth(node, size, /*should_drop_pages=*/true);
                        }};

@@ -62,7 +62,7 @@ void InodeSummary::CompareWith(const pb::InodeDump& dump) {
   if (dump.may_have_lost_writes()) {
     problems.emplace_back(
         "any recent write may be lost and read as zeros or older bytes, because it was open in a "
-        "group with an accepted loss");
+        "group with an accepted loss, or the writeback of a mapping failed");
   }
   if (end_offset > attributes.size()) {
     problems.push_back(

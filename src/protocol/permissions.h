@@ -43,7 +43,8 @@ uint32_t GetSetIdBits(uint32_t mode);
 
 // Returns whether `changes` count as a write: they need write access and set the mtime.
 inline bool HasContentChange(const pb::AttributeChanges& changes) {
-  return changes.has_size() || changes.hole_length() != 0 || changes.has_allocation();
+  return changes.has_size() || changes.hole_length() != 0 || changes.has_allocation() ||
+         changes.lost_length() != 0;
 }
 
 // Applies `changes` and their side effects on the mode and times, but leaves the size unchanged.

@@ -3,7 +3,6 @@
 import os
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -46,24 +45,6 @@ def test_stat_beside_an_own_truncation_includes_a_visible_append(
     first, second = mounted_directories
     with open(first / "file", "ab", 0) as other, open(second / "file", "wb", 0) as file:
         run_race(check_size, lambda: other.write(b"x"), lambda: file.truncate(0))
-
-
-@pytest.mark.xfail(reason="the kernel's pages have no timeout", strict=False)
-def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> None:
-    first, second = cluster.mount(), cluster.mount()
-    (first / "file").write_bytes(b"old")
-    with open(second / "file", "rb") as file, open(os.memfd_create("copy"), "r+b") as target:
-        with ThreadPoolExecutor(1) as executor:
-            os.sendfile(target.fileno(), file.fileno(), 0, 3)
-            second.pause()
-            try:
-                with open(first / "file", "r+b") as writer:  # Waits for the eviction.
-                    writer.write(b"new")
-                copy = executor.submit(os.sendfile, target.fileno(), file.fileno(), 0, 3)
-                wait([copy], timeout=0.5)
-                assert os.pread(target.fileno(), 3, 3) != b"old"
-            finally:
-                second.resume()
 
 
 @pytest.mark.xfail(reason="a commit precedes the kernels' update", strict=False)

@@ -9,8 +9,7 @@ import pytest
 
 from harness import Cluster
 from test_mount_delayed_threads import pause_mount
-from test_mount_large_writes import MIB, UNCOPIED_SIZE, Directories
-from test_mount_open_files import check_changes_beside_page_reads
+from test_mount_large_writes import MIB, UNCOPIED_SIZE
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing privileges requires root")
 
@@ -36,12 +35,3 @@ def test_stat_does_not_wait_for_a_stalled_large_write(cluster: Cluster) -> None:
         for _ in range(10):
             time.sleep(0.2)
             assert wait([executor.submit(os.stat, second / "file")], timeout=2).done
-
-
-@mark_known_issue("a writer's mount does not wait for its earlier refreshes")
-def test_append_after_a_truncation_is_not_zeroed_on_a_writers_mount(
-    mounted_directories: Directories,
-) -> None:
-    """See journal/zeros-after-a-truncation-and-an-append.md."""
-    with open(mounted_directories[1] / "file", "wb"):
-        check_changes_beside_page_reads(mounted_directories, change_count=600)

@@ -7,18 +7,20 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from threading import Barrier
+from typing import Any
 
 import pytest
 
 from harness import Cluster, Mount, wait_until
 from harness.acl import ACCESS_ACL, encode_user_acl
 from harness.delayed_replies import delay_reply, requires_reply_delays
+from harness.kernel import requires_shared_mappings
 from harness.waiting import DEFAULT_TIMEOUT_S
 from test_mount_delayed_threads import BLOCKED_CALL_DURATION_S, pause_mount, pause_servers
-from test_mount_eviction import evict_mount, get_errno
+from test_mount_eviction import evict_mount, get_errno, start_mapper
 
 CONTENT = b"content"
 THREAD_COUNT = 4
@@ -192,3 +194,31 @@ def test_evicted_call_does_not_wait_for_the_next_instance(cluster: Cluster, call
             wait([result], BLOCKED_CALL_DURATION_S)
             cluster.run("client", "evict", *instance_ids)
             assert result.result(DEFAULT_TIMEOUT_S) == errno.EIO
+
+
+@requires_shared_mappings
+def test_stopped_mount_serves_no_page_after_its_eviction(cluster: Cluster) -> None:
+    """A load that waits for the stopped mount locks an earlier page."""
+    first, second = cluster.mount(), cluster.mount()
+    offset = 1 << 20
+    (first / "file").write_bytes(bytes(offset) + b"old")
+    with (
+        start_mapper(second / "file", -signal.SIGBUS) as run_first_load,
+        start_mapper(second / "file", -signal.SIGBUS) as run_second_load,
+        open(second / "file", "rb") as file,
+        open(os.memfd_create("copy"), "r+b") as target,
+        open(first / "file", "r+b", 0) as writer,
+        ThreadPoolExecutor() as executor,
+    ):
+        for run_statement in run_first_load, run_second_load:
+            assert run_statement("mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)")
+        assert run_second_load(f"mapping[{offset}]")
+        os.sendfile(target.fileno(), file.fileno(), offset // 2, 3)
+        with pause_mount(second):
+            executor.submit(run_first_load, "mapping[0]")
+            os.pwrite(writer.fileno(), b"new", offset)  # Waits for the eviction.
+            calls: list[Future[Any]] = [
+                executor.submit(run_second_load, f"mapping[{offset}]"),
+                executor.submit(os.sendfile, target.fileno(), file.fileno(), offset // 2, 3),
+            ]
+            assert not wait(calls, BLOCKED_CALL_DURATION_S).done

@@ -15,6 +15,7 @@ import pytest
 from harness import Cluster, wait_until
 from harness.hidden_connection import prepare_abort
 from harness.kernel import KERNEL_VERSION, requires_shared_mappings
+from test_mount_eviction import start_mapper
 
 pytestmark = requires_shared_mappings
 
@@ -76,6 +77,30 @@ def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
         with open(second / "earlier", "rb") as file:
             with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
                 assert mapping[:] == b"x" * FILE_SIZE
+
+
+def test_stores_beyond_the_reserve_give_eio_to_later_reads(unstarted_cluster: Cluster) -> None:
+    """The writeback fails while the process exits, so no signal changes its exit code."""
+    cluster, size = unstarted_cluster, 16 << 20
+    cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
+    first, second = cluster.mount(), cluster.mount()
+    with open(first / "file", "wb") as file:
+        file.truncate(size)
+    with start_mapper(first / "file", 0) as run_statement:
+        assert run_statement("import signal; signal.signal(signal.SIGBUS, signal.SIG_IGN)")
+        assert run_statement("mapping = mmap.mmap(descriptor, 0); mapping[:]")
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            second.write_filler(64 << 20)
+        assert not run_statement(f"mapping[:] = b'x' * {size}; os._exit(0)")
+    with open(second / "file", "rb", 0) as file:
+        error_count = 0
+        for offset in range(0, size, FILE_SIZE // 4):
+            try:
+                assert os.pread(file.fileno(), 1, offset) == b"x"
+            except OSError as error:
+                assert error.errno == errno.EIO
+                error_count += 1
+    assert error_count > 0
 
 
 def has_blocked_thread(process_id: int) -> bool:

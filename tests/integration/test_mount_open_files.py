@@ -429,6 +429,13 @@ def test_append_after_a_truncation_is_not_zeroed(mounted_directories: Directorie
     check_changes_beside_page_reads(mounted_directories, change_count=600)
 
 
+def test_append_after_a_truncation_is_not_zeroed_on_a_writers_mount(
+    mounted_directories: Directories,
+) -> None:
+    with open(mounted_directories[1] / "file", "wb"):
+        check_changes_beside_page_reads(mounted_directories, change_count=600)
+
+
 @pytest.mark.parametrize("call", [os.stat, os.utime])
 def test_new_size_in_a_reply_exposes_no_zeros_of_the_last_page(
     mounted_directories: Directories, call: Callable[[Path], object]

@@ -130,15 +130,29 @@ def test_unlock_keeps_allocated_pages_usable_at_a_quota(cluster: Cluster) -> Non
             )
 
 
-def test_store_before_an_unlock_on_a_congested_mount_survives_a_crash(cluster: Cluster) -> None:
+def congest_mount(cluster: Cluster, mount: Mount) -> None:
     """A congestion_threshold of 0 has the effect of 4,096 writebacks of other files."""
-    mount, remote_path = cluster.mount(), cluster.mount() / "file"
-    remote_path.write_bytes(b"\0")
     script = 'mount -t fusectl none "$0" && echo 0 > "$0/$1/congestion_threshold"'
     arguments = ["/sys/fs/fuse/connections", get_hidden_connection(cluster, mount)]
     command = ["unshare", "--mount", "sh", "-c", script, *arguments]
     if subprocess.run(command, check=False).returncode != 0:
         pytest.skip("cannot mount fusectl")
+
+
+def test_writeback_on_a_congested_mount_keeps_a_later_mtime(cluster: Cluster) -> None:
+    mount, remote_path = cluster.mount(), cluster.mount() / "file"
+    remote_path.write_bytes(b"\0")
+    congest_mount(cluster, mount)
+    with open(mount / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = 1
+        os.utime(file.fileno(), ns=(1, 2))
+    assert (remote_path.read_bytes(), remote_path.stat().st_mtime_ns) == (b"\1", 2)
+
+
+def test_store_before_an_unlock_on_a_congested_mount_survives_a_crash(cluster: Cluster) -> None:
+    mount, remote_path = cluster.mount(), cluster.mount() / "file"
+    remote_path.write_bytes(b"\0")
+    congest_mount(cluster, mount)
     with start_mapper(mount / "file", 0) as run_statement:
         assert run_statement("from fcntl import *; mapping = mmap.mmap(descriptor, 0)")
         assert run_statement("lockf(descriptor, LOCK_EX); mapping[0] = 1")

@@ -100,19 +100,8 @@ Task<Status> FileStream::ReserveMorePages() {
 }
 
 // Stores to a file without holes cannot increase its usage.
-Task<Status> FileStream::ReserveFirstPages() {
+Task<Status> FileStream::StartPageGrant() {
   if (GetHoleBytes() > 0) CO_RETURN_IF_ERROR(co_await UseReservation(kMinPageGrantReservation));
-  needs_page_reservation_ = false;
-  co_return {};
-}
-
-Task<Status> FileStream::StartPageGrant(PageGrantPurpose purpose) {
-  if (const Status status = co_await ReserveFirstPages(); !status) {
-    if (purpose != PageGrantPurpose::kZeroing) co_return status;
-    accepts_pages_ = false;
-    is_only_for_zeroing_ = true;
-    needs_page_reservation_ = true;
-  }
   is_page_grant_started_ = true;
   open_time_ = context_.runtime.GetTime();
   co_return {};
@@ -220,7 +209,6 @@ Task<> FileStream::ReleasePages() {
   const Duration remaining_time = open_time_ + kMinPageGrantDuration - context_.runtime.GetTime();
   if (remaining_time > 0s) co_await context_.runtime.Sleep(remaining_time);
   accepts_pages_ = false;
-  is_only_for_zeroing_ = false;
   // The handler waits for the writes in progress, and a failed write waits for the stream's end.
   if (*release_pages_) co_await RunUntil((*release_pages_)(inode_->id), failed_.Wait());
 }

@@ -33,9 +33,6 @@ class FileStream final : private SegmentAllocator {
   bool is_page_grant_started() const { return is_page_grant_started_; }
   // Also false once the loaded pages could fill more holes than the stream has reserved.
   bool AcceptsPages() const;
-  // See Client::HasZeroingGrant.
-  bool AllowsZeroing() const { return is_only_for_zeroing_ || AcceptsPages(); }
-  bool needs_page_reservation() const { return needs_page_reservation_; }
   void RecordPageRead(uint64_t length) { page_read_bytes_ += length; }
   // Call before a truncation or a hole punch. Under a quota, later pages then need a new stream.
   void InvalidateHoleCount() { accepts_pages_ &= !has_quota(); }
@@ -59,9 +56,7 @@ class FileStream final : private SegmentAllocator {
   // Under the same conditions, extends the reservation beyond the loaded pages.
   Task<Status> ReserveMorePages();
   // Under the same conditions, makes the first reservation of a page stream.
-  Task<Status> ReserveFirstPages();
-  // Calls ReserveFirstPages. With kZeroing, its failure starts a grant that accepts no pages.
-  Task<Status> StartPageGrant(PageGrantPurpose purpose);
+  Task<Status> StartPageGrant();
   // Call after UseReservation for a write other than a writeback. Keeps the holes of the loaded
   // pages reserved in addition to that write.
   Task<Status> ReserveBesidePages(std::optional<uint64_t> offset, uint64_t length);
@@ -128,8 +123,6 @@ class FileStream final : private SegmentAllocator {
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
   bool is_page_grant_started_ = false;
-  bool is_only_for_zeroing_ = false;  // Until the release starts.
-  bool needs_page_reservation_ = false;
   bool is_closing_ = false;
   bool is_file_closed_ = false;
   bool has_reported_file_close_ = false;

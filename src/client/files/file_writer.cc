@@ -38,8 +38,7 @@ Task<Result<uint64_t>> FileWriter::Write(std::shared_ptr<OpenFile> file, const C
   co_return written_offset;
 }
 
-// Under a page grant, other mounts have no pages. Dropping them could also deadlock: it waits for
-// their page reads, those for the grant's release, and that for the end of a truncation.
+// Under a page grant, other mounts have no pages.
 Task<Status> FileWriter::RefreshMounts(InodeId inode_id, bool has_content_change) {
   const bool has_page_grant = ExcludesOtherPages(inode_id);
   return SendMountRefresh(inode_id, /*should_drop_pages=*/has_content_change && !has_page_grant,
@@ -134,8 +133,7 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credenti
 }
 
 Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
-                                          const PageReleaseHandler& release_pages,
-                                          PageGrantPurpose purpose) {
+                                          const PageReleaseHandler& release_pages) {
   CO_RETURN_IF_ERROR(file->CheckAccessMode(W_OK));
   const InodeId inode_id = file->inode().id;
   Duration grace_period = kMinPageDropGracePeriod;
@@ -158,7 +156,7 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
         grace_period = std::min(2 * grace_period, kMaxPageDropGracePeriod);
         continue;
       }
-      const Status status = has_only_pages ? co_await used.stream->StartPageGrant(purpose)
+      const Status status = has_only_pages ? co_await used.stream->StartPageGrant()
                                            : std::unexpected(has_only_pages.error());
       if (!status) CloseStream(inode_id);
       co_return status;
@@ -177,24 +175,6 @@ Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
 bool FileWriter::HasPageGrant(InodeId inode_id) const {
   const std::shared_ptr<FileStream> stream = FindStream(inode_id);
   return stream && stream->AcceptsPages();
-}
-
-bool FileWriter::HasZeroingGrant(InodeId inode_id) const {
-  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  return stream && stream->AllowsZeroing();
-}
-
-bool FileWriter::NeedsPageReservation(InodeId inode_id) const {
-  const std::shared_ptr<FileStream> stream = FindStream(inode_id);
-  return stream && stream->needs_page_reservation() && !stream->is_closing();
-}
-
-Task<Status> FileWriter::ReserveForPageRead(std::shared_ptr<OpenFile> file) {
-  const Semaphore::Permit permit = co_await file->inode().write_mutex.Acquire();
-  if (!NeedsPageReservation(file->inode().id)) co_return {};
-  const std::shared_ptr<FileStream> stream = FindStream(file->inode().id);
-  const FileStream::Use use = stream->AcquireUse();
-  co_return co_await stream->ReserveFirstPages();
 }
 
 bool FileWriter::ExcludesOtherPages(InodeId inode_id) const {

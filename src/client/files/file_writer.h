@@ -30,11 +30,8 @@ class FileWriter {
                                WriteCondition condition);
   // See Client. The same rule of cancellation applies. `release_pages` must outlive the instance.
   Task<Status> AcquirePageGrant(std::shared_ptr<OpenFile> file,
-                                const PageReleaseHandler& release_pages, PageGrantPurpose purpose);
+                                const PageReleaseHandler& release_pages);
   bool HasPageGrant(InodeId inode_id) const;
-  bool HasZeroingGrant(InodeId inode_id) const;
-  bool NeedsPageReservation(InodeId inode_id) const;
-  Task<Status> ReserveForPageRead(std::shared_ptr<OpenFile> file);
   // Returns whether a page grant, even one that is ending, keeps other mounts from having pages.
   bool ExcludesOtherPages(InodeId inode_id) const;
   void RecordPageRead(InodeId inode_id, uint64_t length);

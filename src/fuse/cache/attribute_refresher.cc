@@ -7,8 +7,6 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <array>
-
 #include "fuse/caller/caller.h"
 #include "fuse/caller/process_mappings.h"
 #include "protocol/limits.h"
@@ -21,8 +19,6 @@ using Outcome = AttributeRefresher::Outcome;
 constexpr Duration kMinPollInterval = 50us;
 constexpr Duration kMaxPollInterval = 50ms;
 constexpr int kMaxFetchCount = 100;
-// FILEID_INO64_GEN: the high and low halves of a node id, and a generation.
-constexpr int kNodeHandleType = 0x81;
 
 std::string GetDescriptorPath(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
@@ -33,11 +29,8 @@ FileDescriptor OpenByNodeId(const std::string& mount_point, dev_t device, Kernel
   const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const Result<FileIdentity> identity = ReadFileIdentity(GetDescriptorPath(root));
   if (!identity || identity->device != device) return {};
-  const struct {
-    uint32_t size = sizeof(words);
-    int type = kNodeHandleType;
-    std::array<uint32_t, 3> words;
-  } handle{.words = {static_cast<uint32_t>(node.id >> 32), static_cast<uint32_t>(node.id), 0}};
+  const NodeHandle handle{
+      .words = {static_cast<uint32_t>(node.id >> 32), static_cast<uint32_t>(node.id), 0}};
   return FileDescriptor(
       static_cast<int>(syscall(SYS_open_by_handle_at, root.get(), &handle, O_PATH | O_CLOEXEC)));
 }

@@ -37,11 +37,12 @@ Task<> KernelCacheUpdater::UpdateAttributes(InodeId inode, KnownAttributesGetter
   const KernelNode node = mount_.file_nodes.GetNode(inode);
   KernelSizes& kernel_sizes = mount_.kernel_sizes;
   // An earlier refresh may still zero the last page of its size, which it drops only afterwards.
-  // On a writer's mount, its page read can wait for an own write, and that for the changing client.
-  if (!mount_.file_nodes.FindWritableHandle(inode)) {
-    co_await RunUntil(kernel_sizes.refresher().WaitForEarlierJobs(inode),
+  // But its page read waits for an own change, and that may wait for the changing client.
+  const auto wait_for_change = [&]() -> Task<> {
+    co_await RunUntil(mount_.page_cache.WaitForChange(inode),
                       mount_.runtime.Sleep(kEarlierRefreshTimeout));
-  }
+  };
+  co_await RunUntil(kernel_sizes.refresher().WaitForEarlierJobs(inode), wait_for_change());
   co_await kernel_sizes.WaitForChangingThread(node);
   const pb::Attributes attributes = get_attributes().attributes;
   const bool has_new_owner = mount_.reported_attributes.MayHaveOtherOwner(attributes);

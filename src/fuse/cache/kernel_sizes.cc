@@ -76,8 +76,6 @@ void KernelSizes::RecordRestoredSize(KernelNode node) {
 void KernelSizes::RecordChangingThread(KernelNode node, pid_t thread_id, bool holds_inode_lock) {
   OpenNode& state = AcquireNode(node);
   state.sizes.change_reply = std::make_shared<ChangeReply>(thread_id, holds_inode_lock);
-  // A later probe could queue behind a call that waits for a page read.
-  if (thread_id == 0 && state.has_read_pages) StartLockProbe(node, state.sizes.change_reply);
   ReleaseNode(node);
 }
 

@@ -5,7 +5,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include "base/text_file.h"
 
@@ -56,6 +58,18 @@ std::vector<SharedMapping> ReadWritableMappings(pid_t thread_id, dev_t device) {
     return !mapping.is_writable || mapping.device != device;
   });
   return mappings;
+}
+
+std::optional<uint64_t> ReadMappedNodeId(pid_t process_id, const SharedMapping& mapping) {
+  const std::string path = fmt::format("/proc/{}/map_files/{:x}-{:x}", process_id,
+                                       mapping.start_address, mapping.end_address);
+  NodeHandle handle;
+  int mount_id = 0;
+  if (syscall(SYS_name_to_handle_at, AT_FDCWD, path.c_str(), &handle, &mount_id,
+              AT_SYMLINK_FOLLOW) != 0) {
+    return std::nullopt;
+  }
+  return uint64_t{handle.words[0]} << 32 | handle.words[1];
 }
 
 std::vector<pid_t> ListProcessIds() { return ListIds("/proc"); }

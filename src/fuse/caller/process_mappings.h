@@ -3,8 +3,10 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,12 +23,21 @@ struct SharedMapping {
   bool is_writable = false;
 };
 
+// A struct file_handle of a FUSE inode.
+struct NodeHandle {
+  uint32_t size = sizeof(words);
+  int type = 0x81;                  // FILEID_INO64_GEN
+  std::array<uint32_t, 3> words{};  // The high and low halves of a node id, and a generation.
+};
+
 // Blocks while the process holds its address space lock. Fails for a thread that this process
 // cannot inspect.
 Result<std::vector<SharedMapping>> ReadSharedMappings(pid_t thread_id);
 
 // The same for the writable ones on `device`, but returns none instead of failing.
 std::vector<SharedMapping> ReadWritableMappings(pid_t thread_id, dev_t device);
+// Returns the FUSE node id of a mapping's file, without a request. Needs CAP_SYS_ADMIN.
+std::optional<uint64_t> ReadMappedNodeId(pid_t process_id, const SharedMapping& mapping);
 std::vector<pid_t> ListProcessIds();
 std::vector<pid_t> ListThreadIds(pid_t process_id);
 

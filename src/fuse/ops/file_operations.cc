@@ -58,7 +58,6 @@ Status RecordOpen(Request& request, KernelNode node, FileHandle file, int flags)
 Task<Status> ReplyWithFile(Request& request, KernelNode node, const OpenedFile& file, int flags,
                            const fuse_entry_param* entry) {
   MountState& mount = request.mount();
-  co_await mount.page_cache.PrepareOpen(node.inode(), flags, request.thread_id());
   co_await mount.kernel_sizes.PrepareOpenReply(node, file.handle, file.attributes.size(), flags,
                                                request.thread_id());
   // Until now, KernelCacheUpdater may have missed another client's writes.

@@ -28,6 +28,7 @@ class HiddenConnection final : public KernelChannel {
   // `operations` must handle open, read, write, fsync and release.
   Status Mount(fuse_lowlevel_ops operations, const KernelFeatures& features);
   bool is_mounted() const { return root_.is_valid(); }
+  int device() const { return session_.device(); }
   // These two require is_mounted().
   std::string GetRootPath() const;
   Task<Status> ServeRequests() { return session_.ServeRequests(); }

@@ -18,26 +18,24 @@ constexpr int kMaxScanWorkerCount = 8;
 constexpr Duration kActiveReadScanTimeout = 30s;
 
 // Thread-safe.
-class MappingScan {
- public:
-  MappingScan(dev_t device, InodeId inode, std::vector<pid_t> process_ids)
-      : device_(device), inode_(inode), process_ids_(std::move(process_ids)) {}
-
-  // Returns another process with a writable mapping of the inode, or nullopt if none is left.
+struct MappingScan {
+  // Returns another process with a writable mapping of `node`, or nullopt if none is left.
   std::optional<pid_t> FindNextProcess() {
-    for (size_t index = next_index_++; index < process_ids_.size(); index = next_index_++) {
-      const auto mappings = ReadWritableMappings(process_ids_[index], device_);
-      if (std::ranges::count(mappings, ToInteger(inode_), &SharedMapping::inode_number) != 0)
-        return process_ids_[index];
+    for (size_t index = next_index++; index < process_ids.size(); index = next_index++) {
+      for (const SharedMapping& mapping : ReadWritableMappings(process_ids[index], device)) {
+        if (mapping.inode_number == ToInteger(node.inode()) &&
+            ReadMappedNodeId(process_ids[index], mapping) == node.id) {
+          return process_ids[index];
+        }
+      }
     }
     return std::nullopt;
   }
 
- private:
-  const dev_t device_;
-  const InodeId inode_;
-  const std::vector<pid_t> process_ids_;
-  std::atomic<size_t> next_index_ = 0;
+  const dev_t device;
+  const KernelNode node;
+  const std::vector<pid_t> process_ids;
+  std::atomic<size_t> next_index = 0;
 };
 
 }  // namespace
@@ -66,13 +64,10 @@ Task<std::optional<PagesByInode>> ProcMappingScanner::ScanForActiveReads(
   co_return std::move(*buffers);
 }
 
-Task<std::vector<pid_t>> ProcMappingScanner::ListProcesses() {
-  return ComputeOnWorker(workers_, ListProcessIds);
-}
-
-Task<> ProcMappingScanner::FindMappingProcesses(InodeId inode,
+Task<> ProcMappingScanner::FindMappingProcesses(KernelNode node,
                                                 std::function<void(pid_t)> handle_process) {
-  const auto scan = std::make_shared<MappingScan>(device_, inode, co_await ListProcesses());
+  const auto scan = std::make_shared<MappingScan>(
+      device_, node, co_await ComputeOnWorker(workers_, ListProcessIds));
   const auto run_worker = [&]() -> Task<> {
     const auto find_next_process = [scan] { return scan->FindNextProcess(); };
     while (const auto process_id = co_await ComputeOnWorker(search_workers_, find_next_process))

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "fuse/names/kernel_node.h"
 #include "fuse/pages/page_watch.h"
 #include "runtime/system/worker_pool.h"
 
@@ -21,10 +22,10 @@ class MappingScanner {
   // See FindActiveReadBuffers. Returns nullopt after a timeout.
   virtual Task<std::optional<PagesByInode>> ScanForActiveReads(
       absl::flat_hash_set<pid_t> known_processes) = 0;
-  virtual Task<std::vector<pid_t>> ListProcesses() = 0;
-  // Calls `handle_process` for each process with a writable mapping of `inode`, as soon as it is
+  // Calls `handle_process` for each process with a writable mapping of `node`, as soon as it is
   // found. There is no timeout, but a process whose mappings are locked does not block the others.
-  virtual Task<> FindMappingProcesses(InodeId inode, std::function<void(pid_t)> handle_process) = 0;
+  virtual Task<> FindMappingProcesses(KernelNode node,
+                                      std::function<void(pid_t)> handle_process) = 0;
 };
 
 class ProcMappingScanner final : public MappingScanner {
@@ -36,8 +37,7 @@ class ProcMappingScanner final : public MappingScanner {
   Task<bool> MayHaveWritableMapping(pid_t thread_id, InodeId inode) override;
   Task<std::optional<PagesByInode>> ScanForActiveReads(
       absl::flat_hash_set<pid_t> known_processes) override;
-  Task<std::vector<pid_t>> ListProcesses() override;
-  Task<> FindMappingProcesses(InodeId inode, std::function<void(pid_t)> handle_process) override;
+  Task<> FindMappingProcesses(KernelNode node, std::function<void(pid_t)> handle_process) override;
 
  private:
   SystemRuntime& runtime_;

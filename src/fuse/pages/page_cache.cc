@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "fuse/caller/caller.h"
+#include "fuse/caller/credential_cache.h"
 #include "fuse/ops/open_flags.h"
 #include "fuse/pages/watched_file.h"
 #include "map/map_follower.h"
@@ -20,8 +21,6 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kStopTimeout = 10s;
 // Writebacks wait for a scan of /proc, and a revocation for those. The scan continues afterwards.
 constexpr Duration kMappingScanTimeout = 4s;
-// A blocked scan, or a blocked read of an evicted node, must not block opens.
-constexpr Duration kEvictedReleaseTimeout = 10s;
 constexpr Duration kBulkWritebackInterval = 50ms;
 constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
@@ -120,9 +119,6 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
 
   File(PageCache& cache, KernelNode node) : cache(cache), node(node) { cache.files_[inode] = this; }
   File(const File&) = delete;
-  ~File() {
-    if (evicted_entry) cache.evicted_files_.erase(*evicted_entry);
-  }
 
   // Is false after an eviction or the last close. The watch and the page grant may then belong to
   // another object.
@@ -153,13 +149,17 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
 
   Task<> ReleaseHiddenPages() { return hidden_gate.ReleasePages(); }
   Task<> DropVisiblePages() { return visible_gate.DropOutdatedPages(); }
+  Task<> DropAllPages() {
+    TaskScope visible_drop;
+    visible_drop.Spawn(DropVisiblePages());
+    co_await hidden_gate.DropOutdatedPages();
+    co_await visible_drop.Join();
+  }
+  // After a failed write, a grant ends before its pages are gone.
   Task<> DropSharedPages() {
-    TaskScope drops;
-    drops.Spawn(DropVisiblePages());
-    // After a failed write, a grant ends before its pages are gone.
-    if (may_have_shared_hidden_pages || !cache.client_.HasPageGrant(inode))
-      drops.Spawn(hidden_gate.DropOutdatedPages());
-    co_await drops.Join();
+    const bool has_only_granted_pages =
+        !may_have_shared_hidden_pages && cache.client_.HasPageGrant(inode);
+    return has_only_granted_pages ? DropVisiblePages() : DropAllPages();
   }
 
   // Call within an admitted read, before reading its data.
@@ -224,34 +224,33 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
 
   Task<> SignalMappingProcesses() {
     const PendingOperations::Guard scan = cache.mapping_scans_.Begin(ToInteger(inode));
-    co_await cache.scanner_.FindMappingProcesses(inode, [this](pid_t process_id) {
-      if (possible_mappers && !possible_mappers->contains(process_id)) return;
+    co_await cache.scanner_.FindMappingProcesses(node, [this](pid_t process_id) {
       kill(process_id, SIGBUS);
       if (!mappable_handles.empty())  // For the later failures, which start no scan.
         cache.processes_.RecordPageRead(GetMappableHandle(), process_id);
     });
   }
 
-  // /proc does not tell the mappings of an evicted node from those of the current one. So call this
-  // before the thread's process, or a later child, can map the latter.
-  Task<> PrepareNewMapping(pid_t thread_id) {
-    if (!possible_mappers) {
-      const auto wait_for_signals = [this]() -> Task<> {
-        co_await cache.evicted_releases_.WaitForEnd(node.id, node.id);
-        co_await cache.mapping_scans_.WaitForEnd(ToInteger(inode), ToInteger(inode));
-      };
-      co_await RunUntil(wait_for_signals(), cache.runtime_.Sleep(kEvictedReleaseTimeout));
-    }
-    if (has_failed_writeback && !cache.mapping_scans_.Contains(ToInteger(inode))) co_return;
-    if (!possible_mappers) {
-      const std::vector<pid_t> process_ids = co_await cache.scanner_.ListProcesses();
-      if (!possible_mappers) possible_mappers.emplace(process_ids.begin(), process_ids.end());
-    }
-    const pid_t process_id = ReadProcessId(thread_id);
-    if (possible_mappers->contains(process_id) &&
-        !co_await cache.scanner_.MayHaveWritableMapping(thread_id, inode)) {
-      possible_mappers->erase(process_id);
-    }
+  // Call before each reply with pages, and then at least once a second while there are any.
+  void FollowLease(uint64_t end_offset = 0) {
+    const TimePoint now = cache.runtime_.GetTime();
+    lease_expiry = std::max(lease_expiry, cache.client_.GetLeaseExpiry(inode));
+    const bool is_expired = lease_expiry <= now;
+    if (!lease) lease = cache.leases_.AddLease(node, hidden_inode ? hidden_inode->node_id() : 0);
+    PageLeaseTable::Renew(lease, is_expired ? kPollInterval : lease_expiry - now, end_offset);
+    if (lease_timer.is_armed()) return;
+    const TimePoint deadline =
+        std::min(now + kPollInterval, is_expired ? TimePoint::max() : lease_expiry);
+    cache.runtime_.StartTimer(lease_timer, deadline, [this] {
+      if (!HasPages()) return lease.reset();
+      FollowLease();
+      if (lease_expiry > cache.runtime_.GetTime() || std::exchange(is_dropping_expired_pages, true))
+        return;
+      cache.tasks_.Spawn([file = shared_from_this()]() -> Task<> {
+        co_await file->DropAllPages();
+        file->is_dropping_expired_pages = false;
+      });
+    });
   }
 
   void SchedulePoll() {
@@ -311,19 +310,21 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
   uint64_t failure_count = 0;         // The calls of SignalFailure with an error.
   Status last_failure;
   TimePoint scan_deadline;
-  std::optional<std::multimap<InodeId, File*>::iterator> evicted_entry;
-  // The processes that may have mapped an evicted node. All may have until PrepareNewMapping.
-  std::optional<absl::flat_hash_set<pid_t>> possible_mappers;
   std::optional<ContentVersion> page_version;  // No shared page is older.
   Timer poll_timer;
+  TimePoint lease_expiry;
+  PageLeaseTable::Lease lease;  // Null without pages.
+  Timer lease_timer;
+  bool is_dropping_expired_pages = false;
 };
 
 PageCache::PageCache(Runtime& runtime, Client& client, KernelChannel& kernel,
-                     MappingScanner& scanner, SizeObserver size_observer)
+                     MappingScanner& scanner, PageLeaseTable& leases, SizeObserver size_observer)
     : runtime_(runtime),
       client_(client),
       kernel_(kernel),
       scanner_(scanner),
+      leases_(leases),
       size_observer_(std::move(size_observer)),
       watch_(GetWatchLimits(), [this](InodeId inode, PageRange range) {
         const FilePointer file = FindFile(inode);
@@ -335,16 +336,6 @@ PageCache::PageCache(Runtime& runtime, Client& client, KernelChannel& kernel,
 }
 
 PageCache::~PageCache() { client_.SetPageReleaseHandler(nullptr); }
-
-Task<> PageCache::PrepareOpen(InodeId inode, int open_flags, pid_t thread_id) {
-  if ((open_flags & O_ACCMODE) != O_RDWR || !evicted_files_.contains(inode)) co_return;
-  std::vector<FilePointer> files;
-  for (auto [entry, end] = evicted_files_.equal_range(inode); entry != end; ++entry)
-    files.push_back(entry->second->shared_from_this());
-  TaskScope preparations;
-  for (const FilePointer& file : files) preparations.Spawn(file->PrepareNewMapping(thread_id));
-  co_await preparations.Join();
-}
 
 void PageCache::RecordOpen(KernelNode node, FileHandle handle, int open_flags) {
   FilePointer file = FindFile(node.inode());
@@ -456,14 +447,9 @@ void PageCache::RecordEviction(const Guard& guard) {
   }
   files_.clear();
   for (const FilePointer& file : files) {
-    if (!file->mappable_handles.empty())
-      file->evicted_entry = evicted_files_.emplace(file->inode, file.get());
     tasks_.Spawn([this, file, guard]() -> Task<> {
       const PendingOperations::Guard release = evicted_releases_.Begin(file->node.id);
-      TaskScope visible_drop;
-      visible_drop.Spawn(file->DropVisiblePages());
-      co_await file->hidden_gate.DropOutdatedPages();
-      co_await visible_drop.Join();
+      co_await file->DropAllPages();
     });
   }
 }
@@ -509,7 +495,9 @@ Task<Result<BytesList>> PageCache::ReadVisiblePages(FileHandle handle, uint64_t 
   CO_RETURN_IF_ERROR(co_await MergeLateStores(file->inode, offset, length));
   const auto read_version_and_data = [&]() -> Task<Result<BytesList>> {
     CO_RETURN_IF_ERROR(co_await file->RecordPageVersion(handle));
-    co_return co_await read_data();
+    Result<BytesList> data = co_await read_data();
+    file->FollowLease(range.upper());
+    co_return data;
   };
   co_return co_await file->visible_gate.LoadPages(range, read_version_and_data, is_answered);
 }
@@ -560,6 +548,7 @@ Task<Result<BytesList>> PageCache::ReadHiddenPages(FileHandle handle, uint64_t o
     CO_ASSIGN_OR_RETURN(BytesList data, co_await client_.Read(handle, offset, length));
     const size_t size = GetTotalSize(data);
     CO_RETURN_IF_ERROR(check_end(offset + size));
+    file->FollowLease(range.upper());
     if (size < length) data.push_back(Bytes::FromString(std::string(length - size, '\0')));
     co_return data;
   };
@@ -611,6 +600,13 @@ Task<> PageCache::WriteBack(FileHandle handle, uint64_t offset, Bytes data,
     watch_task.Spawn(file->WatchPages(offset, data, /*is_writeback=*/true));
     status = co_await client_.WriteBackPages(handle, offset, data);
     co_await watch_task.Join();
+    if (!status) {  // No signal reaches a process that has unmapped the file or is exiting.
+      pb::AttributeChanges changes;
+      changes.set_lost_offset(offset);
+      changes.set_lost_length(data.size());
+      std::ignore =
+          co_await client_.SetAttributes(GetRootCredentials(), file->inode, changes, handle);
+    }
   }
   if (status) {
     file->has_failed_writeback = false;
@@ -693,6 +689,10 @@ Task<Result<PageCache::Guard>> PageCache::BeginTruncation(InodeId inode, uint64_
   }
   co_return std::make_shared<std::pair<Guard, PendingOperations::Guard>>(
       std::move(change), truncations_.Begin(ToInteger(inode)));
+}
+
+Task<> PageCache::WaitForChange(InodeId inode) {
+  if (const FilePointer file = FindFile(inode)) co_await file->visible_gate.WaitForChange();
 }
 
 Task<> PageCache::DropOutdatedPages(InodeId inode) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <memory>
 
 #include "client/client.h"
@@ -10,6 +9,7 @@
 #include "fuse/pages/kernel_channel.h"
 #include "fuse/pages/mapping_processes.h"
 #include "fuse/pages/mapping_scanner.h"
+#include "fuse/pages/page_lease_table.h"
 
 namespace epochfs::fuse {
 
@@ -23,7 +23,8 @@ namespace epochfs::fuse {
 // of its hidden pages count as writable. The kernel then has them only under the client's page
 // grant, and never together with the visible page at the same offset. All other pages are dropped
 // before another client's change returns. In case that client dies first, they are also checked
-// once a second. See journal/shared-mappings.md and journal/hidden-inode.md.
+// once a second. No page outlasts the client's lease. See journal/shared-mappings.md and
+// journal/hidden-inode.md.
 class PageCache {
  public:
   // Ends an operation when it is destroyed.
@@ -32,17 +33,13 @@ class PageCache {
   using SizeObserver = std::function<Task<>(KernelNode, uint64_t size)>;
 
   PageCache(Runtime& runtime, Client& client, KernelChannel& kernel, MappingScanner& scanner,
-            SizeObserver size_observer);
+            PageLeaseTable& leases, SizeObserver size_observer);
   PageCache(const PageCache&) = delete;
   ~PageCache();
 
   // For a kernel that can drop a page before its writeback arrives.
   void set_should_reference_loads(bool value) { should_reference_loads_ = value; }
 
-  // Call after the client's open. Delays one with O_RDWR until the processes that lost stores to
-  // `inode` at an eviction have been signalled, or for at most 10 s. No later mapping of the
-  // thread's process is taken for one of theirs.
-  Task<> PrepareOpen(InodeId inode, int open_flags, pid_t thread_id);
   void RecordOpen(KernelNode node, FileHandle handle, int open_flags);
   // Follows RecordOpen, and returns the backing id for its reply, or 0 without a hidden inode.
   Task<Result<int>> PrepareOpenReply(FileHandle handle, pid_t thread_id);
@@ -100,6 +97,8 @@ class PageCache {
   Task<Result<Guard>> BeginChange(FileHandle handle, uint64_t offset, uint64_t length);
   // The file need not be open.
   Task<Result<Guard>> BeginTruncation(InodeId inode, uint64_t size);
+  // Waits until one of those is in progress, unless the file is closed.
+  Task<> WaitForChange(InodeId inode);
 
   // Drops the pages that another client has outdated. Continues if it is cancelled.
   Task<> DropOutdatedPages(InodeId inode);
@@ -142,6 +141,7 @@ class PageCache {
   Client& client_;
   KernelChannel& kernel_;
   MappingScanner& scanner_;
+  PageLeaseTable& leases_;
   SizeObserver size_observer_;
   MappingProcesses processes_;
   PageWatch watch_;
@@ -157,8 +157,6 @@ class PageCache {
   PendingOperations mapping_scans_;  // The searches after failed writebacks.
   PendingOperations truncations_;
   absl::flat_hash_map<InodeId, File*> files_;  // The open ones, unless they are evicted.
-  // The evicted files that had pages and were open with O_RDWR.
-  std::multimap<InodeId, File*> evicted_files_;
   absl::flat_hash_map<uint64_t, InodeId> inodes_by_hidden_node_;
   absl::flat_hash_map<uint64_t, OpenNode> open_nodes_;
   absl::flat_hash_map<FileHandle, OpenFile> open_files_;

@@ -106,7 +106,12 @@ Task<PageGate::Change> PageGate::BeginChange() {
   // Overlapping changes would otherwise starve the reads.
   while (waiting_read_count_ > 0 && change_count_ > 0) co_await changed_.Wait();
   ++change_count_;
+  changed_.NotifyAll();
   co_return Change(this);
+}
+
+Task<> PageGate::WaitForChange() {
+  while (change_count_ == 0) co_await changed_.Wait();
 }
 
 Task<> PageGate::ReleasePages(PageSet pages) {

@@ -74,6 +74,8 @@ class PageGate {
 
   // Changes may overlap each other. Call EvictPages next.
   Task<Change> BeginChange();
+  // Waits until a change is in progress.
+  Task<> WaitForChange();
   // When these return, the kernel has none of `pages`, and their stores have been written. The
   // first waits for the admitted reads. So does the second, which first lets threads use the pages
   // that they have just loaded. The third also has slow reads repeated instead of waiting for them.

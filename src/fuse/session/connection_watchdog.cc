@@ -1,5 +1,6 @@
 #include "fuse/session/connection_watchdog.h"
 
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mount.h>
@@ -50,7 +51,8 @@ bool IsDumpingCore(const std::string& status_path) {
 // `abort_files` are sorted. Makes only async-signal-safe calls. The kernel sends the signal when
 // the parent thread exits.
 [[noreturn]] void AbortAtParentExit(std::span<const FileDescriptor> abort_files, pid_t parent_id,
-                                    const std::string& parent_status_path) {
+                                    const std::string& parent_status_path,
+                                    const std::function<Duration()>& run_check) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
@@ -65,9 +67,12 @@ bool IsDumpingCore(const std::string& status_path) {
     first_descriptor = descriptor + 1;
   }
   close_range(first_descriptor, ~0U, 0);
-  const timespec poll_interval{.tv_sec = 1};
-  while (getppid() == parent_id && !IsDumpingCore(parent_status_path) &&
-         sigtimedwait(&signals, nullptr, &poll_interval) != SIGRTMIN) {
+  std::ignore = signal(SIGCHLD, SIG_IGN);
+  sigdelset(&signals, SIGCHLD);
+  while (getppid() == parent_id && !IsDumpingCore(parent_status_path)) {
+    const timespec timeout =
+        absl::ToTimespec(absl::FromChrono(std::min<Duration>(run_check(), 1s)));
+    if (sigtimedwait(&signals, nullptr, &timeout) == SIGRTMIN) break;
   }
   for (const FileDescriptor& file : abort_files) std::ignore = write(file.get(), "1", 1);
   _exit(0);
@@ -77,11 +82,12 @@ bool IsDumpingCore(const std::string& status_path) {
 
 ConnectionWatchdog::~ConnectionWatchdog() {
   if (child_id_ < 0) return;
-  kill(child_id_, SIGKILL);
+  kill(child_id_, SIGRTMIN);  // The abort also ends the blocked children of `run_check`.
   waitpid(child_id_, nullptr, 0);
 }
 
-Status ConnectionWatchdog::Start(const std::vector<std::string>& mount_points) {
+Status ConnectionWatchdog::Start(const std::vector<std::string>& mount_points,
+                                 const std::function<Duration()>& run_check) {
   std::vector<FileDescriptor> abort_files;
   for (const std::string& mount_point : mount_points) {
     ASSIGN_OR_RETURN(abort_files.emplace_back(), OpenAbortFile(mount_point));
@@ -91,7 +97,8 @@ Status ConnectionWatchdog::Start(const std::vector<std::string>& mount_points) {
   const std::string status_path = fmt::format("/proc/{}/status", parent_id);
   child_id_ = fork();
   if (child_id_ < 0) return MakeSystemError(errno, "fork");
-  if (child_id_ == 0) AbortAtParentExit(abort_files, parent_id, status_path);
+  if (child_id_ == 0) AbortAtParentExit(abort_files, parent_id, status_path, run_check);
+  prctl(PR_SET_PTRACER, child_id_);  // Lets `run_check` copy descriptors of this process.
   return {};
 }
 

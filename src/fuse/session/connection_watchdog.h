@@ -2,10 +2,12 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace epochfs::fuse {
 
@@ -20,7 +22,10 @@ class ConnectionWatchdog {
   ~ConnectionWatchdog();
 
   // Call once, after mounting, on the thread that answers requests. It causes no request.
-  Status Start(const std::vector<std::string>& mount_points);
+  // The child calls `run_check` at least once a second, and again after the duration that it
+  // returns. That must be async-signal-safe.
+  Status Start(const std::vector<std::string>& mount_points,
+               const std::function<Duration()>& run_check);
 
  private:
   pid_t child_id_ = -1;

@@ -109,7 +109,7 @@ Status KernelSession::Mount(const std::string& mount_point, const std::vector<st
   operations.init = ConfigureConnection;
   ASSIGN_OR_RETURN(session_,
                    MountSession(mount_point, absl::StrJoin(options, ","), operations, this));
-  const int descriptor = fuse_session_fd(session_.get());
+  const int descriptor = device();
   const fuse_custom_io custom_io{.writev = WriteMessage, .read = ReadMessage};
   if (const int result = fuse_session_custom_io(session_.get(), &custom_io, descriptor);
       result != 0) {
@@ -160,13 +160,13 @@ void KernelSession::QueueReply(std::span<const iovec> parts, BytesList data) {
   for (const iovec& part : parts.first(parts.size() - data.size()))
     unowned_parts.append(static_cast<const char*>(part.iov_base), part.iov_len);
   data.insert(data.begin(), Bytes::FromString(std::move(unowned_parts)));
-  reply_writers_.QueueReply(fuse_session_fd(session_.get()), data);
+  reply_writers_.QueueReply(device(), data);
 }
 
 bool KernelSession::HasQueuedRequests() const {
   if (session_ == nullptr) return false;
-  pollfd device{.fd = fuse_session_fd(session_.get()), .events = POLLIN};
-  return poll(&device, 1, /*timeout=*/0) < 0 || (device.revents & POLLIN) != 0;
+  pollfd event{.fd = device(), .events = POLLIN};
+  return poll(&event, 1, /*timeout=*/0) < 0 || (event.revents & POLLIN) != 0;
 }
 
 void KernelSession::SetBackingIdOfNextReply(int backing_id) {
@@ -175,13 +175,13 @@ void KernelSession::SetBackingIdOfNextReply(int backing_id) {
 
 Result<int> KernelSession::OpenBackingFile(int descriptor) const {
   const BackingMap map{.descriptor = descriptor};
-  const int backing_id = ioctl(fuse_session_fd(session_.get()), kBackingOpenCommand, &map);
+  const int backing_id = ioctl(device(), kBackingOpenCommand, &map);
   if (backing_id < 0) return MakeSystemError(errno, "FUSE_DEV_IOC_BACKING_OPEN");
   return backing_id;
 }
 
 void KernelSession::CloseBackingFile(int backing_id) const {
-  ioctl(fuse_session_fd(session_.get()), kBackingCloseCommand, &backing_id);
+  ioctl(device(), kBackingCloseCommand, &backing_id);
 }
 
 bool KernelSession::InvalidateAttributes(KernelNode node) const {
@@ -199,7 +199,7 @@ void KernelSession::InvalidatePages(KernelNode node, uint64_t offset, uint64_t l
 }
 
 bool KernelSession::RaiseSize(KernelNode node, uint64_t size) const {
-  const Status status = SendSizeRaise(fuse_session_fd(session_.get()), node, size);
+  const Status status = SendSizeRaise(device(), node, size);
   if (!status) {
     LOG(kWarning, "cannot raise the cached size of inode={} to {}: {}", node.inode(), size,
         status.error().message);
@@ -221,7 +221,7 @@ void KernelSession::WaitForInodeLock(KernelNode file) const {
   } message{.header = {.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_ENTRY},
             .entry = {.parent = file.id, .namelen = sizeof(message.name) - 1},
             .name = {"unnamed"}};
-  std::ignore = write(fuse_session_fd(session_.get()), &message, sizeof(message));
+  std::ignore = write(device(), &message, sizeof(message));
 }
 
 }  // namespace epochfs::fuse

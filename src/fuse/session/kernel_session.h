@@ -90,6 +90,8 @@ class KernelSession {
   // Returns once the lock of a regular file has been free.
   void WaitForInodeLock(KernelNode file) const;
 
+  // Returns the descriptor of /dev/fuse, or -1 before Mount.
+  int device() const { return session_ ? fuse_session_fd(session_.get()) : -1; }
   MountState& mount() const { return mount_; }
   // The kernel calls its root FUSE_ROOT_ID. The session translates that id to and from `root`, so
   // no other code sees it. Call before Mount.

@@ -99,6 +99,11 @@ Status FileOperations::ChangeContent(Transaction& transaction, pb::StoredInode& 
                                      const pb::AttributeChanges& changes) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   RETURN_IF_ERROR(UpdateUnreadableRanges(inode, changes));
+  if (changes.lost_length() != 0) {
+    const ShardId shard_id = GetShard(InodeId{attributes.inode()});
+    MarkRangeUnreadable(inode, changes.lost_offset(), changes.lost_length(),
+                        MakeSegmentId(shard_id, transaction.AllocateId()));
+  }
   const uint64_t old_size = attributes.size();
   const uint64_t size = GetSizeAfterChanges(old_size, changes);
   if (size == old_size && changes.hole_length() == 0) return {};

@@ -33,6 +33,16 @@ bool TryRemoveRange(pb::FileContent& content, uint64_t offset, uint64_t length, 
   return true;
 }
 
+pb::Extent MakeLostRange(uint64_t offset, uint64_t end_offset) {
+  pb::Extent range;
+  range.set_offset(offset);
+  range.set_length(end_offset - offset);
+  range.set_segment_id(kLostSegmentId);
+  range.set_group_id(ToInteger(kLostGroupId));
+  range.set_segment_offset(offset);  // Adjacent ranges then merge.
+  return range;
+}
+
 bool IsWrittenAfterLoss(const pb::Extent& extent, const pb::FileContent& content) {
   return content.loss_segment_id() != 0 && extent.segment_id() > content.loss_segment_id() &&
          !FindEmbeddingInode(SegmentId{extent.segment_id()});
@@ -42,16 +52,30 @@ bool IsWrittenAfterLoss(const pb::Extent& extent, const pb::FileContent& content
 
 void MarkContentUnreadable(pb::StoredInode& inode, const ExtentMap& final_extents,
                            SegmentId loss_segment_id) {
-  pb::Extent range;
-  range.set_length(inode.attributes().size());
-  range.set_segment_id(kLostSegmentId);
-  range.set_group_id(ToInteger(kLostGroupId));
   ExtentMap range_map;
-  range_map.Insert(range);
+  range_map.Insert(MakeLostRange(0, inode.attributes().size()));
   for (const pb::Extent& extent : final_extents.GetExtents())
     range_map.Erase(extent.offset(), extent.length());
   StoreRanges(range_map, *inode.mutable_content());
   inode.mutable_content()->set_loss_segment_id(ToInteger(loss_segment_id));
+}
+
+void MarkRangeUnreadable(pb::StoredInode& inode, uint64_t offset, uint64_t length,
+                         SegmentId loss_segment_id) {
+  const uint64_t size = inode.attributes().size();
+  if (offset >= size) return;
+  pb::FileContent& content = *inode.mutable_content();
+  ExtentMap range_map = MakeExtentMap(content.unreadable_ranges());
+  range_map.Insert(MakeLostRange(offset, offset + std::min(length, size - offset)));
+  if (range_map.extent_count() > kMaxRangeCount) {
+    const std::vector<pb::Extent> ranges = range_map.GetExtents();
+    range_map.Insert(
+        MakeLostRange(ranges.front().offset(), ranges.back().offset() + ranges.back().length()));
+  }
+  StoreRanges(range_map, content);
+  content.set_may_have_lost_writes(true);
+  content.set_loss_segment_id(ToInteger(loss_segment_id));
+  inode.mutable_attributes()->set_content_version(inode.attributes().content_version() + 1);
 }
 
 void MarkExtentReadable(pb::FileContent& content, const pb::Extent& extent) {

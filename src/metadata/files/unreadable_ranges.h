@@ -1,6 +1,6 @@
-// The ranges of a file that a lost write may have changed. The offset of such a write is lost with
-// it, so they are all bytes that no later write has replaced. Their extents stay stored, because an
-// operator may keep the file as it is.
+// The ranges of a file that a lost write may have changed. Unless a mount reports the offset, it is
+// lost with the write, so they are all bytes that no later write has replaced. Their extents stay
+// stored, because an operator may keep the file as it is.
 #pragma once
 
 #include "base/ids.h"
@@ -16,6 +16,10 @@ namespace epochfs {
 // `loss_segment_id` is a newly allocated id. Compaction must skip a file with unreadable ranges.
 void MarkContentUnreadable(pb::StoredInode& inode, const ExtentMap& final_extents,
                            SegmentId loss_segment_id);
+
+// The same for one range of the file. If there are too many, it joins all of them.
+void MarkRangeUnreadable(pb::StoredInode& inode, uint64_t offset, uint64_t length,
+                         SegmentId loss_segment_id);
 
 // Removes the range of the new `extent` unless that splits a range. It is readable in either case.
 void MarkExtentReadable(pb::FileContent& content, const pb::Extent& extent);

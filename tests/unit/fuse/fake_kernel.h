@@ -215,8 +215,7 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
       absl::flat_hash_set<pid_t> /*known_processes*/) override {
     co_return PagesByInode();
   }
-  Task<std::vector<pid_t>> ListProcesses() override { co_return {}; }
-  Task<> FindMappingProcesses(InodeId /*inode*/, std::function<void(pid_t)> /*handle*/) override {
+  Task<> FindMappingProcesses(KernelNode /*node*/, std::function<void(pid_t)> /*handle*/) override {
     co_return;
   }
 
@@ -233,8 +232,9 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
   InodeId inode_{};
   FakePages hidden_pages_{runtime_};
   FakePages visible_pages_{runtime_};
-  PageCache cache_{runtime_, client_, *this, *this,
-                   [](KernelNode, uint64_t) -> Task<> { co_return; }};
+  PageLeaseTable leases_;
+  PageCache cache_{runtime_, client_, *this,
+                   *this,    leases_, [](KernelNode, uint64_t) -> Task<> { co_return; }};
   TaskScope calls_;
 };
 

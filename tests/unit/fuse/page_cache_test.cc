@@ -21,8 +21,10 @@ struct TwoMounts {
 
   Simulator simulator;
   SimulatedCluster cluster{simulator, {}};
-  FakeMount first{simulator.driver(), cluster.AddClient({.mount_point = "/first"})};
-  FakeMount second{simulator.driver(), cluster.AddClient({.mount_point = "/second"})};
+  Client& first_client = cluster.AddClient({.mount_point = "/first"});
+  FakeMount first{cluster.GetClientProcess(first_client), first_client};
+  Client& second_client = cluster.AddClient({.mount_point = "/second"});
+  FakeMount second{cluster.GetClientProcess(second_client), second_client};
   InodeId inode{};
   TaskScope tasks;
 };
@@ -119,6 +121,42 @@ TEST_F(PageCacheTest, SyncReportsALostStoreOnce) {
     EXPECT_ERROR(co_await first.cache().SyncFile(file), ErrorCode::kIo);
     EXPECT_OK(co_await first.cache().SyncFile(file));
     EXPECT_ERROR(co_await first.LoadByte(file, 0), ErrorCode::kIo);
+  });
+}
+
+TEST_F(PageCacheTest, CutOffMountDropsItsPagesBeforeAnotherClientsChangeReturns) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    CO_ASSERT_OK(co_await first.LoadByte(file, kPageSize));
+    CO_ASSERT_OK(co_await first.CopyByte(file, kPageSize));
+    co_await simulator.driver().Sleep(60s);
+    EXPECT_TRUE(first.hidden_pages().HasPage(kPageSize) &&
+                first.visible_pages().HasPage(kPageSize));
+    simulator.network().Isolate(cluster.GetClientProcess(first_client));
+    tasks.Spawn([&]() -> Task<> { std::ignore = co_await first.LoadByte(file, 0); });
+    CO_ASSERT_OK(co_await second.WriteByte(remote_file, kPageSize, 'w'));
+    EXPECT_FALSE(first.hidden_pages().HasPage(kPageSize));
+    EXPECT_FALSE(first.visible_pages().HasPage(kPageSize));
+  });
+}
+
+TEST_F(PageCacheTest, RangeOfAFailedWritebackIsUnreadableUntilItIsWritten) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDWR));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    CO_ASSERT_OK(co_await second.ReadByte(remote_file, kPageSize));
+    // It fails for lack of a page grant.
+    co_await first.cache().WriteBack(file, kPageSize,
+                                     Bytes::FromString(std::string(kPageSize, 's')),
+                                     [](const Status& status) { EXPECT_FALSE(status); });
+    EXPECT_ERROR(co_await second.ReadByte(remote_file, kPageSize), ErrorCode::kIo);
+    EXPECT_ERROR(co_await first.LoadByte(file, kPageSize), ErrorCode::kIo);
+    EXPECT_EQ(co_await second.ReadByte(remote_file, kPageSize - 1), 'o');
+    EXPECT_EQ(co_await second.ReadByte(remote_file, 2 * kPageSize), 'o');
+    CO_ASSERT_OK(co_await second.WriteByte(remote_file, kPageSize + 1, 'w'));
+    EXPECT_EQ(co_await first.ReadByte(file, kPageSize + 1), 'w');
+    EXPECT_ERROR(co_await first.ReadByte(file, kPageSize + 2), ErrorCode::kIo);
   });
 }
 
