@@ -20,7 +20,6 @@ pytestmark = pytest.mark.long_scenario
 
 MAX_STALL_S = 3
 ROLES = ("map", "metadata", "storage")
-OLD_VERSION = "0.2.0+g0b0c266"
 LEVEL_REFUSAL = "this program supports feature_level=1, but the cluster has feature_level=2"
 
 
@@ -32,6 +31,12 @@ def cluster(unstarted_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Clus
     cluster = unstarted_cluster
     cluster.run("cluster", "up", cluster.directory, program=PREVIOUS_EPOCHFS)
     return cluster
+
+
+def list_old_servers(cluster: Cluster) -> list[str]:
+    """Return the servers that are up with the previous release."""
+    old_version = cluster.run("--version", program=PREVIOUS_EPOCHFS).stdout.split()[1]
+    return sorted(cluster.get_status()["versions"].get(old_version, []))
 
 
 def list_servers(cluster: Cluster, roles: Sequence[str] = ROLES) -> list[str]:
@@ -131,10 +136,10 @@ def test_upgrade_downgrade_and_upgrade(cluster: Cluster, down_names: Sequence[st
         # In these orders, each role of either release meets each other role of both.
         replace_servers(cluster, list_servers(cluster), EPOCHFS, down_names)
         replace_servers(cluster, list_servers(cluster), PREVIOUS_EPOCHFS, down_names)
-        assert list(cluster.get_status()["versions"]) == [OLD_VERSION]
+        assert {*list_old_servers(cluster), *down_names} == set(list_servers(cluster))
         roles = ("metadata", "storage", "map")
         replace_servers(cluster, list_servers(cluster, roles), EPOCHFS, down_names)
-        assert OLD_VERSION not in cluster.get_status()["versions"]
+        assert list_old_servers(cluster) == []
         if down_names:
             cluster.start_nodes(*down_names)
     cluster.run("fsck", program=PREVIOUS_EPOCHFS)
@@ -188,7 +193,7 @@ def test_crash_during_the_command_with_old_nodes_down(cluster: Cluster, step: st
     cluster.start_nodes("map-1", "map-2")
     cluster.kill_nodes("metadata-3")
     cluster.pause_nodes("storage-5")
-    wait_until(lambda: OLD_VERSION not in cluster.get_status()["versions"], "old nodes are down")
+    wait_until(lambda: not list_old_servers(cluster), "the old nodes are down")
 
     with check_promises_and_stalls(cluster) as scenario:
         # The command waits for the dead client, and meanwhile an old one registers.
@@ -213,7 +218,7 @@ def test_crash_during_the_command_with_old_nodes_down(cluster: Cluster, step: st
                 f"{name} refuses the map",
             )
         scenario.recorder.wait_for_progress()
-        assert cluster.get_status()["versions"][OLD_VERSION] == ["map-0"]
+        assert list_old_servers(cluster) == ["map-0"]
         cluster.run("cluster", "stop", cluster.directory, "map-0", *old_names)
         cluster.start_nodes("map-0", *old_names)
 

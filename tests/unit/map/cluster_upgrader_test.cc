@@ -145,6 +145,20 @@ TEST_F(ClusterUpgraderTest, EvictsAKilledClientInTheSameEpoch) {
   EXPECT_THAT(response.evicted_instance_ids(), ElementsAre(ToInteger(client.instance_id)));
 }
 
+TEST_F(ClusterUpgraderTest, NamesAnOlderInstanceThatHasOnlyRegisteredDuringTheRequest) {
+  ASSERT_OK(Call(kRegisterInstance));  // The request waits for this one, and could evict it.
+  uint64_t instance_id = 0;
+  TaskScope registration;
+  registration.Spawn([&]() -> Task<> {
+    co_await simulator.driver().Sleep(ClusterUpgrader::kReportTimeout / 2);
+    instance_id = (co_await service.client().Call(kRegisterInstance, {})).value().instance_id();
+  });
+  const Result<pb::UpgradeClusterResponse> response = Upgrade();
+  ASSERT_TRUE(HasErrorCode(response, ErrorCode::kBusy));
+  EXPECT_THAT(response.error().message,
+              HasSubstr(fmt::format("instance_id={}, which is starting", instance_id)));
+}
+
 TEST_F(ClusterUpgraderTest, OlderNodeThatWasPausedIsRefusedOnItsReturn) {
   OldProcess& node = StartOldProcess(Role::kServer);
   simulator.RunFor(1s);
