@@ -149,13 +149,23 @@ Task<Status> Client::RemoveDirectory(const Credentials& caller, InodeId parent,
 
 Task<Status> Client::Rename(const Credentials& caller, InodeId parent, std::string_view name,
                             InodeId new_parent, std::string_view new_name, bool is_no_replace,
-                            InodeId expected_inode) {
+                            InodeId expected_inode, bool is_deferrable) {
   auto request = MakeEntryRequest<pb::RenameRequest>(caller, parent, name);
   request.set_new_parent(ToInteger(new_parent));
   request.set_new_name(std::string(new_name));
   request.set_is_no_replace(is_no_replace);
   request.set_expected_inode(ToInteger(expected_inode));
+  request.set_is_deferrable(is_deferrable);
   return MutateNamespace(*supervisor_, &NamespaceWriter::Rename, std::move(request));
+}
+
+Task<Status> Client::WaitForShards(InodeId parent, uint32_t uid) {
+  return supervisor_->RunRepeatableQuery([=](ClientInstance& instance) -> Task<Status> {
+    auto request = MakeUserRequest<pb::EmptyRequest>(uid);
+    CO_RETURN_IF_ERROR(co_await instance.sessions().GetSession(parent).Query(
+        metadata_methods::kWaitForShards, request));
+    co_return {};
+  });
 }
 
 Task<Result<pb::Attributes>> Client::SetAttributes(const Credentials& caller, InodeId inode,

@@ -88,9 +88,12 @@ class Client {
   // With an `expected_inode`, these fail with kStale rather than remove or replace anything else.
   Task<Status> RemoveDirectory(const Credentials& caller, InodeId parent, std::string_view name,
                                InodeId expected_inode = {});
+  // If `is_deferrable`, the rename of a directory fails with kWouldBlock rather than wait long for
+  // a shard that it does not change. WaitForShards(parent) returns once all of those respond.
   Task<Status> Rename(const Credentials& caller, InodeId parent, std::string_view name,
                       InodeId new_parent, std::string_view new_name, bool is_no_replace = false,
-                      InodeId expected_inode = {});
+                      InodeId expected_inode = {}, bool is_deferrable = false);
+  Task<Status> WaitForShards(InodeId parent, uint32_t uid);
   // With a `file` that is open for writing, a size change or a hole needs no write permission.
   Task<Result<pb::Attributes>> SetAttributes(const Credentials& caller, InodeId inode,
                                              const pb::AttributeChanges& changes,

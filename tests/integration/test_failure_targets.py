@@ -23,6 +23,7 @@ pytestmark = [pytest.mark.long_scenario, pytest.mark.parametrize("run_index", ra
 FAULT_DELAY_S = 5
 MAX_HOST_LOSS_STALL_MS = 5000
 MAX_DEAD_CLIENT_DELAY_S = 15
+MAX_UNRELATED_DELAY_S = 3
 QUOTA_BYTES = 1 << 30
 WRITE_RATE_BYTES_PER_S = 200 << 20
 WRITER_COUNT = 8
@@ -87,6 +88,21 @@ def test_dead_client_delay(cluster: Cluster, run_index: int) -> None:
     print(f"dead client: delay_s={delay_s:.1f}")
     assert (successor / "log").read_bytes() == b"first second"
     assert delay_s <= MAX_DEAD_CLIENT_DELAY_S
+
+
+def test_create_after_a_failover_beside_a_dead_client(cluster: Cluster, run_index: int) -> None:
+    dead, survivor = cluster.mount(), cluster.mount()
+    (dead / "theirs").write_text("content")
+    (survivor / "first").touch()  # Revokes the other mount's grant on the whole directory.
+    server_name = cluster.get_status()["shards"][0]["server"]
+    time.sleep(run_index)  # Varies whether the shard has recorded the grants.
+    dead.kill()
+    start_time = time.monotonic()
+    cluster.kill_nodes(server_name)
+    (survivor / "ours").write_text("content")
+    delay_s = time.monotonic() - start_time
+    print(f"unrelated create: delay_s={delay_s:.2f}")
+    assert delay_s <= MAX_UNRELATED_DELAY_S
 
 
 def test_quota_overshoot(cluster: Cluster, run_index: int) -> None:

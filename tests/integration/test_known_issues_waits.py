@@ -1,9 +1,7 @@
 """Open limits of locks and split directories. See journal/open-limits-of-shared-state.md."""
 
 import fcntl
-import os
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -37,31 +35,3 @@ def test_lock_deadlock_across_shards_is_detected(cluster: Cluster) -> None:
         (roots[0] / name).touch()
         names_by_shard[cluster.run_json("info", name)["shard"]] = name
     assert run_lock_cycle(roots, list(names_by_shard.values()), fcntl.F_SETLKW, timeout_s=3)
-
-
-@pytest.mark.xfail(reason="the kernel serializes renames", raises=AssertionError, strict=False)
-def test_rename_of_a_file_does_not_wait_for_an_unrelated_shard(cluster: Cluster) -> None:
-    cluster.run("feed", "register", "reader")
-    mount = cluster.mount()
-    servers = [shard["server"] for shard in cluster.get_status()["shards"]]
-    directories = []
-    for index in range(64):
-        (mount / str(index)).mkdir()
-        if cluster.run_json("info", f"/{index}")["shard"] == 0:
-            directories.append(mount / str(index))
-        if len(directories) == 2:
-            break
-    assert len(directories) == 2
-    source, destination = directories
-    (mount / "file").touch()
-    paused_names = [*cluster.list_node_names("map"), servers[-1]]  # No failover can start.
-    with ThreadPoolExecutor() as executor:
-        cluster.pause_nodes(*paused_names)
-        try:
-            executor.submit(os.rename, source, destination / "directory")
-            time.sleep(0.3)
-            rename = executor.submit(os.rename, mount / "file", destination / "file")
-            finished, _ = wait([rename], timeout=2)
-        finally:
-            cluster.resume_nodes(*paused_names)
-    assert finished

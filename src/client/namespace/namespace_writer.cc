@@ -93,6 +93,10 @@ Task<Status> NamespaceWriter::SendRename(pb::RenameRequest& request, const Entry
   mutation.DeclareMovedTarget(source);
   if (!request.is_no_replace()) mutation.DeclareRemovedTarget(destination);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await mutation.Send(metadata_methods::kRename, request));
+  if (reply.message.is_deferred()) {
+    co_return MakeError(ErrorCode::kWouldBlock, "the rename of name={:?} would wait for a shard",
+                        source.name);
+  }
   if (reply.message.is_unchanged()) co_return {};
   cache_.ApplyEntryChange(*source.directory, source.name, pb::DirectoryEntry(), reply.stamp);
   cache_.ApplyEntryChange(*destination.directory, destination.name, reply.message.entry(),

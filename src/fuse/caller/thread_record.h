@@ -60,6 +60,8 @@ class ThreadRecord {
     has_restarted_since_open = true;
   }
   bool IsRestarted(TimePoint now) const;
+  // Also true long after the ESTALE, because a second attempt can wait for a failover.
+  bool MayBeRestarted() const { return restart_time_.has_value(); }
   // Call before RecordRestart for an rmdir or a rename, with the name that it removes or replaces.
   void RecordRemoval(std::string name) { removed_name_ = std::move(name); }
   bool IsRestartedRemoval(std::string_view name) const { return removed_name_ == name; }
@@ -67,8 +69,9 @@ class ThreadRecord {
 
   RequestTrace trace;
   std::unique_ptr<CreateConflict> create_conflict;
-  std::optional<size_t> stale_change_hash;  // See restarted_change.h.
-  std::optional<InodeId> stale_open_inode;  // Set if its last open found an outdated node.
+  std::optional<size_t> stale_change_hash;        // See restarted_change.h.
+  std::optional<InodeId> stale_open_inode;        // Set if its last open found an outdated node.
+  std::optional<InodeId> deferred_rename_parent;  // See deferred_rename.h.
   bool has_restarted_since_open = false;
   std::weak_ptr<DirectoryStream> directory_stream;  // The last one that the thread opened.
   std::string found_directory_name;                 // Empty if its last lookup found no directory.

@@ -4,6 +4,7 @@
 #include "fuse/cache/entry_replies.h"
 #include "fuse/caller/end_of_file_calls.h"
 #include "fuse/caller/path_calls.h"
+#include "fuse/names/deferred_rename.h"
 #include "fuse/names/restarted_change.h"
 #include "fuse/ops/operations.h"
 #include "protocol/acl.h"
@@ -153,6 +154,8 @@ Task<Status> ReplyWithCurrentAttributes(Request& request, KernelNode node,
 }
 
 Task<Status> GetAttributes(Request& request, KernelNode node, fuse_file_info* file_info) {
+  if (request.thread().deferred_rename_parent)
+    co_await WaitForDeferredRename(request, request.client());
   CO_RETURN_IF_ERROR(co_await DirectoryMover::CheckNotFormerParent(request, node));
   std::optional<FileHandle> seeking_file;
   if (file_info == nullptr) {  // stat sends no handle.

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "fuse/cache/entry_replies.h"
+#include "fuse/names/deferred_rename.h"
 #include "fuse/names/rename_lookups.h"
 #include "fuse/names/restarted_create.h"
 #include "fuse/ops/operations.h"
@@ -220,11 +221,15 @@ Task<Status> RenameEntry(Request& request, KernelNode parent, std::string name,
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unsupported rename flags={:#x}", flags);
   }
-  co_return co_await RunRemoval(
-      request, std::pair(parent.id, name), {new_parent.id, new_name}, [&](InodeId expected_inode) {
-        return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),
-                                       new_name, flags != 0, expected_inode);
-      });
+  const bool may_restart = !request.thread().MayBeRestarted();
+  const auto rename = [&](InodeId expected_inode) -> Task<Status> {
+    co_return co_await RenameOrDefer(request, parent.inode(), may_restart, [&](bool is_deferrable) {
+      return request.client().Rename(request.caller(), parent.inode(), name, new_parent.inode(),
+                                     new_name, flags != 0, expected_inode, is_deferrable);
+    });
+  };
+  co_return co_await RunRemoval(request, std::pair(parent.id, name), {new_parent.id, new_name},
+                                rename);
 }
 
 }  // namespace

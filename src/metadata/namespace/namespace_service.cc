@@ -14,6 +14,11 @@
 #include "protocol/metadata_methods.h"
 
 namespace epochfs {
+namespace {
+
+constexpr Duration kRenameDeferralDelay = 500ms;
+
+}  // namespace
 
 NamespaceService::NamespaceService(const ShardContext& context, InodeTable& inodes,
                                    RequestExecutor& executor, CapabilityTable& capabilities,
@@ -32,6 +37,7 @@ void NamespaceService::RegisterMethods(const ShardRoutes<NamespaceService>& rout
   routes.Add(metadata_methods::kLink, &NamespaceService::Link);
   routes.Add(metadata_methods::kRemove, &NamespaceService::Remove);
   routes.Add(metadata_methods::kRename, &NamespaceService::Rename);
+  routes.Add(metadata_methods::kWaitForShards, &NamespaceService::WaitForShards);
   routes.Add(metadata_methods::kSetAttributes, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kAllocate, &NamespaceService::SetAttributes);
   routes.Add(metadata_methods::kSetXattr, &NamespaceService::SetXattr);
@@ -164,8 +170,15 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
   Coordinator coordinator = BeginOperation(call, request.parent(), request.name());
   std::optional<pb::EntryTarget> target;
   std::optional<Status> clock_status;
-  const auto collect_clocks = [&]() -> Task<> { clock_status = co_await CollectClocks(context_); };
+  bool is_deferred = false;
+  const auto collect_clocks = [&]() -> Task<> {
+    clock_status = co_await context_.runtime.RunWithTimeout(
+        CollectClocks(context_), request.is_deferrable() ? kRenameDeferralDelay : Duration::max());
+    is_deferred = !clock_status;
+  };
   const auto planner = [&](OperationPlan& plan) -> Status {
+    target.reset();
+    if (is_deferred) return {};
     ASSIGN_OR_RETURN(target, PlanRename(plan, request));
     if (!target || !S_ISDIR(target->file_type())) return {};
     if (!clock_status) return plan.transaction().RetryAfter(collect_clocks());
@@ -175,6 +188,7 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
                         pb::RenameResponse& response) -> Status {
     RETURN_IF_ERROR(coordinator.Execute(transaction, context, planner, *response.mutable_header()));
     response.set_is_unchanged(!target);
+    response.set_is_deferred(is_deferred);
     if (!target) return {};
     pb::DirectoryEntry& entry = *response.mutable_entry();
     entry.set_inode(target->inode());
@@ -195,6 +209,14 @@ Task<Result<pb::RenameResponse>> NamespaceService::Rename(CallContext& call,
     CO_RETURN_IF_ERROR(co_await PublishClock(context_));
   }
   co_return response;
+}
+
+Task<Result<pb::EmptyResponse>> NamespaceService::WaitForShards(CallContext& call,
+                                                                const pb::EmptyRequest& request) {
+  CO_RETURN_IF_ERROR(co_await CollectClocks(context_));
+  co_return co_await executor_.ExecuteQuery<pb::EmptyResponse>(
+      call, request.header(),
+      [](Transaction&, RequestContext&, pb::EmptyResponse&) { return Status{}; });
 }
 
 Task<Result<pb::InodeResponse>> NamespaceService::SetAttributes(CallContext& call,

@@ -63,6 +63,22 @@ TEST_F(ClockExchangeTest, EarlierChangeOnAFastShardHasTheOldPath) {
   EXPECT_THAT(ReadCreatedPaths(), ElementsAre("/old/directory/file"));
 }
 
+TEST_F(ClockExchangeTest, DeferredRenameHasNoEffectAndSucceedsOnceEveryShardResponds) {
+  const auto rename = [&] {
+    return simulator.Run(renamer.Rename({}, kRootInodeId, "old", kRootInodeId, "new",
+                                        /*is_no_replace=*/false, {}, /*is_deferrable=*/true));
+  };
+  ASSERT_OK(simulator.Run(renamer.Lookup({}, kRootInodeId, "old")));
+  GetServer(directory).Pause();
+  EXPECT_ERROR(rename(), ErrorCode::kWouldBlock);
+  EXPECT_OK(simulator.Run(renamer.Lookup({}, kRootInodeId, "old")));
+  EXPECT_ERROR(simulator.Run(renamer.Lookup({}, kRootInodeId, "new")), ErrorCode::kNotFound);
+  ASSERT_OK(simulator.Run(renamer.WaitForShards(kRootInodeId, /*uid=*/0)));
+  EXPECT_OK(rename());
+  CreateFile();
+  EXPECT_THAT(ReadCreatedPaths(), ElementsAre("/new/directory/file"));
+}
+
 TEST_F(ClockExchangeTest, SlowShardKeepsTheTimeOfARenameAcrossFailover) {
   GetServer(kRootInodeId).SetWallClockSkew(1h);
   const int64_t min_time_ns = GetServer(kRootInodeId).GetWallTimeNs();

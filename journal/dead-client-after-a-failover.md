@@ -1,0 +1,54 @@
+# A dead client after a failover
+
+## Problem
+
+Cache grants were only in memory. A successor therefore delayed every change until each session had reconnected or its
+lease had ended. One client that died within 10 s before a failover stalled unrelated creates for 13.6 s, and the loss of a
+rack nearly always includes a client. The target is 3 s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Journal each grant before its response | Not built. Every cold lookup and listing would wait for a commit instead of a read |
+| Journal a coarse claim, such as a directory or a range of inode ids | Not built. Every client looks up names in the root, and concurrent tasks have adjacent ids, so the longest stall stays 12 s |
+| Shorten the lease to 2 s | Not built. Five times the polls, and a short overload would drop every cache |
+| Use any grant only within 1.5 s of a confirmation that the shard has no successor | Built first, and rejected; see below |
+| The same, but only until the grant is recorded in the background | Chosen |
+
+The fourth option needs no stored state, and frees even the dead client's own grants after 1.5 s. But 11 existing tests
+failed, for real costs. A client that only uses its cache sent 346 messages in 300 s, against a limit of 160, and its first
+call after an idle period took a round trip. With 3.5 s of added latency, cached calls waited too. That is a permanent price
+for a rare double fault. The chosen design passes those tests unchanged, and falls back to the fourth option while the
+journal has no space for the log.
+
+## The rule
+
+- `GrantLog` writes the new grants of all sessions every 100 ms, as 64-bit hashes in rows of up to 256. A row with a removed
+  grant is rewritten, oldest first, at a rate that follows the load. No request waits for it.
+- Each response of a transaction proves that no successor was serving when its request was sent. It also says whether the
+  session has unrecorded grants. While it has, the client uses its cache only within 1.5 s of such a proof.
+- A successor waits 1.575 s. After that, a change waits only if a client that has not reconnected has a recorded grant on it.
+
+A client with grants on many shards would have to ask each one after its last request. So shard 0 asks all shards four times
+a second, the others ask shard 0, and every response carries the result. A busy client then needs no call. One that becomes
+idle makes one call, shortly before its confirmation would end. The sessions' margins differ at random, so that the first
+answer usually settles the others.
+
+A call that has waited for a confirmation may use the cache even if that arrives after more than 1.5 s, because the call can
+take effect at its own start. Otherwise a slow network would turn all cached calls into queries.
+
+## What failed
+
+- The log first used the admission of ordinary changes. `ReadsAndRetriesDoNotGrowTheJournal` then failed: reads made a journal
+  grow that could not be trimmed. The log now has an admission of its own, which is refused first and never waits.
+- The first real-process scenario hung in its harness: a command's `exec` closes inherited files of the paused mount.
+
+## Limits
+
+A mount's kernel serves the pages and the size of an open file without a request, for the whole lease. So a write to a file
+from before the takeover still waits for every mount that has not reconnected, unless the writer's exclusive stream has
+survived. Recording open files would not suffice: a cut-off mount would also have to drop those kernel caches after 1.5 s
+for a file that it has only just opened.
+
+The sessions of 0.2.0, and all sessions at feature level 1, still delay every change.
