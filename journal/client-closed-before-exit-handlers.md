@@ -13,3 +13,5 @@ would need the modules and threads that the close itself uses.
 
 An independent test of the fix, by a model, found three cases that now differ. Buffered data is lost if an earlier handler calls `os._exit`, as with a local
 file, or if a daemon thread holds the result of `gc.get_objects()`. The private `atexit._clear()` closes the client. They are rarer than the old bug, so the fix stays.
+
+[A later change](python-exit-order.md) moved the close after the destructors.

@@ -6,6 +6,7 @@ garbage collector can list them. See journal/python-file-wrappers.md.
 
 import gc
 import io
+import sys
 import zipfile
 from collections.abc import Iterable
 from typing import Any
@@ -13,9 +14,16 @@ from typing import Any
 _CLOSED_BY_DESTRUCTOR = io.IOBase, zipfile.ZipFile
 
 
+def _has_frozen_objects() -> bool:
+    """Python 3.12 counts its immortal objects as frozen. `gc.freeze` includes the module `sys`."""
+    if gc.get_freeze_count() == 0:
+        return False
+    return not any(referrer is sys for referrer in gc.get_referrers(vars(sys)))
+
+
 def _list_referrers(objects: list[Any]) -> list[Any]:
     """Return the referrers of `objects`, also those that refer to them through a dictionary."""
-    is_frozen = gc.get_freeze_count() > 0
+    is_frozen = _has_frozen_objects()
     gc.unfreeze()  # `get_referrers` omits frozen objects.
     try:
         referrers = gc.get_referrers(*objects)

@@ -205,6 +205,7 @@ class Handle:
         self._process_id = os.getpid()
         self._condition = threading.Condition()
         self._calling_thread_ids: dict[object, int] = {}  # By call.
+        self.user_thread_ids: set[int] = set()  # Of all threads that have used it or its files.
         self.is_closed = False
         self._children: set[Handle] = set()
         self._parent = parent
@@ -216,6 +217,7 @@ class Handle:
         if self.is_inherited():
             raise ValueError(f"the connection belongs to process {self._process_id}: connect again")
         call = object()
+        self.user_thread_ids.add(threading.get_ident())
         try:
             with self._condition:
                 if self.is_closed:

@@ -4,13 +4,18 @@ import contextlib
 import ctypes
 import io
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, Any
 
+from ._exit_handler import (
+    register_exit_handlers,
+    run_after_global_destructors,
+    will_finalize_modules,
+)
 from ._file_wrappers import list_file_wrappers
-from ._final_exit_handler import register_final_exit_handler
 from ._library import (
     Attributes,
     Entry,
@@ -79,8 +84,9 @@ class Client(HandleOwner):
         self._raw_files = weakref.WeakValueDictionary[int, RawFile]()
         self._close_lock = threading.RLock()
         self._is_closing = False
+        self._retained_files: list[Any] = []
         # Without a disconnect, other clients would wait for this one's lease to expire.
-        self._unregister_exit_handler = register_final_exit_handler(self._close_at_exit)
+        self._unregister_exit_handler = register_exit_handlers(self._defer_close, self._finish_exit)
         self._unregister_worker_exit_handler = register_worker_exit_handler(self._close_at_exit)
 
     def close(self) -> None:
@@ -97,8 +103,7 @@ class Client(HandleOwner):
             self._is_closing = True
             if should_disconnect:
                 stack.callback(super().close)
-            raw_files = _list_files(self._raw_files)
-            raw_files = [file for file in raw_files if file.writable() and not file.closed]
+            raw_files = self._list_writable_files()
             files: list[Any] = _list_files(self._open_files) if should_disconnect else raw_files
             for file in files:
                 stack.callback(file.close)
@@ -139,7 +144,7 @@ class Client(HandleOwner):
             buffered_file = io.BufferedWriter(self.open_raw(path, flags), _WRITE_ONLY_BUFFER_SIZE)
         file: IO[Any] = buffered_file
         if "b" not in mode:
-            file = TextFile(buffered_file, encoding, errors, newline)
+            file = TextFile(buffered_file, encoding, errors, newline, self._handle)
         self._open_files[id(file)] = file
         return file
 
@@ -210,6 +215,39 @@ class Client(HandleOwner):
         data = b"".join(self._collect_with_path("scan_directory", path))
         entries = (Entry * (len(data) // ctypes.sizeof(Entry))).from_buffer_copy(data)
         return {os.fsdecode(entry.name): entry.attributes for entry in entries}
+
+    def _list_writable_files(self) -> list[RawFile]:
+        raw_files = _list_files(self._raw_files)
+        return [file for file in raw_files if file.writable() and not file.closed]
+
+    def _can_defer_close(self) -> bool:
+        """A daemon thread stops before the destructors of global objects, and keeps its locks."""
+        other_thread_ids = sys._current_frames().keys() - {threading.get_ident()}
+        return (
+            will_finalize_modules()
+            and not self._handle.is_inherited()
+            and other_thread_ids.isdisjoint(self._handle.user_thread_ids)
+        )
+
+    def _defer_close(self) -> None:
+        def close_if_idle() -> None:
+            if self._handle.is_idle() and not self.closed:
+                self.close()
+
+        if self._can_defer_close():
+            # Otherwise the garbage collector could close a file before its wrapper or its user.
+            raw_files = self._list_writable_files()
+            self._retained_files = raw_files + list_file_wrappers(raw_files)
+            run_after_global_destructors(close_if_idle)
+
+    def _finish_exit(self) -> None:
+        if not self._can_defer_close():
+            self._close_at_exit()
+            return
+        self._defer_close()  # An exit handler may have opened further files.
+        for file in _list_files(self._open_files):
+            if file in self._retained_files and not file.closed:
+                file.flush()
 
     def _close_at_exit(self) -> None:
         if self._handle.is_inherited():

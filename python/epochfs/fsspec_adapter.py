@@ -275,7 +275,8 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         file = super().open(path, mode, *arguments, **options)
         if "b" in mode:
             return file
-        return TextFile(file.detach(), file.encoding, file.errors, options.get("newline"))
+        newline = options.get("newline")
+        return TextFile(file.detach(), file.encoding, file.errors, newline, self.client._handle)
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if not autocommit and mode != "rb":

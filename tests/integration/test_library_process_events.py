@@ -1,6 +1,7 @@
 """The libraries at a process's exit, fork and signals."""
 
 import errno
+import gzip
 import os
 import signal
 import subprocess
@@ -101,6 +102,29 @@ class Report:
 report = Report()
 """
 
+LATE_FILES_PROGRAM = """
+import epochfs, gzip, sys, threading, time
+client = epochfs.Client(sys.argv[1])
+print(client.get_instance_id())
+files = [client.open("/binary", "wb"), gzip.open(client.open("/compressed", "wb"), "wb")]
+class Report:
+    def __del__(self):
+        with client.open("/late", "wb") as late_file:
+            for file in [*files, late_file]:
+                file.write(b"text")
+report = Report()
+threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+"""
+
+DAEMON_WRITER_PROGRAM = """
+import epochfs, itertools, sys, threading, time
+file = epochfs.Client(sys.argv[1]).open("/daemon-writer", "w")
+file.write("text")
+writes = map(file.write, itertools.repeat(""))
+threading.Thread(target=any, args=[writes], daemon=True).start()
+time.sleep(0.1)
+"""
+
 OBJECT_LIST_PROGRAM = """
 import epochfs, gc, sys, threading, time
 file = epochfs.Client(sys.argv[1]).open("/object-list", "w")
@@ -158,14 +182,35 @@ def test_earlier_exit_handler_can_write(shared_cluster: Cluster, client: Client)
         assert file.read() == "text\n"
 
 
-@pytest.mark.xfail(reason="the client closes before the modules", raises=AssertionError)
 def test_destructor_of_a_global_object_can_write(shared_cluster: Cluster, client: Client) -> None:
     run_python(DESTRUCTOR_PROGRAM, shared_cluster)
     with client.open("/destructor") as file:
         assert file.read() == "text"
 
 
-@pytest.mark.xfail(reason="the list keeps the exit handler alive", raises=AssertionError)
+def test_client_disconnects_after_the_destructors(shared_cluster: Cluster, client: Client) -> None:
+    instance_id = int(run_python(LATE_FILES_PROGRAM, shared_cluster))
+    for path in ("/binary", "/compressed", "/late"):
+        with client.open(path, "rb") as file:
+            data = file.read()
+        assert (gzip.decompress(data) if path == "/compressed" else data) == b"text", path
+    wait_until(
+        lambda: instance_id
+        not in [row["instance_id"] for row in shared_cluster.run_json("client", "list")],
+        "the instance has ended",
+    )
+    evictions = shared_cluster.get_status()["recent_evictions"]
+    assert instance_id not in [eviction["instance_id"] for eviction in evictions]
+
+
+def test_exit_flushes_beside_a_daemon_thread_that_writes(
+    shared_cluster: Cluster, client: Client
+) -> None:
+    run_python(DAEMON_WRITER_PROGRAM, shared_cluster)
+    with client.open("/daemon-writer") as file:
+        assert file.read() == "text"
+
+
 def test_exit_flushes_while_a_thread_holds_every_object(
     shared_cluster: Cluster, client: Client
 ) -> None:
