@@ -15,10 +15,13 @@ tables first: a count that is too low by the inodes in `/lost+found` looks like 
 
 **Cost.** In such a cluster, removing a quota reads every inode once or twice.
 
-**Still open.** `fsck --repair` alone neither reports nor corrects the count. These were rejected by reasoning, and not built:
+**`fsck --repair`** (`QuotaAuthority::RecountFiles`). From feature level 2 on, each shard also keeps `stored_file_count`, the inodes of each quota that
+it stores. That changes in the same transaction as they do, so no rollback makes it wrong. The authority suspends the allowances, has the shards
+apply their decided transactions, and adds the difference of the two sums to its own row. It reads no inode, and the limits stay in force.
+These were rejected by reasoning, and not built:
 
 - Charging on the directory's own shard. The parent's allowance would then not bound its `mkdir` calls.
 - Comparing the rows with a scan. Concurrent creates and deletions, and prepared transactions, make the difference inexact.
 - Removing and setting each quota in `fsck`. An interruption would lose the limits, and a hard link made meanwhile would refuse the quota.
 
-**Test.** `test_quota_after_rollback.py`, with an expected failure for the open part.
+**Test.** `test_quota_after_rollback.py`, and `space_usage_test.cc` for a recount beside creations.

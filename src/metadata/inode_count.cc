@@ -1,6 +1,7 @@
 #include "metadata/inode_count.h"
 
 #include "base/log.h"
+#include "metadata/quotas/usage_table.h"
 #include "shard/keys.h"
 
 namespace epochfs {
@@ -17,7 +18,8 @@ struct CountRow {
   // The ids that inode_count does not cover yet.
   uint64_t begin_inode = 0;
   uint64_t end_inode = 0;
-  // Of the inodes in that range, whose ids a prepared transaction had taken before the count.
+  // Counts the additions to that range. A prepared transaction may have taken an id before the
+  // count.
   uint64_t late_creation_count = 0;
 };
 
@@ -43,7 +45,9 @@ Status AddPage(Transaction& transaction, const std::vector<uint64_t>& inodes, Co
     if (inode_id >= row.end_inode) break;
     const auto inode = GetMessage<pb::StoredInode>(transaction, {Table::kInode, inode_id}, "");
     if (!inode) status = std::unexpected(inode.error());  // The other reads start meanwhile.
-    if (inode && *inode && !(*inode)->attributes().is_partition()) ++row.inode_count;
+    if (!inode || !*inode || (*inode)->attributes().is_partition()) continue;
+    ++row.inode_count;
+    ChangeStoredFileCount(transaction, **inode, 1);
   }
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(transaction.ReserveOverwriteSpace());
@@ -76,12 +80,14 @@ Task<Status> CountRemainingInodes(const ShardContext& shard) {
 
 }  // namespace
 
-void ChangeInodeCount(Transaction& transaction, const pb::Attributes& attributes, int64_t delta) {
+void ChangeInodeCount(Transaction& transaction, const pb::StoredInode& inode, int64_t delta) {
+  const pb::Attributes& attributes = inode.attributes();
   if (attributes.is_partition()) return;
   std::optional<CountRow> row = LoadRow(transaction).value_or(std::nullopt);
   if (!row) return;
   if (attributes.inode() < row->begin_inode || attributes.inode() >= row->end_inode) {
     row->inode_count += delta;
+    ChangeStoredFileCount(transaction, inode, delta);
   } else if (delta > 0) {
     ++row->late_creation_count;
   }

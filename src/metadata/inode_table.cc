@@ -82,7 +82,7 @@ InodeId InodeTable::AllocateId(Transaction& transaction, ShardId shard_id, uint3
 }
 
 void InodeTable::Store(Transaction& transaction, pb::StoredInode& inode) {
-  if (inode.attributes().version() == 0) ChangeInodeCount(transaction, inode.attributes(), 1);
+  if (inode.attributes().version() == 0) ChangeInodeCount(transaction, inode, 1);
   inode.mutable_attributes()->set_version(inode.attributes().version() + 1);
   ChargeContent(transaction, inode);
   StoreSameVersion(transaction, inode);
@@ -104,7 +104,7 @@ Status InodeTable::Delete(Transaction& transaction, const pb::StoredInode& inode
     for (const std::string& name : names) transaction.Delete(xattrs, name);
   }
   ReleaseCharges(transaction, inode);
-  ChangeInodeCount(transaction, attributes, -1);
+  ChangeInodeCount(transaction, inode, -1);
   transaction.Delete(GetInodePartition(attributes.inode()), "");
   return {};
 }

@@ -17,6 +17,8 @@ inline constexpr Method<pb::ListQuotasRequest, pb::ListQuotasResponse> kListQuot
     {431, "ListQuotas", Role::kAdmin}};
 inline constexpr Method<pb::RequestAllowanceRequest, pb::RequestAllowanceResponse>
     kRequestAllowance{{432, "RequestAllowance", Role::kServer}};
+inline constexpr Method<pb::RecountFilesRequest, pb::RecountFilesResponse> kRecountFiles{
+    {438, "RecountFiles", Role::kAdmin}};
 
 // Called by the authority.
 inline constexpr Method<pb::CollectUsageRequest, pb::CollectUsageResponse> kCollectUsage{

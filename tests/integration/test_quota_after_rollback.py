@@ -55,7 +55,6 @@ def test_new_count_after_a_rollback_is_exact(unstarted_cluster: Cluster, parent:
     assert error.value.errno == errno.EDQUOT
 
 
-@pytest.mark.xfail(reason="`fsck --repair` does not count the files of a quota", strict=False)
 @parametrize_parent
 def test_repair_alone_corrects_the_file_count(unstarted_cluster: Cluster, parent: str) -> None:
     cluster = unstarted_cluster
@@ -65,3 +64,4 @@ def test_repair_alone_corrects_the_file_count(unstarted_cluster: Cluster, parent
         shutil.rmtree(mount / "lost+found")
     tree = mount / "tree"
     assert get_quota(cluster, tree)["used_files"] == len(list(tree.iterdir()))
+    assert "Changed" not in cluster.run("fsck", "--repair").stderr

@@ -13,12 +13,13 @@
 #include "map/map_follower.h"
 #include "map/shard_call.h"
 #include "protocol/inspection_methods.h"
+#include "protocol/quota_methods.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kProgressInterval = 2s;
-constexpr Duration kAcceptanceTimeout = 60s;  // Covers the eviction of a writer.
+constexpr Duration kCallTimeout = 60s;  // Covers a failover and the eviction of a writer.
 
 struct FsckArguments {
   std::string config_path;
@@ -110,7 +111,7 @@ Task<Status> AcceptLostWrites(AdminConnection& connection, Client& client,
   request.set_inode(file->inode());
   const RpcClient rpc = connection.rpc();
   CO_RETURN_IF_ERROR(co_await CallShard(rpc, client.map_follower(), shard_id, kAcceptLostWrites,
-                                        request, {.timeout = kAcceptanceTimeout}));
+                                        request, {.timeout = kCallTimeout}));
   CO_ASSIGN_OR_RETURN(const OpenedFile opened_file,
                       co_await client.Open(root, InodeId{file->inode()}, O_RDONLY));
   const Status status =
@@ -129,6 +130,23 @@ Task<Status> RepairNames(AdminConnection& connection, Client& client,
   const auto print_line = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   const RpcClient rpc = connection.rpc();
   co_return co_await RepairLinks(arguments.source, rpc, client, arguments.inode_ids, print_line);
+}
+
+Task<Status> RepairQuotas(const RpcClient& rpc, MapFollower& follower) {
+  pb::RecountFilesRequest request;
+  request.set_shard(ToInteger(kQuotaAuthorityShard));
+  const auto response = co_await CallShard(rpc, follower, kQuotaAuthorityShard, kRecountFiles,
+                                           request, {.timeout = kCallTimeout});
+  if (!response) {
+    co_return MakeError(response.error().code,
+                        "the names are repaired, but the file counts of quotas may be wrong: {}",
+                        response.error().message);
+  }
+  for (const auto& correction : response->corrections()) {
+    fmt::print(stderr, "Changed used_files of the quota of {:?} by {:+}\n", correction.path(),
+               correction.file_count());
+  }
+  co_return {};
 }
 
 Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments) {
@@ -150,6 +168,8 @@ Task<Status> RunFsck(AdminConnection& connection, const FsckArguments& arguments
     CO_RETURN_IF_ERROR(co_await CheckFileSystem(source, rpc, follower.map(), report));
   }
   PrintReport(report, follower.map().rollback_count(), arguments.is_json);
+  if (arguments.should_repair && follower.map().rollback_count() > 0)
+    CO_RETURN_IF_ERROR(co_await RepairQuotas(rpc, follower));
   if (report.problem_count == 0) co_return {};
   co_return MakeError(ErrorCode::kCorrupt, "found {} problems; the first: {}", report.problem_count,
                       report.problems.front());
@@ -164,7 +184,7 @@ void AddFsckCommand(Command root) {
   fsck.AddJsonFlag(&arguments.is_json);
   fsck.AddFlag("--repair", &arguments.should_repair,
                "Remove names without inodes, link inodes without names into /lost+found, correct "
-               "link counts and parents, and check again");
+               "link counts, parents and the file counts of quotas, and check again");
   fsck.AddOption("--accept-loss", &arguments.accepted_path,
                  "Instead of checking, make this file readable although it may lack writes");
 }

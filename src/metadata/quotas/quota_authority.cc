@@ -41,6 +41,7 @@ void QuotaAuthority::RegisterMethods(const ShardRoutes<QuotaAuthority>& routes) 
   routes.Add(kSetQuota, &QuotaAuthority::SetQuota);
   routes.Add(kListQuotas, &QuotaAuthority::ListQuotas);
   routes.Add(kRequestAllowance, &QuotaAuthority::RequestAllowance);
+  routes.Add(kRecountFiles, &QuotaAuthority::RecountFiles);
 }
 
 Task<Status> QuotaAuthority::Start() {
@@ -159,6 +160,42 @@ Task<Result<pb::RequestAllowanceResponse>> QuotaAuthority::RequestAllowance(
   co_return response;
 }
 
+// Only a creation across shards changes the two counts at different times. Without allowances no
+// further one commits, and the shards then finish the earlier ones. They later ask for new
+// allowances.
+Task<Result<pb::RecountFilesResponse>> QuotaAuthority::RecountFiles(
+    CallContext& /*call*/, const pb::RecountFilesRequest& /*request*/) {
+  pb::RecountFilesResponse response;
+  if (quotas_.empty()) co_return response;
+  CO_RETURN_IF_ERROR(CheckFeatureLevel(shard_.map().feature_level(), FeatureLevel::kLevel2,
+                                       "counting the files of quotas again"));
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  pb::CollectUsageRequest suspension;
+  *suspension.mutable_round() = StartRound();
+  CO_RETURN_IF_ERROR(co_await CollectUsage(quotas_, suspension));
+  pb::CollectUsageRequest collection;
+  collection.set_should_apply_decisions(true);
+  CO_ASSIGN_OR_RETURN(const QuotaDistribution usage, co_await CollectUsage(quotas_, collection));
+  const auto corrections = usage.ListFileCountCorrections();
+  if (!corrections) {
+    co_return MakeError(ErrorCode::kBusy,
+                        "the shards are still counting their inodes after `cluster upgrade`");
+  }
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
+    for (const auto& [quota_id, file_count] : *corrections)
+      ChargeFiles(transaction, quota_id, file_count);
+    return {};
+  }));
+  for (const auto& [quota_id, file_count] : *corrections) {
+    CO_ASSIGN_OR_RETURN(const auto path, co_await FetchPath(quota_id));
+    if (!path) continue;
+    pb::RecountFilesResponse::Correction& correction = *response.add_corrections();
+    correction.set_path(path->empty() ? "/" : *path);
+    correction.set_file_count(file_count);
+  }
+  co_return response;
+}
+
 Task<Result<QuotaAuthority::RoundPointer>> QuotaAuthority::WaitForRound(
     const pb::RequestAllowanceRequest& request, bool should_commit_writes) {
   const uint64_t earlier_round_count = started_round_count_;
@@ -188,13 +225,19 @@ Task<Result<QuotaDistribution>> QuotaAuthority::CollectUsage(QuotaMap quotas,
   co_return QuotaDistribution(std::move(quotas), std::move(usages));
 }
 
+pb::QuotaRound QuotaAuthority::StartRound() {
+  pb::QuotaRound round;
+  round.set_takeover_epoch(ToInteger(shard_.takeover_epoch));
+  round.set_sequence(++started_round_count_);
+  return round;
+}
+
 Task<Status> QuotaAuthority::RunRound(pb::RequestAllowanceRequest request,
                                       bool should_commit_writes) {
   kRoundCount.Increment();
   pb::CollectUsageRequest collection;
   collection.set_should_commit_writes(should_commit_writes);
-  collection.mutable_round()->set_takeover_epoch(ToInteger(shard_.takeover_epoch));
-  collection.mutable_round()->set_sequence(++started_round_count_);
+  *collection.mutable_round() = StartRound();
   CO_ASSIGN_OR_RETURN(
       QuotaDistribution distribution,
       co_await CollectUsage(SelectQuotaFamily(quotas_, request.quota_id()), collection));

@@ -37,6 +37,8 @@ class QuotaAuthority {
                                                   const pb::ListQuotasRequest& request);
   Task<Result<pb::RequestAllowanceResponse>> RequestAllowance(
       CallContext& call, const pb::RequestAllowanceRequest& request);
+  Task<Result<pb::RecountFilesResponse>> RecountFiles(CallContext& call,
+                                                      const pb::RecountFilesRequest& request);
 
   Task<Result<QuotaDistribution>> CollectUsage(QuotaMap quotas,
                                                pb::CollectUsageRequest request = {});
@@ -46,7 +48,8 @@ class QuotaAuthority {
   // Returns a round that admits `request`, or that started after this call. Calls share rounds.
   Task<Result<RoundPointer>> WaitForRound(const pb::RequestAllowanceRequest& request,
                                           bool should_commit_writes);
-  // These three require mutex_.
+  // These four require mutex_.
+  pb::QuotaRound StartRound();
   Task<Status> RunRound(pb::RequestAllowanceRequest request, bool should_commit_writes = false);
   Task<Status> ResetAllowances(uint64_t quota_id);
   Task<Status> StoreQuotas(QuotaMap quotas);

@@ -68,6 +68,20 @@ uint64_t QuotaDistribution::CountUnassignedRenames() const {
   return count;
 }
 
+std::optional<std::map<uint64_t, int64_t>> QuotaDistribution::ListFileCountCorrections() const {
+  if (!std::ranges::all_of(shard_usages_, &pb::CollectUsageResponse::has_inode_count))
+    return std::nullopt;
+  std::map<uint64_t, int64_t> corrections;
+  for (int index = 0; const auto& [quota_id, quota] : quotas_) {
+    pb::QuotaUsage usage;
+    for (const auto& shard_usage : shard_usages_) AddQuotaUsage(shard_usage.usages(index), usage);
+    if (usage.stored_file_count() != usage.file_count())
+      corrections[quota_id] = usage.stored_file_count() - usage.file_count();
+    ++index;
+  }
+  return corrections;
+}
+
 bool QuotaDistribution::HasRoom(uint64_t quota_id, const pb::RequestAllowanceRequest& request,
                                 bool should_ignore_uncommitted_writes) const {
   const Total& total = totals_.at(quota_id);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "proto/quota.pb.h"
@@ -27,6 +28,9 @@ class QuotaDistribution {
     return totals_.at(quota_id).usage;
   }
   uint64_t CountUnassignedRenames() const;
+  // By quota id, without nested quotas: by how much stored_file_count differs from file_count.
+  // Returns nullopt unless every shard has counted its inodes.
+  std::optional<std::map<uint64_t, int64_t>> ListFileCountCorrections() const;
   // Returns whether the quota of `request` and all that enclose it have enough left.
   bool CanAdmit(const pb::RequestAllowanceRequest& request,
                 bool should_ignore_uncommitted_writes = false) const;

@@ -50,10 +50,12 @@ void MoveCharges(Transaction& transaction, AllowanceTable& allowances, pb::Store
     });
   }
   ReleaseCharges(transaction, inode);
+  ChangeInodeCount(transaction, inode, -1);
   inode.clear_charged_bytes();
   inode.clear_is_charged_as_orphan();
   inode.set_quota_id(quota_id);
-  if (!inode.has_partition() && !IsQuotaRoot(inode)) ChargeFiles(transaction, quota_id, 1);
+  ChangeInodeCount(transaction, inode, 1);
+  if (IsChargedAsFile(inode)) ChargeFiles(transaction, quota_id, 1);
   ChargeContent(transaction, inode);
   InodeTable::StoreSameVersion(transaction, inode);
 }
@@ -71,6 +73,7 @@ void QuotaService::RegisterMethods(const ShardRoutes<QuotaService>& routes) {
 Task<Result<pb::CollectUsageResponse>> QuotaService::CollectUsage(
     CallContext& /*call*/, const pb::CollectUsageRequest& request) {
   if (request.should_close_streams()) CO_RETURN_IF_ERROR(co_await CloseStreams(request));
+  if (request.should_apply_decisions()) co_await inodes_.locks().ApplyDecisions({});
   if (request.should_commit_writes()) {
     if (request.has_round()) CO_RETURN_IF_ERROR(co_await ReadUsage(request));
     co_await admitted_writes_.CommitWrites(

@@ -29,6 +29,7 @@ void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total) {
   total.set_file_count(total.file_count() + usage.file_count());
   total.set_reserved_bytes(total.reserved_bytes() + usage.reserved_bytes());
   total.set_orphan_count(total.orphan_count() + usage.orphan_count());
+  total.set_stored_file_count(total.stored_file_count() + usage.stored_file_count());
 }
 
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id) {
@@ -41,6 +42,13 @@ void ChargeFiles(Transaction& transaction, uint64_t quota_id, int64_t file_count
   pb::QuotaUsage delta;
   delta.set_file_count(file_count);
   ChangeUsage(transaction, quota_id, delta);
+}
+
+void ChangeStoredFileCount(Transaction& transaction, const pb::StoredInode& inode, int64_t delta) {
+  if (!IsChargedAsFile(inode)) return;
+  pb::QuotaUsage usage;
+  usage.set_stored_file_count(delta);
+  ChangeUsage(transaction, inode.quota_id(), usage);
 }
 
 void ChargeContent(Transaction& transaction, pb::StoredInode& inode) {
@@ -60,7 +68,7 @@ void ChargeContent(Transaction& transaction, pb::StoredInode& inode) {
 }
 
 void ReleaseCharges(Transaction& transaction, const pb::StoredInode& inode) {
-  if (inode.quota_id() == 0 || inode.has_partition() || IsQuotaRoot(inode)) return;
+  if (!IsChargedAsFile(inode)) return;
   pb::QuotaUsage delta;
   delta.set_bytes(-static_cast<int64_t>(inode.charged_bytes()));
   delta.set_file_count(-1);

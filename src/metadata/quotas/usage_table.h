@@ -12,6 +12,10 @@ inline bool IsQuotaRoot(const pb::StoredInode& inode) {
   return inode.quota_id() == inode.attributes().inode();
 }
 
+inline bool IsChargedAsFile(const pb::StoredInode& inode) {
+  return inode.quota_id() != 0 && !inode.has_partition() && !IsQuotaRoot(inode);
+}
+
 void AddQuotaUsage(const pb::QuotaUsage& usage, pb::QuotaUsage& total);
 Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_id);
 
@@ -19,6 +23,8 @@ Result<pb::QuotaUsage> LoadQuotaUsage(Transaction& transaction, uint64_t quota_i
 // runs again in any case.
 
 void ChargeFiles(Transaction& transaction, uint64_t quota_id, int64_t file_count);
+// Changes stored_file_count; see metadata/inode_count.h.
+void ChangeStoredFileCount(Transaction& transaction, const pb::StoredInode& inode, int64_t delta);
 // Charges the change of allocated_bytes since the last call. The caller then writes `inode`.
 void ChargeContent(Transaction& transaction, pb::StoredInode& inode);
 // Removes all that the usage includes for `inode`.

@@ -1,4 +1,4 @@
-// What statfs reports: quotas, and the shards' inode counts.
+// The shards' inode counts, and what statfs and a recount make of them and of the quotas.
 #include "map/shard_call.h"
 #include "protocol/quota_methods.h"
 #include "support/client_files.h"
@@ -20,15 +20,31 @@ uint64_t GetInodeCount(NamespaceFixture& fixture) {
   return usage.total_file_count - usage.available_file_count;
 }
 
+template <typename Request, typename Response>
+Result<Response> CallAuthority(NamespaceFixture& fixture, const Method<Request, Response>& method,
+                               const Request& request = {}) {
+  ConnectionPool pool(fixture.simulator().driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
+  return fixture.simulator().Run(CallShard(RpcClient(pool), fixture.cluster().follower(),
+                                           kQuotaAuthorityShard, method, request));
+}
+
+// Makes and removes directories in /a until `stopped`. Most are on another shard than /a.
+Task<> ChangeDirectories(NamespaceFixture& fixture, int worker_index, const Event& stopped) {
+  for (int index = 0; !stopped.is_set(); ++index) {
+    const std::string path = fmt::format("/a/{}-{}", worker_index, index);
+    CO_ASSERT_OK(co_await ExecuteOperation(fixture.DrawClient(), {}, MakeDirectory(path)));
+    if (index % 2 == 0)
+      CO_ASSERT_OK(co_await ExecuteOperation(fixture.DrawClient(), {}, RemoveDirectory(path)));
+  }
+}
+
 void SetQuota(NamespaceFixture& fixture, const std::string& path, int64_t byte_limit,
               int64_t file_limit) {
   pb::SetQuotaRequest request;
   request.set_quota_id(fixture.GetAttributes(path).inode());
   request.set_byte_limit(byte_limit);
   request.set_file_limit(file_limit);
-  ConnectionPool pool(fixture.simulator().driver(), MapServiceFixture::GetKeyring(Role::kAdmin));
-  ASSERT_OK(fixture.simulator().Run(CallShard(RpcClient(pool), fixture.cluster().follower(),
-                                              kQuotaAuthorityShard, kSetQuota, request)));
+  ASSERT_OK(CallAuthority(fixture, kSetQuota, request));
   fixture.simulator().RunFor(kCacheDuration);
 }
 
@@ -73,6 +89,23 @@ TEST(SpaceUsageTest, InodeCountEqualsAWalkAfterFailovers) {
   }
   fixture.simulator().RunFor(1min);
   EXPECT_EQ(GetInodeCount(fixture), fixture.TakeSnapshot().size());
+}
+
+TEST(SpaceUsageTest, RecountBesideCreationsCorrectsNothing) {
+  NamespaceFixture fixture(/*shard_count=*/3);
+  fixture.ExpectSuccess({MakeDirectory("/a/inner"), MakeFile("/a/inner/file")});
+  SetQuota(fixture, "/a", kNoQuotaLimit, /*file_limit=*/100'000);
+  SetQuota(fixture, "/a/inner", kNoQuotaLimit, /*file_limit=*/10);
+  Event stopped;
+  TaskScope workers;
+  for (int index = 0; index < 8; ++index) workers.Spawn(ChangeDirectories(fixture, index, stopped));
+  for (int index = 0; index < 20; ++index) {
+    fixture.simulator().RunFor(20ms);
+    EXPECT_EQ(CallAuthority(fixture, kRecountFiles).value().corrections_size(), 0);
+  }
+  stopped.Set();
+  fixture.simulator().Run(workers.Join());
+  EXPECT_GT(fixture.simulator().GetTracePointCount("transaction.prepared"), 50U);
 }
 
 TEST(SpaceUsageTest, ShardThatIsDownCountsWithItsLastReport) {
