@@ -5,11 +5,17 @@
 
 namespace epochfs {
 
+bool IsSharedKeySuspended(const ClusterMap& map, Role role) {
+  return ContainsRole(Role::kClient | Role::kConsumer, role) && !map.restores().empty() &&
+         map.restores().back().are_shared_keys_suspended();
+}
+
 KeyState GetKeyState(const ClusterMap& map, const KeyIdentity& key) {
   const auto entry = map.keys().find(key.label.GetDisplayName());
   if (entry != map.keys().end() && entry->second.fingerprint() == key.fingerprint)
     return entry->second.revocation_epoch() == 0 ? KeyState::kAccepted : KeyState::kRevoked;
-  if (key.label.is_shared()) return KeyState::kAccepted;
+  if (key.label.is_shared())
+    return IsSharedKeySuspended(map, key.label.role) ? KeyState::kUnknown : KeyState::kAccepted;
   return map.epoch() < key.label.creation_epoch ? KeyState::kUnknown : KeyState::kRevoked;
 }
 

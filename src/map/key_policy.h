@@ -6,6 +6,9 @@
 
 namespace epochfs {
 
+// Returns whether a forced restore keeps the shared key of `role` from use for now.
+bool IsSharedKeySuspended(const ClusterMap& map, Role role);
+
 // A shared key is accepted unless `map` lists it as revoked. A named key is accepted only while
 // `map` lists it as active, so neither a new key of its name nor a restore from an older backup
 // leaves it usable.

@@ -77,6 +77,12 @@ Status CheckKeyState(const KeyLabel& label, KeyState state) {
                      "key={} was revoked; replace {}.key with one from `epochfs key create`",
                      label.GetDisplayName(), GetRoleName(label.role));
   }
+  if (label.is_shared() && label.role != Role::kAdmin) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the server cannot check key={} yet; after `epochfs map restore --force`, a "
+                     "storage node must first start with its disk",
+                     label.GetDisplayName());
+  }
   return MakeError(
       ErrorCode::kUnavailable, "the server needs a newer cluster map to check key={}{}",
       label.GetDisplayName(),

@@ -1,6 +1,7 @@
 """`map restore --force` from a backup that lacks later revocations."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -26,6 +27,15 @@ def restore_without_mirrors(cluster: Cluster, *options: str) -> str:
     return cluster.run("map", "restore", backup_path, "--force", *options).stdout
 
 
+def start_node(cluster: Cluster, name: str) -> None:
+    def count_starts() -> int:
+        return (cluster.log_directory / f"{name}.log").read_text().count("started as")
+
+    start_count = count_starts()
+    cluster.start_nodes(name)
+    wait_until(lambda: count_starts() > start_count, f"{name} has joined")
+
+
 def test_forced_restore_without_mirrors_keeps_a_revocation(cluster: Cluster) -> None:
     config_path = cluster.create_key("host")
     cluster.run("map", "backup", cluster.directory / "map.backup")
@@ -44,7 +54,7 @@ def test_forced_restore_keeps_the_named_keys_on_request(cluster: Cluster) -> Non
     cluster.create_key("host")
     cluster.run("map", "backup", cluster.directory / "map.backup")
     assert "Revoked" not in restore_without_mirrors(cluster, "--keep-keys")
-    assert get_key_states(cluster)["host"] == "active"
+    assert set(get_key_states(cluster).values()) == {"active"}
 
 
 def test_forced_restore_with_current_mirrors_revokes_no_key(cluster: Cluster) -> None:
@@ -65,8 +75,27 @@ def test_server_restores_the_revocation_of_a_shared_key(cluster: Cluster, name: 
         f"{name} has stored the revocation",
     )
     restore_without_mirrors(cluster)
-    cluster.start_nodes(name)
-    log_path = cluster.log_directory / f"{name}.log"
-    wait_until(lambda: log_path.read_text().count("started as") > 1, f"{name} has joined")
-    key_states = get_key_states(cluster)
-    assert (key_states["shared-client"], key_states["shared-consumer"]) == ("revoked", "active")
+    start_node(cluster, name)
+    assert get_key_states(cluster)["shared-client"] == "revoked"
+    # A metadata server may have been stopped during another revocation.
+    expected_state = "active" if name == "storage-0" else "suspended"
+    assert get_key_states(cluster)["shared-consumer"] == expected_state
+
+
+def test_shared_key_waits_for_a_storage_node_that_has_its_revocation(cluster: Cluster) -> None:
+    cluster.run("map", "backup", cluster.directory / "map.backup")
+    cluster.run("key", "revoke", "shared-client")
+    summary_path = cluster.get_node("storage-0").data_directory / "map-summary"
+    wait_until(summary_path.exists, "storage-0 has stored the revocation")
+    restore_without_mirrors(cluster)
+    assert get_key_states(cluster)["shared-client"] == "suspended"
+    cluster.erase_nodes("storage-1")
+    for _ in range(2):  # At its second start, it has an epoch of the restored map.
+        start_node(cluster, "storage-1")
+        cluster.kill_nodes("storage-1")
+    assert get_key_states(cluster)["shared-client"] == "suspended"
+    with ThreadPoolExecutor() as executor:
+        refusal = executor.submit(assert_is_revoked, cluster.config_path)
+        assert not wait([refusal], timeout=1).done
+        cluster.start_nodes("storage-0")
+        refusal.result()

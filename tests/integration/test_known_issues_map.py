@@ -18,7 +18,6 @@ from test_cluster_identity import (
 )
 from test_etcd_replacement import change_ports
 from test_keys import create_admin_key_for_server, get_key_states
-from test_keys_after_forced_restore import restore_without_mirrors
 from test_restore_of_outdated_state import lose_etcd_with_an_outdated_copy
 
 
@@ -69,16 +68,6 @@ def test_restore_refuses_a_copy_that_omits_unknown_nodes(unstarted_cluster: Clus
     command = ("map", "restore", "--config", lose_etcd_with_an_outdated_copy(cluster))
     wait_until(lambda: has_problem(cluster, "etcd_state_lost"), "storage-0 has reported its state")
     assert cluster.run(*command, check=False).returncode != 0
-
-
-@pytest.mark.xfail(reason="only stopped servers have it", raises=AssertionError, strict=True)
-def test_shared_key_is_revoked_before_any_server_starts(unstarted_cluster: Cluster) -> None:
-    cluster = unstarted_cluster
-    cluster.start_all(*MINIMAL_CLUSTER_OPTIONS)
-    cluster.run("map", "backup", cluster.directory / "map.backup")
-    cluster.run("key", "revoke", "shared-client")
-    restore_without_mirrors(cluster)
-    assert get_key_states(cluster)["shared-client"] == "revoked"
 
 
 @pytest.mark.xfail(reason="both copies have one start id", raises=AssertionError, strict=False)

@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/key_files.h"
+#include "map/key_policy.h"
 #include "runtime/backoff.h"
 
 namespace epochfs {
@@ -158,6 +159,13 @@ Task<Status> RunRevoke(AdminConnection& connection, const KeyArguments& argument
   co_return {};
 }
 
+const char* GetStateName(const ClusterMap& map, const pb::ListKeysResponse::Key& key) {
+  if (key.revocation_epoch() != 0) return "revoked";
+  const bool is_shared = key.creation_epoch() == 0;
+  return is_shared && IsSharedKeySuspended(map, static_cast<Role>(key.role())) ? "suspended"
+                                                                               : "active";
+}
+
 Task<Status> RunList(AdminConnection& connection, const KeyArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const pb::ListKeysResponse response, co_await connection.Call(kListKeys));
   CO_ASSIGN_OR_RETURN(const ClusterMap map, co_await connection.FetchMap());
@@ -170,7 +178,7 @@ Task<Status> RunList(AdminConnection& connection, const KeyArguments& arguments)
   Table table = {{"NAME", "ROLE", "STATE", "INSTANCES"}};
   for (const auto& key : response.keys()) {
     const std::string role_name(GetRoleName(static_cast<Role>(key.role())));
-    const char* state = key.revocation_epoch() == 0 ? "active" : "revoked";
+    const char* state = GetStateName(map, key);
     const size_t instance_count = instance_counts[key.name()];
     rows.push_back({{"name", key.name()},
                     {"role", role_name},

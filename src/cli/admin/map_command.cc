@@ -82,7 +82,7 @@ void AddMapCommand(Command root) {
   restore.AddFlag("--force", &arguments.should_force,
                   "Proceed although three or more storage nodes do not answer; may lose data");
   restore.AddFlag("--keep-keys", &arguments.should_keep_keys,
-                  "With --force: do not revoke the named keys; a revoked one may work again");
+                  "With --force: revoke and suspend no key; a revoked one may work again");
 }
 
 }  // namespace epochfs

@@ -190,6 +190,9 @@ Status FenceEarlierInstances(MapServiceState& state, FeatureLevel level, bool ma
   for (pb::KeyInfo& key : *delta.mutable_keys()) {
     if (should_revoke_keys && key.revocation_epoch() == 0) key.set_revocation_epoch(delta.epoch());
   }
+  // A map server of 0.2.0 would never end the suspension.
+  restore.set_are_shared_keys_suspended(
+      should_revoke_keys && kMapFormats.GetLevel(delta.format_version()) >= FeatureLevel::kLevel2);
   if (may_lack_commits) delta.set_rollback_count(delta.rollback_count() + 1);
   for (pb::NodeInfo& node : *delta.mutable_nodes()) {
     if (!node.is_lost()) restore.add_node_names(node.name());

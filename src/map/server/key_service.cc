@@ -54,6 +54,15 @@ void KeyService::ApplyStoredRevocations(const pb::StoredRevocations& revocations
   }
 }
 
+void KeyService::ApplyStorageStart(const pb::StartStorageNodeRequest& request) {
+  ApplyStoredRevocations(request.revocations());
+  MapEditor& editor = committer_.editor();
+  if (IsSharedKeySuspended(editor.map(), Role::kClient) && request.persisted_epoch() != 0 &&
+      request.persisted_epoch() < editor.map().restores().back().epoch()) {
+    editor.EndKeySuspension();
+  }
+}
+
 Task<Result<pb::CreateKeyResponse>> KeyService::CreateKey(const CallContext& context,
                                                           const pb::CreateKeyRequest& request) {
   CO_ASSIGN_OR_RETURN(const KeyLabel label, AddKey(*context.key, request));

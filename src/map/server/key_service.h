@@ -14,6 +14,9 @@ class KeyService {
   void InheritRevocations();
   // Adds the revocations that the map has lost to the uncommitted map.
   void ApplyStoredRevocations(const pb::StoredRevocations& revocations);
+  // The same for a storage node, which no revocation skips. So a disk from before the last restore
+  // ends the suspension of the shared keys.
+  void ApplyStorageStart(const pb::StartStorageNodeRequest& request);
 
   Task<Result<pb::CreateKeyResponse>> CreateKey(const CallContext& context,
                                                 const pb::CreateKeyRequest& request);

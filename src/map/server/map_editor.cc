@@ -98,6 +98,11 @@ void MapEditor::PutKey(const pb::KeyInfo& key) {
   map_.keys_[key.name()] = key;
 }
 
+void MapEditor::EndKeySuspension() {
+  StartEdit().has_restore_change = true;
+  map_.restores_.back().clear_are_shared_keys_suspended();
+}
+
 void MapEditor::Blocklist(InstanceId instance_id) {
   if (instance_id == InstanceId{} || map_.IsBlocklisted(instance_id)) return;
   StartEdit().blocklisted.Insert(instance_id);
@@ -113,6 +118,8 @@ pb::MapDelta MapEditor::TakeDelta() {
   delta.set_history_id(map_.history_id_);
   delta.set_rollback_count(map_.rollback_count_);
   map_.epoch_ = Epoch{delta.epoch()};
+  if (edits.has_restore_change)
+    delta.mutable_restores()->Add(map_.restores_.begin(), map_.restores_.end());
   for (const NodeId node_id : edits.node_ids) {
     if (const pb::NodeInfo* node = map_.FindNode(node_id)) {
       *delta.add_nodes() = *node;

@@ -41,6 +41,8 @@ class MapEditor {
   void SetFeatureLevel(FeatureLevel level);
   void IncrementRollbackCount();
   void PutKey(const pb::KeyInfo& key);
+  // Requires a restore.
+  void EndKeySuspension();
   // Ignores InstanceId{0} and an instance that is blocklisted already.
   void Blocklist(InstanceId instance_id);
 
@@ -56,6 +58,7 @@ class MapEditor {
     absl::btree_set<ShardId> shard_ids;
     absl::btree_set<std::string> key_names;
     InstanceSet blocklisted;
+    bool has_restore_change;
   };
   Edits& StartEdit() { return edits_ ? *edits_ : edits_.emplace(); }
 

@@ -104,7 +104,7 @@ Task<Result<pb::StartServerResponse>> ServerMonitor::HandleStorageStart(
   const pb::NodeInfo* previous = editor_.map().FindNodeByName(request.name());
   const InstanceId previous_id{previous == nullptr ? 0 : previous->instance_id()};
   CO_RETURN_IF_ERROR(ValidateStart(request, context.instance_id, previous_id));
-  keys_.ApplyStoredRevocations(request.revocations());
+  keys_.ApplyStorageStart(request);
   if (!servers_.contains(context.instance_id)) {
     CO_ASSIGN_OR_RETURN(const NodeId node_id,
                         StartStorageNode(editor_, request, context.instance_id));
