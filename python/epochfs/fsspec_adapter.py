@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import glob
+import inspect
 import os
 import posixpath
 import shutil
@@ -13,7 +14,7 @@ from functools import partial
 from pathlib import PurePosixPath
 from typing import Any
 
-from fsspec import AbstractFileSystem
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ._library import Attributes
 from ._shared_client import ConnectionContext, get_shared_client
@@ -36,14 +37,34 @@ def _suppress_path_errors(client: Client) -> Iterator[None]:
             client.stat("/")  # Needs no permission, so it raises only if the key is revoked.
 
 
+class _RangeReader(AbstractBufferedFile):  # type: ignore[misc]
+    """For `blockcache::`, which replaces the `cache` of a file with its own."""
+
+    def __init__(self, file_system: "EpochFileSystem", path: str, block_size: int | None) -> None:
+        self._file = file_system.client.open_raw(path, os.O_RDONLY)
+        size = self._file.stat().size
+        super().__init__(file_system, path, block_size=block_size, cache_type="none", size=size)
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._file.pread(max(end - start, 0), start)
+
+    def close(self) -> None:
+        if hasattr(self, "mode"):  # The destructor also runs after a failed open.
+            super().close()
+            self._file.close()
+
+
 class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has no type hints.
     protocol = "epochfs"
     root_marker = "/"
     _connection_context = ConnectionContext()
     _extra_tokenize_attributes = ("_connection_context",)  # Part of fsspec's instance cache key.
 
-    def __init__(self, config_path: str | None = None, **options: Any) -> None:
+    def __init__(
+        self, config_path: str | None = None, auto_mkdir: bool = False, **options: Any
+    ) -> None:
         super().__init__(**options)
+        self.auto_mkdir = auto_mkdir
         self._shared_client = get_shared_client(config_path)  # fsspec has an instance per thread.
         self._shared_client.get_client()
 
@@ -239,16 +260,25 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         else:
             batch.add_task(upload_file, self._strip_protocol(rpath))
 
-    def copy(
-        self, path1: Any, path2: Any, recursive: bool = False, on_error: Any = None, **options: Any
-    ) -> None:
-        on_error = on_error or ("ignore" if recursive else "raise")
+    def copy(self, *arguments: Any, **options: Any) -> None:
+        # The position of `on_error` depends on the version of fsspec.
+        values = inspect.signature(super().copy).bind(*arguments, **options).arguments
+        on_error = values.get("on_error") or ("ignore" if values.get("recursive") else "raise")
         with TaskBatch(() if on_error == "raise" else (FileNotFoundError,)) as batch:
-            super().copy(path1, path2, recursive, on_error=on_error, batch=batch, **options)
+            super().copy(*arguments, batch=batch, **options)
 
-    def mv(self, path1: str, path2: str, **options: Any) -> None:
+    def mv(
+        self,
+        path1: str,
+        path2: str,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         """Rename atomically. If `path2` is a directory or a link to one, move `path1` into it."""
         source, target = self._strip_protocol([path1, path2])
+        if maxdepth is not None and self.isdir(source):
+            raise ValueError(f"maxdepth={maxdepth} is not supported: {source!r} moves as a whole")
         if source != target and self.isdir(target):
             target = posixpath.join(target, posixpath.basename(source))
         elif os.fspath(path2).endswith("/") and self.info(source)["type"] != "directory":
@@ -264,12 +294,22 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
         elif batch is not None:
-            batch.add_task(partial(self.cp_file, path1, path2), path1, path2)
+            batch.add_task(partial(self._copy_with_parents, path1, path2), path1, path2)
         elif self.isfile(path2) and self.client.stat(path1).inode == self.client.stat(path2).inode:
             raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
         else:
             with self._open(path1, "rb") as source, self._open(path2, "wb") as target:
                 shutil.copyfileobj(source, target)
+
+    def _copy_with_parents(self, path1: str, path2: str) -> None:
+        """A recursive `copy` ignores FileNotFoundError, and with `maxdepth` makes no directory."""
+        try:
+            self.cp_file(path1, path2)
+        except FileNotFoundError:
+            if not self.exists(path1):
+                raise
+            self.makedirs(posixpath.dirname(path2), exist_ok=True)
+            self.cp_file(path1, path2)
 
     def open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
         file = super().open(path, mode, *arguments, **options)
@@ -281,6 +321,10 @@ class EpochFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has n
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if not autocommit and mode != "rb":
             raise NotImplementedError("fsspec transactions (autocommit=False) are not supported")
+        if mode == "rb" and options.get("cache_type") == "none":
+            return _RangeReader(self, self._strip_protocol(path), options.get("block_size"))
+        if self.auto_mkdir and not mode.startswith("r"):
+            self.makedirs(self._parent(path), exist_ok=True)
         file: Any = self.client.open(self._strip_protocol(path), mode)
         file.fs = self  # Keeps the client connected while the file exists.
         file.size = file.raw.stat().size
