@@ -34,13 +34,13 @@ groups:
         annotations:
           summary: "Pool {{ $labels.pool }} is full. Delete files, run epochfs pool set-quota, or add nodes."
       - alert: EpochfsPoolNearlyFull
-        expr: epochfs_pool_used_bytes / (epochfs_pool_quota_bytes > 0) > 0.85 and on (instance) (epochfs_map_leader == 1)
+        expr: epochfs_pool_used_bytes / (epochfs_pool_quota_bytes > 0) >= 0.75 and on (instance) (epochfs_map_leader == 1)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Pool {{ $labels.pool }} has used {{ $value | humanizePercentage }} of its quota."
       - alert: EpochfsNodeNearlyFull
-        expr: epochfs_storage_used_bytes / (epochfs_storage_used_bytes + epochfs_storage_available_bytes > 0) > 0.8
+        expr: epochfs_storage_used_bytes / (epochfs_storage_used_bytes + epochfs_storage_available_bytes > 0) >= 0.75
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -31,7 +31,7 @@ NodeConfig ReadNode(TomlTable table) {
                   .role = ReadNodeRole(table),
                   .host = table.GetName("host", ""),
                   .address = table.GetAddress("address"),
-                  .data_directory = table.GetString("data_directory")};
+                  .data_directory = table.GetPath("data_directory")};
   node.listen_address = table.GetAddress("listen_address", node.address);
   node.failure_domain = table.GetName("failure_domain", GetDefaultFailureDomain(node));
   if (node.role == NodeRole::kEtcd) {
@@ -93,7 +93,7 @@ Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
   if (error) return MakeSystemError(error.value(), path);
   RETURN_IF_ERROR(ReadTomlFile(path, [&](TomlTable root) {
     root.GetInteger("version", 1, kFormatVersion);
-    config.key_directory = root.GetString("key_directory", config.key_directory);
+    config.key_directory = root.GetPath("key_directory", config.key_directory);
     config.shard_count = root.GetInteger("shard_count", 1, kMaxShardCount);
     config.repair_delay_seconds = root.GetInteger("repair_delay_seconds", 1, INT32_MAX, 0);
     config.directory_split_entries = root.GetInteger("directory_split_entries", 2, INT32_MAX, 0);

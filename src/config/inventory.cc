@@ -36,7 +36,7 @@ Host ReadInheritedSettings(TomlTable table, Host host) {
   host.base_port = table.GetInteger("base_port", 1, UINT16_MAX, host.base_port);
   HostLayout& layout = host.layout;
   layout.listen_host = table.GetName("listen_host", layout.listen_host);
-  layout.data_directory = table.GetString("data_directory", layout.data_directory);
+  layout.data_directory = table.GetPath("data_directory", layout.data_directory);
   layout.device_class = table.GetChoice("device_class", kDeviceClassNames, layout.device_class);
   layout.storage_quota_bytes =
       table.GetSize("storage_quota", kMinNodeQuota, layout.storage_quota_bytes);

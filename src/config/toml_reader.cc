@@ -105,6 +105,16 @@ std::string TomlTable::GetName(std::string_view key, const std::optional<std::st
   return name;
 }
 
+std::string TomlTable::GetPath(std::string_view key, const std::optional<std::string>& fallback) {
+  std::string path = GetString(key, fallback);
+  if (path != fallback && path.starts_with('~')) {
+    ReportError(key, fmt::format("`~` is not expanded in {:?}; write an absolute path, or {:?} for "
+                                 "a directory of that name",
+                                 path, "./" + path));
+  }
+  return path;
+}
+
 std::string TomlTable::GetChoice(std::string_view key, std::span<const std::string_view> choices,
                                  const std::optional<std::string>& fallback) {
   std::string choice = GetString(key, fallback);

@@ -25,6 +25,8 @@ class TomlTable {
 
   // A value in the file must not be empty.
   std::string GetString(std::string_view key, const std::optional<std::string>& fallback = {});
+  // A string that does not start with '~', which only a shell expands.
+  std::string GetPath(std::string_view key, const std::optional<std::string>& fallback = {});
   // A string that IsValidName accepts.
   std::string GetName(std::string_view key, const std::optional<std::string>& fallback = {});
   // A string that equals one of `choices`.

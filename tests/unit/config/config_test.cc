@@ -86,6 +86,7 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
 TEST_F(ConfigTest, ErrorNamesFileAndLine) {
   ExpectErrors(LoadClusterConfig, kMinimalConfig,
                {{"quota", "qouta", "input.toml:13: unknown key \"qouta\""},
+                {"nodes/map-0", "~/data", "input.toml:7: data_directory: `~` is not expanded"},
                 {"shard_count", "shards", "input.toml:2: unknown key \"shards\""},
                 {"role = \"map", "rol = \"map", "input.toml:5: unknown key \"rol\""},
                 {"[[node]]", "[[nodes]]", "input.toml:3: unknown key \"nodes\""},
@@ -166,6 +167,7 @@ TEST_F(ConfigTest, InventorySpreadsEtcdAndMapServersOverFailureDomains) {
 TEST_F(ConfigTest, InventoryErrorNamesFileAndLine) {
   ExpectErrors(ExpandInventory, kInventory,
                {{"storage_nodes", "storage_node", "input.toml:9: unknown key"},
+                {"/data", "~/data", "input.toml:10: data_directory: `~` is not expanded"},
                 {"08..10", "08..09", "at least 3 failure domains, got 2"},
                 {"08..10", "10..08", "input.toml:8: name"},
                 {"08..10", "0..4000000000", "input.toml:8: name"},
