@@ -23,3 +23,13 @@ reports `EIO`, since `EOPNOTSUPP` would start the fallback. A gate on the featur
 call would fail from the upgrade of the mount until `cluster upgrade`, instead of only until the servers' restart.
 
 **Tests.** `test_mount_fallocate.py`, `allocation_test.cc`, the differential test and the simulator's private files.
+
+**Other refusals.** `strace` of coreutils, tar, rsync, git, three linkers, Python's `shutil` and `tempfile`, SQLite and HDF5 on a mount showed these:
+
+| Refusal | Fallback | Safe |
+| --- | --- | --- |
+| `FICLONE` | `copy_file_range` | Yes |
+| `O_TMPFILE` | An exclusive create, then `unlink` | Yes. A crash in between leaves a name |
+| `rename` across quotas | `mv` and `shutil.move` copy and delete | Not beside a writer of that file, as between any two file systems. Documented |
+
+No handler returns `ENOSYS`, after which the kernel would skip the operation for good, and for locks would grant them locally.

@@ -90,6 +90,15 @@ def test_only_its_key_or_an_administrator_changes_a_consumer(cluster: Cluster) -
     assert cluster.run_json("feed", "list") == []
 
 
+def test_commands_with_one_name_and_key_share_a_cursor(cluster: Cluster) -> None:
+    """Each command is a new process, so a second script sends the same requests as the first."""
+    cluster.run("feed", "register", "script")
+    records = add_records(cluster, "script")
+    run_acknowledge(cluster, "script", 1)
+    run_acknowledge(cluster, "script", 5)
+    assert cluster.read_feed("script") == records[5:]
+
+
 def test_workers_with_different_keys_share_a_consumer(cluster: Cluster) -> None:
     configs = [cluster.create_key(name, "consumer") for name in ("host1", "host2", "host")]
     cluster.run("feed", "register", "shared", "--key", "host1,host2")
