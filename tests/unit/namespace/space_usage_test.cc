@@ -91,6 +91,43 @@ TEST(SpaceUsageTest, InodeCountEqualsAWalkAfterFailovers) {
   EXPECT_EQ(GetInodeCount(fixture), fixture.TakeSnapshot().size());
 }
 
+TEST(SpaceUsageTest, UpgradeCountsTheInodesBesideChangesAndAFailover) {
+  NamespaceFixture fixture({.shard_count = 2,
+                            .metadata_server_count = 3,
+                            .metadata = {.split = {.max_entry_count = 400}},
+                            .map = {.feature_level = FeatureLevel::kLevel1}},
+                           {}, /*seed=*/1, /*client_count=*/2);
+  Simulator& simulator = fixture.simulator();
+  for (int index = 0; index < 1200; ++index)
+    fixture.ExpectSuccess({MakeFile(fmt::format("/a/{}", index))});
+  SetQuota(fixture, "/a", kNoQuotaLimit, /*file_limit=*/100'000);
+  EXPECT_EQ(GetSpaceUsage(fixture, "/").total_file_count, 0U);
+  EXPECT_ERROR(CallAuthority(fixture, kRecountFiles), ErrorCode::kUnsupported);
+
+  uint64_t page_count = 0;
+  simulator.AddTracePointObserver([&](SimulatedProcess& process, std::string_view name) {
+    if (name == "inode_count.page_counted" && ++page_count == 1) process.Crash();
+  });
+  Event stopped;
+  TaskScope workers;
+  for (int index = 0; index < 4; ++index) workers.Spawn(ChangeDirectories(fixture, index, stopped));
+  workers.Spawn([&]() -> Task<> {
+    CO_ASSERT_TRUE(co_await simulator.WaitUntil([&] { return page_count > 0; }));
+    for (int index = 0; index < 1200; index += 7)
+      CO_ASSERT_OK(co_await UnlinkPath(fixture.DrawClient(), fmt::format("/a/{}", index)));
+  });
+  pb::UpgradeClusterRequest upgrade;
+  upgrade.set_feature_level(ToInteger(FeatureLevel::kLevel2));
+  ASSERT_OK(simulator.Run(fixture.cluster().client().Call(kUpgradeCluster, upgrade)));
+  ASSERT_TRUE(simulator.RunUntil([&] { return page_count >= 5; }));
+  stopped.Set();
+  simulator.Run(workers.Join());
+  simulator.RunFor(1min);
+  EXPECT_GT(simulator.GetTracePointCount("split.finished"), 0U);
+  EXPECT_EQ(GetInodeCount(fixture), fixture.TakeSnapshot().size());
+  EXPECT_EQ(CallAuthority(fixture, kRecountFiles).value().corrections_size(), 0);
+}
+
 TEST(SpaceUsageTest, RecountBesideCreationsCorrectsNothing) {
   NamespaceFixture fixture(/*shard_count=*/3);
   fixture.ExpectSuccess({MakeDirectory("/a/inner"), MakeFile("/a/inner/file")});
