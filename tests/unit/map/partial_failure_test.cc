@@ -102,6 +102,33 @@ TEST_F(PartialFailureTest, NewLeaderDoesNotMarkAServerDownThatOnlyItCannotReach)
   EXPECT_EQ(map().epoch(), epoch);
 }
 
+TEST_F(PartialFailureTest, OverloadOfEveryProcessCausesNoElectionOrFailover) {
+  const Epoch epoch = map().epoch();
+  std::vector<SimulatedProcess*> processes = service.processes();
+  for (const char* name : {"s1", "s2", "s3", "s4", "s5", "m1", "m2"})
+    processes.push_back(&GetProcess(name));
+  for (int round = 0; round < 100; ++round) {
+    for (SimulatedProcess* process : processes)
+      process->SetSchedulingDelay(simulator.driver().GetRandom(300) * 1ms);
+    simulator.RunFor(1s);
+  }
+  EXPECT_EQ(simulator.GetTracePointCount("map.leader_elected"), 1);
+  EXPECT_EQ(map().epoch(), epoch);
+}
+
+TEST_F(PartialFailureTest, PauseOfTheWholeMachineCausesNoEarlyElection) {
+  std::vector<SimulatedProcess*> processes = service.processes();
+  for (const char* name : {"m1", "m2"}) processes.push_back(&GetProcess(name));
+  for (int round = 0; round < 20; ++round) {
+    for (SimulatedProcess* process : processes) process->Pause();
+    simulator.RunFor(2500ms);
+    for (SimulatedProcess* process : processes) process->Resume();
+    simulator.RunFor(2s + round * 50ms);
+  }
+  EXPECT_EQ(simulator.GetTracePointCount("map.leader_elected"), 1);
+  EXPECT_EQ(simulator.GetTracePointCount("map.shard_failover"), 0);
+}
+
 TEST_F(PartialFailureTest, ConcurrentStatusRequestsShareTheirProbes) {
   EXPECT_LT(MeasureProbeBytes(/*request_count=*/500), kKiB);
 }
