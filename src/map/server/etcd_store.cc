@@ -72,6 +72,7 @@ class EtcdStore final : public ConsensusStore {
       const Result<RangeResponse> confirmation = co_await Post(
           witness_index_, kRangePath, request, DecodeRangeResponse, timeout, asked_indexes);
       if (!confirmation) break;
+      should_read_from_all_ = false;
       if (confirmation->entries == response.entries) co_return std::move(response.entries);
       LOG(kError, "the etcd members at {} and {} differ at revision={}; one has a damaged disk",
           members_[source_index].address, members_[witness_index_].address, response.revision);
@@ -116,7 +117,7 @@ class EtcdStore final : public ConsensusStore {
   // Sends `request` to the members from `member_index` on, except `excluded_indexes`: to the next
   // one whenever an attempt has failed or used its share of `timeout`. Returns the first answer and
   // sets `member_index` to its member, or advances `member_index` and fails.
-  // A read waits for an election in etcd, so its second attempt goes to all members at once. A
+  // A read waits for an election in etcd, so after a late attempt it goes to all members at once. A
   // write may be lost in one, so its attempts are spread over the timeout.
   template <typename T>
   Task<Result<T>> Post(size_t& member_index, std::string_view path, Json request,
@@ -127,40 +128,47 @@ class EtcdStore final : public ConsensusStore {
     const TimePoint deadline = runtime_.GetDeadline(timeout);
     const size_t first_index = member_index;
     std::optional<Result<T>> answer;
-    std::optional<Error> first_error;
+    std::string first_failure;
     size_t pending_count = 0;
+    size_t error_response_count = 0;
     Condition attempt_ended;
     const auto run_attempt = [&](size_t index) -> Task<> {
       ++pending_count;
       Result<T> result = co_await PostToMember(members_[index], http_request, decode,
                                                deadline - runtime_.GetTime());
       --pending_count;
-      if (HasErrorCode(result, ErrorCode::kUnavailable)) {
-        if (!first_error) first_error = std::move(result).error();
+      if (!result && result.error().code != ErrorCode::kVersionMismatch) {
+        if (result.error().code == ErrorCode::kUnavailable) ++error_response_count;
+        if (first_failure.empty()) first_failure = std::move(result).error().message;
       } else if (!answer) {
         answer = std::move(result);
         member_index = index;
       }
       attempt_ended.NotifyAll();
     };
-    bool has_waited = false;
+    // An election in etcd fails the reads at all members that run, while the silent ones stay so.
+    const auto should_wait = [&] {
+      return pending_count > 0 && !answer && 2 * error_response_count <= members_.size();
+    };
+    const bool is_read = path == kRangePath;
     TaskScope attempts;
     for (size_t count = 0; count < members_.size() && !answer; ++count) {
       const size_t index = (first_index + count) % members_.size();
       if (excluded_indexes.contains(index)) continue;
       attempts.Spawn(run_attempt(index));
-      if (pending_count > 0 && !answer && (path != kRangePath || !std::exchange(has_waited, true)))
-        co_await runtime_.WaitUntil(attempt_ended,
-                                    runtime_.GetDeadline(timeout / std::ssize(members_)));
+      if (!should_wait() || (is_read && should_read_from_all_)) continue;
+      co_await runtime_.WaitUntil(attempt_ended,
+                                  runtime_.GetDeadline(timeout / std::ssize(members_)));
+      should_read_from_all_ |= !answer;
       if (runtime_.GetTime() >= deadline) break;
     }
-    while (pending_count > 0 && !answer) co_await attempt_ended.Wait();
+    while (should_wait()) co_await attempt_ended.Wait();
     if (answer) co_return *std::move(answer);
     member_index = (first_index + 1) % members_.size();
-    co_return std::unexpected(*std::move(first_error));
+    co_return MakeError(ErrorCode::kUnavailable, "{}", first_failure);
   }
 
-  // Fails with kUnavailable unless the member has answered.
+  // Fails with kUnavailable for an error response, and with kTimeout without any response.
   template <typename T>
   static Task<Result<T>> PostToMember(Member& member, const HttpRequest& request,
                                       Result<T> (*decode)(const Json&), Duration timeout) {
@@ -176,14 +184,16 @@ class EtcdStore final : public ConsensusStore {
     } catch (const std::exception& exception) {
       failure = exception.what();
     }
-    co_return MakeError(ErrorCode::kUnavailable, "{} at etcd member {}: {}", request.target,
-                        member.address, failure);
+    co_return MakeError(response ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
+                        "{} at etcd member {}: {}", request.target, member.address, failure);
   }
 
   Runtime& runtime_;
   std::vector<Member> members_;
   size_t primary_index_;
   size_t witness_index_;
+  bool should_read_from_all_ =
+      false;  // From a late attempt until two members have answered a read.
 };
 
 }  // namespace

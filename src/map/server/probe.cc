@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kWitnessTimeout = 2s;
 // A map server answers within this time for a server that is only late.
-constexpr Duration kFallbackDelay = 100ms;
+constexpr Duration kFallbackDelay = 80ms;
 
 }  // namespace
 

@@ -80,16 +80,12 @@ Task<> ServerMonitor::Run() {
   for (const auto& [node_id, node] : editor_.map().nodes()) AddServer(node, node_id);
   for (const auto& [name, server] : editor_.map().metadata_servers()) AddServer(server, NodeId{});
   for (const auto& [id, server] : servers_) detector_.MarkInherited(id);
+  ProbeLateServers();
   while (true) {
     const TimePoint sleep_start_time = rpc_.runtime().GetTime();
     co_await rpc_.runtime().Sleep(FailureDetector::kTickInterval);
     detector_.Tick(rpc_.runtime().GetTime() - sleep_start_time);
-    for (const auto& [id, server] : servers_)
-      detector_.RecordUnansweredPings(id, watcher_.GetServerSilence(server.address));
-    for (const InstanceId id : detector_.TakeInstancesToProbe()) {
-      probes_.Spawn(Probe(id));
-      probes_.Spawn(ProbeIndirectly(id));
-    }
+    ProbeLateServers();
     for (const InstanceId id : detector_.TakeAddressesToCheck()) probes_.Spawn(CheckAddress(id));
     if (detector_.observed_time() % SlownessDetector::kWindowDuration == 0s) {
       slow_disks_.EndWindow();
@@ -231,6 +227,15 @@ Task<> ServerMonitor::ProbeAllServers() {
   for (const auto& [instance_id, server] : servers_) probes.Spawn(Probe(instance_id));
   co_await probes.Join();
   Reconcile();
+}
+
+void ServerMonitor::ProbeLateServers() {
+  for (const auto& [id, server] : servers_)
+    detector_.RecordUnansweredPings(id, watcher_.GetServerSilence(server.address));
+  for (const InstanceId id : detector_.TakeInstancesToProbe()) {
+    probes_.Spawn(Probe(id));
+    probes_.Spawn(ProbeIndirectly(id));
+  }
 }
 
 Task<> ServerMonitor::Probe(InstanceId instance_id) {

@@ -69,6 +69,7 @@ class ServerMonitor {
   template <typename Info>
   void AddServer(const Info& info, NodeId node_id);
   void RemoveServer(InstanceId instance_id);
+  void ProbeLateServers();
   Task<> Probe(InstanceId instance_id);
   Witnesses ChooseWitnesses(const Address& address);
   Task<> ProbeIndirectly(InstanceId instance_id);

@@ -77,20 +77,37 @@ TEST(EtcdStoreTest, NeverReturnsTheValueOfOneDamagedMember) {
   }
 }
 
+// Starts five members, of which the one at `silent_index` and the next have no power.
+std::unique_ptr<ConsensusStore> StartMembers(Simulator& simulator, const std::string& response,
+                                             size_t silent_index) {
+  std::vector<Address> addresses;
+  for (size_t index = 0; index < 5; ++index) {
+    SimulatedProcess& process = simulator.AddProcess(fmt::format("etcd{}", index));
+    const Address address = addresses.emplace_back(process.GetAddress(2379));
+    process.Start([=](Runtime& runtime) { return ServeResponse(runtime, address, response); });
+    if (index == silent_index || index == (silent_index + 1) % 5) process.CutPower();
+  }
+  return CreateEtcdStore(simulator.driver(), simulator.driver().network(), addresses);
+}
+
 TEST(EtcdStoreTest, TwoSilentMembersFailNoRead) {
-  for (size_t first_index = 0; first_index < 5; ++first_index) {
+  for (size_t silent_index = 0; silent_index < 5; ++silent_index) {
     Simulator simulator;
-    std::vector<Address> addresses;
-    for (size_t index = 0; index < 5; ++index) {
-      SimulatedProcess& process = simulator.AddProcess(fmt::format("etcd{}", index));
-      process.Start([address = addresses.emplace_back(process.GetAddress(2379))](Runtime& runtime) {
-        return ServeResponse(runtime, address, MakeValueResponse("Yg=="));
-      });
-      if (index == first_index || index == (first_index + 1) % 5) process.CutPower();
-    }
-    const auto store = CreateEtcdStore(simulator.driver(), simulator.driver().network(), addresses);
+    const auto store = StartMembers(simulator, MakeValueResponse("Yg=="), silent_index);
     EXPECT_OK(simulator.Run(store->ReadRange({}, ConsensusStore::kRequestTimeout)));
   }
+}
+
+TEST(EtcdStoreTest, ReadThatAMajorityRefusesDoesNotWaitForSilentMembers) {
+  Simulator simulator;
+  const auto store = StartMembers(simulator, MakeChunkedResponse(503, "{}"), /*silent_index=*/0);
+  EXPECT_ERROR(simulator.Run(store->ReadRange({}, 10s)), ErrorCode::kUnavailable);
+  EXPECT_LT(simulator.elapsed(), 3s);
+}
+
+TEST(EtcdStoreTest, TwoCorrectAddressesSuffice) {
+  const std::string response = MakeValueResponse("Yg==");
+  EXPECT_OK(ReadWithResponses({std::nullopt, response, std::nullopt, response, std::nullopt}));
 }
 
 TEST(EtcdStoreTest, BadResponseIsAnErrorAndNotAnEmptyRange) {
