@@ -1,11 +1,14 @@
 """A local cluster of five racks whose hosts run several roles each, and the loss of such hosts."""
 
+import itertools
 import json
 import os
 import random
 import signal
+import subprocess
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from pathlib import Path
 
 from checker.faults import interrupt_nodes
 from checker.partition import drop_matching_packets
@@ -72,6 +75,24 @@ def select_nodes(cluster: Cluster, target: str) -> list[Node]:
         "rack": [f"{leader_host[0]}{index}" for index in (1, 2)],
     }
     return [node for node in cluster.list_nodes() if node.host in hosts[target]]
+
+
+def wait_for_verified_files(job: subprocess.Popen[str]) -> None:
+    """Wait until `epochfs bench` has ended its setup, in which it measures no stall."""
+    log_path = Path(f"/proc/{job.pid}/fd/2")
+    wait_until(lambda: "verified files" in log_path.read_text(), "the main job has started")
+
+
+def make_shard_directories(cluster: Cluster, mount_path: Path) -> list[Path]:
+    """Return one new directory on each shard. The main job may use only some of the shards."""
+    directories: dict[int, Path] = {}
+    for index in itertools.count():
+        path = mount_path / f"probe-{index}"
+        path.mkdir()
+        directories[cluster.run_json("info", f"/{path.name}")["shard"]] = path
+        if len(directories) == len(RACKS):
+            break
+    return list(directories.values())
 
 
 @contextmanager

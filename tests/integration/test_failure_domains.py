@@ -2,16 +2,18 @@
 
 import json
 import re
-import time
 
 import pytest
 
-from checker.domains import interrupt_hosts, select_nodes, start_rack_cluster
+from checker.domains import (
+    interrupt_hosts,
+    select_nodes,
+    start_rack_cluster,
+    wait_for_verified_files,
+)
 from checker.faults import has_problem
 from checker.scenario import MAIN_JOB_OPTIONS, check_promises, enable_audit_trace
 from harness import Cluster, wait_until
-
-FAULT_DELAY_S = 4
 
 
 @pytest.mark.long_scenario
@@ -29,7 +31,7 @@ def test_hosts_lost(
         nodes = select_nodes(cluster, target)
         # The scenario's own main job may be between two runs at the fault.
         job = cluster.spawn("bench", *MAIN_JOB_OPTIONS)
-        time.sleep(FAULT_DELAY_S)
+        wait_for_verified_files(job)
         with interrupt_hosts(cluster, fault, nodes):
             output, _ = job.communicate()
             assert job.returncode == 0, output

@@ -13,8 +13,10 @@ from checker.domains import (
     HOST_FAULTS,
     TARGETS,
     interrupt_hosts,
+    make_shard_directories,
     select_nodes,
     start_rack_cluster,
+    wait_for_verified_files,
 )
 from harness import Cluster
 
@@ -63,14 +65,20 @@ def test_longest_stall_after_a_host_loss(
     cluster = unstarted_cluster
     start_rack_cluster(cluster)
     nodes = select_nodes(cluster, target)
+    directories = make_shard_directories(cluster, cluster.mount().path)
     mount_paths = ",".join(str(cluster.mount().path) for _ in range(8))
     job = cluster.spawn("bench", "--mounts", mount_paths, "--rate", 556, "--seconds", 15, "--json")
-    time.sleep(FAULT_DELAY_S + run_index / 3)  # Varies the time since the leader's last commit.
+    wait_for_verified_files(job)
+    time.sleep(run_index / 3)  # Varies the time since the leader's last commit.
     with interrupt_hosts(cluster, fault, nodes):
+        start_time = time.monotonic()
+        for directory in directories:
+            (directory / "file").write_text("content")
+        all_shards_ms = 1000 * (time.monotonic() - start_time)
         report = json.loads(job.communicate()[0])
-    print(f"{fault} {target}: max_ms={report['max_ms']:.0f} p99_ms={report['p99_ms']:.1f}")
+    print(f"{fault} {target}: max_ms={report['max_ms']:.0f} all_shards_ms={all_shards_ms:.0f}")
     assert job.returncode == 0
-    assert report["max_ms"] <= MAX_HOST_LOSS_STALL_MS
+    assert max(report["max_ms"], all_shards_ms) <= MAX_HOST_LOSS_STALL_MS
 
 
 def test_dead_client_delay(cluster: Cluster, run_index: int) -> None:
