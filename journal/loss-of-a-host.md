@@ -34,6 +34,15 @@ error. Refused connections do not count, because a map server with two correct a
 What remains is etcd's election (1 to 2 s), the confirmation (0.6 s), the old shard's lease (1 s with the recovery), and up to 0.8 s in which a
 writer abandons segments on the dead storage nodes.
 
+## Real processes
+
+`docs/guarantees.md` has the last 18 runs. The worst of 54 earlier ones at 100 files/s took 4.7 s, for a killed rack at a load average of 94; its
+cause was not examined. At 556 files/s the shared machine managed a third of the rate before any fault, so those three runs measured only
+its backlog (18 to 21 s), although their shards served again about 1.2 s after the election.
+
+Some runs showed a stall of 0.2 s for a silent metadata server. The first guess, a fault during the job's setup, was wrong: they remained
+once the test waited for the first files. A write to every shard does stall in those runs, so the job apparently did not use the lost shard.
+
 ## Options not taken
 
 | Option | Why not |
