@@ -49,11 +49,11 @@ of the new map, because no commit may overlap an upload. Until then, `RequireFea
 
 ## Measured
 
-`test_rolling_upgrade.py` on a default local cluster, with its data on tmpfs, while other builds kept the 32 cores at a load of 50 to 70.
-No call failed.
+`test_rolling_upgrade.py` on a default local cluster, with its data on tmpfs, while other builds kept the 32 cores at a load of 45 to 70.
+The checker found no unexpected error. It allows `EINTR` for an AIO write at a former end of a file, with or without an upgrade.
 
 | Scenario | Longest call of the checker's clients | Of the main job of 0.2.0 |
 | --- | --- | --- |
-| Upgrade, downgrade and upgrade: 39 restarts | 1.18 s | 1.04 s |
-| The same with a storage node down, two runs | 1.07 and 1.16 s | 0.99 and 1.08 s |
-| The leader crashes before, and after, the commit | 0.25 and 0.21 s | |
+| Upgrade, downgrade and upgrade: 39 restarts, three runs | 1.17 to 1.37 s | 1.01 to 1.04 s |
+| The same with a storage node down, four runs | 1.04 to 1.16 s | 0.93 to 1.08 s |
+| The leader crashes before or after the commit, six runs | 0.21 to 0.30 s | |
