@@ -43,6 +43,16 @@ separate drop around slow reads, the mutex among evictions, and the 500 ms timeo
 - **The kernel no longer writes stores back before `read`, `fsync` and `close`.** The mount does so through its own descriptor, and counts
   failed writebacks for each handle. On Linux 6.12 that takes `fdatasync`, because `sync_file_range` returns once the pages are copied.
 
+## The page watch stays at the writebacks
+
+The plan was to reference pages only at the gate's own drops. But a direct read can fill a pinned page between its writeback and that reference, without making it dirty. Only the content of
+the writeback shows that change, so the watch still starts there.
+
+## Cost
+
+Each open has two more requests, the hidden open and release, which the event loop answers without the client. The prototype took 127 us instead of 97 to create, write and close a file;
+the mount itself has not been timed. The code did not shrink: the second connection takes as many lines as the five mechanisms did, and `sendfile` still needs the tracking of visible pages.
+
 ## Tests
 
 `page_cache_test.cc` runs two `PageCache` objects on a simulated cluster, over a model of the kernel's page locks. `test_mount_hidden_inode.py` covers what

@@ -13,20 +13,29 @@ namespace epochfs {
 template <typename Key, typename Value, size_t GenerationSize>
 class GenerationalMap {
  public:
-  void Store(const Key& key, const Value& value) {
+  void Store(const Key& key, Value value) {
     if (current_generation_.size() == GenerationSize) {
       previous_generation_ = std::exchange(current_generation_, {});
       current_generation_.reserve(GenerationSize);
     }
-    current_generation_[key] = value;
+    current_generation_[key] = std::move(value);
+  }
+
+  // The result is valid until the next Store or Extract.
+  const Value* FindPointer(const Key& key) const {
+    for (const auto* generation : {&current_generation_, &previous_generation_}) {
+      if (const auto entry = generation->find(key); entry != generation->end())
+        return &entry->second;
+    }
+    return nullptr;
+  }
+  Value* FindPointer(const Key& key) {
+    return const_cast<Value*>(std::as_const(*this).FindPointer(key));
   }
 
   std::optional<Value> Find(const Key& key) const {
-    for (const auto* generation : {&current_generation_, &previous_generation_}) {
-      if (const auto entry = generation->find(key); entry != generation->end())
-        return entry->second;
-    }
-    return std::nullopt;
+    const Value* value = FindPointer(key);
+    return value != nullptr ? std::optional<Value>(*value) : std::nullopt;
   }
 
   std::optional<Value> Extract(const Key& key) {

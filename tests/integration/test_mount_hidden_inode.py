@@ -4,10 +4,13 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import shutil
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -21,6 +24,7 @@ from test_mount_open_files import read_with_sendfile
 pytestmark = requires_shared_mappings
 
 Directories = tuple[Path, Path]
+SHARED_SIZE = 1000
 # Python's mmap keeps a duplicate of its descriptor.
 MAP_WITHOUT_DESCRIPTOR = "mapping = mmap.mmap(descriptor, 0); os.closerange(descriptor, 100)"
 
@@ -173,3 +177,41 @@ def test_sendfile_of_a_writable_sparse_file_succeeds_at_the_quota(
     shared_cluster.run("quota", "set", path.parent.name, "--bytes", allocated_size)
     with open(path, "r+b") as file:
         assert read_with_sendfile(file.fileno(), 1, 0) == b"a"
+
+
+def change_and_check_byte(paths: list[Path], offset: int) -> None:
+    """Change the byte at `offset`, which no other process changes, and read it back."""
+    generator = random.Random(offset)
+    descriptors = [os.open(path, os.O_RDWR) for path in paths]
+    mappings = [mmap.mmap(descriptor, SHARED_SIZE) for descriptor in descriptors]
+    other_calls: list[Callable[[int], object]] = [
+        lambda descriptor: os.ftruncate(descriptor, generator.randint(SHARED_SIZE, 10_000)),
+        lambda descriptor: os.fchmod(descriptor, 0o644),
+        os.fstat,
+        os.fsync,
+    ]
+    reads: list[Callable[[int], int]] = [
+        lambda index: mappings[index][offset],
+        lambda index: os.pread(descriptors[index], 1, offset)[0],
+    ]
+    for value in range(1, 100):
+        index = generator.randrange(len(paths))
+        match generator.randrange(4):
+            case 0:
+                os.pwrite(descriptors[index], bytes([value]), offset)
+            case 1:
+                punch_hole(descriptors[index], offset, 1)
+                value = 0
+            case _:
+                mappings[index][offset] = value
+        generator.choice(other_calls)(generator.choice(descriptors))
+        assert generator.choice(reads)(generator.randrange(len(paths))) == value
+
+
+def test_processes_on_two_mounts_share_a_page_beside_other_calls(
+    mounted_directories: Directories,
+) -> None:
+    paths = [directory / "file" for directory in mounted_directories]
+    paths[0].write_bytes(bytes(SHARED_SIZE))
+    with ProcessPoolExecutor(6) as executor:
+        list(executor.map(change_and_check_byte, [paths] * 6, range(6)))

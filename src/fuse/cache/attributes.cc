@@ -19,8 +19,8 @@ timespec ToTimespec(int64_t time_ns) { return absl::ToTimespec(absl::FromUnixNan
 // Saturates outside the years 1678 to 2262.
 int64_t ToNanoseconds(timespec time) { return absl::ToUnixNanos(absl::TimeFromTimespec(time)); }
 
-std::pair<uint32_t, uint32_t> GetOwnerIds(const pb::Attributes& attributes) {
-  return {attributes.uid(), attributes.gid()};
+bool HasSameOwner(const pb::Attributes& first, const pb::Attributes& second) {
+  return first.uid() == second.uid() && first.gid() == second.gid();
 }
 
 }  // namespace
@@ -66,15 +66,17 @@ pb::AttributeChanges ToAttributeChanges(const struct stat& values, int field_mas
 
 void ReportedAttributes::Record(const pb::Attributes& attributes) {
   const InodeId inode{attributes.inode()};
-  attributes_.Store(inode, attributes);
-  const Names reported{attributes.name_change_count(), ++sequence_, attributes.link_count()};
-  const Names previous = names_.Find(inode).value_or(reported);
-  Names names = reported.change_count > previous.change_count ? reported : previous;
-  names.min_link_count = std::min(previous.min_link_count, reported.min_link_count);
-  names_.Store(inode, names);
-  const auto ids = GetOwnerIds(attributes);
-  const Owner owner = owners_.Find(inode).value_or(Owner{.ids = ids});
-  owners_.Store(inode, {.ids = ids, .is_confirmed = owner.is_confirmed && owner.ids == ids});
+  InodeState state{attributes, attributes.name_change_count(), ++sequence_,
+                   attributes.link_count()};
+  if (const InodeState* previous = inodes_.FindPointer(inode)) {
+    if (state.name_change_count <= previous->name_change_count) {
+      state.name_change_count = previous->name_change_count;
+      state.first_name_sequence = previous->first_name_sequence;
+    }
+    state.min_link_count = std::min(state.min_link_count, previous->min_link_count);
+    state.is_owner_confirmed = !MayHaveOtherOwner(attributes);
+  }
+  inodes_.Store(inode, std::move(state));
   if (S_ISFIFO(attributes.mode())) {
     fifo_shards_.insert(GetShard(inode));
     fifos_.Store(inode, true);
@@ -86,33 +88,37 @@ void ReportedAttributes::Record(const pb::Attributes& attributes) {
   }
 }
 
+std::optional<pb::Attributes> ReportedAttributes::Find(InodeId inode) const {
+  const InodeState* state = inodes_.FindPointer(inode);
+  return state != nullptr ? std::optional(state->attributes) : std::nullopt;
+}
+
 std::optional<bool> ReportedAttributes::HasSameNamesSince(const pb::Attributes& attributes,
                                                           uint64_t sequence) const {
-  return names_.Find(InodeId{attributes.inode()}).transform([&](const Names& names) {
-    return names.change_count == attributes.name_change_count() && names.first_sequence <= sequence;
-  });
+  const InodeState* state = inodes_.FindPointer(InodeId{attributes.inode()});
+  if (state == nullptr) return std::nullopt;
+  return state->name_change_count == attributes.name_change_count() &&
+         state->first_name_sequence <= sequence;
 }
 
 bool ReportedAttributes::MayHaveOtherOwner(const pb::Attributes& attributes) const {
-  const std::optional<Owner> owner = owners_.Find(InodeId{attributes.inode()});
-  return !owner || !owner->is_confirmed || owner->ids != GetOwnerIds(attributes);
+  const InodeState* state = inodes_.FindPointer(InodeId{attributes.inode()});
+  return state == nullptr || !state->is_owner_confirmed ||
+         !HasSameOwner(state->attributes, attributes);
 }
 
 void ReportedAttributes::ConfirmOwner(const pb::Attributes& attributes) {
-  const InodeId inode{attributes.inode()};
-  if (const auto owner = owners_.Find(inode); owner && owner->ids == GetOwnerIds(attributes))
-    owners_.Store(inode, {.ids = owner->ids});
+  if (InodeState* state = inodes_.FindPointer(InodeId{attributes.inode()}))
+    state->is_owner_confirmed |= HasSameOwner(state->attributes, attributes);
 }
 
 uint32_t ReportedAttributes::GetMinLinkCount(InodeId inode) const {
-  return names_.Find(inode).value_or(Names()).min_link_count;
+  const InodeState* state = inodes_.FindPointer(inode);
+  return state != nullptr ? state->min_link_count : 0;
 }
 
 void ReportedAttributes::SetMinLinkCount(InodeId inode, uint32_t link_count) {
-  if (std::optional<Names> names = names_.Find(inode)) {
-    names->min_link_count = link_count;
-    names_.Store(inode, *names);
-  }
+  if (InodeState* state = inodes_.FindPointer(inode)) state->min_link_count = link_count;
 }
 
 }  // namespace epochfs::fuse

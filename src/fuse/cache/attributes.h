@@ -23,7 +23,7 @@ class ReportedAttributes {
  public:
   void Record(const pb::Attributes& attributes);
   // Finds only recently recorded inodes.
-  std::optional<pb::Attributes> Find(InodeId inode) const { return attributes_.Find(inode); }
+  std::optional<pb::Attributes> Find(InodeId inode) const;
   bool HasSetIdBits(InodeId inode) const { return set_id_inodes_.contains(inode); }
   bool HasFifo(ShardId shard_id) const { return fifo_shards_.contains(shard_id); }
   std::vector<InodeId> ListRecentFifos() const { return fifos_.ListKeys(); }
@@ -48,22 +48,17 @@ class ReportedAttributes {
   }
 
  private:
-  struct Names {
-    uint64_t change_count = 0;
-    uint64_t first_sequence = 0;  // Of the records with that change_count.
+  struct InodeState {
+    pb::Attributes attributes;         // The last ones.
+    uint64_t name_change_count = 0;    // The highest one.
+    uint64_t first_name_sequence = 0;  // Of the records with that count.
     uint32_t min_link_count = 0;
-  };
-
-  struct Owner {
-    std::pair<uint32_t, uint32_t> ids;
-    bool is_confirmed = true;
+    bool is_owner_confirmed = true;
   };
 
   uint64_t sequence_ = 0;
-  GenerationalMap<InodeId, Owner, 14'000> owners_;
-  GenerationalMap<InodeId, Names, 14'000> names_;
+  GenerationalMap<InodeId, InodeState, 14'000> inodes_;
   GenerationalMap<InodeId, std::string, 3'500> symlink_targets_;
-  GenerationalMap<InodeId, pb::Attributes, 14'000> attributes_;
   GenerationalMap<InodeId, bool, 14'000> fifos_;
   absl::flat_hash_set<InodeId> set_id_inodes_;
   absl::flat_hash_set<ShardId> fifo_shards_;

@@ -1,5 +1,7 @@
 #include "fuse/cache/kernel_cache_updater.h"
 
+#include <map>
+
 #include "fuse/mount_state.h"
 
 namespace epochfs::fuse {
@@ -17,16 +19,8 @@ KernelCacheUpdater::KernelCacheUpdater(MountState& mount) : mount_(mount) {
 
 KernelCacheUpdater::~KernelCacheUpdater() { mount_.client.SetKernelCacheObserver(nullptr); }
 
-std::shared_ptr<void> KernelCacheUpdater::BeginPageRead(InodeId inode) {
-  const auto entry = page_reads_.emplace(inode, std::make_shared<Event>());
-  return {nullptr, [this, entry](void*) { page_reads_.extract(entry).mapped()->Set(); }};
-}
-
 Task<> KernelCacheUpdater::WaitForPageReads(InodeId inode) {
-  std::vector<std::shared_ptr<Event>> reads;
-  for (auto [entry, end] = page_reads_.equal_range(inode); entry != end; ++entry)
-    reads.push_back(entry->second);
-  for (const std::shared_ptr<Event>& read : reads) co_await read->Wait();
+  return mount_.page_cache.WaitForPageReads(inode);
 }
 
 Task<> KernelCacheUpdater::DropPages(InodeId inode) {

@@ -1,12 +1,8 @@
 #pragma once
 
-#include <map>
-#include <memory>
-
 #include "client/client_types.h"
 #include "fuse/names/kernel_node.h"
 #include "runtime/pending_operations.h"
-#include "runtime/sync.h"
 #include "runtime/task_scope.h"
 
 namespace epochfs::fuse {
@@ -25,8 +21,6 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   // Shards report a new owner only within a session. So once the client has rejoined, this opens
   // those sessions, and updates the owners of the open directories and FIFOs.
   void RecordEviction();
-  // Hold the result until the reply to a read into the page cache.
-  std::shared_ptr<void> BeginPageRead(InodeId inode);
   // Makes the kernel cache the current size and owner, however long that takes. Returns false if it
   // has not, and the file is closed or being resized. See AttributeRefresher for
   // `get_attributes`.
@@ -45,7 +39,6 @@ class KernelCacheUpdater final : private KernelCacheObserver {
   bool MayHaveOpenDirectoryOrFifo(ShardId shard_id) const override;
 
   MountState& mount_;
-  std::multimap<InodeId, std::shared_ptr<Event>> page_reads_;
   PendingOperations lock_probes_;  // The keys are node ids.
   TaskScope deferred_refreshes_;
   TaskScope owner_updates_;

@@ -100,12 +100,7 @@ Task<> KernelSizes::EndTruncation(KernelNode node) {
 
 void KernelSizes::RecordSize(KernelNode node, uint64_t size) {
   OpenNode& state = AcquireNode(node);
-  // The pending reply would lower the size again, which discards the stores beyond it.
-  const bool overtakes_change =
-      state.writer_count > 0 && state.sizes.possible.HasValueBelow(size) &&
-      state.sizes.change_reply && state.sizes.change_reply->MayBePending();
-  if (HasPaddingBelow(node, size) || state.is_evicted || overtakes_change)
-    session_.InvalidateAttributes(node);
+  if (HasPaddingBelow(node, size) || state.is_evicted) session_.InvalidateAttributes(node);
   if (size < state.raised_size) ++state.decrease_count;
   state.sizes.last = state.is_size_frozen ? std::min(state.sizes.last, size) : size;
   state.sizes.possible.Add(size);

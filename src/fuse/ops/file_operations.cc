@@ -200,7 +200,6 @@ Task<Result<BytesList>> ReadVisibleData(MountState& mount, KernelNode node, File
 Task<Status> ReadIntoPageCache(Request& request, KernelNode node, FileHandle file, uint64_t offset,
                                size_t size) {
   MountState& mount = request.mount();
-  const auto page_read = mount.kernel_cache_updater.BeginPageRead(node.inode());
   CO_ASSIGN_OR_RETURN(
       const BytesList data,
       co_await mount.page_cache.ReadVisiblePages(

@@ -33,8 +33,6 @@ Task<Status> ReadPages(Request& request, KernelNode node, size_t size, uint64_t 
     co_return {};
   }
   const FileHandle file{file_info->fh};
-  const auto page_read =
-      request.mount().kernel_cache_updater.BeginPageRead(page_cache.GetInode(file));
   CO_ASSIGN_OR_RETURN(const BytesList data,
                       co_await page_cache.ReadHiddenPages(file, offset, size, request.thread(),
                                                           [&] { return request.is_answered(); }));

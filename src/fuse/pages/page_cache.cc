@@ -298,6 +298,8 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
        .should_reference_loads = cache.should_reference_loads_,
        .get_writable_handle = [this] { return GetMappableHandle(); },
        .acquire_writeback_permit = [this] { return cache.AcquireWritebackPermit(); }}};
+  PendingOperations reads;
+  uint64_t read_count = 0;  // The last key of `reads`.
   uint32_t open_count = 0;
   uint32_t reader_count = 0;
   uint32_t sync_count = 0;  // The fsync requests of the hidden inode that are in progress.
@@ -454,8 +456,6 @@ void PageCache::RecordEviction(const Guard& guard) {
   }
 }
 
-InodeId PageCache::GetInode(FileHandle handle) const { return open_files_.at(handle).file->inode; }
-
 bool PageCache::MayHaveVisiblePages(InodeId inode) const {
   const FilePointer file = FindFile(inode);
   return file && file->has_read_visible_pages;
@@ -489,6 +489,7 @@ Task<Result<BytesList>> PageCache::ReadVisiblePages(FileHandle handle, uint64_t 
                                                     absl::FunctionRef<bool()> is_answered) {
   const FilePointer file = open_files_.at(handle).file;
   const PageRange range = GetPageRange(offset, length);
+  const PendingOperations::Guard read = file->reads.Begin(++file->read_count);
   file->visible_gate.RecordMissingPages(range);
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
   file->has_read_visible_pages = true;
@@ -507,6 +508,7 @@ Task<Result<BytesList>> PageCache::ReadHiddenPages(FileHandle handle, uint64_t o
                                                    absl::FunctionRef<bool()> is_answered) {
   const FilePointer file = open_files_.at(handle).file;
   const PageRange range = GetPageRange(offset, length);
+  const PendingOperations::Guard read = file->reads.Begin(++file->read_count);
   file->hidden_inode->MarkAsUsed();
   file->hidden_gate.RecordMissingPages(range);
   CO_RETURN_IF_ERROR(file->CheckNotEvicted());
@@ -569,6 +571,11 @@ Task<Status> PageCache::CheckStoresAllowed(File& file, FileHandle handle, pid_t 
     co_return {};
   }
   co_return MakeError(ErrorCode::kNoSpace, "the pool is too full to map inode={}", file.inode);
+}
+
+Task<> PageCache::WaitForPageReads(InodeId inode) {
+  if (const FilePointer file = FindFile(inode))
+    co_await file->reads.WaitForEnd(0, file->read_count);
 }
 
 void PageCache::RecordLoadedPages(FileHandle handle, uint64_t offset, const BytesList& data) {

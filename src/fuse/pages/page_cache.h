@@ -56,7 +56,6 @@ class PageCache {
   // Drops the pages of all open files, and fails their later reads and writebacks. See FileNodes.
   // Keeps `guard` until the pages are gone.
   void RecordEviction(const Guard& guard);
-  InodeId GetInode(FileHandle handle) const;
   // Returns whether a visible page was read since the file was last closed by all.
   bool MayHaveVisiblePages(InodeId inode) const;
   // Returns whether the thread's process has read a page through a file that is open with O_RDWR.
@@ -82,6 +81,8 @@ class PageCache {
   // lost a store.
   Task<> WriteBack(FileHandle handle, uint64_t offset, Bytes data,
                    absl::FunctionRef<void(const Status&)> reply);
+  // Waits for those reads that are in progress.
+  Task<> WaitForPageReads(InodeId inode);
   // Call after the reply to a read of hidden pages.
   void RecordLoadedPages(FileHandle handle, uint64_t offset, const BytesList& data);
   // Call after failing a read through the mount's own descriptor.
