@@ -103,10 +103,10 @@ def test_stores_beyond_the_reserve_give_eio_to_later_reads(unstarted_cluster: Cl
     assert error_count > 0
 
 
-def has_blocked_thread(process_id: int) -> bool:
-    """Return whether a thread waits for a page or for its writeback."""
+def has_blocked_thread(process_id: int, min_count: int = 1) -> bool:
+    """Return whether `min_count` threads wait for a page or for its writeback."""
     paths = Path(f"/proc/{process_id}/task").glob("*/wchan")
-    return any(path.read_text().startswith(("folio_wait", "fuse_")) for path in paths)
+    return sum(path.read_text().startswith(("folio_wait", "fuse_")) for path in paths) >= min_count
 
 
 @pytest.mark.parametrize(
@@ -133,7 +133,8 @@ def test_mount_that_is_killed_during_a_page_invalidation_exits(
         mapper.stdin.close()
         wait_until(lambda: has_blocked_thread(process_id), "the mount waits for a writeback")
         mount.process.terminate()  # The mount then invalidates its pages.
-        wait_until(lambda: has_blocked_thread(process_id), "the invalidation waits for the page")
+        min_count = 2 if KERNEL_VERSION >= (6, 16) else 1  # Earlier ones write back a copy.
+        wait_until(lambda: has_blocked_thread(process_id, min_count), "the invalidation waits too")
         if kills_watchdog:
             os.kill(watchdog_id, signal.SIGKILL)
         mount.process.send_signal(signal_number)
