@@ -35,6 +35,18 @@ The confirmation starts with the first late heartbeat, so it adds nothing to a r
 Resigning whenever another map server reaches a silent server would be wrong: a starting node answers
 pings before its first heartbeat. So the leader's own ping, sent afterwards, must time out too.
 
+## A leader that reaches etcd, but no other map server
+
+An independent test, by a model, dropped the packets from the storage nodes and both other map servers to the leader. It kept
+committing, so nobody replaced it, and no map server could tell it of its fault. After 26 s it marked every storage node down, and
+writes stalled until the partition ended.
+
+A storage node or metadata server that reaches the silent server now counts like a map server, if none of those answers. A leader that reaches
+nobody outside its failure domain needs no witness. Counting every missing answer as a fault was rejected: after the loss of two hosts, the only
+map server would resign if its other witnesses are of release 0.2.0. `IsolatedLeaderTest` covers the cases.
+
+The leader also ignored those witnesses if its calls to the map servers failed at once, as with `EHOSTUNREACH`. A failover then took 6.6 s instead of 2.3 s.
+
 ## A slow resolver
 
 Each connection looked its host up on the disk threads, and discarded the result when the request

@@ -193,8 +193,7 @@ class MapServer::Impl {
     runtime.ReachTracePoint("map.leader_resigned");
     next_resignation_time_ = runtime.GetDeadline(kMinResignationInterval);
     candidacy_time_ = runtime.GetDeadline(kCandidacyDelay);
-    term.committer.EndTerm(
-        "it cannot reach servers that another map server can; check its network");
+    term.committer.EndTerm("it cannot reach servers that may be running; check its network");
   }
 
   Task<Error> RunTerm(Leadership leadership) {

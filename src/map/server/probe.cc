@@ -45,7 +45,10 @@ Task<Reachability> PingServerIndirectly(RpcClient rpc, Witnesses witnesses, Addr
   for (const Address& witness_address : witnesses.fallback_addresses)
     fallback_calls.Spawn(call_fallback(witness_address));
   co_await RunUntil(map_calls.Join(), answered.Wait());
-  co_return result;
+  if (result != Reachability::kUnknown) co_return result;
+  // Without a route to the map servers, their calls fail before a fallback witness can answer.
+  co_await RunUntil(fallback_calls.Join(), answered.Wait());
+  co_return has_fallback_answered && !answered.is_set() ? Reachability::kReachable : result;
 }
 
 }  // namespace epochfs

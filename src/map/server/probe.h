@@ -18,7 +18,7 @@ struct Witnesses {
 
 // Makes `witnesses` ping `address`, and returns the first result of a map server. Also returns
 // kUnreachable if no such map server is running, or if a fallback witness fails to reach `address`
-// before any has succeeded. Otherwise returns kUnknown.
+// before any has succeeded. Otherwise returns kReachable if one has succeeded, or else kUnknown.
 Task<Reachability> PingServerIndirectly(RpcClient rpc, Witnesses witnesses, Address address);
 
 }  // namespace epochfs

@@ -271,10 +271,11 @@ Task<> ServerMonitor::ProbeIndirectly(InstanceId instance_id) {
   const Address address = servers_.at(instance_id).address;
   const Reachability reachability =
       co_await PingServerIndirectly(rpc_, ChooseWitnesses(address), address);
+  const bool is_leader_suspect = reachability == Reachability::kReachable ||
+                                 (reachability == Reachability::kUnknown && IsLeaderIsolated());
   // This ping follows the witness's, so a server that was only paused answers it too.
   const bool has_network_fault =
-      reachability == Reachability::kReachable &&
-      HasErrorCode(co_await PingServer(rpc_, address), ErrorCode::kTimeout);
+      is_leader_suspect && HasErrorCode(co_await PingServer(rpc_, address), ErrorCode::kTimeout);
   if (!servers_.contains(instance_id)) co_return;
   if (reachability == Reachability::kUnreachable) detector_.ConfirmSilence(instance_id);
   if (has_network_fault) {
@@ -296,6 +297,13 @@ Task<> ServerMonitor::CheckAddress(InstanceId instance_id) {
     status = reachability == Reachability::kReachable ? Status() : co_await ping();
   }
   if (servers_.contains(instance_id)) detector_.RecordAddressCheck(instance_id, status.has_value());
+}
+
+bool ServerMonitor::IsLeaderIsolated() const {
+  return std::ranges::none_of(servers_, [&](const auto& entry) {
+    return entry.second.failure_domain != server_options_.failure_domain &&
+           detector_.GetLiveness(entry.first) == Liveness::kAlive;
+  });
 }
 
 bool ServerMonitor::HasNetworkFault() const {

@@ -27,7 +27,7 @@ class ServerMonitor {
   // Marks the servers that refuse connections as down, without waiting for their heartbeats.
   Task<> ProbeAllServers();
   // True if this leader has recently failed to reach servers in many failure domains that another
-  // map server did reach.
+  // server did reach, or while it reached no server outside its own failure domain.
   bool HasNetworkFault() const;
 
   // Returns the lowest level for a server that has sent this leader no heartbeat.
@@ -73,6 +73,8 @@ class ServerMonitor {
   Task<> Probe(InstanceId instance_id);
   Witnesses ChooseWitnesses(const Address& address);
   Task<> ProbeIndirectly(InstanceId instance_id);
+  // True if no server outside the leader's failure domain is known to be alive.
+  bool IsLeaderIsolated() const;
   Task<> CheckAddress(InstanceId instance_id);
   // Halts the service if such nodes show that etcd has lost its state.
   void RecordOtherHistory(const std::string& node_name);
