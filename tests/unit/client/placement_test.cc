@@ -8,8 +8,10 @@ namespace epochfs {
 namespace {
 
 struct PlacementFixture {
-  explicit PlacementFixture(size_t node_count, const StorageNodeOptions& node_options = {})
-      : cluster(simulator, {.storage_node_count = node_count, .storage = node_options}) {
+  explicit PlacementFixture(size_t node_count, const StorageNodeOptions& node_options = {},
+                            uint64_t seed = 1)
+      : simulator(seed),
+        cluster(simulator, {.storage_node_count = node_count, .storage = node_options}) {
     simulator.AddAuditObserver([this](const SimulatedProcess& node, const AuditEvent& event) {
       if (event.type == AuditEventType::kAppendApplied &&
           GetPool(event.group_id) == PoolId::kData) {
@@ -87,6 +89,18 @@ TEST(PlacementTest, ClientStaysOnFewNodesUnlessItWritesManyFilesOrBytes) {
   fixture.simulator.RunFor(1s);
   fixture.WriteFiles(client, 5, 15 * kMiB, 0s);
   EXPECT_GE(fixture.append_counts.size(), 7);
+}
+
+TEST(PlacementTest, ClientStaysOnFewNodesWithRandomLatencies) {
+  constexpr uint64_t kSeedCount = 6;
+  constexpr size_t kMaxMeanNodeCount = 9;
+  size_t total_node_count = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    PlacementFixture fixture(/*node_count=*/32, /*node_options=*/{}, seed);
+    fixture.WriteFiles(fixture.cluster.AddClient(), 40, kKiB, 200ms);
+    total_node_count += fixture.append_counts.size();
+  }
+  EXPECT_LE(total_node_count, kSeedCount * kMaxMeanNodeCount);
 }
 
 TEST(PlacementTest, LargeRecordsInAnAdvancingQueueAreNotResent) {
