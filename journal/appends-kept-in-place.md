@@ -22,4 +22,11 @@ Only full nodes lose their trust that way, and only in groups with another avail
 
 **Cost.** If both other replicas are lost before the third returns, an append that was never acknowledged leaves a range that gives `EIO`.
 
+An independent test, by a model, found two more cases:
+
+- If the third node returns while both others are down, it stays trusted and copies the append only at its next comparison, 30 to 60 s later.
+  `status` reports no degraded group meanwhile, and the loss of the two others has the same cost.
+- After such a loss, a read of the acknowledged bytes before that range can wait until the new members have caught up, which on full nodes needs
+  freed space. Its readahead includes the range, and the read shares that storage request. This was seen only in the simulator.
+
 **Open.** Overwrites, and writes into a size that a truncation has set, still need the copy.
