@@ -6,13 +6,23 @@ add_library(epochfs_test_support STATIC ${support_sources})
 target_include_directories(epochfs_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(epochfs_test_support PUBLIC epochfs_cli GTest::gmock)
 
+# Registers a GoogleTest program as several tests, which ctest runs in parallel.
+function(add_sharded_test program shard_count)
+  foreach(shard_number RANGE 1 ${shard_count})
+    math(EXPR shard_index "${shard_number} - 1")
+    add_test(NAME ${program}.${shard_index} COMMAND ${program})
+    set_tests_properties(${program}.${shard_index} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${shard_index}")
+  endforeach()
+endfunction()
+
 # One program per module: tests/unit/<module>/*.cc becomes bin/<module>_test.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(module ${modules})
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cc)
   add_executable(${module}_test ${sources})
   target_link_libraries(${module}_test PRIVATE epochfs_test_support GTest::gmock_main)
-  add_test(NAME ${module}_test COMMAND ${module}_test)
+  add_sharded_test(${module}_test 3)
 endforeach()
 
 # tests/integration/test_security.py runs it against a real cluster.
@@ -41,4 +51,4 @@ target_link_libraries(simulation_test PRIVATE epochfs_test_support GTest::gmock_
 if(NOT EPOCHFS_SANITIZERS)
   target_link_libraries(simulation_test PRIVATE mimalloc)
 endif()
-add_test(NAME simulation_test COMMAND simulation_test)
+add_sharded_test(simulation_test 12)
