@@ -38,6 +38,15 @@ answer usually settles the others.
 A call that has waited for a confirmation may use the cache even if that arrives after more than 1.5 s, because the call can
 take effect at its own start. Otherwise a slow network would turn all cached calls into queries.
 
+## The timers
+
+A successor also started each lease and eviction timer again, so a failover 11 s after a client's death delayed its files for 24 s. The monitor's tick
+now stores the silence of each session whose renewal is overdue, and a successor continues from that. A renewal first removes the stored value, and waits for
+that commit. Healthy sessions write nothing.
+
+In the simulator, the file is usable within 15 s if the failover comes 1, 5, 7, 9 or 11 s after the death. At 3 s it takes 16.8 s, which misses the target of 15 s:
+the next poll is not yet overdue, so nothing is stored. Storing every renewal would close that gap, at one row for each session every 2.5 s.
+
 ## What failed
 
 - The log first used the admission of ordinary changes. `ReadsAndRetriesDoNotGrowTheJournal` then failed: reads made a journal

@@ -39,14 +39,17 @@ Task<> LeaseForwarder::SendBatches(ShardId shard_id, Peer& peer) {
 Task<Result<pb::LeaseRenewalBatch>> LeaseForwarder::RenewLeases(
     CallContext& /*call*/, const pb::LeaseRenewalBatch& request) {
   pb::LeaseRenewalBatch response;
-  for (const pb::LeaseRenewal& renewal : request.renewals()) {
-    const SessionPointer session = FindRenewableSession(renewal);
-    if (session == nullptr) continue;
-    sessions_.RenewLease(*session);
-    (*response.add_renewals() = renewal).set_lease_ns(kSessionLease.count());
-  }
   // Proves that no successor had loaded the sessions when the clients sent these renewals.
-  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([](Transaction&) { return Status{}; }));
+  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
+    response.Clear();
+    for (const pb::LeaseRenewal& renewal : request.renewals()) {
+      const SessionPointer session = FindRenewableSession(renewal);
+      if (session == nullptr) continue;
+      sessions_.RenewLease(transaction, *session);
+      (*response.add_renewals() = renewal).set_lease_ns(kSessionLease.count());
+    }
+    return Status{};
+  }));
   shard_.runtime.ReachTracePoint("session.forwarded_renewals_applied");
   co_return response;
 }

@@ -4,6 +4,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "metadata/capabilities/grant_holder.h"
 #include "metadata/sessions/request_results.h"
@@ -42,6 +43,8 @@ struct Session {
   bool is_established = false;
   // The journal has acknowledged is_established, so the shard's next server knows it too.
   bool is_durably_established = false;
+  // See SessionTable::StoreSilence. It is unset until the session first has one.
+  std::optional<Duration> stored_silence;
   bool is_evicted = false;
   uint64_t poll_count = 0;
   // From the latest poll.

@@ -33,7 +33,11 @@ Task<> SessionMonitor::Run() {
   while (true) {
     co_await shard_.runtime.Sleep(kTickInterval);
     if (sessions_.sessions().empty()) continue;
-    std::ignore = co_await shard_.store.Execute([](Transaction&) { return Status{}; });
+    std::ignore = co_await shard_.store.Execute([this](Transaction& transaction) {
+      for (const auto& [instance_id, session] : sessions_.sessions())
+        sessions_.StoreSilence(transaction, *session);
+      return Status{};
+    });
 
     const StorageOutage outage = GetStorageOutage();
     std::vector<InstanceId> overdue_ids;

@@ -179,7 +179,7 @@ Task<Status> SessionService::RenewLeaseIfDue(Session& session, uint64_t session_
   if (expiry < session.confirmed_lease_expiry + kMinRenewalInterval) co_return Status{};
   CO_RETURN_IF_ERROR(co_await shard_.store.Execute([&](Transaction& transaction) {
     if (!session.is_durably_established) SessionTable::StoreAsEstablished(transaction, session);
-    transaction.OnCommit([&] { sessions_.RenewLease(session); });
+    sessions_.RenewLease(transaction, session);
     return sessions_.CheckConnected(session.instance_id(), &session, session_id);
   }));
   session.is_durably_established = true;

@@ -1,5 +1,6 @@
 #include "metadata/sessions/session_table.h"
 
+#include <absl/strings/numbers.h>
 #include <sys/stat.h>
 
 #include "base/metrics.h"
@@ -15,6 +16,12 @@ constexpr char kUnestablishedFlag = 'u';  // Until the first poll, unless it is 
 // From feature level 2 on, a session that confirms its writer has one of these.
 constexpr char kConfirmingMountFlag = 'm';
 constexpr char kConfirmingLibraryFlag = 'l';
+// Only after one of those two, and followed by a decimal number of milliseconds.
+constexpr char kSilenceFlag = 's';
+
+// Just above the time between two polls, and between two forwarded renewals.
+constexpr Duration kMinStoredSilence = 3s;
+constexpr Duration kMinStoredPassiveSilence = 4s;
 
 // Allows for different clock rates, like the wait for the previous writer's lease.
 constexpr Duration kConfirmationWaitDuration =
@@ -26,6 +33,16 @@ std::string EncodeSession(uint64_t session_id, bool confirms_writer, bool is_mou
   std::string value = EncodeKey(session_id);
   if (confirms_writer) value += is_mount ? kConfirmingMountFlag : kConfirmingLibraryFlag;
   return value;
+}
+
+Duration DecodeSilence(std::string_view flags) {
+  const size_t index = flags.find(kSilenceFlag);
+  int64_t silence_ms = 0;
+  if (index == std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(flags.substr(index + 1)), &silence_ms)) {
+    return {};
+  }
+  return std::chrono::milliseconds(silence_ms);
 }
 
 // Includes the files whose Create response the client has not received.
@@ -61,10 +78,12 @@ Task<Status> SessionTable::LoadSessions() {
         session.state = SessionState::kRestored;
         const std::string_view flags = value.substr(kKeyFieldSize);
         const bool is_library = flags.contains(kConfirmingLibraryFlag);
-        session.grants.confirms_writer = is_library || flags.contains(kConfirmingMountFlag);
+        session.grants.is_mount = flags.contains(kConfirmingMountFlag);
+        session.grants.confirms_writer = is_library || session.grants.is_mount;
         session.is_established = !flags.contains(kUnestablishedFlag);
         session.is_durably_established = session.is_established;
-        RenewLease(session);  // The previous instance may have renewed it until now.
+        StartLease(session,
+                   DecodeSilence(flags));  // The previous writer may have served until now.
         capabilities_.reconnect_window().AddHolder(session.instance_id(), !is_library);
         capabilities_.SetOpenFilesUnknown(session.grants, true);
         return Status{};
@@ -132,6 +151,7 @@ Result<uint64_t> SessionTable::OpenSession(Transaction& transaction, InstanceId 
                                                   shard_.feature_level() >= FeatureLevel::kLevel2;
   if (is_connected) {
     transaction.DependOnEarlierWrites();
+    RenewLease(transaction, *session);
   } else {
     std::string value = EncodeSession(session_id, confirms_writer, request.is_mount());
     if (session == nullptr || !session->is_established) value += kUnestablishedFlag;
@@ -165,7 +185,7 @@ void SessionTable::ConnectSession(Session& session, uint64_t session_id,
                              /*sequence=*/1);
     }
   }
-  RenewLease(session);
+  StartLease(session);
 }
 
 void SessionTable::StoreAsEstablished(Transaction& transaction, const Session& session) {
@@ -174,9 +194,32 @@ void SessionTable::StoreAsEstablished(Transaction& transaction, const Session& s
       EncodeSession(session.session_id, session.grants.confirms_writer, session.grants.is_mount));
 }
 
-void SessionTable::RenewLease(Session& session) const {
-  session.lease_expiry = shard_.runtime.GetTime() + kSessionLease;
-  session.idle_duration = {};
+void SessionTable::RenewLease(Transaction& transaction, Session& session) const {
+  if (session.stored_silence > 0s) StoreAsEstablished(transaction, session);
+  if (session.stored_silence) transaction.DependOnEarlierWrites();  // Such as its removal.
+  transaction.OnCommit([this, &session] { StartLease(session); });
+}
+
+void SessionTable::StoreSilence(Transaction& transaction, Session& session) const {
+  const Duration silence =
+      std::min({session.idle_duration,
+                shard_.runtime.GetTime() - (session.lease_expiry - kSessionLease), kSessionLease});
+  if (silence < (session.is_passive ? kMinStoredPassiveSilence : kMinStoredSilence) ||
+      silence <= session.stored_silence || !session.is_durably_established ||
+      !session.grants.confirms_writer || !transaction.ReserveOptionalSpace()) {
+    return;
+  }
+  transaction.Put(
+      kSessionPartition, EncodeKey(session.instance_id()),
+      fmt::format("{}{}{}", EncodeSession(session.session_id, true, session.grants.is_mount),
+                  kSilenceFlag, silence / 1ms));
+  transaction.OnCommit([&session, silence] { session.stored_silence = silence; });
+}
+
+void SessionTable::StartLease(Session& session, Duration silence) const {
+  session.lease_expiry = shard_.runtime.GetTime() + kSessionLease - silence;
+  session.idle_duration = silence;
+  if (session.stored_silence || silence > 0s) session.stored_silence = silence;
 }
 
 void SessionTable::ExpireSession(Session& session) {

@@ -37,7 +37,11 @@ class SessionTable {
                                const pb::OpenSessionRequest& request);
   // Journals that the client knows the session, so that a missed lease evicts it after a takeover.
   static void StoreAsEstablished(Transaction& transaction, const Session& session);
-  void RenewLease(Session& session) const;
+  // The lease may be stated in a response once `transaction` has succeeded.
+  void RenewLease(Transaction& transaction, Session& session) const;
+  // Journals how long an overdue client has been silent, so that a successor does not start its
+  // lease and its eviction timer again. Does nothing for other sessions, or without space.
+  void StoreSilence(Transaction& transaction, Session& session) const;
   // Ends all but the write grants. Requires that the client has stopped using them.
   void ExpireSession(Session& session);
   // The same for a client that has only missed its lease. It may still return, so no file that it
@@ -48,6 +52,7 @@ class SessionTable {
 
  private:
   Task<> NarrowReconnectWindow();
+  void StartLease(Session& session, Duration silence = {}) const;
   Session& FindOrAddSession(InstanceId instance_id);
   void ConnectSession(Session& session, uint64_t session_id, std::span<const InodeId> open_inodes);
 

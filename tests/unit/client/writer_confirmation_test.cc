@@ -110,6 +110,33 @@ TEST_F(WriterConfirmationTest, ReleasedGrantDelaysNothingAfterAFailover) {
   EXPECT_LT(MeasureSeconds(UnlinkPath(writer_, "/a/missing")), 3);
 }
 
+TEST_P(WriterConfirmationTest, FailoverDoesNotRestartTheTimersOfADeadClient) {
+  const auto file = simulator_.Run(OpenFileHandle(reader_, "/a/other", O_WRONLY));
+  ASSERT_OK(file);
+  ASSERT_OK(simulator_.Run(reader_.Write(*file, 0, Bytes::Copy("new"))));
+  SimulatedProcess& server = GetServer();
+  cluster_.CrashClient(reader_);
+  const double delay_s = 1 + 2 * GetParam();
+  simulator_.RunFor(1s + 2s * GetParam());
+  server.Crash();
+  const double total_s = delay_s + MeasureSeconds(WriteFile(writer_, "/a/other", "replacement"));
+  // The silence is not stored while the next poll may still be on time.
+  EXPECT_LT(total_s, delay_s == 3 ? 17 : 15);
+}
+
+TEST_F(WriterConfirmationTest, ClientThatHasReturnedKeepsItsWholeLeaseThroughAFailover) {
+  SimulatedProcess& process = cluster_.GetClientProcess(reader_);
+  process.Pause();
+  simulator_.RunFor(7s);
+  process.Resume();
+  simulator_.RunFor(4s);
+  ASSERT_OK(simulator_.Run(StatPath(reader_, "/a/file")));
+  SimulatedProcess& server = GetServer();
+  simulator_.network().Isolate(process);
+  server.Crash();
+  EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/missing", "")), 10);
+}
+
 // The reader cannot reach the successor, so it keeps its session with the replaced server. It
 // reaches only that (0), all others (1), or all but the replaced one (2). It gets the grant just
 // before the fault, or early enough for its recording (3 to 5).
