@@ -1,5 +1,6 @@
 #include "fuse/mount.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -96,6 +97,7 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.mapping_scanner.set_device(mount.device);
   mount.kernel_sizes.refresher().SetMount(options.mount_point, mount.device);
   std::vector mount_points{options.mount_point};
+  const absl::Cleanup release_devices = [&] { watchdog.ReleaseDevices(); };
   TaskScope hidden_requests;
   if (mount.hidden_connection.is_mounted()) {
     mount_points.push_back(mount.hidden_connection.GetRootPath());
@@ -105,11 +107,9 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
           status ? "it was aborted" : status.error().message);
     });
   }
-  const auto drop_expired_pages = [&mount, process_id = getpid()] {
-    return mount.page_leases.DropExpiredPages(process_id, mount.session.device(),
-                                              mount.hidden_connection.device());
-  };
-  if (const Status started = watchdog.Start(mount_points, drop_expired_pages); !started) {
+  const fuse::PageLeaseTable::Devices devices{.visible = mount.session.device(),
+                                              .hidden = mount.hidden_connection.device()};
+  if (const Status started = watchdog.Start(mount_points, mount.page_leases, devices); !started) {
     LOG(kWarning, "a killed mount may hang, because its watchdog cannot start: {}",
         started.error().message);
   }

@@ -1,5 +1,6 @@
 #include "fuse/pages/page_lease_table.h"
 
+#include <absl/functional/function_ref.h>
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -20,6 +21,9 @@ constexpr Duration kGracePeriod = 200ms;
 constexpr int kBlockedDropTimeoutMs = 10;
 // Of one inode. Each leaves a blocked process until the mount runs again.
 constexpr int kMaxSplitCount = 32;
+// Before Linux 6.9, a request that the mount has read and not answered blocks a drop forever.
+constexpr Duration kFinalDropTimeout = 5s;
+constexpr int32_t kResendNotification = 7;  // FUSE_NOTIFY_RESEND, which older headers lack.
 
 int64_t ReadBootTimeNs() {
   timespec time{};
@@ -27,18 +31,45 @@ int64_t ReadBootTimeNs() {
   return (time.tv_sec * 1'000'000'000) + time.tv_nsec;
 }
 
+// A `length` of 0 includes all later pages.
+void InvalidatePages(int device, uint64_t node_id, int64_t offset, int64_t length) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out inode;
+  } message{.header = {.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE},
+            .inode = {.ino = node_id, .off = offset, .len = length}};
+  std::ignore = write(device, &message, sizeof(message));
+}
+
+// Returns a pidfd, which is invalid if the process has not started or has already ended.
+FileDescriptor StartProcess(absl::FunctionRef<void()> run) {
+  const pid_t child_id = _Fork();
+  if (child_id != 0) return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, child_id, 0)));
+  run();
+  _exit(0);
+}
+
+void SendHeader(int device, int32_t error, uint64_t request_id) {
+  const fuse_out_header header{.len = sizeof(header), .error = error, .unique = request_id};
+  std::ignore = write(device, &header, sizeof(header));
+}
+
+// Returns false if the connection has ended.
+bool FailNextRequest(int device) {
+  // The kernel requires space for the largest write.
+  static struct {
+    fuse_in_header header;
+    std::array<char, 2 * kMiB> body;
+  } request;
+  if (read(device, &request, sizeof(request)) < 0) return errno != ENODEV;
+  SendHeader(device, -ENOTCONN, request.header.unique);
+  return true;
+}
+
 // A drop blocks at a page that is dirty or being read, so this then tries each half of the range.
 void DropRange(int device, uint64_t node_id, int64_t offset, int64_t length, int& split_count) {
-  const pid_t child_id = _Fork();
-  if (child_id == 0) {
-    struct {
-      fuse_out_header header;
-      fuse_notify_inval_inode_out inode;
-    } message{.header = {.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE},
-              .inode = {.ino = node_id, .off = offset, .len = length}};
-    _exit(write(device, &message, sizeof(message)) < 0 ? 1 : 0);
-  }
-  const FileDescriptor child(static_cast<int>(syscall(SYS_pidfd_open, child_id, 0)));
+  const FileDescriptor child =
+      StartProcess([&] { InvalidatePages(device, node_id, offset, length); });
   pollfd exit_event{.fd = child.get(), .events = POLLIN};
   if (!child.is_valid() || poll(&exit_event, 1, kBlockedDropTimeoutMs) > 0) return;
   const int64_t half_length = length / 2 / getpagesize() * getpagesize();
@@ -47,14 +78,12 @@ void DropRange(int device, uint64_t node_id, int64_t offset, int64_t length, int
   DropRange(device, node_id, offset + half_length, length - half_length, split_count);
 }
 
-// The watchdog itself keeps no device open, which would delay the end of its connection.
-void StartDrop(pid_t mount_process_id, int device_number, uint64_t node_id, uint64_t end_offset) {
-  if (node_id == 0 || _Fork() != 0) return;
-  const int64_t process = syscall(SYS_pidfd_open, mount_process_id, 0);
-  const auto device = static_cast<int>(syscall(SYS_pidfd_getfd, process, device_number, 0));
-  int split_count = 0;
-  DropRange(device, node_id, /*offset=*/0, static_cast<int64_t>(end_offset), split_count);
-  _exit(0);
+void StartDrop(int device, uint64_t node_id, uint64_t end_offset) {
+  if (node_id == 0) return;
+  StartProcess([&] {
+    int split_count = 0;
+    DropRange(device, node_id, /*offset=*/0, static_cast<int64_t>(end_offset), split_count);
+  });
 }
 
 }  // namespace
@@ -95,8 +124,7 @@ void PageLeaseTable::Renew(const Lease& lease, Duration duration, uint64_t end_o
   lease->deadline_ns = ReadBootTimeNs() + ((duration + kGracePeriod) / 1ns);
 }
 
-Duration PageLeaseTable::DropExpiredPages(pid_t mount_process_id, int visible_device,
-                                          int hidden_device) const {
+Duration PageLeaseTable::DropExpiredPages(Devices devices) const {
   const int64_t now_ns = ReadBootTimeNs();
   Duration timeout = Duration::max();
   for (Entry& entry : std::span(memory_->entries).first(memory_->entry_count)) {
@@ -104,11 +132,34 @@ Duration PageLeaseTable::DropExpiredPages(pid_t mount_process_id, int visible_de
     if (deadline_ns > now_ns) {
       timeout = std::min<Duration>(timeout, (deadline_ns - now_ns) * 1ns);
     } else if (deadline_ns != 0 && entry.deadline_ns.compare_exchange_strong(deadline_ns, 0)) {
-      StartDrop(mount_process_id, visible_device, entry.visible_node_id, entry.end_offset);
-      StartDrop(mount_process_id, hidden_device, entry.hidden_node_id, entry.end_offset);
+      StartDrop(devices.visible, entry.visible_node_id, entry.end_offset);
+      StartDrop(devices.hidden, entry.hidden_node_id, entry.end_offset);
     }
   }
   return timeout;
+}
+
+// A drop waits for reads and writebacks, so it needs their replies.
+void PageLeaseTable::DropAllPages(Devices devices) const {
+  const FileDescriptor child = StartProcess([&] {
+    // An entry without a deadline can still have the pages that blocked DropExpiredPages.
+    for (const Entry& entry : std::span(memory_->entries).first(memory_->entry_count)) {
+      InvalidatePages(devices.visible, entry.visible_node_id, /*offset=*/0, /*length=*/0);
+      InvalidatePages(devices.hidden, entry.hidden_node_id, /*offset=*/0, /*length=*/0);
+    }
+  });
+  std::array<pollfd, 3> events{{{.fd = child.get(), .events = POLLIN},
+                                {.fd = devices.visible, .events = POLLIN},
+                                {.fd = devices.hidden, .events = POLLIN}}};
+  const auto device_events = std::span(events).subspan<1>();
+  for (const pollfd& event : device_events) SendHeader(event.fd, kResendNotification, 0);
+  const int64_t deadline_ns = ReadBootTimeNs() + (kFinalDropTimeout / 1ns);
+  while (child.is_valid() && events[0].revents == 0 && ReadBootTimeNs() < deadline_ns) {
+    poll(events.data(), events.size(), kBlockedDropTimeoutMs);
+    for (pollfd& event : device_events) {
+      if (event.revents != 0 && !FailNextRequest(event.fd)) event.fd = -1;
+    }
+  }
 }
 
 }  // namespace epochfs::fuse

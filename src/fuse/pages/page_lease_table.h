@@ -11,7 +11,7 @@
 namespace epochfs::fuse {
 
 // The files that have cached pages, each with the end of its lease. Child processes share this
-// table, so that the watchdog can drop the pages of a stopped mount. See
+// table, so that the watchdog can drop the pages of a stopped or ended mount. See
 // journal/pages-of-a-stopped-mount.md.
 class PageLeaseTable {
  public:
@@ -22,6 +22,11 @@ class PageLeaseTable {
     std::atomic<uint64_t> end_offset;      // Of all pages.
   };
   using Lease = std::unique_ptr<Entry, std::function<void(Entry*)>>;
+  // Nonblocking descriptors of /dev/fuse.
+  struct Devices {
+    int visible = -1;
+    int hidden = -1;  // Stays -1 without a hidden connection.
+  };
 
   PageLeaseTable();
   PageLeaseTable(const PageLeaseTable&) = delete;
@@ -31,9 +36,12 @@ class PageLeaseTable {
   Lease AddLease(KernelNode visible_node, uint64_t hidden_node_id);
   static void Renew(const Lease& lease, Duration duration, uint64_t end_offset);
 
-  // For the watchdog. Starts a process for each file whose lease has ended, and returns the time
-  // until the next one ends. The devices are descriptors of `mount_process_id`. Async-signal-safe.
-  Duration DropExpiredPages(pid_t mount_process_id, int visible_device, int hidden_device) const;
+  // These two are for the watchdog, and async-signal-safe. The first starts a process for each file
+  // whose lease has ended, and returns the time until the next one ends.
+  Duration DropExpiredPages(Devices devices) const;
+  // For a mount that answers no more requests. Until the pages are gone, or for at most 5 s, it
+  // fails every request with ENOTCONN.
+  void DropAllPages(Devices devices) const;
 
  private:
   struct SharedMemory;

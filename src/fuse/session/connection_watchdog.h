@@ -2,18 +2,18 @@
 
 #include <sys/types.h>
 
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
-#include "base/units.h"
+#include "fuse/pages/page_lease_table.h"
 
 namespace epochfs::fuse {
 
-// A child process that aborts the kernel's connections if this process is killed or crashes.
+// A child process that drops the kernel's cached pages when this process stops answering requests,
+// and aborts the connections if it is killed or crashes.
 //
-// The kernel does that itself only once every thread has exited. But a thread that sends a
+// The kernel aborts them itself only once every thread has exited. But a thread that sends a
 // notification waits uninterruptibly for locks and writebacks, and those wait for replies.
 class ConnectionWatchdog {
  public:
@@ -22,10 +22,12 @@ class ConnectionWatchdog {
   ~ConnectionWatchdog();
 
   // Call once, after mounting, on the thread that answers requests. It causes no request.
-  // The child calls `run_check` at least once a second, and again after the duration that it
-  // returns. That must be async-signal-safe.
-  Status Start(const std::vector<std::string>& mount_points,
-               const std::function<Duration()>& run_check);
+  // The child keeps `devices` open until ReleaseDevices.
+  Status Start(const std::vector<std::string>& mount_points, const PageLeaseTable& leases,
+               PageLeaseTable::Devices devices);
+  // Call when this process reads no further request, and before it closes the devices. The child
+  // then drops all pages and closes its devices. The destructor waits for that.
+  void ReleaseDevices() const;
 
  private:
   pid_t child_id_ = -1;
