@@ -79,6 +79,19 @@ void ApplyLock(const HeldLock& requested, pb::StoredLocks& locks) {
   if (lock.type() != pb::FileLock::UNLOCK) add_range(requested, merged_begin, merged_end);
 }
 
+void EndLocks(InstanceId instance_id, std::optional<int64_t> expiry_time_ns,
+              pb::StoredLocks& locks) {
+  for (const HeldLock& held : std::exchange(*locks.mutable_locks(), {})) {
+    if (InstanceId{held.instance_id()} != instance_id) {
+      *locks.add_locks() = held;
+    } else if (expiry_time_ns) {
+      (*locks.add_expired_locks() = held).set_expiry_time_ns(*expiry_time_ns);
+    }
+  }
+  locks.mutable_expired_locks()->DeleteSubrange(
+      0, std::max(locks.expired_locks_size() - kMaxLocksPerFile, 0));
+}
+
 bool RemoveConflictingExpiredLocks(const HeldLock& requested, pb::StoredLocks& locks) {
   const auto removed = std::ranges::remove_if(
       *locks.mutable_expired_locks(),

@@ -1,12 +1,16 @@
 // The rules for the advisory locks of one file. These functions do no I/O.
 #pragma once
 
+#include <optional>
+
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/locks.pb.h"
 #include "proto/stored_file.pb.h"
 
 namespace epochfs {
+
+inline constexpr int kMaxLocksPerFile = 8192;  // The expired locks have the same limit.
 
 using HeldLock = pb::StoredLocks::HeldLock;
 
@@ -18,6 +22,10 @@ const HeldLock* FindConflictingLock(const pb::StoredLocks& locks, const HeldLock
 // Splits the owner's locks of another type around `requested`, and merges those of its type.
 void ApplyLock(const HeldLock& requested, pb::StoredLocks& locks);
 
+// Removes the locks of `instance_id`. With `expiry_time_ns`, they remain as expired locks, and
+// displace the oldest ones beyond the limit.
+void EndLocks(InstanceId instance_id, std::optional<int64_t> expiry_time_ns,
+              pb::StoredLocks& locks);
 // Returns whether it has removed any.
 bool RemoveConflictingExpiredLocks(const HeldLock& requested, pb::StoredLocks& locks);
 // Replaces expired locks as pb::ReclaimLocksRequest describes, once the evicted instances have no

@@ -148,15 +148,8 @@ Task<Status> LockTable::RemoveSessionLocks(Session& session) {
   const auto remove_locks = [&](InodeId inode_id) -> Task<Status> {
     co_return co_await shard_.store.Execute([&](Transaction& transaction) -> Status {
       ASSIGN_OR_RETURN(pb::StoredLocks locks, GetLocks(transaction, inode_id));
-      for (const HeldLock& held : std::exchange(*locks.mutable_locks(), {})) {
-        if (InstanceId{held.instance_id()} != session.instance_id()) {
-          *locks.add_locks() = held;
-        } else if (should_keep) {
-          (*locks.add_expired_locks() = held).set_expiry_time_ns(shard_.runtime.GetWallTimeNs());
-        }
-      }
-      locks.mutable_expired_locks()->DeleteSubrange(
-          0, std::max(locks.expired_locks_size() - kMaxLocksPerFile, 0));
+      EndLocks(session.instance_id(),
+               should_keep ? std::optional(shard_.runtime.GetWallTimeNs()) : std::nullopt, locks);
       StoreLocks(transaction, &session, inode_id, locks);
       return {};
     });

@@ -12,7 +12,6 @@ namespace epochfs {
 
 class SessionTable;
 
-inline constexpr int kMaxLocksPerFile = 8192;  // The expired locks have the same limit.
 inline constexpr size_t kMaxLockedFilesPerSession = 65536;
 inline constexpr size_t kMaxFilesWithExpiredLocks = 65536;
 inline constexpr Duration kMaxExpiredLockAge = 24h;
