@@ -1,6 +1,7 @@
 #include "fuse/session/kernel_session.h"
 
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -10,7 +11,9 @@
 #include <array>
 #include <cstring>
 
+#include "base/file_descriptor.h"
 #include "base/log.h"
+#include "fuse/caller/process_mappings.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -51,9 +54,23 @@ void PatchOpenReply(int backing_id, const iovec& body) {
   SetField(body, body.iov_len - sizeof(uint32_t), backing_id);
 }
 
+dev_t ReadDevice(const std::string& path) {
+  return ReadFileIdentity(path).value_or(FileIdentity()).device;
+}
+
+// libfuse unmounts by path, unless the session's descriptor reports POLLERR, as a broken pipe does.
+void CloseWithoutUnmount(fuse_session* session) {
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return;
+  const FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor write_end(pipe_ends[1]);
+  dup3(write_end.get(), fuse_session_fd(session), O_CLOEXEC);
+}
+
 }  // namespace
 
 void SessionDeleter::operator()(fuse_session* session) const {
+  if (ReadDevice(mount_point) != device) CloseWithoutUnmount(session);
   fuse_session_unmount(session);
   fuse_session_destroy(session);
 }
@@ -73,6 +90,7 @@ Result<SessionPointer> MountSession(const std::string& mount_point, const std::s
   if (fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
     return MakeError(ErrorCode::kIo, "cannot mount on {}", mount_point);
   }
+  session.get_deleter() = {.mount_point = mount_point, .device = ReadDevice(mount_point)};
   if (fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK) != 0) {
     return MakeSystemError(errno, "fcntl /dev/fuse");
   }

@@ -32,8 +32,12 @@ inline constexpr uint64_t kPassthrough = uint64_t{1} << 37;
 
 struct SessionDeleter {
   void operator()(fuse_session* session) const;
+
+  std::string mount_point;
+  dev_t device = 0;
 };
-// Unmounts on destruction. Every request must have been answered by then.
+// Unmounts on destruction, unless its mount point now shows another file system. Every request must
+// have been answered by then.
 using SessionPointer = std::unique_ptr<fuse_session, SessionDeleter>;
 
 // `option_list` is comma-separated. The session's descriptor is non-blocking.
