@@ -53,6 +53,7 @@ acknowledged commits was missing.
 The first run also saw "database disk image is malformed" three times, with an intact database. That looks like SQLite's text for `EIO` from a read:
 the later runs counted it only without a failing descriptor, and saw none.
 
-**What remains.** A new mount on the same directory knows nothing of its predecessor's locks, and an absolute path leads their holders to it.
-`test_known_issues_locks.py` has the expected failure. The kernel keeps no record of FUSE locks. So a mount would have to record its locked inodes on
-the host, and its successor be fenced while `/proc` shows a dead descriptor of one. Not built: between the two mounts, such a path leads to the local directory anyway.
+**A shard of 0.2.0** refuses the reclaim as an unknown method. With all servers or only the metadata servers of 0.2.0, an evicted `flock FILE COMMAND` was fenced
+at once, contended or not, lost no update, and its exit ended the fence. The list had no path.
+
+[locks-across-mounts.md](locks-across-mounts.md) extends the fence to a new mount on the same directory.

@@ -353,6 +353,14 @@ void Client::SetRequestQueueProbe(std::function<bool()> probe) {
   supervisor_->options().has_queued_requests = std::move(probe);
 }
 
+void Client::SetLockRecorder(HeldLocks::Recorder recorder) {
+  supervisor_->held_locks().set_recorder(std::move(recorder));
+}
+
+void Client::SetInheritedLocks(std::vector<pb::LostLock> locks) {
+  supervisor_->held_locks().set_inherited_locks(std::move(locks));
+}
+
 Task<Result<SpaceUsage>> Client::GetSpaceUsage(InodeId inode, uint32_t uid) {
   return supervisor_->RunRepeatableQuery(
       [=](ClientInstance& instance) { return instance.GetSpaceUsage(inode, uid); });

@@ -26,6 +26,10 @@
 
 namespace epochfs {
 
+namespace pb {
+class LostLock;
+}  // namespace pb
+
 class InstanceSupervisor;
 class MapFollower;
 
@@ -170,6 +174,12 @@ class Client {
   // whether that queue has unread requests. The client lets the adapter read them before it
   // confirms a lock.
   void SetRequestQueueProbe(std::function<bool()> probe);
+  // `recorder`, which may be null, runs before an owner requests its first lock on a file, and can
+  // fail that request. The client keeps the returned guard while the owner relies on a lock there.
+  void SetLockRecorder(std::function<Result<std::shared_ptr<void>>(InodeId)> recorder);
+  // Replaces the locks of earlier clients that fence this one as lost locks do. No file may be open
+  // unless `locks` is empty.
+  void SetInheritedLocks(std::vector<pb::LostLock> locks);
 
   // Of the nearest quota of `inode`, or else of the file system.
   Task<Result<SpaceUsage>> GetSpaceUsage(InodeId inode = kRootInodeId,

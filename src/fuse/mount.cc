@@ -8,6 +8,7 @@
 
 #include "fuse/caller/privileges.h"
 #include "fuse/caller/process_mappings.h"
+#include "fuse/locks/remount_fence.h"
 #include "fuse/ops/operations.h"
 #include "fuse/session/connection_watchdog.h"
 #include "fuse/session/kernel_probe.h"
@@ -96,6 +97,12 @@ Task<Status> ServeMount(SystemRuntime& runtime, Client& client, MountOptions opt
   mount.device = identity.device;
   mount.mapping_scanner.set_device(mount.device);
   mount.kernel_sizes.refresher().SetMount(options.mount_point, mount.device);
+  fuse::RemountFence remount_fence(runtime, client);
+  if (mount.has_write_privileges) {
+    const Status status = co_await remount_fence.Start(options.mount_point, mount.device);
+    if (!status && !IsReadOnly(fuse_options)) co_return status;
+    if (!status) LOG(kWarning, "{}", status.error().message);
+  }
   std::vector mount_points{options.mount_point};
   const absl::Cleanup release_devices = [&] { watchdog.ReleaseDevices(); };
   TaskScope hidden_requests;

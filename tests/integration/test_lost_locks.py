@@ -38,7 +38,9 @@ vfs = library.sqlite3_vfs_find(None)
 address = (c_void_p * 19).from_address(vfs)[SET_SYSTEM_CALL_INDEX]
 assert CFUNCTYPE(c_int, c_void_p, c_char_p, c_void_p)(address)(vfs, b"fcntl", call_fcntl) == 0
 """
-INCREMENT_SCRIPT = "value=$(cat counter); echo locked; read line; echo $((value + 1)) > counter"
+INCREMENT_SCRIPT = (
+    'value=$(cat counter); echo locked; read line; echo $((value + 1)) > "$PWD/counter"'
+)
 FLOCK_COMMANDS = {
     "command": ["flock", "lock", "sh", "-ec", INCREMENT_SCRIPT],
     "close": ["flock", "--close", "lock", "sh", "-ec", INCREMENT_SCRIPT],

@@ -24,10 +24,14 @@ Task<Status> SendLockRequest(ClientInstance& instance, HeldLocks::Owner& owner, 
 
 Task<Status> AcquireLock(InstanceSupervisor& supervisor, HeldLocks::Owner& owner, FileHandle handle,
                          const pb::FileLock& lock) {
-  return supervisor.RunFileMutation([&, handle](ClientInstance& instance) -> Task<Status> {
-    CO_RETURN_IF_ERROR(supervisor.FindFile(handle));
-    co_return co_await SendLockRequest(instance, owner, lock);
-  });
+  CO_RETURN_IF_ERROR(supervisor.held_locks().RecordRequest(owner));
+  const Status status =
+      co_await supervisor.RunFileMutation([&](ClientInstance& instance) -> Task<Status> {
+        CO_RETURN_IF_ERROR(supervisor.FindFile(handle));
+        co_return co_await SendLockRequest(instance, owner, lock);
+      });
+  if (owner.ranges.empty()) owner.record_guard.reset();
+  co_return status;
 }
 
 Task<Status> ReleaseLock(InstanceSupervisor& supervisor, HeldLocks::Owner& owner,

@@ -63,6 +63,12 @@ bool HeldLocks::HasOwner(ShardId shard_id) const {
   return entry != owners_.end() && GetShard(entry->first.inode_id) == shard_id;
 }
 
+Status HeldLocks::RecordRequest(Owner& owner) {
+  if (!recorder_ || owner.record_guard) return {};
+  ASSIGN_OR_RETURN(owner.record_guard, recorder_(owner.key.inode_id));
+  return {};
+}
+
 void HeldLocks::RecordGrant(Owner& owner, const pb::FileLock& lock, InstanceId instance_id) {
   owner.ranges.set(std::pair(GetRange(lock), static_cast<int>(lock.type())));
   owner.process_id = lock.pid();
@@ -73,6 +79,7 @@ void HeldLocks::RecordGrant(Owner& owner, const pb::FileLock& lock, InstanceId i
 void HeldLocks::RecordUnlock(Owner& owner, const pb::FileLock& unlock) {
   owner.ranges.erase(GetRange(unlock));
   if (!owner.ranges.empty()) return;
+  owner.record_guard.reset();
   expired_keys_.erase(owner.key);
   if (lost_keys_.erase(owner.key) > 0 && lost_keys_.empty())
     LOG(kWarning, "the last lost lock was released; opens and changes work again");
@@ -100,6 +107,13 @@ void HeldLocks::RecordLoss(Owner& owner, std::string reason) {
 }
 
 Status HeldLocks::CheckNotFenced() const {
+  if (!inherited_locks_.empty()) {
+    const pb::LostLock& lock = inherited_locks_.front();
+    return MakeError(ErrorCode::kIo,
+                     "pid={} may rely on an earlier mount's lock on path={:?} inode={}; opens and "
+                     "changes fail until it closes that file",
+                     lock.process_id(), lock.path(), lock.inode());
+  }
   if (lost_keys_.empty()) return {};
   return MakeError(ErrorCode::kIo,
                    "an eviction has ended {}; opens and changes fail until it is released",
@@ -108,7 +122,9 @@ Status HeldLocks::CheckNotFenced() const {
 
 pb::ClientActivity HeldLocks::BuildReport() const {
   pb::ClientActivity report;
-  report.set_lost_lock_count(lost_keys_.size());
+  report.set_lost_lock_count(inherited_locks_.size() + lost_keys_.size());
+  for (const pb::LostLock& lock : inherited_locks_ | std::views::take(kMaxReportedLockCount))
+    *report.add_lost_locks() = lock;
   for (const Key& key : lost_keys_ | std::views::take(kMaxReportedLockCount)) {
     const Owner& owner = owners_.at(key);
     pb::LostLock& lock = *report.add_lost_locks();

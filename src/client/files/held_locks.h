@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/icl/interval_map.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -24,6 +25,7 @@ class HeldLocks {
     auto operator<=>(const Key&) const = default;
   };
   using Ranges = boost::icl::interval_map<uint64_t, int>;  // The values are pb::FileLock::Type.
+  using Recorder = std::function<Result<std::shared_ptr<void>>(InodeId)>;
 
   // One owner's locks on one file.
   struct Owner {
@@ -38,6 +40,7 @@ class HeldLocks {
     uint32_t process_id = 0;
     // What a shard has granted, without the unlocks that no longer wait for an earlier mutation.
     Ranges ranges;
+    std::shared_ptr<void> record_guard;  // Of the recorder, from a request until `ranges` is empty.
     // False if an eviction has ended the locks, or discarded stores that they protected.
     bool is_intact = false;
     std::vector<InstanceId> instance_ids;  // See pb::ReclaimLocksRequest.
@@ -57,6 +60,12 @@ class HeldLocks {
   std::shared_ptr<Semaphore> FindFileMutex(InodeId inode_id) const;
   bool HasOwner(ShardId shard_id) const;
 
+  // See Client.
+  void set_recorder(Recorder recorder) { recorder_ = std::move(recorder); }
+  void set_inherited_locks(std::vector<pb::LostLock> locks) { inherited_locks_ = std::move(locks); }
+
+  // Call before each request for a lock.
+  Status RecordRequest(Owner& owner);
   static void RecordGrant(Owner& owner, const pb::FileLock& lock, InstanceId instance_id);
   void RecordUnlock(Owner& owner, const pb::FileLock& unlock);
   // Makes all locks expire that are not lost already.
@@ -67,7 +76,7 @@ class HeldLocks {
   void RecordReclaim(Owner& owner, InstanceId instance_id, bool has_lost_stores);
   void RecordLoss(Owner& owner, std::string reason);
 
-  // Fails with kIo while a lock is lost.
+  // Fails with kIo while a lock is lost or inherited.
   Status CheckNotFenced() const;
   // Returns a report that has only the fields for lost locks.
   pb::ClientActivity BuildReport() const;
@@ -79,6 +88,8 @@ class HeldLocks {
   std::map<Key, Owner> owners_;
   std::set<Key> expired_keys_;
   std::set<Key> lost_keys_;
+  std::vector<pb::LostLock> inherited_locks_;
+  Recorder recorder_;
 };
 
 // Names the file and the process of `owner`, for a log or an error.

@@ -230,6 +230,41 @@ TEST_F(LockReclaimTest, ExpiredLockIsDeletedAtItsMaximumAge) {
   EXPECT_ERROR(WriteAsHolder(), ErrorCode::kIo);
 }
 
+TEST_F(LockReclaimTest, RecordGuardLastsWhileTheOwnerReliesOnALock) {
+  const auto guard = std::make_shared<int>();
+  const auto is_recorded = [&] { return guard.use_count() > 1; };
+  holder_.SetLockRecorder([&](InodeId) -> Result<std::shared_ptr<void>> { return guard; });
+  const FileHandle other_file = OpenAndLock(other_, MakeLock(kExclusive, 0, 1));
+  const FileHandle file = OpenLockFile(holder_);
+  EXPECT_ERROR(SetLock(holder_, file, MakeLock(kShared)), ErrorCode::kWouldBlock);
+  EXPECT_FALSE(is_recorded());
+
+  ASSERT_OK(SetLock(holder_, file, MakeLock(kExclusive, 1, 3)));
+  EXPECT_ERROR(SetLock(holder_, file, MakeLock(kShared)), ErrorCode::kWouldBlock);
+  ASSERT_OK(SetLock(holder_, file, MakeLock(kUnlock, 1, 2)));
+  EXPECT_TRUE(is_recorded());
+  ASSERT_OK(SetLock(holder_, file, MakeLock(kUnlock, 2, 3)));
+  EXPECT_FALSE(is_recorded());
+
+  ASSERT_OK(SetLock(holder_, file, MakeLock(kExclusive, 1, 3)));
+  EvictIsolatedHolder();
+  ASSERT_OK(SetLock(other_, other_file, MakeLock(kExclusive)));
+  WaitForRejoin();
+  EXPECT_ERROR(WriteAsHolder(), ErrorCode::kIo);
+  EXPECT_TRUE(is_recorded());
+  ASSERT_OK(holder_.Close(file));
+  simulator_.RunFor(1s);
+  EXPECT_FALSE(is_recorded());
+}
+
+TEST_F(LockReclaimTest, LockThatCannotBeRecordedIsNotRequested) {
+  holder_.SetLockRecorder([](InodeId) -> Result<std::shared_ptr<void>> {
+    return MakeError(ErrorCode::kIo, "the record is full");
+  });
+  EXPECT_ERROR(SetLock(holder_, OpenLockFile(holder_), MakeLock(kExclusive)), ErrorCode::kIo);
+  EXPECT_TRUE(TryLockAndUnlock(MakeLock(kExclusive)));
+}
+
 TEST_F(LockReclaimTest, DelayedMutationOnAnotherShardCannotFollowTheEndOfTheLock) {
   SimulatedProcess& data_server = GetServer(1);
   ASSERT_NE(&data_server, &GetServer(0));
