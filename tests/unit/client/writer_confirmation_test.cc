@@ -137,6 +137,18 @@ TEST_F(WriterConfirmationTest, ClientThatHasReturnedKeepsItsWholeLeaseThroughAFa
   EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/missing", "")), 10);
 }
 
+// A refused connection makes the takeover faster than the end of the reader's confirmation.
+TEST_F(WriterConfirmationTest, UnrecordedGrantEndsBeforeTheSuccessorsFirstChange) {
+  const InodeId directory = fixture_.GetInodeId("/a");
+  SimulatedProcess& server = GetServer();
+  const auto look_up = [&] { return reader_.Lookup(GetSuperuser(), directory, "name"); };
+  EXPECT_ERROR(simulator_.Run(look_up()), ErrorCode::kNotFound);
+  server.Crash();
+  simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
+  EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/name", "")), 3);
+  EXPECT_FALSE(simulator_.Run(simulator_.driver().RunWithTimeout(look_up(), 1s)).has_value());
+}
+
 // The reader cannot reach the successor, so it keeps its session with the replaced server. It
 // reaches only that (0), all others (1), or all but the replaced one (2). It gets the grant just
 // before the fault, or early enough for its recording (3 to 5).
@@ -173,6 +185,7 @@ TEST_P(WriterConfirmationTest, ClientThatMissesATakeoverReadsNothingStale) {
       if (GetParam() % 3 == 0) network.Partition(process, *peer);
     }
   }
+  network.Partition(old_server, cluster_.GetClientProcess(writer_));  // It would revoke the grant.
   network.Partition(process, cluster_.GetStandbyServer(GetShard(directory)));
   if (GetParam() % 3 == 2) network.Partition(process, old_server);
   EXPECT_LT(MeasureSeconds(WriteFile(writer_, "/a/name", "")), GetParam() < 3 ? 5 : 16);
