@@ -97,6 +97,7 @@ Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
     config.shard_count = root.GetInteger("shard_count", 1, kMaxShardCount);
     config.repair_delay_seconds = root.GetInteger("repair_delay_seconds", 1, INT32_MAX, 0);
     config.directory_split_entries = root.GetInteger("directory_split_entries", 2, INT32_MAX, 0);
+    config.require_encryption = root.GetBoolean("require_encryption", config.require_encryption);
     ReadNodes(root, config);
   }));
   return config;
@@ -113,6 +114,7 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
   if (config.directory_split_entries != 0) {
     text += fmt::format("directory_split_entries = {}\n", config.directory_split_entries);
   }
+  if (config.require_encryption) text += "require_encryption = true\n";
   for (const NodeConfig& node : config.nodes) text += FormatNodeConfig(node);
   return text;
 }
@@ -138,15 +140,20 @@ std::string FormatNodeConfig(const NodeConfig& node) {
   return text;
 }
 
+Result<Keyring> LoadClusterKeyring(const ClusterConfig& config, Role role) {
+  ASSIGN_OR_RETURN(Keyring keyring, LoadKeyring(config.ResolvePath(config.key_directory), role));
+  keyring.set_requires_encryption(config.require_encryption);
+  return keyring;
+}
+
 Result<ClusterAccess> LoadClusterAccess(const std::string& config_path, Role role) {
   ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(config_path));
-  ASSIGN_OR_RETURN(Keyring keyring, LoadKeyring(config.ResolvePath(config.key_directory), role));
+  ASSIGN_OR_RETURN(Keyring keyring, LoadClusterKeyring(config, role));
   return ClusterAccess{config.GetAddresses(NodeRole::kMap), std::move(keyring)};
 }
 
 Result<ServerOptions> LoadServerOptions(const ClusterConfig& config, const NodeConfig& node) {
-  ASSIGN_OR_RETURN(const Keyring keyring,
-                   LoadKeyring(config.ResolvePath(config.key_directory), Role::kServer));
+  ASSIGN_OR_RETURN(const Keyring keyring, LoadClusterKeyring(config, Role::kServer));
   return ServerOptions{.name = node.name,
                        .address = node.address,
                        .listen_address = node.listen_address,

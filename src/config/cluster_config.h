@@ -60,6 +60,11 @@ struct ClusterConfig {
   uint32_t repair_delay_seconds = 0;
   uint32_t directory_split_entries =
       0;  // DirectorySplitOptions::max_entry_count; 0 is the default.
+  // Opens connections with RPC protocol 4 and refuses protocol 3, so that the network cannot read
+  // names or content. Off by default, because it has had no independent test and its cost is not
+  // measured. Turn it on if others can read the network, once no process of release 0.2.0 remains.
+  // See journal/encryption-in-transit.md.
+  bool require_encryption = false;
   std::vector<NodeConfig> nodes;
 
   bool operator==(const ClusterConfig&) const = default;
@@ -71,6 +76,9 @@ Result<ClusterConfig> LoadClusterConfig(const std::string& path);
 // Returns the text of a configuration file, and of one [[node]] table to append to it.
 std::string FormatClusterConfig(const ClusterConfig& config);
 std::string FormatNodeConfig(const NodeConfig& node);
+
+// Reads the key file of `role`, and applies `config.require_encryption` to the key.
+Result<Keyring> LoadClusterKeyring(const ClusterConfig& config, Role role);
 
 // What a client, a feed consumer or an administrator needs to reach a cluster.
 struct ClusterAccess {

@@ -133,6 +133,14 @@ std::string TomlTable::GetAddress(std::string_view key,
   return address;
 }
 
+bool TomlTable::GetBoolean(std::string_view key, bool fallback) {
+  const toml::node* const value = FindValue(*state_, key, /*has_fallback=*/true);
+  if (value == nullptr) return fallback;
+  const std::optional<bool> boolean = value->value_exact<bool>();
+  if (!boolean) ReportError(key, "expected true or false, got " + FormatValue(*value));
+  return boolean.value_or(fallback);
+}
+
 uint32_t TomlTable::GetInteger(std::string_view key, uint32_t minimum, uint32_t maximum,
                                std::optional<uint32_t> fallback) {
   const toml::node* const value = FindValue(*state_, key, fallback.has_value());

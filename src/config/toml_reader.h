@@ -36,6 +36,7 @@ class TomlTable {
   std::string GetAddress(std::string_view key, const std::optional<std::string>& fallback = {});
   uint32_t GetInteger(std::string_view key, uint32_t minimum, uint32_t maximum,
                       std::optional<uint32_t> fallback = {});
+  bool GetBoolean(std::string_view key, bool fallback);
   // An integer, or a string that ParseSize accepts.
   uint64_t GetSize(std::string_view key, uint64_t minimum, std::optional<uint64_t> fallback = {});
   // The elements of the array of tables [[key]], if any.

@@ -101,17 +101,17 @@ Task<> Channel::CloseOnError(Task<Status> task) {
 
 Task<Result<Channel::AuthenticatedConnection>> Channel::OpenConnection() {
   CO_ASSIGN_OR_RETURN(auto connection, co_await runtime_.network().Connect(address_));
-  CO_ASSIGN_OR_RETURN(auto signers, co_await AuthenticateToServer(runtime_, keyring_, *connection));
+  CO_ASSIGN_OR_RETURN(auto ciphers, co_await AuthenticateToServer(runtime_, keyring_, *connection));
   co_return AuthenticatedConnection{.connection = std::move(connection),
-                                    .signers = std::move(signers)};
+                                    .ciphers = std::move(ciphers)};
 }
 
 Task<Status> Channel::ConnectAndReceive() {
   CO_ASSIGN_OR_RETURN(AuthenticatedConnection opened, co_await OpenConnection());
-  auto& [connection, signers] = opened;
+  auto& [connection, ciphers] = opened;
   TaskScope scope;
-  scope.Spawn(CloseOnError(SendRequests(*connection, FrameWriter(std::move(signers.requests)))));
-  FrameReader reader(*connection, std::move(signers.responses));
+  scope.Spawn(CloseOnError(SendRequests(*connection, FrameWriter(std::move(ciphers.requests)))));
+  FrameReader reader(*connection, std::move(ciphers.responses));
   while (true) {
     CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.ReadFrame());
     ++received_frame_count_;

@@ -70,7 +70,7 @@ class Channel {
  private:
   struct AuthenticatedConnection {
     std::unique_ptr<Connection> connection;
-    ConnectionSigners signers;
+    ConnectionCiphers ciphers;
   };
   struct ControlFrame {
     FrameHeader header;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstring>
 
 #include "base/checksum.h"
 #include "base/metrics.h"
@@ -12,6 +13,7 @@ namespace {
 
 // Up to this size, copying a buffer is cheaper than a further element in the gathered write.
 constexpr size_t kMaxCopiedBufferSize = 1 * kKiB;
+constexpr size_t kCrcSize = sizeof(FrameHeader::body_crc);
 constexpr size_t kReadBufferSize = 64 * kKiB;
 // A longer remainder of a body is read directly into the frame's own buffer.
 constexpr size_t kMinDirectReadSize = 16 * kKiB;
@@ -53,6 +55,11 @@ void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const B
   header.message_size = message.size();
   header.payload_size = GetTotalSize(payload);
   header.body_crc = ComputeCrc32c(message, payload_crc ? *payload_crc : ComputePayloadCrc(payload));
+  if (cipher_) header.protocol_version = cipher_->version();
+  if (cipher_ && cipher_->is_encrypting()) {
+    AddEncryptedFrame(header, message, payload);
+    return;
+  }
   header.header_crc = ComputeHeaderCrc(header);
 
   copied_bytes_.reserve(copied_bytes_.size() + sizeof(header) + message.size());
@@ -66,9 +73,30 @@ void FrameWriter::AddFrame(FrameHeader header, std::string_view message, const B
     }
   }
   size_ += sizeof(header) + header.message_size + header.payload_size;
-  if (!signer_) return;
-  copied_bytes_.append(signer_->SignNextFrame(GetHeaderBytes(header), message, payload));
+  if (!cipher_) return;
+  copied_bytes_.append(cipher_->SignNextFrame(GetHeaderBytes(header), message, payload));
   size_ += kSignatureSize;
+}
+
+// Encrypts a copy, because the requests to several replicas share one payload.
+void FrameWriter::AddEncryptedFrame(FrameHeader header, std::string_view message,
+                                    const BytesList& payload) {
+  const uint32_t body_crc = std::exchange(header.body_crc, 0);
+  header.header_crc = ComputeHeaderCrc(header);
+  const size_t body_size = message.size() + header.payload_size + kCrcSize;
+  const size_t frame_size = sizeof(header) + body_size + kSignatureSize;
+  // A large frame has its own buffer, which no later frame reallocates.
+  const bool is_large = body_size > kMaxCopiedBufferSize;
+  if (is_large) SealCopiedBytes();
+  copied_bytes_.reserve(copied_bytes_.size() + frame_size);
+  copied_bytes_.append(GetHeaderBytes(header)).append(message);
+  for (const Bytes& bytes : payload) copied_bytes_.append(bytes.view());
+  copied_bytes_.append(reinterpret_cast<const char*>(&body_crc), kCrcSize);
+  const std::string tag =
+      cipher_->EncryptNextFrame(GetHeaderBytes(header), std::span(copied_bytes_).last(body_size));
+  copied_bytes_.append(tag);
+  if (is_large) SealCopiedBytes();
+  size_ += frame_size;
 }
 
 void FrameWriter::SealCopiedBytes() {
@@ -112,17 +140,23 @@ Status FrameDecoder::ResumeDecoding(std::vector<Frame>& frames) {
 }
 
 void FrameDecoder::AllocateBody() {
-  body_ =
-      MutableBytes(header_.message_size + header_.payload_size + (signer_ ? kSignatureSize : 0));
+  size_t size = header_.message_size + header_.payload_size;
+  if (cipher_) size += kSignatureSize + (cipher_->is_encrypting() ? kCrcSize : 0);
+  body_ = MutableBytes(size);
 }
 
 Status FrameDecoder::CheckHeader() const {
   if (header_.magic != kFrameMagic) {
     return MakeError(ErrorCode::kCorrupt, "the peer does not use the EpochFS protocol");
   }
-  if (header_.protocol_version != kProtocolVersion) {
-    return MakeError(ErrorCode::kCorrupt, "the peer has protocol_version={}; expected {}",
-                     header_.protocol_version, kProtocolVersion);
+  const ProtocolVersion version = header_.protocol_version;
+  if (version != ProtocolVersion::kSigned && version != ProtocolVersion::kEncrypted) {
+    return MakeError(ErrorCode::kCorrupt, "the peer has protocol_version={}; expected {} or {}",
+                     version, ProtocolVersion::kSigned, ProtocolVersion::kEncrypted);
+  }
+  if (cipher_ && version != cipher_->version()) {
+    return MakeError(ErrorCode::kCorrupt, "a frame has protocol_version={}; the handshake had {}",
+                     version, cipher_->version());
   }
   if (header_.header_crc != ComputeHeaderCrc(header_)) {
     return MakeError(ErrorCode::kCorrupt, "frame header checksum mismatch");
@@ -142,7 +176,8 @@ std::span<char> FrameDecoder::GetMissingBody() const {
 Status FrameDecoder::CommitBody(size_t size, std::vector<Frame>& frames) {
   received_body_size_ += size;
   if (received_body_size_ < body_.size()) return {};
-  const Bytes body = std::exchange(body_, {}).Share();
+  const MutableBytes buffer = std::exchange(body_, {});
+  const Bytes body = buffer.Share();
   received_header_size_ = 0;
   received_body_size_ = 0;
   Frame frame{.header = header_,
@@ -150,20 +185,32 @@ Status FrameDecoder::CommitBody(size_t size, std::vector<Frame>& frames) {
               .payload = header_.payload_size > 0
                              ? body.Slice(header_.message_size, header_.payload_size)
                              : Bytes()};
-  if (ComputeCrc32c(frame.message.view(), ComputeCrc32c(frame.payload.view())) !=
-      header_.body_crc) {
-    return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a frame of {} bytes", body.size());
-  }
-  if (signer_ &&
-      !AreSignaturesEqual(
-          body.view().substr(body.size() - kSignatureSize),
-          signer_->SignNextFrame(GetHeaderBytes(header_), frame.message.view(), {frame.payload}))) {
-    return MakeError(ErrorCode::kCorrupt,
-                     "signature mismatch in a frame of {} bytes: the traffic was altered",
-                     body.size());
-  }
+  RETURN_IF_ERROR(VerifyBody({buffer.data(), buffer.size()}, frame));
   frames.push_back(std::move(frame));
   return {};
+}
+
+Status FrameDecoder::VerifyBody(std::span<char> body, const Frame& frame) {
+  uint32_t expected_crc = header_.body_crc;
+  if (cipher_) {
+    const std::string_view header = GetHeaderBytes(header_);
+    const std::span<char> content = body.first(body.size() - kSignatureSize);
+    const std::string tag =
+        cipher_->is_encrypting()
+            ? cipher_->DecryptNextFrame(header, content)
+            : cipher_->SignNextFrame(header, frame.message.view(), {frame.payload});
+    if (!AreSignaturesEqual(std::string_view(body.last(kSignatureSize)), tag)) {
+      return MakeError(ErrorCode::kCorrupt,
+                       "signature mismatch in a frame of {} bytes: the traffic was altered",
+                       body.size());
+    }
+    if (cipher_->is_encrypting())
+      std::memcpy(&expected_crc, content.last(kCrcSize).data(), kCrcSize);
+  }
+  if (ComputeCrc32c(frame.message.view(), ComputeCrc32c(frame.payload.view())) == expected_crc) {
+    return {};
+  }
+  return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a frame of {} bytes", body.size());
 }
 
 void FrameReader::RequireReservations(size_t max_unreserved_size,

@@ -1,5 +1,7 @@
 // The wire format of RPC. A frame is a FrameHeader, a message and a payload. After the
-// handshake, a signature of all three follows.
+// handshake, a FrameCipher protects each frame:
+//   protocol 3: header, message, payload, tag
+//   protocol 4: header, encrypted(message, payload, body CRC), tag
 #pragma once
 
 #include <array>
@@ -13,16 +15,13 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "rpc/frame_signer.h"
+#include "rpc/frame_cipher.h"
 #include "rpc/method.h"
 #include "runtime/network.h"
 
 namespace epochfs {
 
 inline constexpr std::array<char, 3> kFrameMagic = {'E', 'F', 'S'};
-// Covers frames, the handshake, method ids, error codes and every message. In every version, a
-// header has at least 40 bytes and starts with the magic and the version.
-inline constexpr uint8_t kProtocolVersion = 3;
 
 enum class FrameType : uint8_t {
   kHandshake = 1,  // See handshake.h.
@@ -33,9 +32,10 @@ enum class FrameType : uint8_t {
   kCancel,    // The caller no longer waits for the response to `call_id`.
 };
 
+// In every version, a header has at least 40 bytes and starts with the magic and the version.
 struct FrameHeader {
   std::array<char, 3> magic = kFrameMagic;
-  uint8_t protocol_version = kProtocolVersion;
+  ProtocolVersion protocol_version = ProtocolVersion::kSigned;  // A FrameCipher overrides it.
   FrameType type{};
   ErrorCode error_code{};
   uint16_t method_id = 0;
@@ -44,7 +44,7 @@ struct FrameHeader {
   // FrameWriter sets the remaining fields.
   uint32_t message_size = 0;
   uint32_t payload_size = 0;
-  uint32_t body_crc = 0;    // Covers the payload and then the message.
+  uint32_t body_crc = 0;    // Covers the payload and then the message. 0 if they are encrypted.
   uint32_t header_crc = 0;  // Covers the fields above.
 };
 static_assert(sizeof(FrameHeader) == 40 && std::endian::native == std::endian::little);
@@ -68,12 +68,12 @@ Status CheckFrameSize(const MethodInfo& method, size_t body_size);
 // Encodes frames, and sends all that have accumulated in one gathered write.
 class FrameWriter {
  public:
-  // Only the frames of the handshake have no `signer`.
-  explicit FrameWriter(std::optional<FrameSigner> signer = std::nullopt)
-      : signer_(std::move(signer)) {}
+  // Only the frames of the handshake have no `cipher`.
+  explicit FrameWriter(std::optional<FrameCipher> cipher = std::nullopt)
+      : cipher_(std::move(cipher)) {}
 
-  // Copies `message` and small payload buffers, and references the large ones. `payload_crc` is
-  // the CRC32C of `payload`, if the caller has it.
+  // Copies `message` and small payload buffers, and references the large ones unless it encrypts
+  // them. `payload_crc` is the CRC32C of `payload`, if the caller has it.
   void AddFrame(FrameHeader header, std::string_view message = {}, const BytesList& payload = {},
                 std::optional<uint32_t> payload_crc = std::nullopt);
   // Sends the frames added so far. More may be added while it runs.
@@ -82,9 +82,10 @@ class FrameWriter {
   size_t size() const { return size_; }
 
  private:
+  void AddEncryptedFrame(FrameHeader header, std::string_view message, const BytesList& payload);
   void SealCopiedBytes();
 
-  std::optional<FrameSigner> signer_;
+  std::optional<FrameCipher> cipher_;
   std::vector<Bytes> buffers_;
   std::string copied_bytes_;  // Follows buffers_.
   size_t size_ = 0;
@@ -94,9 +95,9 @@ class FrameWriter {
 class FrameDecoder {
  public:
   // `max_body_size` limits a frame's message and payload together. Only the frames of the handshake
-  // have no `signer`.
-  explicit FrameDecoder(size_t max_body_size, std::optional<FrameSigner> signer = std::nullopt)
-      : max_body_size_(max_body_size), signer_(std::move(signer)) {}
+  // have no `cipher`, and they may have any supported protocol version.
+  explicit FrameDecoder(size_t max_body_size, std::optional<FrameCipher> cipher = std::nullopt)
+      : max_body_size_(max_body_size), cipher_(std::move(cipher)) {}
 
   // Consumes `data` and appends the completed frames. After an error the stream is unusable.
   Status Decode(std::string_view data, std::vector<Frame>& frames);
@@ -115,12 +116,14 @@ class FrameDecoder {
  private:
   Status CheckHeader() const;
   void AllocateBody();
+  // Decrypts `body` if it is encrypted, and checks its tag and its CRC.
+  Status VerifyBody(std::span<char> body, const Frame& frame);
 
   size_t max_body_size_;
-  std::optional<FrameSigner> signer_;
+  std::optional<FrameCipher> cipher_;
   FrameHeader header_;
   size_t received_header_size_ = 0;
-  MutableBytes body_;  // Includes the signature.
+  MutableBytes body_;  // Includes the encrypted CRC and the tag.
   size_t received_body_size_ = 0;
   size_t max_immediate_payload_size_ = kMaxFrameSize;
   std::optional<std::string> deferred_data_;  // The bytes that followed header_.
@@ -129,8 +132,8 @@ class FrameDecoder {
 // Reads frames from a connection.
 class FrameReader {
  public:
-  FrameReader(Connection& connection, FrameSigner signer)
-      : connection_(connection), decoder_(kMaxFrameSize, std::move(signer)) {}
+  FrameReader(Connection& connection, FrameCipher cipher)
+      : connection_(connection), decoder_(kMaxFrameSize, std::move(cipher)) {}
 
   // ReadFrame awaits `reserve_memory(payload_size)` before it allocates a payload above
   // `max_unreserved_size`. The next frame that it returns has that payload.

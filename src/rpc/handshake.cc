@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "rpc/key_exchange.h"
+
 namespace epochfs {
 namespace {
 
@@ -10,29 +12,59 @@ constexpr size_t kNonceSize = 16;
 constexpr std::string_view kServerProofPurpose = "server proof";
 constexpr std::string_view kClientProofPurpose = "client proof";
 
-Task<Status> SendMessage(Connection& connection, std::string_view message) {
+// The version that a process with `keyring` opens connections with, and the lowest that it accepts.
+ProtocolVersion GetMinVersion(const Keyring& keyring) {
+  return keyring.requires_encryption() ? ProtocolVersion::kEncrypted : ProtocolVersion::kSigned;
+}
+
+size_t GetPublicKeySize(ProtocolVersion version) {
+  return version == ProtocolVersion::kEncrypted ? KeyExchange::kKeySize : 0;
+}
+
+Task<Status> SendMessage(Connection& connection, ProtocolVersion version,
+                         std::string_view message) {
   FrameWriter writer;
-  writer.AddFrame({.type = FrameType::kHandshake}, message);
+  writer.AddFrame({.protocol_version = version, .type = FrameType::kHandshake}, message);
   co_return co_await writer.Flush(connection);
 }
 
-// Reads no byte beyond the frame, so an unauthenticated peer cannot cause a larger allocation.
-Task<Result<std::string>> ReceiveMessage(Connection& connection, size_t message_size) {
-  FrameDecoder decoder(message_size);
+// Reads no byte beyond a frame whose message has at least `min_size` bytes. An unauthenticated peer
+// cannot cause an allocation above `max_size`.
+Task<Result<Frame>> ReceiveFrame(Connection& connection, size_t min_size, size_t max_size) {
+  FrameDecoder decoder(max_size);
   std::vector<Frame> frames;
-  std::string buffer(sizeof(FrameHeader) + message_size, '\0');
+  std::string buffer(sizeof(FrameHeader) + min_size, '\0');
   while (frames.empty()) {
+    if (buffer.empty()) buffer.resize(decoder.GetMissingBody().size());
     co_await connection.WaitUntilReadable();
     CO_ASSIGN_OR_RETURN(const size_t size, connection.Read(buffer));
     CO_RETURN_IF_ERROR(decoder.Decode({buffer.data(), size}, frames));
     buffer.resize(buffer.size() - size);
   }
-  const Frame& frame = frames.front();
-  if (frame.header.type != FrameType::kHandshake || frame.message.size() != message_size) {
-    co_return MakeError(ErrorCode::kCorrupt, "malformed handshake frame: type={} message_size={}",
-                        frame.header.type, frame.message.size());
+  co_return std::move(frames.front());
+}
+
+Result<std::string> ExtractMessage(const Frame& frame, ProtocolVersion version,
+                                   size_t message_size) {
+  if (frame.header.protocol_version != version) {
+    return MakeError(ErrorCode::kCorrupt, "the peer has protocol_version={}; expected {}, {}",
+                     frame.header.protocol_version, version,
+                     version == ProtocolVersion::kEncrypted
+                         ? "because this process has require_encryption = true"
+                         : "because this process lacks require_encryption = true in epochfs.toml");
   }
-  co_return std::string(frame.message.view());
+  if (frame.header.type != FrameType::kHandshake || frame.message.size() != message_size) {
+    return MakeError(ErrorCode::kCorrupt, "malformed handshake frame: type={} message_size={}",
+                     frame.header.type, frame.message.size());
+  }
+  return std::string(frame.message.view());
+}
+
+Task<Result<std::string>> ReceiveMessage(Connection& connection, ProtocolVersion version,
+                                         size_t message_size) {
+  CO_ASSIGN_OR_RETURN(const Frame frame,
+                      co_await ReceiveFrame(connection, message_size, message_size));
+  co_return ExtractMessage(frame, version, message_size);
 }
 
 // The wire format of KeyLabel.
@@ -91,54 +123,118 @@ Status CheckKeyState(const KeyLabel& label, KeyState state) {
           : "");
 }
 
-ConnectionSigners CreateSigners(const Keyring& keyring, std::string_view transcript) {
-  return {.requests = FrameSigner(keyring.SignMessage("request key", transcript)),
-          .responses = FrameSigner(keyring.SignMessage("response key", transcript))};
+struct Hello {
+  ProtocolVersion version;
+  std::string message;
+};
+
+Task<Result<Hello>> ReceiveHello(Connection& connection, ProtocolVersion min_version) {
+  constexpr size_t kMinSize = sizeof(EncodedLabel) + kNonceSize;
+  CO_ASSIGN_OR_RETURN(const Frame frame, co_await ReceiveFrame(connection, kMinSize,
+                                                               kMinSize + KeyExchange::kKeySize));
+  const ProtocolVersion version = std::max(frame.header.protocol_version, min_version);
+  CO_ASSIGN_OR_RETURN(std::string message,
+                      ExtractMessage(frame, version, kMinSize + GetPublicKeySize(version)));
+  co_return Hello{.version = version, .message = std::move(message)};
 }
+
+std::string BuildTranscript(ProtocolVersion version, const std::string& hello,
+                            const std::string& challenge) {
+  if (version == ProtocolVersion::kSigned) return hello + challenge;
+  return static_cast<char>(version) + hello + challenge;
+}
+
+// The random values of one end of a handshake.
+class KeyAgreement {
+ public:
+  KeyAgreement(Runtime& runtime, ProtocolVersion version)
+      : version_(version), public_values_(runtime.GetSecureRandomBytes(kNonceSize)) {
+    if (version != ProtocolVersion::kEncrypted) return;
+    exchange_.emplace(runtime.GetSecureRandomBytes(KeyExchange::kKeySize));
+    public_values_ += exchange_->ComputePublicKey();
+  }
+
+  // The nonce and the public key.
+  const std::string& public_values() const { return public_values_; }
+
+  // `peer_message` ends with the peer's public values.
+  Result<ConnectionCiphers> CreateCiphers(const Keyring& keyring, std::string transcript,
+                                          std::string_view peer_message) const {
+    if (exchange_) {
+      peer_message.remove_prefix(peer_message.size() - KeyExchange::kKeySize);
+      ASSIGN_OR_RETURN(std::string secret, exchange_->ComputeSecret(peer_message));
+      transcript += secret;
+      explicit_bzero(secret.data(), secret.size());
+    }
+    const auto create_cipher = [&](std::string_view purpose) {
+      std::string key = keyring.SignMessage(purpose, transcript);
+      FrameCipher cipher(version_, key);
+      explicit_bzero(key.data(), key.size());
+      return cipher;
+    };
+    ConnectionCiphers ciphers{.requests = create_cipher("request key"),
+                              .responses = create_cipher("response key")};
+    explicit_bzero(transcript.data(), transcript.size());
+    return ciphers;
+  }
+
+ private:
+  ProtocolVersion version_;
+  std::string public_values_;
+  std::optional<KeyExchange> exchange_;
+};
 
 }  // namespace
 
-Task<Result<ConnectionSigners>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
+Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
                                                      Connection& connection) {
-  constexpr size_t kChallengeSize = sizeof(KeyState) + kNonceSize;
-  const std::string hello = EncodeLabel(keyring.label()) + runtime.GetSecureRandomBytes(kNonceSize);
-  CO_RETURN_IF_ERROR(co_await SendMessage(connection, hello));
-  CO_ASSIGN_OR_RETURN(const std::string reply,
-                      co_await ReceiveMessage(connection, kChallengeSize + kSignatureSize));
-  const std::string transcript = hello + reply.substr(0, kChallengeSize);
-  if (!AreSignaturesEqual(reply.substr(kChallengeSize),
+  const ProtocolVersion version = GetMinVersion(keyring);
+  const KeyAgreement agreement(runtime, version);
+  const std::string hello = EncodeLabel(keyring.label()) + agreement.public_values();
+  CO_RETURN_IF_ERROR(co_await SendMessage(connection, version, hello));
+  const size_t challenge_size = sizeof(KeyState) + agreement.public_values().size();
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await ReceiveMessage(connection, version, challenge_size + kSignatureSize));
+  const std::string challenge = reply.substr(0, challenge_size);
+  const std::string transcript = BuildTranscript(version, hello, challenge);
+  if (!AreSignaturesEqual(reply.substr(challenge_size),
                           keyring.SignMessage(kServerProofPurpose, transcript))) {
     co_return MakeKeyMismatchError(keyring.label(), connection);
   }
   CO_RETURN_IF_ERROR(CheckKeyState(keyring.label(), static_cast<KeyState>(reply.front())));
-  CO_RETURN_IF_ERROR(
-      co_await SendMessage(connection, keyring.SignMessage(kClientProofPurpose, transcript)));
-  co_return CreateSigners(keyring, transcript);
+  CO_RETURN_IF_ERROR(co_await SendMessage(connection, version,
+                                          keyring.SignMessage(kClientProofPurpose, transcript)));
+  co_return agreement.CreateCiphers(keyring, transcript, challenge);
 }
 
 Task<Result<AuthenticatedClient>> AuthenticateClient(
     Runtime& runtime, const Keyring& server_keyring,
     absl::FunctionRef<KeyState(const KeyIdentity&)> get_key_state, Connection& connection) {
-  const auto received = co_await ReceiveMessage(connection, sizeof(EncodedLabel) + kNonceSize);
+  const ProtocolVersion min_version = GetMinVersion(server_keyring);
+  const auto received = co_await ReceiveHello(connection, min_version);
   // The header of this reply tells a client of another protocol version why it is refused.
   if (HasErrorCode(received, ErrorCode::kCorrupt))
-    std::ignore = co_await SendMessage(connection, "");
-  CO_ASSIGN_OR_RETURN(const std::string hello, received);
-  CO_ASSIGN_OR_RETURN(const KeyLabel label, DecodeLabel(hello));
+    std::ignore = co_await SendMessage(connection, min_version, "");
+  CO_ASSIGN_OR_RETURN(const Hello hello, received);
+  CO_ASSIGN_OR_RETURN(const KeyLabel label, DecodeLabel(hello.message));
   const Keyring keyring = server_keyring.DeriveKeyring(label);
   KeyIdentity key{.label = keyring.label(), .fingerprint = keyring.ComputeFingerprint()};
   const KeyState state = get_key_state(key);
-  const std::string challenge = static_cast<char>(state) + runtime.GetSecureRandomBytes(kNonceSize);
-  const std::string transcript = hello + challenge;
+  const KeyAgreement agreement(runtime, hello.version);
+  const std::string challenge = static_cast<char>(state) + agreement.public_values();
+  const std::string transcript = BuildTranscript(hello.version, hello.message, challenge);
   CO_RETURN_IF_ERROR(co_await SendMessage(
-      connection, challenge + keyring.SignMessage(kServerProofPurpose, transcript)));
+      connection, hello.version, challenge + keyring.SignMessage(kServerProofPurpose, transcript)));
   CO_RETURN_IF_ERROR(CheckKeyState(label, state));
-  CO_ASSIGN_OR_RETURN(const std::string proof, co_await ReceiveMessage(connection, kSignatureSize));
+  CO_ASSIGN_OR_RETURN(const std::string proof,
+                      co_await ReceiveMessage(connection, hello.version, kSignatureSize));
   if (!AreSignaturesEqual(proof, keyring.SignMessage(kClientProofPurpose, transcript))) {
     co_return MakeKeyMismatchError(label, connection);
   }
-  co_return AuthenticatedClient{.key = std::move(key),
-                                .signers = CreateSigners(keyring, transcript)};
+  CO_ASSIGN_OR_RETURN(ConnectionCiphers ciphers,
+                      agreement.CreateCiphers(keyring, transcript, hello.message));
+  co_return AuthenticatedClient{.key = std::move(key), .ciphers = std::move(ciphers)};
 }
 
 }  // namespace epochfs

@@ -1,9 +1,13 @@
 // Mutual authentication at the start of a connection, in three frames:
-//   client: key label, client nonce
-//   server: key state, server nonce, server proof
+//   client: key label, client nonce, [client public key]
+//   server: key state, server nonce, [server public key], server proof
 //   client: client proof
-// Each proof is an HMAC of the label, the state and both nonces, under the client's key. So is
-// the key of each direction, which signs the later frames. They are not encrypted.
+// Each proof is an HMAC, under the client's key, of the transcript: all the preceding fields. So is
+// the key of each direction, which protects the later frames.
+//
+// Protocol 4 adds the X25519 public keys, starts the transcript with the version, and appends the
+// X25519 secret to it for the keys. The client chooses the version. A server refuses it with an
+// empty frame, which is not authenticated, so a client never falls back to another version.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -14,19 +18,19 @@
 
 namespace epochfs {
 
-struct ConnectionSigners {
-  FrameSigner requests;
-  FrameSigner responses;
+struct ConnectionCiphers {
+  FrameCipher requests;
+  FrameCipher responses;
 };
 
 struct AuthenticatedClient {
   KeyIdentity key;
-  ConnectionSigners signers;
+  ConnectionCiphers ciphers;
 };
 
 // Both fail with kUnauthenticated if the keys differ. Neither has a timeout.
 // KeyState::kRevoked becomes kBlocklisted, and KeyState::kUnknown becomes kUnavailable.
-Task<Result<ConnectionSigners>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
+Task<Result<ConnectionCiphers>> AuthenticateToServer(Runtime& runtime, const Keyring& keyring,
                                                      Connection& connection);
 // Returns the client's key, which `get_key_state` has accepted.
 Task<Result<AuthenticatedClient>> AuthenticateClient(

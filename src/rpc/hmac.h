@@ -8,7 +8,7 @@ namespace epochfs {
 
 inline constexpr size_t kSignatureSize = 16;
 
-// Returns `data` as the type that OpenSSL takes.
+// Returns `data` as the type that C libraries take.
 inline const unsigned char* GetOctets(std::string_view data) {
   return reinterpret_cast<const unsigned char*>(data.data());
 }

@@ -58,15 +58,19 @@ Keyring Keyring::DeriveKeyring(const KeyLabel& label) const {
     return SignFields("named key " + label.name,
                       {ToInteger(label.role), ToInteger(label.creation_epoch), label.salt, index});
   };
-  return {label, derive_half(0) + derive_half(1)};
+  Keyring keyring(label, derive_half(0) + derive_half(1));
+  keyring.set_requires_encryption(requires_encryption_);
+  return keyring;
 }
 
 Keyring Keyring::DeriveKeyring(Role role) const {
   CHECK(label_.role == Role::kServer, "role={} cannot derive keys", GetRoleName(label_.role));
   if (role == Role::kServer) return *this;
   static_assert(kKeySize == 2 * kSignatureSize);
-  return {role, SignFields("role key", {ToInteger(role), 0}) +
-                    SignFields("role key", {ToInteger(role), 1})};
+  Keyring keyring(role, SignFields("role key", {ToInteger(role), 0}) +
+                            SignFields("role key", {ToInteger(role), 1}));
+  keyring.set_requires_encryption(requires_encryption_);
+  return keyring;
 }
 
 std::string Keyring::SignMessage(std::string_view purpose, std::string_view message) const {

@@ -83,6 +83,9 @@ class Keyring {
   const std::string& key() const { return hmac_.key(); }
   // Returns kSignatureSize bytes of HMAC-SHA256 under this role's key.
   std::string SignMessage(std::string_view purpose, std::string_view message) const;
+  // If true, this key authenticates only encrypted connections, at either end. So do derived keys.
+  bool requires_encryption() const { return requires_encryption_; }
+  void set_requires_encryption(bool is_required) { requires_encryption_ = is_required; }
 
   // The remaining methods require Role::kServer.
   // The fingerprint of the cluster's first server key. A later key is given it by set_cluster_id.
@@ -100,6 +103,7 @@ class Keyring {
   KeyLabel label_;
   Hmac hmac_;
   std::optional<uint64_t> cluster_id_;
+  bool requires_encryption_ = false;
 };
 
 }  // namespace epochfs

@@ -169,8 +169,8 @@ class RpcServer::Impl {
     CO_ASSIGN_OR_RETURN(AuthenticatedClient client, *std::move(result));
     peer->key = std::move(client.key);
     peer->host = GetHost(connection.GetPeerAddress());
-    peer->writer = FrameWriter(std::move(client.signers.responses));
-    FrameReader reader(connection, std::move(client.signers.requests));
+    peer->writer = FrameWriter(std::move(client.ciphers.responses));
+    FrameReader reader(connection, std::move(client.ciphers.requests));
     // The key may have been revoked during the handshake.
     if (GetKeyState(peer->key) != KeyState::kAccepted) co_return {};
     const uint64_t peer_number = ++last_peer_number_;

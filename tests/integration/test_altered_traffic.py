@@ -1,15 +1,12 @@
 """A frame that is altered on its way, with valid checksums, has no effect."""
 
-import socket
 import struct
-import threading
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster
+from harness.proxy import Proxy
 
 HEADER_SIZE = 40
 SIZES_OFFSET = 24
@@ -37,41 +34,45 @@ def replace_in_frame(data: bytes, old_text: bytes, new_text: bytes) -> bytes:
     return data[:frame_offset] + header + data[message_offset:]
 
 
-class AlteringProxy:
-    """Forwards connections, and alters the first frame in `direction` that has `old_text`."""
+class AlteringProxy(Proxy):
+    """Alters the first frame in `direction` that has `old_text`."""
 
     def __init__(self, direction: str, old_text: bytes, new_text: bytes) -> None:
+        super().__init__()
         self.direction = direction
         self.old_text = old_text
         self.new_text = new_text
         self.has_altered_frame = False
 
-    @contextmanager
-    def forward_to(self, address: str) -> Iterator[str]:
-        """Yield the address that leads to `address`."""
-        host, _, port = address.partition(":")
-        with socket.create_server((host, 0)) as listener:
-            threading.Thread(target=self._accept, args=(listener, host, port), daemon=True).start()
-            yield f"{host}:{listener.getsockname()[1]}"
-            listener.shutdown(socket.SHUT_RDWR)
+    def alter_data(self, data: bytes, direction: str) -> bytes:
+        if direction != self.direction or self.old_text not in data or self.has_altered_frame:
+            return data
+        self.has_altered_frame = True
+        return replace_in_frame(data, self.old_text, self.new_text)
 
-    def _accept(self, listener: socket.socket, host: str, port: str) -> None:
-        with suppress(OSError):
-            while True:
-                sockets = listener.accept()[0], socket.create_connection((host, int(port)))
-                for arguments in ((*sockets, "request"), (*sockets[::-1], "response")):
-                    threading.Thread(target=self._copy, args=arguments, daemon=True).start()
 
-    def _copy(self, source: socket.socket, target: socket.socket, direction: str) -> None:
-        with suppress(OSError):
-            while data := source.recv(1 << 20):
-                is_selected = direction == self.direction and self.old_text in data
-                if is_selected and not self.has_altered_frame:
-                    self.has_altered_frame = True
-                    data = replace_in_frame(data, self.old_text, self.new_text)
-                target.sendall(data)
-        with suppress(OSError):
-            target.shutdown(socket.SHUT_RDWR)
+class RefusalForgingProxy(Proxy):
+    """Replaces the first REFUSAL_COUNT replies by the refusal of a server with only protocol 3."""
+
+    REFUSAL_COUNT = 3
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.refusal_count = 0
+
+    def alter_data(self, data: bytes, direction: str) -> bytes:
+        if direction != "response" or self.refusal_count >= self.REFUSAL_COUNT:
+            return data
+        self.refusal_count += 1
+        header = b"EFS\x03\x01".ljust(HEADER_SIZE - 4, b"\0")
+        return header + struct.pack("<I", compute_crc32c(header))
+
+
+def write_proxied_config(cluster: Cluster, config: str, directory: Path) -> dict[str, str]:
+    """Return the environment of a command that uses `config` and the keys of `cluster`."""
+    (directory / "keys").symlink_to(cluster.key_directory)
+    (directory / "epochfs.toml").write_text(config)
+    return {"EPOCHFS_CONFIG": str(directory / "epochfs.toml")}
 
 
 @pytest.mark.parametrize("direction", ["request", "response"])
@@ -82,9 +83,8 @@ def test_altered_frame_is_refused(cluster: Cluster, tmp_path: Path, direction: s
     leader_address = cluster.get_node(cluster.get_status()["map_leader"]).address
     proxy = AlteringProxy(direction, b"first-host", b"other-host")
     with proxy.forward_to(leader_address) as proxy_address:
-        (tmp_path / "keys").symlink_to(cluster.key_directory)
-        (tmp_path / "epochfs.toml").write_text(config.replace(leader_address, proxy_address))
-        environment = {"EPOCHFS_CONFIG": str(tmp_path / "epochfs.toml")}
+        config = config.replace(leader_address, proxy_address)
+        environment = write_proxied_config(cluster, config, tmp_path)
         if direction == "request":
             cluster.run("key", "revoke", "first-host", environment=environment)
             states = {key["name"]: key["state"] for key in cluster.run_json("key", "list")}
@@ -93,3 +93,20 @@ def test_altered_frame_is_refused(cluster: Cluster, tmp_path: Path, direction: s
             output = cluster.run("key", "list", environment=environment).stdout
             assert (output.count("first-host"), output.count("other-host")) == (1, 1)
     assert proxy.has_altered_frame
+
+
+def test_forged_refusal_causes_no_downgrade(unstarted_cluster: Cluster, tmp_path: Path) -> None:
+    cluster = unstarted_cluster  # Its servers accept both protocols.
+    cluster.write_small_config()
+    cluster.start_all()
+    cluster.create_key("first-host")
+    address = cluster.get_node("map-0").address
+    proxy = RefusalForgingProxy()
+    with proxy.forward_to(address) as proxy_address:
+        config = cluster.config_path.read_text().replace(address, proxy_address)
+        config = "require_encryption = true\n" + config
+        environment = write_proxied_config(cluster, config, tmp_path)
+        assert "first-host" in cluster.run("key", "list", environment=environment).stdout
+    assert proxy.refusal_count == proxy.REFUSAL_COUNT
+    assert {bytes(stream[:4]) for stream in proxy.streams["request"] if stream} == {b"EFS\x04"}
+    assert not any(b"first-host" in stream for stream in proxy.streams["response"])

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cli/cluster/node_process.h"
-#include "config/key_files.h"
 #include "map/map_service_client.h"
 #include "runtime/backoff.h"
 
@@ -74,8 +73,7 @@ Task<Status> WaitForNodeStartup(Runtime& runtime, const ClusterConfig& config,
 Task<Status> WaitUntilClusterIsReady(Runtime& runtime, const ClusterConfig& config,
                                      std::span<const NodeConfig> nodes, Duration timeout,
                                      ReadinessLevel level) {
-  CO_ASSIGN_OR_RETURN(const Keyring keyring,
-                      LoadKeyring(config.ResolvePath(config.key_directory), Role::kAdmin));
+  CO_ASSIGN_OR_RETURN(const Keyring keyring, LoadClusterKeyring(config, Role::kAdmin));
   ConnectionPool pool(runtime, keyring);
   MapServiceClient map_service(pool, config.GetAddresses(NodeRole::kMap));
   pb::GetClusterStatusRequest request;

@@ -125,7 +125,7 @@ class Cluster:
     def start_all(self, *options: Argument, environment: Environment | None = None) -> None:
         """Run `cluster up`, which returns once the cluster accepts writes."""
         if USES_SMALL_CLUSTERS and not options and not self.config_path.exists():
-            self._write_small_config()
+            self.write_small_config()
         self.run("cluster", "up", self.directory, *options, environment=environment)
 
     def stop_all(self) -> None:
@@ -195,7 +195,8 @@ class Cluster:
         output = self.run("feed", "read", consumer_name, *options).stdout
         return [json.loads(line) for line in output.split("\n") if line]
 
-    def _write_small_config(self) -> None:
+    def write_small_config(self) -> None:
+        """Create the configuration and keys of a cluster with few nodes, but start none."""
         network = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
         inventory_path = self.directory / "inventory.toml"
         with open(inventory_path, "w") as inventory:

@@ -94,6 +94,8 @@ TEST_F(ConfigTest, ErrorNamesFileAndLine) {
                 {"\"1.5 GiB\"", "4096", "input.toml:13: quota: expected at least"},
                 {"quota = \"1.5 GiB\"", "", "input.toml:8: quota: the key is required"},
                 {"version = 1", "version = 2", "input.toml:1: version"},
+                {"version = 1", "version = 1\nrequire_encryption = \"true\"",
+                 "input.toml:2: require_encryption: expected true or false, got \"true\""},
                 {"= 2", "= \"2\"",
                  "input.toml:2: shard_count: expected an integer from 1 to 1024, got \"2\""},
                 {":7402", ":70000", "input.toml:11: address"},

@@ -5,24 +5,12 @@
 #include <openssl/hmac.h>
 
 #include "base/checksum.h"
+#include "recording_connection.h"
 #include "rpc/keyring.h"
 #include "support/simulation/simulator.h"
 
 namespace epochfs {
 namespace {
-
-class RecordingConnection final : public Connection {
- public:
-  Task<> WaitUntilReadable() override { co_return; }
-  Result<size_t> Read(std::span<char> /*buffer*/) override { return 0; }
-  Task<Status> Write(std::span<const Bytes> buffers) override {
-    written.insert(written.end(), buffers.begin(), buffers.end());
-    co_return {};
-  }
-  Address GetPeerAddress() const override { return {}; }
-
-  BytesList written;
-};
 
 BytesList EncodeRequest(std::string_view message, const BytesList& payload,
                         std::optional<uint32_t> payload_crc = std::nullopt) {
@@ -51,7 +39,7 @@ TEST(FrameTest, DecodesAStreamSplitAtAnyOffset) {
   }
 }
 
-// Another encoding needs another kProtocolVersion.
+// Another encoding needs another ProtocolVersion.
 TEST(FrameTest, HasTheEncodingOfProtocolVersionThree) {
   EXPECT_EQ(absl::BytesToHexString(EncodeSmallRequest()),
             "45465303030000000700000000000000000000000000000007000000070000001decdef18dd5572f"
@@ -91,7 +79,7 @@ TEST(FrameTest, RejectsEveryFlippedBit) {
 // Returns one string for each of `messages`, which are signed in that order.
 std::vector<std::string> EncodeSignedRequests(std::string_view key,
                                               std::initializer_list<std::string_view> messages) {
-  FrameWriter writer{FrameSigner(key)};
+  FrameWriter writer{FrameCipher(ProtocolVersion::kSigned, key)};
   std::vector<std::string> encoded_frames;
   for (const std::string_view message : messages) {
     writer.AddFrame({.type = FrameType::kRequest}, message,
@@ -106,7 +94,7 @@ std::vector<std::string> EncodeSignedRequests(std::string_view key,
 TEST(FrameTest, AcceptsOnlyTheSignedFramesInTheirOrder) {
   const std::string key(kSignatureSize, 'k');
   const auto count_accepted_frames = [&](std::string_view stream) {
-    FrameDecoder decoder(kMaxFrameSize, FrameSigner(key));
+    FrameDecoder decoder(kMaxFrameSize, FrameCipher(ProtocolVersion::kSigned, key));
     std::vector<Frame> frames;
     for (size_t offset = 0; offset < stream.size(); ++offset) {
       if (!decoder.Decode(stream.substr(offset, 1), frames)) break;
@@ -156,9 +144,9 @@ TEST(HmacTest, MatchesOpenSslForEveryKeySize) {
   }
 }
 
-TEST(FrameSignerTest, MatchesTheEvpInterfaceOfOpenSsl) {
+TEST(FrameCipherTest, SignatureMatchesTheEvpInterfaceOfOpenSsl) {
   const std::string key = "0123456789abcdef";
-  FrameSigner signer(key);
+  FrameCipher cipher(ProtocolVersion::kSigned, key);
   for (std::array<unsigned char, 12> nonce{}; nonce[0] < 200; ++nonce[0]) {
     const std::string payload(7UL * nonce[0], 'p');
     const std::string frame = "header" + payload;
@@ -170,7 +158,9 @@ TEST(FrameSignerTest, MatchesTheEvpInterfaceOfOpenSsl) {
     EVP_EncryptFinal_ex(context, nullptr, &size);
     EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kSignatureSize, expected.data());
     EVP_CIPHER_CTX_free(context);
-    EXPECT_EQ(signer.SignNextFrame("header", "", {Bytes::Copy(payload)}), expected);
+    const Bytes bytes = Bytes::Copy(payload);
+    EXPECT_EQ(cipher.SignNextFrame("head", "er", {bytes.Slice(0, nonce[0]), bytes.Slice(nonce[0])}),
+              expected);
   }
 }
 

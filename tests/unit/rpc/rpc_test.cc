@@ -403,6 +403,21 @@ TEST_F(PayloadMemoryTest, KeepsTheOrderOfAConnection) {
   EXPECT_THAT(received_values_, testing::ElementsAre(1, 2, 3, 4, 5, 6));
 }
 
+TEST_F(PayloadMemoryTest, EchoesEncryptedPayloadsBesideAConnectionOfProtocolThree) {
+  Keyring keyring = keyring_.DeriveKeyring(Role::kClient);
+  keyring.set_requires_encryption(true);
+  const RpcClient client(pools_.emplace_back(driver_, keyring));
+  for (const size_t size : {size_t{0}, size_t{1}, 70 * kKiB, kMaxFrameSize}) {
+    const Bytes payload = Bytes::FromString(driver_.GetSecureRandomBytes(size));
+    Bytes response_payload;
+    ASSERT_OK(simulator_.Run(
+        Call(client, kEcho, 0, {.payload = {payload}, .response_payload = &response_payload})));
+    EXPECT_TRUE(response_payload.view() == payload.view()) << "size=" << size;
+    EXPECT_OK(RunCall(kEcho, 1));
+  }
+  EXPECT_EQ(GetConnectionCount(), 2);
+}
+
 TEST_F(PayloadMemoryTest, CallerThatStopsWithinAPayloadDoesNotBlockOthers) {
   simulator_.Run([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const auto connection, co_await driver_.network().Connect(address_));
