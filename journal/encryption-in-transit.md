@@ -34,6 +34,9 @@ the AES key schedule, and each frame computes the table on the stack.
 
 Protocol 3 and key derivation use Nettle too. Unit tests compare the HMAC, the GMAC and the ciphertext with OpenSSL's.
 
+**A failed attempt.** With only arbitrary headers, the frame fuzzer produced no stream of four accepted encrypted frames in
+two million runs. Its input can now select a valid header, and it reached such a stream within 40 s.
+
 ## Before it becomes the default
 
 `require_encryption` is off, and new clusters do not set it. These steps remain:
@@ -42,6 +45,6 @@ Protocol 3 and key derivation use Nettle too. Unit tests compare the HMAC, the G
 2. The cost, which is unmeasured: at most 3% for the main job, and 10% for streams and for a storm of 4,000 mounts. Each end of a
    handshake does two X25519 multiplications on its event loop, and a server does the first before the client's proof.
 3. The cost for protocol 3 of Nettle's GMAC, with its table per frame, against OpenSSL's.
-4. The cluster simulation with protocol 4 for some seeds. A key change has run only with a lowered threshold.
+4. Seeds with protocol 4 in `simulation_test`, which uses protocol 3. A key change has run only with a lowered threshold.
 5. Turning it on without restarting all servers together. That needs a step in which a server opens protocol 4 and still accepts 3.
 6. Then `cluster up` and `cluster init` write the setting, and `cluster upgrade` tells the operator to add it.

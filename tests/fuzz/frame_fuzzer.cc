@@ -46,7 +46,13 @@ std::string EncodeFrame(const FrameHeader& header, std::string body, uint32_t bo
 // Mutation cannot find a checksum or a tag, so the input selects those that are made valid.
 std::string ConsumeFrame(FuzzedDataProvider& input, std::optional<FrameCipher>& cipher) {
   FrameHeader header;
-  input.ConsumeData(&header, sizeof(header));
+  if (input.ConsumeBool()) {
+    input.ConsumeData(&header, sizeof(header));
+  } else {
+    if (cipher) header.protocol_version = cipher->version();
+    header.message_size = input.ConsumeIntegral<uint8_t>();
+    header.payload_size = input.ConsumeIntegral<uint8_t>();
+  }
   const std::string body = input.ConsumeBytesAsString(header.message_size + header.payload_size);
   if (input.ConsumeBool()) header.body_crc = ComputeBodyCrc(body, header.message_size);
   const uint32_t body_crc = header.body_crc;

@@ -35,8 +35,9 @@ client = epochfs.Client(sys.argv[1])
 write_file(client, "/before")
 for index in range(2):
     if os.fork() == 0:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(ValueError):
             write_file(client, "/inherited")
+            os._exit(1)
         with epochfs.Client(sys.argv[1]) as child_client:
             write_file(child_client, f"/child-{index}")
         os._exit(0)
