@@ -44,7 +44,8 @@ two million runs. Its input can now select a valid header, and it reached such a
 1. An independent test under faults and load, and a review of the handshake by someone who did not write it.
 2. The cost, which is unmeasured: at most 3% for the main job, and 10% for streams and for a storm of 4,000 mounts. Each end of a
    handshake does two X25519 multiplications on its event loop, and a server does the first before the client's proof.
-3. The cost for protocol 3 of Nettle's GMAC, with its table per frame, against OpenSSL's.
+3. The cost for streams of protocol 3's GMAC, which now also uses Nettle. In three alternating runs of the calls alone, on a loaded EPYC machine, a frame of
+   128 bytes took 59 to 79 ns of CPU time against OpenSSL's 139 to 203, and one of 1 MiB took 249 to 296 us against 141 to 180.
 4. Seeds with protocol 4 in `simulation_test`, which uses protocol 3. A key change has run only with a lowered threshold.
 5. Turning it on without restarting all servers together. That needs a step in which a server opens protocol 4 and still accepts 3.
 6. Then `cluster up` and `cluster init` write the setting, and `cluster upgrade` tells the operator to add it.
