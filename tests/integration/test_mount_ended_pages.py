@@ -4,6 +4,7 @@ import os
 import select
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -62,9 +63,16 @@ def test_unanswered_writeback_keeps_no_page_of_a_killed_mount(cluster: Cluster) 
     """The writeback blocks a drop at the first page."""
     mount = cluster.mount()
     (mount / "file").write_bytes(bytes(OFFSET + 1))
-    with start_mapper(mount / "file", -signal.SIGBUS) as run_statement:
-        assert run_statement(f"mapping = mmap.mmap(descriptor, 0); mapping[0] = mapping[{OFFSET}]")
-        with pause_servers(cluster, "storage"), subprocess.Popen(["sync", mount / "file"]):
+    with (
+        start_mapper(mount / "file", -signal.SIGBUS) as run_reader,
+        start_mapper(mount / "file", 1) as run_writer,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        assert run_reader(f"mapping = mmap.mmap(descriptor, 0); mapping[{OFFSET}]")
+        assert run_writer("mapping = mmap.mmap(descriptor, 0); mapping[0]")
+        with pause_servers(cluster, "storage"):  # An earlier store could be written back first.
+            sync = executor.submit(run_writer, "mapping[0] = 1; os.fsync(descriptor)")
             wait_until(lambda: has_blocked_thread(mount.process.pid), "a writeback is blocked")
             end_mount(mount, signal.SIGKILL)
-        assert not run_statement(f"mapping[{OFFSET}]")
+        assert not sync.result()
+        assert not run_reader(f"mapping[{OFFSET}]")
