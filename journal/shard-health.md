@@ -53,6 +53,14 @@ A shorter one would move shards off disks that are only busy.
   then needed a new confirmation, and `status` did not name the cause for 2 s.
 - **Standbys were always in another failure domain if possible.** Not while an added server loaded a shard from its own
   domain, although a shard of another domain would have balanced the load too.
+- **One storage node that answers shows that a server reaches storage.** With four of six nodes blocked, the shard left after 10 s
+  for its stalled journal. The server then had no symptom, and got the shard back after 2 minutes. That takeover stalled for 30 s in
+  one of three seeds, and until the fault ended in the others, because reading the journal has no limit. The probe now needs
+  answers from enough failure domains, and the longest stall is 11 s. A limit on that read was not built: a shard with an unavailable
+  group would then go from server to server, and restart its restore each time.
+- **A probe that gets through shows that calls do.** With packets over 1,500 bytes dropped at one server's port, a call waited for the whole
+  fault, and the health was mostly `ok`. A client's probe now fills a jumbo frame. Those between servers stay small, since they are
+  periodic, and the limits for packet loss are calibrated for single packets.
 
 ## Left open
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from checker.partition import (
+    drop_matching_packets,
     drop_packets,
     drop_random_packets,
     restart_with_group_ids,
@@ -24,6 +25,7 @@ from harness.waiting import DEFAULT_TIMEOUT_S
 pytestmark = pytest.mark.long_scenario
 
 LOSS_PERCENT = 20
+PATH_MTU_BYTES = 1500
 
 
 @pytest.fixture
@@ -135,6 +137,22 @@ def test_server_that_only_clients_cannot_reach(cluster: Cluster) -> None:
         active, _ = get_servers(cluster)
         with drop_packets(cluster, os.getgid(), [active]):
             wait_for_exclusion(cluster, scenario, "server_unreachable", active)
+
+
+def test_path_that_drops_large_packets(cluster: Cluster) -> None:
+    mounts = [cluster.mount() for _ in range(2)]  # One client cannot move a shard.
+    active, _ = get_servers(cluster)
+    port = cluster.get_node(active).address.split(":")[1]
+    value = bytes(2 * PATH_MTU_BYTES)
+    with (
+        ThreadPoolExecutor() as executor,
+        drop_matching_packets(f"tcp dport {port} meta length gt {PATH_MTU_BYTES}"),
+    ):
+        calls = [executor.submit(os.setxattr, mount.path, "user.large", value) for mount in mounts]
+        for call in calls:
+            call.result(DEFAULT_TIMEOUT_S)
+    assert get_servers(cluster)[0] != active
+    assert cluster.get_status()["recent_evictions"] == []
 
 
 def test_servers_that_cannot_reach_each_other(cluster: Cluster) -> None:

@@ -229,6 +229,26 @@ TEST_P(ServingTest, ShardSkipsAStandbyThatCannotReachStorageEither) {
   cluster.ExpectBoundedStalls();
 }
 
+// The two reachable nodes answer pings, but form no replica group.
+TEST_P(ServingTest, ShardStaysAwayFromAServerThatReachesTwoStorageNodes) {
+  LoadedCluster cluster(GetParam(), /*server_count=*/4);
+  SimulatedProcess& server = cluster.GetActiveServer();
+  const auto nodes = cluster.cluster().nodes();
+  for (size_t index = 2; index < nodes.size(); ++index)
+    cluster.network().Block(server, *nodes[index]);
+  cluster.ExpectLastingExclusion(server, "server_unreachable");
+  cluster.ExpectBoundedStalls();
+}
+
+TEST_P(ServingTest, TwoUnreachableStorageNodesMoveNoShard) {
+  LoadedCluster cluster(GetParam());
+  for (size_t index = 0; index < 2; ++index)
+    cluster.network().Block(cluster.GetActiveServer(), *cluster.cluster().nodes()[index]);
+  cluster.simulator().RunFor(30s);
+  EXPECT_EQ(cluster.CountTakeovers(), 0);
+  cluster.ExpectBoundedStalls();
+}
+
 TEST_P(ServingTest, OneClientMovesNoShard) {
   LoadedCluster cluster(GetParam());
   cluster.ExpectBoundedStalls();

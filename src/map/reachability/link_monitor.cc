@@ -1,7 +1,6 @@
 #include "map/reachability/link_monitor.h"
 
 #include "map/map_methods.h"
-#include "rpc/ping_method.h"
 
 namespace epochfs {
 namespace {
@@ -27,7 +26,8 @@ LinkMonitor::LinkMonitor(Runtime& runtime, const Keyring& keyring, const Cluster
       fast_probe_end_time_(tick_time_) {
   server.Register(
       kProbeLink,
-      [this](CallContext&, pb::ProbeLinkRequest&) -> Task<Result<pb::ProbeLinkResponse>> {
+      [this](CallContext& context, pb::ProbeLinkRequest&) -> Task<Result<pb::ProbeLinkResponse>> {
+        if (!context.payload.empty()) context.response_payload = {std::move(context.payload)};
         pb::ProbeLinkResponse response;
         response.set_uninterrupted_ms(std::min<Duration>(GetUninterruptedDuration(), 1h) / 1ms);
         co_return response;
@@ -83,7 +83,7 @@ Task<> LinkMonitor::ProbeLink(std::string name, Link& link) {
   if (!is_connected) link.pool.emplace(runtime_, keyring_);
   const auto send_probe = [&](ConnectionPool& pool) -> Task<std::optional<ProbeAnswer>> {
     if (name.empty())
-      co_return co_await PingStorageNode(pool, is_connected && &pool == &*link.pool);
+      co_return co_await storage_probe_.PingNodes(pool, is_connected && &pool == &*link.pool);
     const auto server = map_.metadata_servers().find(name);
     if (server == map_.metadata_servers().end()) co_return std::nullopt;
     co_return co_await SendLinkProbe(pool, server->second.address());
@@ -98,26 +98,8 @@ Task<> LinkMonitor::ProbeLink(std::string name, Link& link) {
   link.silence = {};
   link.samples.push_back({.time = now, .is_late = is_late});
   if (is_late) fast_probe_end_time_ = now + kSampleLifetime;
-  // The connection may be dead. A late storage node is replaced, because it may be the cause.
+  // The connection may be dead. Late storage nodes are replaced, because they may be the cause.
   if (round_trip >= (name.empty() ? kMinLateRoundTrip : kProbeRetryInterval)) link.pool.reset();
-}
-
-Task<std::optional<ProbeAnswer>> LinkMonitor::PingStorageNode(ConnectionPool& pool,
-                                                              bool should_keep_node) {
-  if (!should_keep_node) {
-    std::vector<NodeId> node_ids;
-    for (const auto& [node_id, node] : map_.nodes()) {
-      if (node.is_up() && node_id != probed_node_id_) node_ids.push_back(node_id);
-    }
-    if (!node_ids.empty()) probed_node_id_ = node_ids[runtime_.GetRandom(node_ids.size())];
-  }
-  const pb::NodeInfo* node = map_.FindNode(probed_node_id_);
-  if (node == nullptr) co_return std::nullopt;
-  const RpcClient rpc(pool);
-  const auto response =
-      co_await rpc.Call(kPing, node->address(), {}, {.timeout = kProbeAttemptTimeout});
-  if (!response && IsTransientError(response.error().code)) co_return std::nullopt;
-  co_return ProbeAnswer{.uninterrupted_duration = Duration::max()};
 }
 
 Duration LinkMonitor::GetProbeInterval() const {

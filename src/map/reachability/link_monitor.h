@@ -5,6 +5,7 @@
 
 #include "map/cluster_map.h"
 #include "map/reachability/link_probe.h"
+#include "map/reachability/storage_probe.h"
 #include "proto/map_service.pb.h"
 #include "rpc/rpc_server.h"
 
@@ -39,8 +40,6 @@ class LinkMonitor {
   // An empty `name` stands for the storage nodes.
   void UpdateLink(const std::string& name, bool is_up);
   Task<> ProbeLink(std::string name, Link& link);
-  // Moves to another node unless `should_keep_node`.
-  Task<std::optional<ProbeAnswer>> PingStorageNode(ConnectionPool& pool, bool should_keep_node);
   Duration GetProbeInterval() const;
   Duration GetUninterruptedDuration() const;
 
@@ -51,7 +50,7 @@ class LinkMonitor {
   TimePoint tick_time_;
   TimePoint delay_end_time_;       // Of the latest delay of the event loop.
   TimePoint fast_probe_end_time_;  // Until then, a late probe makes all probes frequent.
-  NodeId probed_node_id_{};
+  StorageProbe storage_probe_{runtime_, map_};
   std::map<std::string, Link> links_;
   TaskScope ticks_;
 };

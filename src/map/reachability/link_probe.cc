@@ -4,10 +4,12 @@
 
 namespace epochfs {
 
-Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address) {
+Task<std::optional<ProbeAnswer>> SendLinkProbe(ConnectionPool& pool, Address address,
+                                               size_t padding_bytes) {
   const RpcClient rpc(pool);
-  const auto response =
-      co_await rpc.Call(kProbeLink, address, {}, {.timeout = kProbeAttemptTimeout});
+  CallOptions options{.timeout = kProbeAttemptTimeout};
+  if (padding_bytes > 0) options.payload = {Bytes::FromString(std::string(padding_bytes, 0))};
+  const auto response = co_await rpc.Call(kProbeLink, address, {}, std::move(options));
   if (response) co_return ProbeAnswer{.uninterrupted_duration = response->uninterrupted_ms() * 1ms};
   if (IsTransientError(response.error().code)) co_return std::nullopt;
   co_return ProbeAnswer{};

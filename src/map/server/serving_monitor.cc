@@ -35,7 +35,7 @@ std::optional<pb::HealthProblem> DescribeFinding(Symptom symptom, const std::str
                           fmt::format("has a disk operation that has been pending for over {} s",
                                       (kStallLimit + kConfirmationDelay) / 1s));
     case Symptom::kUnreachableStorage:
-      return make_problem(pb::HealthProblem::SERVER_UNREACHABLE, "reaches no storage node");
+      return make_problem(pb::HealthProblem::SERVER_UNREACHABLE, "reaches too few storage nodes");
     case Symptom::kUnreachableForClients:
       return make_problem(pb::HealthProblem::SERVER_UNREACHABLE,
                           "does not answer clients on " + others);
@@ -57,7 +57,7 @@ std::string_view DescribeSymptom(Symptom symptom) {
     case Symptom::kHungDisk:
       return "its server's disk is hung";
     case Symptom::kUnreachableStorage:
-      return "its server reaches no storage node";
+      return "its server reaches too few storage nodes";
     case Symptom::kUnreachableForClients:
       return "clients cannot reach its server";
     case Symptom::kUnreachablePeers:
