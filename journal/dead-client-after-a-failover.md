@@ -51,6 +51,9 @@ the next poll is not yet overdue, so nothing is stored. Storing every renewal wo
 
 - The log first used the admission of ordinary changes. `ReadsAndRetriesDoNotGrowTheJournal` then failed: reads made a journal
   grow that could not be trimmed. The log now has an admission of its own, which is refused first and never waits.
+- **A stale read,** which an independent simulation found in 1 of 272 seeds. After a reply that had taken over 1.1 s, the client started its confirmation at once.
+  That call swept the tombstone of a revocation that had overtaken the reply, so the revoked grant was cached. A reply's header is now applied while its
+  call still counts as in flight.
 - The first real-process scenario hung in its harness: a command's `exec` closes inherited files of the paused mount.
 
 ## Limits

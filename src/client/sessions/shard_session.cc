@@ -155,10 +155,9 @@ Task<> ShardSession::Close() {
   co_await lifecycle_.Join();
 }
 
-Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method,
-                                                        const Message& request,
-                                                        pb::RequestHeader& header,
-                                                        Message& response, bool is_mutation) {
+Task<Result<CallStamp>> ShardSession::CallUntilAnswered(
+    const MethodInfo& method, const Message& request, pb::RequestHeader& header, Message& response,
+    bool is_mutation, absl::FunctionRef<void(TimePoint)> apply_header) {
   if (is_mutation) {
     while (last_request_id_ - GetConfirmedRequestId() >= kRequestWindowSize)
       co_await request_answered_.Wait();
@@ -186,7 +185,10 @@ Task<Result<CallStamp>> ShardSession::CallUntilAnswered(const MethodInfo& method
     }
     const Status status =
         co_await CallWithQueuedReleases(method, request, header, response, kCallTimeout);
-    if (status) co_return stamp;
+    if (status) {
+      apply_header(stamp.start_time);
+      co_return stamp;
+    }
     if (!ShouldRetry(status)) co_return std::unexpected(status.error());
     context_.runtime.ReachTracePoint("client.request_retried");
     co_await WaitToRetry(backoff.TakeNextDelay());

@@ -112,15 +112,20 @@ class ShardSession {
   Task<Result<Reply<Response>>> Call(const Method<Request, Response>& method, Request& request,
                                      bool is_mutation) {
     Reply<Response> reply;
+    const auto apply_header = [&](TimePoint send_time) {
+      ApplyResponseHeader(reply.message.header(), send_time);
+    };
     CO_ASSIGN_OR_RETURN(reply.stamp,
                         co_await CallUntilAnswered(method, request, *request.mutable_header(),
-                                                   reply.message, is_mutation));
-    ApplyResponseHeader(reply.message.header(), reply.stamp.start_time);
+                                                   reply.message, is_mutation, apply_header));
     co_return reply;
   }
+  // `apply_header` runs while the call is still in flight. It can start another call, which would
+  // otherwise sweep the tombstones that this reply's grants are checked against.
   Task<Result<CallStamp>> CallUntilAnswered(const MethodInfo& method, const Message& request,
                                             pb::RequestHeader& header, Message& response,
-                                            bool is_mutation);
+                                            bool is_mutation,
+                                            absl::FunctionRef<void(TimePoint)> apply_header);
   Task<Status> CallWithQueuedReleases(const MethodInfo& method, const Message& request,
                                       pb::RequestHeader& header, Message& response,
                                       Duration timeout);

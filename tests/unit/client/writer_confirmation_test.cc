@@ -137,6 +137,32 @@ TEST_F(WriterConfirmationTest, ClientThatHasReturnedKeepsItsWholeLeaseThroughAFa
   EXPECT_GT(MeasureSeconds(WriteFile(writer_, "/a/missing", "")), 10);
 }
 
+// A late reply makes the client confirm the writer at once, and some calls sweep old tombstones.
+TEST_F(WriterConfirmationTest, LateReplyDoesNotRestoreARevokedGrant) {
+  const InodeId directory = fixture_.GetInodeId("/a");
+  ASSERT_OK(simulator_.Run(WriteFile(writer_, "/a/new", "")));  // Revokes the whole directory.
+  simulator_.Run([&]() -> Task<> {
+    for (int index = 0; index < 60; ++index) {
+      const std::string name = std::to_string(index);
+      for (SimulatedProcess* node : cluster_.nodes()) node->Pause();
+      co_await simulator_.driver().Sleep(800ms);  // The reply then waits for the shard's lease.
+      TaskScope calls;
+      calls.Spawn([&]() -> Task<> {
+        std::ignore = co_await reader_.Lookup(GetSuperuser(), directory, name);
+      });
+      co_await simulator_.driver().Sleep(10ms);
+      calls.Spawn([&]() -> Task<> {
+        EXPECT_OK(co_await writer_.MakeNode(GetSuperuser(), directory, name, S_IFREG));
+      });
+      co_await simulator_.driver().Sleep(1400ms);
+      for (SimulatedProcess* node : cluster_.nodes()) node->Resume();
+      co_await calls.Join();
+      EXPECT_OK(co_await reader_.Lookup(GetSuperuser(), directory, name));
+      co_await simulator_.driver().Sleep(2s);
+    }
+  });
+}
+
 // A refused connection makes the takeover faster than the end of the reader's confirmation.
 TEST_F(WriterConfirmationTest, UnrecordedGrantEndsBeforeTheSuccessorsFirstChange) {
   const InodeId directory = fixture_.GetInodeId("/a");
