@@ -8,11 +8,13 @@ import pytest
 
 from checker.faults import get_instance_id
 from checker.scenario import check_promises, enable_audit_trace
-from harness import Cluster
+from harness import Cluster, wait_until
 
 
-def is_listed(cluster: Cluster, instance_id: int) -> bool:
-    return instance_id in {client["instance_id"] for client in cluster.run_json("client", "list")}
+def has_lease_ended(cluster: Cluster, instance_id: int) -> bool:
+    """`client list` cannot tell: it omits a client whose map relay was the killed server."""
+    paths = [cluster.log_directory / f"{name}.log" for name in cluster.list_node_names("metadata")]
+    return any(f"instance_id={instance_id} missed its lease" in path.read_text() for path in paths)
 
 
 def test_changes_end_before_the_dead_clients_eviction(unstarted_cluster: Cluster) -> None:
@@ -29,7 +31,8 @@ def test_changes_end_before_the_dead_clients_eviction(unstarted_cluster: Cluster
     (survivor / "new").write_text("content")
     (survivor / "ours").rename(survivor / "renamed")
     (survivor / "renamed").unlink()
-    assert is_listed(cluster, instance_id)
+    assert not has_lease_ended(cluster, instance_id)
+    wait_until(lambda: has_lease_ended(cluster, instance_id), "the dead client's lease ends")
     assert (survivor / "theirs").read_text() == "content"
 
 
