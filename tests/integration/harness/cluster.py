@@ -124,8 +124,12 @@ class Cluster:
 
     def start_all(self, *options: Argument, environment: Environment | None = None) -> None:
         """Run `cluster up`, which returns once the cluster accepts writes."""
-        if USES_SMALL_CLUSTERS and not options and not self.config_path.exists():
-            self.write_small_config()
+        if USES_SMALL_CLUSTERS and not self.config_path.exists():
+            if not options:
+                self.write_small_config()
+            elif options[:-1] == ("--storage-nodes", 3, "--storage-quota"):
+                self.write_small_config(host_settings=f'storage_quota = "{options[-1]}"\n')
+                options = ()
         self.run("cluster", "up", self.directory, *options, environment=environment)
 
     def stop_all(self) -> None:
@@ -195,14 +199,14 @@ class Cluster:
         output = self.run("feed", "read", consumer_name, *options).stdout
         return [json.loads(line) for line in output.split("\n") if line]
 
-    def write_small_config(self) -> None:
+    def write_small_config(self, host_settings: str = "") -> None:
         """Create the configuration and keys of a cluster with few nodes, but start none."""
         network = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
         inventory_path = self.directory / "inventory.toml"
         with open(inventory_path, "w") as inventory:
             for index, node_counts in enumerate(SMALL_CLUSTER_HOSTS, start=1):
                 inventory.write(f'[[host]]\nname = "host-{index}"\n')
-                inventory.write(f'address = "{network}.{index}"\n{node_counts}\n')
+                inventory.write(f'address = "{network}.{index}"\n{node_counts}\n{host_settings}')
         self.run("cluster", "init", self.directory, "--inventory", inventory_path)
         # `cluster up` starts the nodes that have no host.
         config = self.config_path.read_text()
