@@ -54,6 +54,9 @@ the next poll is not yet overdue, so nothing is stored. Storing every renewal wo
 - **A stale read,** which an independent simulation found in 1 of 272 seeds. After a reply that had taken over 1.1 s, the client started its confirmation at once.
   That call swept the tombstone of a revocation that had overtaken the reply, so the revoked grant was cached. A reply's header is now applied while its
   call still counts as in flight.
+- `test_disk_of_a_clone_serves_no_read` hung once. It lists a directory, stops two of three storage nodes at once, and reads from the cache. The confirmation
+  needed the journal even if the grants were recorded; it no longer does. Grants from the last 100 ms before such an outage still end after 1.5 s, which is the
+  design's price, so the test now lets them be recorded first.
 - The first real-process scenario hung in its harness: a command's `exec` closes inherited files of the paused mount.
 
 ## Limits

@@ -197,6 +197,8 @@ def test_disk_of_a_clone_serves_no_read(unstarted_cluster: Cluster) -> None:
     map_names = cluster.list_node_names("map")
     with Client(cluster.config_path) as client:
         client.scandir("/")
+        # The shard stops below. Until it has recorded the listing's grants, they last only 1.5 s.
+        time.sleep(2)
         cluster.kill_nodes(*map_names)  # A node without a map serves reads too.
         start_with_disk(cluster, "storage-0", clone_directory)
         start_with_disk(cluster, "storage-1", clone_directory)

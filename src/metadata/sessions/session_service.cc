@@ -199,7 +199,9 @@ Task<Result<pb::EmptyResponse>> SessionService::ReleaseGrants(CallContext& call,
 Task<Result<pb::EmptyResponse>> SessionService::ConfirmWriter(CallContext& call,
                                                               const pb::EmptyRequest& request) {
   CO_ASSIGN_OR_RETURN(const SessionPointer session, executor_.AdmitRequest(call, request.header()));
-  CO_RETURN_IF_ERROR(co_await shard_.store.Execute([](Transaction&) { return Status{}; }));
+  // Any successor respects recorded grants, so reporting those needs no working journal.
+  if (sessions_.grant_log().HasUnrecordedGrants(session->grants))
+    CO_RETURN_IF_ERROR(co_await shard_.store.Execute([](Transaction&) { return Status{}; }));
   pb::EmptyResponse response;
   executor_.FillResponseHeader(Epoch{request.header().epoch()}, *response.mutable_header());
   executor_.writer_confirmations().ConfirmToClient(session->grants, *response.mutable_header());

@@ -90,6 +90,14 @@ TEST_F(WriterConfirmationTest, RecordedGrantsNeedNoConfirmation) {
   EXPECT_EQ(simulator_.GetTracePointCount(kConfirmationTracePoint), initial_count);
 }
 
+TEST_F(WriterConfirmationTest, RecordedGrantsStayUsableWhileTheJournalStalls) {
+  simulator_.RunFor(
+      300ms);  // The shard has recorded the grants, but the reader does not know that.
+  for (SimulatedProcess* node : cluster_.nodes()) node->Pause();
+  simulator_.RunFor(3s);
+  EXPECT_EQ(MeasureSeconds(StatPath(reader_, "/a/file")), 0);
+}
+
 TEST_F(WriterConfirmationTest, RecordedGrantDelaysItsChangeThroughTwoFailovers) {
   simulator_.RunFor(2s);
   simulator_.network().Isolate(cluster_.GetClientProcess(reader_));
