@@ -32,8 +32,8 @@ def test_changes_end_before_the_dead_clients_eviction(unstarted_cluster: Cluster
     (survivor / "ours").rename(survivor / "renamed")
     (survivor / "renamed").unlink()
     assert not has_lease_ended(cluster, instance_id)
-    wait_until(lambda: has_lease_ended(cluster, instance_id), "the dead client's lease ends")
     assert (survivor / "theirs").read_text() == "content"
+    wait_until(lambda: has_lease_ended(cluster, instance_id), "the dead client's lease ends")
 
 
 @pytest.mark.long_scenario

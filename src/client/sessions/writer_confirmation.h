@@ -33,7 +33,8 @@ class WriterConfirmation {
       ConfirmRecording(send_time);
     }
   }
-  // The writer had no serving successor at `time`, and has recorded the grants from before it.
+  // The writer has recorded the grants from before `time`. The transaction of each later grant
+  // proves that the writer had no serving successor at `time`.
   void ConfirmRecording(TimePoint time) {
     confirmed_time_ = std::max(confirmed_time_, time);
     recorded_time_ = std::max(recorded_time_, time);
