@@ -1,6 +1,6 @@
 #include "metadata/active_shard.h"
 
-#include "metadata/inode_count.h"
+#include "metadata/tables/inode_count.h"
 
 namespace epochfs {
 

@@ -50,6 +50,17 @@ enum class Table : uint8_t {
   kQuota,
   kQuotaUsage,
   kGrantLog,
+  kCodingQueue,
+  // See metadata/snapshots/.
+  kUndoInode = 32,
+  kUndoDirectoryEntry,
+  kUndoExtent,
+  kUndoXattr,
+  kSnapshotKey,
+  kSnapshotCut,
+  kRetainedSegment,
+  kSnapshot,
+  kSharedSegment,
 };
 
 // The keys of one table that share an owner, such as a directory's entries. It is the unit of

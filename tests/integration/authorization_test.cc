@@ -8,7 +8,7 @@
 #include "feed/feed_methods.h"
 #include "map/map_service_client.h"
 #include "map/shard_call.h"
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "protocol/inspection_methods.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/system_runtime.h"

@@ -1,6 +1,6 @@
 #include "metadata/files/content_editor.h"
 
-#include "metadata/files/extent_table.h"
+#include "metadata/tables/extent_table.h"
 #include "stream/extent_map.h"
 
 namespace epochfs {

@@ -1,8 +1,8 @@
 #include "metadata/files/deletion_queue.h"
 
 #include "base/metrics.h"
-#include "metadata/files/extent_table.h"
 #include "metadata/files/segment_ledger.h"
+#include "metadata/tables/extent_table.h"
 #include "runtime/backoff.h"
 #include "shard/keys.h"
 #include "stream/extent_map.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/inode_table.h"
+#include "metadata/tables/inode_table.h"
 #include "proto/stored_file.pb.h"
 #include "shard/shard_context.h"
 

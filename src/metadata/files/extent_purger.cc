@@ -1,6 +1,6 @@
 #include "metadata/files/extent_purger.h"
 
-#include "metadata/files/extent_table.h"
+#include "metadata/tables/extent_table.h"
 #include "shard/keys.h"
 #include "stream/extent_map.h"
 

@@ -4,7 +4,7 @@
 
 #include "metadata/files/garbage_survey.h"
 #include "metadata/files/stream_table.h"
-#include "metadata/inode_table.h"
+#include "metadata/tables/inode_table.h"
 #include "proto/storage.pb.h"
 
 namespace epochfs {

@@ -3,13 +3,13 @@
 #include <unistd.h>
 
 #include "metadata/files/extent_purger.h"
-#include "metadata/files/extent_table.h"
 #include "metadata/files/file_compactor.h"
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/orphan_table.h"
 #include "metadata/files/pool_usage_cache.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unreadable_ranges.h"
+#include "metadata/tables/extent_table.h"
 #include "protocol/permissions.h"
 #include "stream/extent_map.h"
 

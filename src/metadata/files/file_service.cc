@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "metadata/files/inode_describer.h"
-#include "metadata/paths/link_table.h"
+#include "metadata/tables/link_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/permissions.h"

@@ -2,7 +2,7 @@
 
 #include "metadata/files/file_compactor.h"
 #include "metadata/files/file_operations.h"
-#include "metadata/files/poisoned_files.h"
+#include "metadata/locks/poisoned_files.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "metadata/files/extent_table.h"
 #include "metadata/files/unreadable_ranges.h"
+#include "metadata/tables/extent_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 

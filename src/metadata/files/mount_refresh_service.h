@@ -1,7 +1,7 @@
 #pragma once
 
-#include "metadata/inode_table.h"
 #include "metadata/sessions/request_executor.h"
+#include "metadata/tables/inode_table.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {

@@ -5,7 +5,7 @@
 
 #include "metadata/capabilities/capability_table.h"
 #include "metadata/files/deletion_queue.h"
-#include "metadata/inode_table.h"
+#include "metadata/tables/inode_table.h"
 
 namespace epochfs {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/inode_table.h"
+#include "metadata/tables/inode_table.h"
 #include "proto/storage.pb.h"
 #include "shard/shard_context.h"
 #include "shard/shard_router.h"

@@ -2,7 +2,7 @@
 
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unclosed_files.h"
-#include "metadata/inode_table.h"
+#include "metadata/tables/inode_table.h"
 #include "stream/extent_map.h"
 
 namespace epochfs {

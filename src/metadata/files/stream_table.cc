@@ -7,9 +7,9 @@
 #include "metadata/files/extent_purger.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/files/unreadable_ranges.h"
-#include "metadata/inode_table.h"
-#include "metadata/paths/link_table.h"
 #include "metadata/sessions/session_table.h"
+#include "metadata/tables/inode_table.h"
+#include "metadata/tables/link_table.h"
 #include "protocol/limits.h"
 #include "shard/keys.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "metadata/files/stream_table.h"
-#include "metadata/paths/link_table.h"
+#include "metadata/tables/link_table.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"

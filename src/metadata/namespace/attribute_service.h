@@ -1,7 +1,7 @@
 #pragma once
 
-#include "metadata/namespace/coordinator.h"
 #include "metadata/sessions/request_executor.h"
+#include "metadata/transactions/coordinator.h"
 
 namespace epochfs {
 

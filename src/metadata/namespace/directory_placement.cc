@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/metrics.h"
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 
 namespace epochfs {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "metadata/files/inode_describer.h"
 #include "metadata/namespace/attribute_rules.h"
-#include "metadata/namespace/directory_table.h"
 #include "metadata/namespace/name_operations.h"
+#include "metadata/tables/directory_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/limits.h"
 #include "protocol/permissions.h"

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "metadata/inode_table.h"
 #include "metadata/namespace/listing_cache.h"
 #include "metadata/sessions/request_executor.h"
+#include "metadata/tables/inode_table.h"
 
 namespace epochfs {
 

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/metrics.h"
-#include "metadata/namespace/coordinator.h"
-#include "metadata/namespace/cross_shard_methods.h"
-#include "metadata/namespace/directory_table.h"
+#include "metadata/peers/cross_shard_methods.h"
+#include "metadata/tables/directory_table.h"
+#include "metadata/transactions/coordinator.h"
 #include "protocol/directory_partition.h"
 #include "runtime/for_each.h"
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "metadata/namespace/decision_log.h"
-#include "metadata/namespace/step_executor.h"
+#include "metadata/transactions/decision_log.h"
+#include "metadata/transactions/step_executor.h"
 
 namespace epochfs {
 

@@ -3,10 +3,10 @@
 #include <sys/stat.h>
 
 #include "metadata/capabilities/revocation_set.h"
-#include "metadata/files/extent_table.h"
 #include "metadata/files/stream_table.h"
 #include "metadata/files/unreadable_ranges.h"
-#include "metadata/namespace/directory_table.h"
+#include "metadata/tables/directory_table.h"
+#include "metadata/tables/extent_table.h"
 #include "stream/extent_map.h"
 
 namespace epochfs {

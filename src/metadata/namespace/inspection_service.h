@@ -1,7 +1,7 @@
 #pragma once
 
 #include "metadata/capabilities/capability_table.h"
-#include "metadata/inode_table.h"
+#include "metadata/tables/inode_table.h"
 #include "proto/inspection.pb.h"
 #include "rpc/rpc_server.h"
 #include "shard/shard_context.h"

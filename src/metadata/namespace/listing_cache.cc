@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "base/metrics.h"
-#include "metadata/namespace/directory_table.h"
+#include "metadata/tables/directory_table.h"
 #include "protocol/directory_cookie.h"
 
 namespace epochfs {

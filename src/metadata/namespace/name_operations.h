@@ -2,7 +2,7 @@
 // Where several errors apply, each returns the one that Linux does.
 #pragma once
 
-#include "metadata/namespace/operation_plan.h"
+#include "metadata/transactions/operation_plan.h"
 #include "proto/metadata.pb.h"
 
 namespace epochfs {

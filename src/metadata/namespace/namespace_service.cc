@@ -7,9 +7,9 @@
 #include "metadata/files/inode_describer.h"
 #include "metadata/files/unclosed_files.h"
 #include "metadata/namespace/attribute_rules.h"
-#include "metadata/namespace/coordinator.h"
-#include "metadata/namespace/cross_shard_methods.h"
 #include "metadata/namespace/name_operations.h"
+#include "metadata/peers/cross_shard_methods.h"
+#include "metadata/transactions/coordinator.h"
 #include "protocol/inspection_methods.h"
 #include "protocol/metadata_methods.h"
 

@@ -1,7 +1,7 @@
 #include "metadata/namespace/partition_repair.h"
 
 #include "metadata/namespace/directory_splitter.h"
-#include "metadata/namespace/directory_table.h"
+#include "metadata/tables/directory_table.h"
 
 namespace epochfs {
 namespace {

@@ -2,7 +2,7 @@
 // the change that it has planned, or an empty string. See RepairLinksRequest.
 #pragma once
 
-#include "metadata/namespace/operation_plan.h"
+#include "metadata/transactions/operation_plan.h"
 #include "proto/inspection.pb.h"
 
 namespace epochfs {

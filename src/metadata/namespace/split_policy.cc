@@ -6,7 +6,7 @@
 #include <map>
 #include <ranges>
 
-#include "metadata/namespace/directory_table.h"
+#include "metadata/tables/directory_table.h"
 #include "protocol/directory_partition.h"
 
 namespace epochfs {

@@ -3,9 +3,9 @@
 #include <sys/stat.h>
 
 #include "base/log.h"
-#include "metadata/namespace/coordinator.h"
-#include "metadata/namespace/directory_table.h"
-#include "metadata/paths/link_table.h"
+#include "metadata/tables/directory_table.h"
+#include "metadata/tables/link_table.h"
+#include "metadata/transactions/coordinator.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "metadata/namespace/decision_log.h"
-#include "metadata/namespace/step_executor.h"
+#include "metadata/transactions/decision_log.h"
+#include "metadata/transactions/step_executor.h"
 
 namespace epochfs {
 

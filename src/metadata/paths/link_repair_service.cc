@@ -7,7 +7,7 @@
 #include <set>
 
 #include "metadata/namespace/partition_repair.h"
-#include "metadata/paths/link_table.h"
+#include "metadata/tables/link_table.h"
 #include "protocol/directory_partition.h"
 #include "protocol/inspection_methods.h"
 #include "protocol/limits.h"

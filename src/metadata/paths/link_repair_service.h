@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/namespace/coordinator.h"
+#include "metadata/transactions/coordinator.h"
 #include "proto/inspection.pb.h"
 #include "shard/shard_router.h"
 

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "feed/feed_methods.h"
 #include "map/shard_call.h"
-#include "metadata/paths/link_table.h"
+#include "metadata/tables/link_table.h"
 #include "runtime/for_each.h"
 
 namespace epochfs {

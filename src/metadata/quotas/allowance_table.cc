@@ -1,7 +1,7 @@
 #include "metadata/quotas/allowance_table.h"
 
 #include "base/metrics.h"
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "protocol/quota_methods.h"
 
 namespace epochfs {

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "metadata/quotas/usage_table.h"
+#include "metadata/tables/usage_table.h"
 #include "shard/shard_context.h"
 
 namespace epochfs {

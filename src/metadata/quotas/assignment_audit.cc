@@ -1,6 +1,6 @@
 #include "metadata/quotas/assignment_audit.h"
 
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "metadata/quotas/tree_assigner.h"
 #include "protocol/inspection_methods.h"
 #include "protocol/quota_methods.h"

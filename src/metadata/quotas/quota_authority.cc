@@ -2,8 +2,8 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "metadata/namespace/cross_shard_methods.h"
-#include "metadata/quotas/usage_table.h"
+#include "metadata/peers/cross_shard_methods.h"
+#include "metadata/tables/usage_table.h"
 #include "protocol/limits.h"
 #include "protocol/quota_methods.h"
 #include "runtime/for_each.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/quotas/usage_table.h"
+#include "metadata/tables/usage_table.h"
 #include "protocol/quota_methods.h"
 
 namespace epochfs {

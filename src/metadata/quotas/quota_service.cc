@@ -3,8 +3,8 @@
 #include <sys/stat.h>
 
 #include "metadata/capabilities/revocation_set.h"
-#include "metadata/inode_count.h"
-#include "metadata/paths/link_table.h"
+#include "metadata/tables/inode_count.h"
+#include "metadata/tables/link_table.h"
 #include "protocol/quota_methods.h"
 #include "runtime/for_each.h"
 #include "shard/keys.h"

@@ -2,9 +2,9 @@
 
 #include "metadata/capabilities/capability_table.h"
 #include "metadata/files/orphan_table.h"
-#include "metadata/inode_table.h"
 #include "metadata/quotas/admitted_writes.h"
 #include "metadata/quotas/allowance_table.h"
+#include "metadata/tables/inode_table.h"
 #include "shard/shard_router.h"
 
 namespace epochfs {

@@ -1,6 +1,6 @@
 #include "metadata/sessions/blocklist_barrier.h"
 
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "protocol/lock_methods.h"
 #include "runtime/for_each.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "metadata/files/poisoned_files.h"
 #include "metadata/files/stream_reclaimer.h"
+#include "metadata/locks/poisoned_files.h"
 #include "metadata/sessions/blocklist_barrier.h"
 #include "metadata/sessions/session_table.h"
 

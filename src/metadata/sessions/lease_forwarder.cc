@@ -1,6 +1,6 @@
 #include "metadata/sessions/lease_forwarder.h"
 
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 
 namespace epochfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "metadata/sessions/session_service.h"
 
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "metadata/sessions/client_clock.h"
 #include "protocol/metadata_methods.h"
 #include "shard/journal/journal_rollback.h"

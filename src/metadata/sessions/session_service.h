@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/files/lock_table.h"
+#include "metadata/locks/lock_table.h"
 #include "metadata/sessions/lease_forwarder.h"
 #include "metadata/sessions/request_executor.h"
 #include "metadata/sessions/session_table.h"

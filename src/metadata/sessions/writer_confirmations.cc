@@ -1,6 +1,6 @@
 #include "metadata/sessions/writer_confirmations.h"
 
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "protocol/metadata_methods.h"
 #include "runtime/for_each.h"
 

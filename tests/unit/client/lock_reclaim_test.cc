@@ -1,6 +1,6 @@
 // After an eviction, each lock is either reclaimed, or it fences its client.
 #include "evicted_lock_fixture.h"
-#include "metadata/files/lock_table.h"
+#include "metadata/locks/lock_table.h"
 
 namespace epochfs {
 namespace {

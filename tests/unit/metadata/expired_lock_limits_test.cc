@@ -1,7 +1,7 @@
 // A shard deletes its oldest expired locks beyond the limits on their number.
 #include <numeric>
 
-#include "metadata/files/lock_table.h"
+#include "metadata/locks/lock_table.h"
 #include "protocol/lock_methods.h"
 #include "runtime/for_each.h"
 #include "unit/metadata/single_shard_fixture.h"

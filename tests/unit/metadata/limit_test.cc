@@ -1,5 +1,5 @@
 // The limits that docs/capabilities.md states, and the exhaustion of a space reserve.
-#include "metadata/files/lock_table.h"
+#include "metadata/locks/lock_table.h"
 #include "shard/keys.h"
 #include "shard/server/shard_server.h"
 #include "stream/stream_writer.h"

@@ -4,7 +4,7 @@
 
 #include "client/paths.h"
 #include "inspection/link_repairer.h"
-#include "metadata/namespace/cross_shard_methods.h"
+#include "metadata/peers/cross_shard_methods.h"
 #include "support/namespace_fixture.h"
 
 namespace epochfs {

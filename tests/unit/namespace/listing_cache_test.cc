@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "metadata/namespace/directory_table.h"
+#include "metadata/tables/directory_table.h"
 #include "support/assertions.h"
 #include "support/simulation/simulator.h"
 #include "support/test_seeds.h"

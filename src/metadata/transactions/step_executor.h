@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "metadata/capabilities/revocation_set.h"
+#include "metadata/namespace/listing_cache.h"
+#include "metadata/tables/inode_table.h"
+#include "proto/cross_shard.pb.h"
+
+namespace epochfs {
+
+class FileOperations;
+
+// Returns the locks that keep `steps` applicable. They refer to the names in `steps`.
+absl::InlinedVector<NamespaceLock, 8> ListLocks(const pb::ShardSteps& steps);
+int32_t SumRenamedSubdirectoryDeltas(const pb::ShardSteps& steps);
+
+// Executes one shard's steps, for a coordinator and for a participant alike.
+class StepExecutor {
+ public:
+  using NewInodeWriter = absl::FunctionRef<Status(Transaction&, pb::StoredInode&)>;
+
+  StepExecutor(InodeTable& inodes, FileOperations& files, ListingCache& listings)
+      : inodes_(inodes), files_(files), listings_(listings) {}
+
+  // Fails with kRetry until no lock and no grant conflicts with `steps`.
+  Status ResolveConflicts(Transaction& transaction, const pb::ShardSteps& steps,
+                          RevocationSet& revocations);
+  // Fails with kVersionMismatch if the state differs from what the plan read, or with kMoved.
+  Status CheckRequirements(Transaction& transaction, const pb::ShardSteps& steps);
+  // Makes the changes at record.time_ns(), and adds the changed inodes to `record`. Waits for no
+  // lock and no grant.
+  Status Apply(Transaction& transaction, pb::ShardSteps& steps, pb::FeedRecord& record,
+               NewInodeWriter write_new_inode = WriteNewInode);
+
+  static Status WriteNewInode(Transaction& transaction, pb::StoredInode& inode);
+
+ private:
+  Status ChangeInode(Transaction& transaction, const pb::InodeStep& step, pb::FeedRecord& record);
+  Status ChangeEntries(Transaction& transaction, const pb::ShardSteps& steps,
+                       pb::FeedRecord& record);
+
+  InodeTable& inodes_;
+  FileOperations& files_;
+  ListingCache& listings_;
+};
+
+}  // namespace epochfs
