@@ -1,7 +1,10 @@
 """A sequential model of a few file names, and a search for a linearization of their history."""
 
+import heapq
+import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
 from checker.history import BLOCK_SIZE, HOLE_TOKEN, Operation
@@ -11,6 +14,10 @@ DEFINITE_ERRORS = {"ENOENT", "EEXIST", "ENOSPC"}
 QUERY_KINDS = {"read", "stat", "open", "list"}
 KINDS_THAT_NEED_NO_SPACE = {*QUERY_KINDS, "truncate", "punch", "unlink", "chmod"}
 INITIAL_MODE = 0o700
+# The search reorders this many determinate operations before it applies an indeterminate one. Most
+# of those have had no effect, and their subsets are too many to try at each dead end.
+OPTIONAL_OPERATION_COST = 4
+MAX_SEARCH_STEP_COUNT = 1_000_000
 
 # For each name, the tokens of its file's blocks, or None if the name does not exist. The names of
 # an "inode" key are links to one file, whose blocks and mode are in two further elements. The only
@@ -138,8 +145,38 @@ def list_unset_bits(mask: int, bit_count: int) -> Iterator[int]:
         mask |= 1 << index
 
 
+def get_effect(change: Operation) -> tuple[object, ...]:
+    """Return a value that is equal only for changes of one key that have the same effect."""
+    block_index = change.block_index if change.kind in ("truncate", "punch", "overwrite") else None
+    names = (change.name_index, change.source_index)
+    return change.kind, change.token, names, block_index, change.mode
+
+
+def list_successors(
+    operations: Sequence[Operation],
+    mask: int,
+    state: State,
+    apply: Callable[[State, Operation], State | None],
+) -> tuple[list[tuple[int, State]], float]:
+    """Return the pairs (mask, state) after one more of the determinate `operations`, and the time
+    by which any other operation must have started to take effect before them."""
+    earliest_end_ns = math.inf
+    successors = []
+    for index in list_unset_bits(mask, len(operations)):
+        operation = operations[index]
+        if operation.start_ns > earliest_end_ns:
+            break
+        earliest_end_ns = min(earliest_end_ns, get_max_effect_ns(operation))
+        if (next_state := apply(state, operation)) is None:
+            continue
+        if is_read_only(operation):
+            return [(mask | 1 << index, state)], -math.inf  # Delaying it enables no other order.
+        successors.append((mask | 1 << index, next_state))
+    return successors, earliest_end_ns
+
+
 def is_linearizable(history: Sequence[Operation], may_fill_feed: bool = False) -> bool:
-    """Search depth-first over pairs of (bit mask of linearized operations, state).
+    """Search best-first over the linearized operations and the state that they give.
 
     `may_fill_feed` states that the scenario exhausts the space for feed records.
     """
@@ -151,33 +188,46 @@ def is_linearizable(history: Sequence[Operation], may_fill_feed: bool = False) -
         operation if operation.token in read_indexes else replace(operation, token="unread")
         for operation in sorted(history, key=lambda operation: operation.start_ns)
     ]
-    required_mask = sum(
-        1 << index for index, operation in enumerate(operations) if not is_indeterminate(operation)
-    )
-    stack = [(0, INITIAL_STATE)]
-    visited = set(stack)
-    while stack:
-        mask, state = stack.pop()
-        if mask & required_mask == required_mask:
+    required = [call for call in operations if not is_indeterminate(call)]
+    optional = [call for call in operations if is_indeterminate(call) and not is_read_only(call)]
+
+    def apply(state: State, operation: Operation) -> State | None:
+        if operation.kind == "append" and operation.token in read_indexes:
+            block_count = len(state[get_content_index(operation)] or ())
+            if block_count != read_indexes[operation.token]:
+                return None  # Blocks never move, so a read has shown the offset of this append.
+        return get_next_state(state, operation, may_fill_feed)
+
+    queue: list[tuple[int, int, int, State, int]] = []
+    used_masks: dict[tuple[int, State], list[int]] = defaultdict(list)
+    node_ids = itertools.count()
+
+    def add_node(mask: int, state: State, used_mask: int) -> None:
+        # A node that has used only a subset of these optional operations has all its successors.
+        if all(other_mask & ~used_mask for other_mask in used_masks[mask, state]):
+            used_masks[mask, state].append(used_mask)
+            cost = OPTIONAL_OPERATION_COST * used_mask.bit_count() - mask.bit_count()
+            heapq.heappush(queue, (cost, -next(node_ids), mask, state, used_mask))
+
+    add_node(0, INITIAL_STATE, 0)
+    for _ in range(MAX_SEARCH_STEP_COUNT):
+        if not queue:
+            return False
+        _, _, mask, state, used_mask = heapq.heappop(queue)
+        if mask.bit_count() == len(required):
             return True
-        earliest_end_ns = math.inf
-        successors = []
-        for index in list_unset_bits(mask, len(operations)):
-            operation = operations[index]
-            if operation.start_ns > earliest_end_ns:
-                break
-            if operation.end_ns is not None and required_mask >> index & 1:
-                earliest_end_ns = min(earliest_end_ns, operation.end_ns)
-            if operation.kind == "append" and operation.token in read_indexes:
-                block_count = len(state[get_content_index(operation)] or ())
-                if block_count != read_indexes[operation.token]:
-                    continue  # Blocks never move, so a read has shown the offset of this append.
-            next_state = get_next_state(state, operation, may_fill_feed)
-            if next_state is not None and is_read_only(operation):
-                successors = [(mask | 1 << index, state)]  # Delaying it enables no other order.
-                break
-            if next_state is not None:
-                successors.append((mask | 1 << index, next_state))
-        stack += (successor for successor in reversed(successors) if successor not in visited)
-        visited.update(successors)
-    return False
+        successors, max_start_ns = list_successors(required, mask, state, apply)
+        for next_mask, next_state in reversed(successors):
+            add_node(next_mask, next_state, used_mask)
+        # Once started, operations with the same effect are interchangeable.
+        indexes_by_effect: dict[tuple[object, ...], int] = {}
+        for index in list_unset_bits(used_mask, len(optional)):
+            if optional[index].start_ns <= max_start_ns:
+                indexes_by_effect.setdefault(get_effect(optional[index]), index)
+        for index in indexes_by_effect.values():
+            if (changed_state := apply(state, optional[index])) is not None:
+                add_node(mask, changed_state, used_mask | 1 << index)
+    raise TimeoutError(
+        f"key={history[0].key} with {len(optional)} indeterminate changes has no linearization "
+        f"within {MAX_SEARCH_STEP_COUNT} search steps"
+    )
