@@ -139,6 +139,14 @@ class StreamWriter::Impl {
     changed_.NotifyAll();
   }
 
+  void Resume() {
+    CHECK(!status_, "stream_id={}", stream_id_);
+    status_ = {};
+    last_sequence_ = acknowledged_sequence_;
+    in_flight_bytes_ = duplicated_bytes_ = 0;
+    for (ClosedSegment& segment : closed_segments_) segment.max_sequence = acknowledged_sequence_;
+  }
+
   std::vector<SegmentId> TakeFinishedSegments(uint64_t committed_sequence) {
     std::vector<SegmentId> segment_ids = spares_.TakeDiscardedSegments();
     std::erase_if(closed_segments_, [&](const ClosedSegment& segment) {
@@ -598,6 +606,8 @@ void StreamWriter::EnableHedging(Duration min_delay) { impl_->EnableHedging(min_
 void StreamWriter::SealSegment() { impl_->SealSegment(); }
 
 void StreamWriter::Abort(Error error) { impl_->Abort(std::move(error)); }
+
+void StreamWriter::Resume() { impl_->Resume(); }
 
 const Status& StreamWriter::status() const { return impl_->status(); }
 

@@ -66,6 +66,10 @@ class StreamWriter {
   void SealSegment();
   // Ends the stream with `error`, unless it has already failed.
   void Abort(Error error);
+  // Continues a failed stream after acknowledged_sequence(). No Write task may be running. Before
+  // the next write, the authority must deregister all segments that TakeFinishedSegments returns
+  // for that sequence number, because they can hold the failed writes.
+  void Resume();
 
   // The error that ended the stream, if any.
   const Status& status() const;

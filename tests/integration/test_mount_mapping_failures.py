@@ -79,6 +79,23 @@ def test_full_pool_keeps_earlier_stores_and_refuses_later_ones(
                 assert mapping[:] == b"x" * FILE_SIZE
 
 
+@pytest.mark.parametrize("call_size", [256 << 10, 8 << 20])
+def test_writes_that_fill_the_nodes_leave_the_reserve_to_stores(
+    unstarted_cluster: Cluster, call_size: int
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start_all("--storage-nodes", 3, "--storage-quota", "64MiB")
+    first, second = cluster.mount(), cluster.mount()
+    stored_size = size = (first / "file").write_bytes(b"d" * (512 << 10))
+    with start_mapper(first / "file", 0) as run_statement, open(first / "file", "ab", 0) as file:
+        assert run_statement(f"mapping = mmap.mmap(descriptor, 0); mapping[:] = b's' * {size}")
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            while True:
+                size += file.write(b"w" * call_size)
+        assert run_statement("mapping.flush()")
+    assert (second / "file").read_bytes() == (b"s" * stored_size).ljust(size, b"w")
+
+
 def test_stores_beyond_the_reserve_give_eio_to_later_reads(unstarted_cluster: Cluster) -> None:
     """The writeback fails while the process exits, so no signal changes its exit code."""
     cluster, size = unstarted_cluster, 16 << 20

@@ -157,7 +157,11 @@ Task<> FileStream::SwitchUser(uint32_t uid) {
 }
 
 Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteData data,
-                                         bool is_end_required, Semaphore::Permit write_permit) {
+                                         bool is_end_required, pb::SpaceClass space_class,
+                                         Semaphore::Permit write_permit) {
+  // A refusal fails every pending write, so none of them may be a writeback.
+  const bool is_beside_pages = is_page_stream() && space_class == pb::SPACE_CLASS_FILE_DATA;
+  while (is_beside_pages && use_count_ > 1) co_await use_ended_.Wait();
   if (inode_->layout.uncommitted_extent_count() >= kMaxUncommittedExtentCount) {
     co_await CommitAcknowledgedWrites(/*should_close=*/false);
   }
@@ -170,14 +174,16 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
                         data.size(), kMaxFileSize);
   }
   pending_end_offset_ = std::max(pending_end_offset_, stream_offset + data.size());
-  if (!data.is_lazy()) write_permit.reset();
+  if (!data.is_lazy() && !is_beside_pages) write_permit.reset();
   const bool should_commit = data.size() > kMaxUncommittedWriteSize;
-  // A refused write would also fail the later writebacks, so all of a page stream uses a reserve.
   const Result<StreamWrite> result = co_await writer_.Write(
-      stream_offset, context_.clock.GenerateTimestamp(), std::move(data),
-      is_page_stream() ? pb::SPACE_CLASS_MAPPED_PAGES : pb::SPACE_CLASS_FILE_DATA);
+      stream_offset, context_.clock.GenerateTimestamp(), std::move(data), space_class);
   if (!result) {
-    failed_.Set();
+    if (is_beside_pages && !failed_.is_set() && result.error().code == ErrorCode::kNoSpace) {
+      co_await CancelRefusedWrite();
+    } else {
+      failed_.Set();
+    }
     co_return std::unexpected(result.error());
   }
   const StreamWrite& write = *result;
@@ -188,6 +194,15 @@ Task<Result<uint64_t>> FileStream::Write(std::optional<uint64_t> offset, WriteDa
   if (!commit_timer_.is_armed()) ScheduleCommit();
   if (should_commit) co_await CommitAcknowledgedWrites(/*should_close=*/false);
   co_return stream_offset;
+}
+
+// Unlike the end of the stream, this keeps the page grant for the stores that are still unwritten.
+Task<> FileStream::CancelRefusedWrite() {
+  context_.runtime.ReachTracePoint("client.write_beside_pages_refused");
+  writer_.Resume();
+  pending_end_offset_ = 0;
+  has_refused_write_ = true;
+  co_await CommitAcknowledgedWrites(/*should_close=*/false);
 }
 
 std::optional<pb::StreamPosition> FileStream::GetNextCommitPosition() const {
@@ -256,8 +271,8 @@ void FileStream::ScheduleCommit() {
 
 Task<> FileStream::CommitAcknowledgedWrites(bool should_close, std::optional<uint32_t> next_uid) {
   const Semaphore::Permit permit = co_await commit_mutex_.Acquire();
-  if (closed_.is_set() ||
-      (!should_close && !next_uid && inode_->layout.uncommitted_extent_count() == 0))
+  const bool is_required = std::exchange(has_refused_write_, false) || should_close || next_uid;
+  if (closed_.is_set() || (!is_required && inode_->layout.uncommitted_extent_count() == 0))
     co_return;
   pb::CommitStreamRequest request =
       MakeCommitRequest(completed_sequence_, /*should_finish_segments=*/!should_close);

@@ -64,11 +64,12 @@ class FileStream final : private SegmentAllocator {
   // for the later ones.
   Task<> SwitchUser(uint32_t uid);
   // Releases `write_permit` once the write has its position in the stream, or at the end if `data`
-  // is lazy. After an error the caller must close the stream before it reports the error, which
-  // cancels the write. With `is_end_required`, a shared stream's commit fails unless `offset` is
-  // the file's size.
+  // is lazy or a page stream could refuse it. After an error the caller must close the stream. That
+  // cancels the write, and must precede the error's report unless CanWriteBackPages(). With
+  // `is_end_required`, a shared stream's commit fails unless `offset` is the file's size.
   Task<Result<uint64_t>> Write(std::optional<uint64_t> offset, WriteData data, bool is_end_required,
-                               Semaphore::Permit write_permit);
+                               pb::SpaceClass space_class, Semaphore::Permit write_permit);
+  bool CanWriteBackPages() const { return is_page_stream() && !failed_.is_set(); }
   // Returns the position up to which CommitWrites will commit, unless it would wait or do nothing.
   std::optional<pb::StreamPosition> GetNextCommitPosition() const;
   // Does not wait for the writes in flight. Only Close sets `should_close`, and only SwitchUser
@@ -97,6 +98,7 @@ class FileStream final : private SegmentAllocator {
     return inode_->attributes.size() - inode_->attributes.allocated_bytes();
   }
   Task<> ReleasePages();
+  Task<> CancelRefusedWrite();
   void ScheduleCommit();
   Task<Result<uint64_t>> CommitSharedWrite(const StreamWrite& write, bool is_append,
                                            bool is_end_required);
@@ -123,6 +125,7 @@ class FileStream final : private SegmentAllocator {
   uint32_t use_count_ = 0;
   bool accepts_pages_ = is_page_stream();
   bool is_page_grant_started_ = false;
+  bool has_refused_write_ = false;  // Its segments are still registered.
   bool is_closing_ = false;
   bool is_file_closed_ = false;
   bool has_reported_file_close_ = false;

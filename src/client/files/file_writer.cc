@@ -119,7 +119,7 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credenti
                         *offset, file.inode().id);
   }
   const InodeId inode_id = file.inode().id;
-  if (used.stream->is_page_stream() && IsPoolFull()) {  // The storage nodes would accept the write.
+  if (used.stream->is_page_stream() && IsPoolFull()) {  // The shard would keep granting segments.
     CloseStream(inode_id);
     co_return MakeError(ErrorCode::kNoSpace, "the data pool has no space for inode={}", inode_id);
   }
@@ -129,7 +129,8 @@ Task<Result<uint64_t>> FileWriter::TryWrite(const OpenFile& file, const Credenti
     ++file.inode().shared_change_count;
   CO_RETURN_IF_ERROR(co_await used.stream->ReserveBesidePages(offset, data.size()));
   co_return co_await WriteToStream(file, std::move(used), offset, std::move(data),
-                                   should_check_at_shard, std::move(permit));
+                                   should_check_at_shard, pb::SPACE_CLASS_FILE_DATA,
+                                   std::move(permit));
 }
 
 Task<Status> FileWriter::AcquirePageGrant(std::shared_ptr<OpenFile> file,
@@ -211,7 +212,8 @@ Task<Status> FileWriter::WriteBackPages(std::shared_ptr<OpenFile> file, uint64_t
   // The stores have already happened, so a quota can refuse only later ones.
   if (!co_await stream->UseReservation(max_filled_bytes)) CloseStream(inode_id);
   CO_RETURN_IF_ERROR(co_await WriteToStream(*file, std::move(used), offset, std::move(data),
-                                            /*is_end_required=*/false, std::move(permit)));
+                                            /*is_end_required=*/false, pb::SPACE_CLASS_MAPPED_PAGES,
+                                            std::move(permit)));
   co_return {};
 }
 
@@ -221,13 +223,13 @@ bool FileWriter::IsPoolFull() const {
 
 Task<Result<uint64_t>> FileWriter::WriteToStream(const OpenFile& file, UsedStream used,
                                                  std::optional<uint64_t> offset, WriteData data,
-                                                 bool is_end_required,
+                                                 bool is_end_required, pb::SpaceClass space_class,
                                                  Semaphore::Permit write_permit) {
   const InodeId inode_id = file.inode().id;
   const size_t length = data.size();
   if (used.stream->is_page_stream()) co_await used.stream->SwitchUser(file.opener().uid());
   const Result<uint64_t> result = co_await used.stream->Write(
-      offset, std::move(data), is_end_required, std::move(write_permit));
+      offset, std::move(data), is_end_required, space_class, std::move(write_permit));
   used.use.reset();
   if (result) {
     context_.activity.GetTotals(file.opener().uid()).written_bytes += length;
@@ -241,7 +243,7 @@ Task<Result<uint64_t>> FileWriter::WriteToStream(const OpenFile& file, UsedStrea
   if (result.error().code == ErrorCode::kBlocklisted) context_.evicted.Set();
   context_.runtime.ReachTracePoint("client.cancelling_write");
   CloseStream(inode_id);
-  co_await used.stream->WaitUntilClosed();
+  if (!used.stream->CanWriteBackPages()) co_await used.stream->WaitUntilClosed();
   kCancelledWriteCount.Increment();
   co_return result;
 }

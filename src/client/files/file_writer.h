@@ -87,7 +87,8 @@ class FileWriter {
                                       const PageReleaseHandler* release_pages);
   Task<Result<uint64_t>> WriteToStream(const OpenFile& file, UsedStream used,
                                        std::optional<uint64_t> offset, WriteData data,
-                                       bool is_end_required, Semaphore::Permit write_permit);
+                                       bool is_end_required, pb::SpaceClass space_class,
+                                       Semaphore::Permit write_permit);
   bool IsPoolFull() const;
   Task<> CloseAfterDeferral(InodeId inode_id, StreamId stream_id);
   Task<> ReportFileClose(InodeId inode_id);

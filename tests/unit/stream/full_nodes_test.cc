@@ -52,6 +52,27 @@ TEST(FullNodesWriterTest, WriteFailsIfTheOnlyGroupWithoutARefusalHasADeadNode) {
   EXPECT_ERROR(**result, ErrorCode::kNoSpace);
 }
 
+TEST(FullNodesWriterTest, ResumedStreamFinishesTheSegmentsOfTheRefusedWrite) {
+  StreamFixture stream(/*seed=*/1, /*node_count=*/3);
+  ASSERT_OK_AND_ASSIGN(const StreamWrite first, stream.Write(100));
+  SimulatedProcess& full_node = *stream.GetReplicas()[2];
+  full_node.disk().SetFaults({.is_full = true});
+  EXPECT_ERROR(stream.Write(200), ErrorCode::kNoSpace);
+  EXPECT_THAT(stream.writer.TakeFinishedSegments(first.sequence),
+              testing::Not(testing::Contains(SegmentId{first.extents[0].segment_id()})));
+
+  stream.writer.Resume();
+  EXPECT_THAT(stream.writer.TakeFinishedSegments(first.sequence),
+              testing::Contains(SegmentId{first.extents[0].segment_id()}));
+  EXPECT_TRUE(stream.writer.ListSentLengths().empty());
+  full_node.disk().SetFaults({});
+  stream.simulator.RunFor(10s);
+  ASSERT_OK_AND_ASSIGN(const StreamWrite second, stream.Write(300));
+  EXPECT_EQ(second.sequence, first.sequence + 1);
+  EXPECT_NE(second.extents[0].segment_id(), first.extents[0].segment_id());
+  EXPECT_TRUE(stream.IsReadable(second));
+}
+
 // The last write is on two replicas. The third has refused it, and is then down without a restart.
 class FullNodesRecoveryTest : public testing::Test, public StreamFixture {
  protected:
