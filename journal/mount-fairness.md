@@ -35,5 +35,13 @@ at a load average of 40 to 220 and changed the capacity within each run, so thes
 | Processes in turn | 5%; 33% | 4,166; 3,556 |
 | **And threads by rank** | 77%; 27%; 60% | 0; 0; 0 |
 
+### After the timeouts became zero
+
+With zero attribute timeouts, the goodput fell back to 28 to 40%. A file then took 142 requests, of which 8 are ranked, and the ranked
+queue got one of 16 turns: its natural share. So with 500 threads on a mount, fewer than 128 were ever in the ranked queue, and all advanced equally.
+A trace of every system call showed it: each `stat` took 170 ms, each `read` 20 ms, and each verification 18 to 20 s.
+
+An overload now counts both queues, and the ranked one gets one of 64 turns. The goodput was 83% (one run, load average 60).
+
 Not built: time slices for threads. A slice that ends in the middle of a task is processor sharing again, and a longer one makes
 2,000 threads wait for half a minute.

@@ -15,11 +15,11 @@ void FlowQueue::AddRequest(QueuedRequest request) {
 }
 
 QueuedRequest FlowQueue::TakeNextRequest() {
-  const bool is_overloaded = ranked_requests_.size() > kMaxFifoCount;
+  const bool is_overloaded = unranked_requests_.size() + ranked_requests_.size() > kMaxFifoCount;
   bool is_ranked = !ranked_requests_.empty();
   if (is_ranked && !unranked_requests_.empty()) {
     is_ranked = is_overloaded
-                    ? ++take_count_ % kFifoInterval == 0
+                    ? ++take_count_ % kRankedInterval == 0
                     : ranked_requests_.begin()->first < unranked_requests_.front().request_id;
   }
   if (is_ranked) {

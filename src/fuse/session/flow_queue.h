@@ -28,10 +28,12 @@ struct QueuedRequest {
 // threads wait where they hold no directory's lock. See journal/mount-fairness.md.
 class FlowQueue {
  public:
-  // More ranked requests than this are an overload.
+  // More queued requests than this are an overload.
   static constexpr size_t kMaxFifoCount = 128;
-  // So that no thread starves, one of this many requests is ranked, and one of this many ranked
-  // ones is the oldest.
+  // So that no thread starves, at least one of this many requests is ranked. That must be below
+  // the ranked share of a program's requests, or the unranked queue would keep most threads.
+  static constexpr uint64_t kRankedInterval = 64;
+  // One of this many ranked requests is the oldest.
   static constexpr uint64_t kFifoInterval = 16;
 
   void AddRequest(QueuedRequest request);

@@ -79,5 +79,30 @@ TEST(FlowQueueTest, OverloadPrefersLowRanksButStarvesNoThread) {
   }
 }
 
+TEST(FlowQueueTest, OverloadFinishesTasksOfMostlyUnrankedRequestsInTurn) {
+  constexpr uint32_t kThreadCount = 1000;
+  constexpr uint32_t kTaskRequestCount = 1200;  // One of 20 is ranked.
+  FlowQueue queue;
+  std::vector<uint32_t> threads_by_request;
+  std::vector<uint32_t> request_counts(kThreadCount);
+  const auto add_request = [&](uint32_t thread) {
+    const bool is_ranked = request_counts[thread]++ % 20 == 10;
+    queue.AddRequest({.request_id = threads_by_request.size(),
+                      .thread_rank = is_ranked ? std::optional(thread) : std::nullopt});
+    threads_by_request.push_back(thread);
+  };
+  for (uint32_t thread = 0; thread < kThreadCount; ++thread) add_request(thread);
+  uint32_t finished_task_count = 0;
+  for (uint32_t count = 0; count < kThreadCount * kTaskRequestCount / 2; ++count) {
+    const uint32_t thread = threads_by_request[queue.TakeNextRequest().request_id];
+    if (request_counts[thread] == kTaskRequestCount) {
+      ++finished_task_count;
+    } else {
+      add_request(thread);
+    }
+  }
+  EXPECT_GT(finished_task_count, 0.7 * kThreadCount / 2);
+}
+
 }  // namespace
 }  // namespace epochfs::fuse
