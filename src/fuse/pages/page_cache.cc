@@ -26,12 +26,6 @@ constexpr Duration kMinThreadPollInterval = 10us;
 constexpr Duration kMaxThreadPollInterval = 200ms;
 constexpr uint64_t kMaxMergeSize = kMiB;
 
-using ContentVersion = std::pair<uint64_t, int64_t>;  // With the mtime of uncommitted writes.
-
-ContentVersion GetContentVersion(const pb::Attributes& attributes) {
-  return {attributes.content_version(), attributes.mtime_ns()};
-}
-
 // Each record takes a descriptor.
 PageWatch::Limits GetWatchLimits() {
   return {.max_record_size = HiddenInode::kMaxReferenceSize,
@@ -306,6 +300,7 @@ class PageCache::File final : public std::enable_shared_from_this<File> {
   Condition sync_started;
   bool has_read_visible_pages = false;
   bool has_read_hidden_pages = false;
+  bool had_mappable_handle = false;
   bool may_have_shared_hidden_pages = true;  // False while all were loaded under a page grant.
   bool has_logged_loss = false;
   bool has_failed_writeback = false;  // Since the last successful one.
@@ -353,17 +348,16 @@ Task<Result<int>> PageCache::PrepareOpenReply(FileHandle handle, pid_t thread_id
   const FilePointer file = open_files_.at(handle).file;
   const uint64_t node_id = file->node.id;
   co_await evicted_releases_.WaitForEnd(node_id, node_id);  // They share the pages.
+  if (retained_pages_.Contains(file->inode)) co_await ReuseRetainedPages(handle);
   if (!open_nodes_.at(node_id).hidden_inode) {
     CO_ASSIGN_OR_RETURN(const auto hidden_inode, co_await kernel_.CreateHiddenInode());
     if (!hidden_inode) co_return 0;
-    if (!open_nodes_.at(node_id).hidden_inode) {
-      open_nodes_.at(node_id).hidden_inode = hidden_inode;
-      inodes_by_hidden_node_[hidden_inode->node_id()] = file->inode;
-    }
+    if (!open_nodes_.at(node_id).hidden_inode) SetHiddenInode(*file, hidden_inode);
   }
   file->hidden_inode = open_nodes_.at(node_id).hidden_inode;
   if ((open_files_.at(handle).open_flags & O_ACCMODE) == O_RDWR) {
     file->mappable_handles.insert(handle);
+    file->had_mappable_handle = true;
     if (file->may_have_shared_hidden_pages) {
       co_await file->hidden_gate.DropOutdatedPages();
       file->may_have_shared_hidden_pages = false;
@@ -379,6 +373,29 @@ Task<Result<int>> PageCache::PrepareOpenReply(FileHandle handle, pid_t thread_id
   open_files_.at(handle).opening_thread_id = thread_id;
   opening_threads_[thread_id] = handle;
   co_return file->hidden_inode->backing_id();
+}
+
+// The read grant excludes other clients' streams, whose writes and stores change no version yet.
+// The file is open, so each later change drops the pages.
+Task<> PageCache::ReuseRetainedPages(FileHandle handle) {
+  const FilePointer file = open_files_.at(handle).file;
+  const Result<pb::Attributes> attributes = co_await client_.GetOpenFileAttributes(handle);
+  std::optional<RetainedPages::Entry> entry = retained_pages_.Extract(file->inode);
+  if (!entry || !attributes || entry->version != GetContentVersion(*attributes) ||
+      !client_.HasReadGrant(*attributes) || !file->MayUsePages() ||
+      IsWritable(open_files_.at(handle).open_flags) || open_nodes_.at(file->node.id).hidden_inode) {
+    co_return;
+  }
+  SetHiddenInode(*file, std::move(entry->hidden_inode));
+  file->hidden_gate.RecordCachedPages(entry->pages);
+  file->has_read_hidden_pages = true;
+  file->page_version = entry->version;
+  file->FollowLease(boost::icl::upper(entry->pages));
+}
+
+void PageCache::SetHiddenInode(File& file, std::shared_ptr<HiddenInode> hidden_inode) {
+  inodes_by_hidden_node_[hidden_inode->node_id()] = file.inode;
+  file.hidden_inode = open_nodes_.at(file.node.id).hidden_inode = std::move(hidden_inode);
 }
 
 std::optional<FileHandle> PageCache::RecordHiddenOpen(uint64_t node_id, pid_t thread_id) {
@@ -429,13 +446,22 @@ void PageCache::RecordClose(FileHandle handle) {
     }
   }
   if (IsReadable(open_file.open_flags)) --file.reader_count;
-  if (--file.open_count == 0 && file.IsCurrent()) files_.erase(file.inode);
+  if (--file.open_count == 0 && file.IsCurrent()) {
+    files_.erase(file.inode);
+    // A writable page can have a store that is no content, such as one beyond the end.
+    if (file.hidden_gate.has_pages() && file.page_version && !file.had_mappable_handle) {
+      retained_pages_.Store(file.inode, {.hidden_inode = file.hidden_inode,
+                                         .pages = file.hidden_gate.cached_pages(),
+                                         .version = *file.page_version});
+    }
+  }
   if (--open_nodes_.at(file.node.id).open_count > 0) return;
   if (const auto hidden_inode = open_nodes_.extract(file.node.id).mapped().hidden_inode)
     inodes_by_hidden_node_.erase(hidden_inode->node_id());
 }
 
 void PageCache::RecordEviction(const Guard& guard) {
+  retained_pages_.Clear();
   std::vector<FilePointer> files;
   for (const auto& [inode, file] : files_) {
     if (!file->has_read_hidden_pages && !file->has_read_visible_pages) continue;

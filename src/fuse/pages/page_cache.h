@@ -10,14 +10,14 @@
 #include "fuse/pages/mapping_processes.h"
 #include "fuse/pages/mapping_scanner.h"
 #include "fuse/pages/page_lease_table.h"
+#include "fuse/pages/retained_pages.h"
 
 namespace epochfs::fuse {
 
 // The kernel's page cache. A file has two sets of pages, each behind a PageGate:
 //  - Mappings and exec use those of its HiddenInode.
 //  - On some kernels, sendfile and splice use those of the visible inode. So do mappings if there
-//  is
-//    no hidden inode. No store can change them.
+//    is no hidden inode. No store can change them.
 //
 // No request announces a mapping or a store. So while a file is open with O_RDWR on this mount, all
 // of its hidden pages count as writable. The kernel then has them only under the client's page
@@ -129,6 +129,8 @@ class PageCache {
   };
 
   FilePointer FindFile(InodeId inode) const;
+  Task<> ReuseRetainedPages(FileHandle handle);
+  void SetHiddenInode(File& file, std::shared_ptr<HiddenInode> hidden_inode);
   Task<Result<Guard>> BeginChange(FilePointer file, uint64_t offset, uint64_t length);
   Task<Status> CheckStoresAllowed(File& file, FileHandle handle, pid_t thread_id);
   // Runs `evict` for the file, if it is open. Continues if it is cancelled.
@@ -146,6 +148,7 @@ class PageCache {
   SizeObserver size_observer_;
   MappingProcesses processes_;
   PageWatch watch_;
+  RetainedPages retained_pages_;
   bool should_reference_loads_ = false;
   bool is_trimming_watch_ = false;
   bool is_scanning_ = false;

@@ -58,7 +58,10 @@ class PageGate {
   // These two include the admitted reads and the writebacks in progress.
   bool has_pages() const { return !cached_pages_.empty() || !writebacks_.empty(); }
   bool MayHavePage(PageRange range) const;
+  const PageSet& cached_pages() const { return cached_pages_; }
 
+  // For clean and current pages that the kernel has loaded through an earlier gate.
+  void RecordCachedPages(const PageSet& pages) { cached_pages_ += pages; }
   // Call at the arrival of a read into the page cache.
   void RecordMissingPages(PageRange range) { cached_pages_ -= range; }
   // Calls `read_data` once the read is admitted, and again if its result is outdated. The reply

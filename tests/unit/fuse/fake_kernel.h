@@ -105,6 +105,11 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
     co_return file;
   }
 
+  void Close(FileHandle file) {
+    cache_.RecordClose(file);
+    std::ignore = client_.Close(file);
+  }
+
   // An error stands for SIGBUS.
   Task<Result<char>> LoadByte(FileHandle file, uint64_t offset) {
     CO_ASSIGN_OR_RETURN(const FakePages::Page* page, co_await FaultPage(file, offset));
@@ -202,6 +207,7 @@ class FakeMount final : KernelChannel, MappingScanner, KernelCacheObserver {
   }
 
   Task<Result<std::shared_ptr<HiddenInode>>> CreateHiddenInode() override {
+    hidden_pages_.ReclaimCleanPages();  // They belong to the previous hidden inode.
     co_return std::make_shared<FakeHiddenInode>(*this);
   }
   Task<> DropVisiblePages(KernelNode /*node*/, PageSet pages) override {

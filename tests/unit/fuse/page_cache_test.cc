@@ -160,6 +160,63 @@ TEST_F(PageCacheTest, RangeOfAFailedWritebackIsUnreadableUntilItIsWritten) {
   });
 }
 
+TEST_F(PageCacheTest, ReopenedFileKeepsItsPagesUntilAChange) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle old_file, co_await first.Open(O_RDONLY));
+    CO_ASSERT_OK(co_await first.LoadByte(old_file, 0));
+    first.Close(old_file);
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    EXPECT_TRUE(first.hidden_pages().HasPage(0));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    CO_ASSERT_OK(co_await second.WriteByte(remote_file, 0, 'w'));
+    EXPECT_EQ(co_await first.LoadByte(file, 0), 'w');
+  });
+}
+
+TEST_F(PageCacheTest, ReusedPagesEndWithTheLease) {
+  simulator.Run([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await first.Open(O_RDONLY));
+    CO_ASSERT_OK(co_await first.LoadByte(file, 0));
+    first.Close(file);
+    CO_ASSERT_OK(co_await first.Open(O_RDONLY));
+    EXPECT_TRUE(first.hidden_pages().HasPage(0));
+    simulator.network().Isolate(cluster.GetClientProcess(first_client));
+    CO_ASSERT_OK_AND_ASSIGN(const FileHandle remote_file, co_await second.Open(O_RDWR));
+    CO_ASSERT_OK(co_await second.WriteByte(remote_file, 0, 'w'));
+    EXPECT_FALSE(first.hidden_pages().HasPage(0));
+  });
+}
+
+TEST(PageCacheSimulationTest, ReopenedFileHasEachChangeSinceItsClose) {
+  for (const uint64_t seed : GetTestSeeds(/*default_seed_count=*/10)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TwoMounts mounts(seed);
+    mounts.simulator.Run([&]() -> Task<> {
+      Runtime& runtime = mounts.simulator.driver();
+      char value = 'o';
+      for (int round_index = 0; round_index < 30; ++round_index) {
+        CO_ASSERT_OK_AND_ASSIGN(const FileHandle file, co_await mounts.first.Open(O_RDONLY));
+        EXPECT_EQ(co_await mounts.first.LoadByte(file, 1), value);
+        mounts.first.Close(file);
+        FakeMount& writer = runtime.GetRandom(2) == 0 ? mounts.first : mounts.second;
+        if (runtime.GetRandom(3) == 0) {
+          CO_ASSERT_OK(co_await writer.Truncate(mounts.inode, 1));
+          CO_ASSERT_OK(co_await writer.Truncate(mounts.inode, 3 * kPageSize));
+          value = '\0';
+        } else {
+          const bool is_store = &writer == &mounts.second && runtime.GetRandom(2) == 0;
+          CO_ASSERT_OK_AND_ASSIGN(const FileHandle written_file, co_await writer.Open(O_RDWR));
+          value = static_cast<char>(1 + round_index);
+          CO_ASSERT_OK(co_await (is_store ? writer.StoreByte(written_file, 1, value)
+                                          : writer.WriteByte(written_file, 1, value)));
+          if (&writer == &mounts.first) writer.Close(written_file);
+        }
+        co_await runtime.Sleep(runtime.GetRandom(2) * 5s);  // The contention ends.
+      }
+    });
+  }
+}
+
 // Changes the byte at `offset`, which no other task changes, and reads it back on either mount.
 Task<> ChangeAndCheckByte(TwoMounts& mounts, std::array<FileHandle, 2> files, uint64_t offset) {
   Runtime& runtime = mounts.simulator.driver();
