@@ -21,6 +21,11 @@ uint32_t HashSeed(uint64_t seed) {
   return ComputeCrc32c(std::string_view(bytes.data(), bytes.size()));
 }
 
+const ReplicaGroup* FindGroupIn(std::span<const ReplicaGroup> groups, GroupId group_id) {
+  const auto group = std::ranges::lower_bound(groups, group_id, {}, &ReplicaGroup::group_id);
+  return group != groups.end() && group->group_id == group_id ? &*group : nullptr;
+}
+
 }  // namespace
 
 ClusterMap::ClusterMap() {
@@ -69,9 +74,10 @@ uint64_t ClusterMap::ComputePoolCapacity(PoolId pool_id) const {
 }
 
 const ReplicaGroup* ClusterMap::FindGroup(GroupId group_id) const {
-  const std::span<const ReplicaGroup> pool_groups = groups(GetPool(group_id));
-  const auto group = std::ranges::lower_bound(pool_groups, group_id, {}, &ReplicaGroup::group_id);
-  return group != pool_groups.end() && group->group_id == group_id ? &*group : nullptr;
+  const ReplicaGroup* group = FindGroupIn(groups(GetPool(group_id)), group_id);
+  if (group != nullptr) return group;
+  group = FindGroupIn(coded_groups(), GetCodedGroupId(group_id));
+  return group != nullptr && GetFragmentIndex(group_id) < group->member_count() ? group : nullptr;
 }
 
 std::vector<GroupId> ClusterMap::ListGroupsOfNode(NodeId node_id) const {
@@ -97,13 +103,32 @@ bool ClusterMap::IsReplicaAvailable(const ReplicaGroup& group, size_t index) con
 
 size_t ClusterMap::CountAvailableReplicas(const ReplicaGroup& group) const {
   size_t replica_count = 0;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
+  for (size_t index = 0; index < group.member_count(); ++index) {
     if (IsReplicaAvailable(group, index)) ++replica_count;
   }
   return replica_count;
 }
 
+size_t ClusterMap::CountReadableFragments(const ReplicaGroup& group) const {
+  size_t fragment_count = 0;
+  for (size_t index = 0; index < group.member_count(); ++index) {
+    const pb::NodeInfo* former = FindNode(group.former_node_ids[index]);
+    if (IsReplicaAvailable(group, index) || (former != nullptr && former->is_up()))
+      ++fragment_count;
+  }
+  return fragment_count;
+}
+
 bool ClusterMap::IsGroupRecoverable(const ReplicaGroup& group) const {
+  if (group.is_coded()) {
+    size_t fragment_count = 0;
+    for (size_t index = 0; index < group.member_count(); ++index) {
+      const bool is_member_intact = group.member_states[index] != MemberState::kIncomplete &&
+                                    !FindNode(group.node_ids[index])->is_lost();
+      if (is_member_intact || group.former_node_ids[index] != NodeId{}) ++fragment_count;
+    }
+    return fragment_count >= group.code.data_count;
+  }
   size_t reindexed_count = 0;
   for (const NodeId node_id : group.node_ids) {
     if (FindNode(node_id)->is_lost()) continue;

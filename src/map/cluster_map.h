@@ -41,7 +41,7 @@ struct GroupPreferences {
   std::span<const NodeId> slow_node_ids;  // Sorted.
 };
 
-// The cluster map at one epoch: a copyable value of about 40 bytes per group.
+// The cluster map at one epoch: a copyable value of about 100 bytes per group.
 // Applying a delta invalidates pointers into it, so do not keep one across a suspension.
 // Invariant: every member and former member of a group is a node of the map.
 class ClusterMap {
@@ -90,12 +90,15 @@ class ClusterMap {
   // The logical bytes that those nodes can hold, or the pool's quota if that is less. O(nodes).
   uint64_t ComputePoolCapacity(PoolId pool_id) const;
 
-  // In ascending order of id.
+  // In ascending order of id, without the coded groups.
   std::span<const ReplicaGroup> groups(PoolId pool_id) const { return groups_[ToInteger(pool_id)]; }
+  std::span<const ReplicaGroup> coded_groups() const { return groups_.back(); }
+  // Includes the coded groups, like the methods below that take no pool.
   void ForEachGroup(std::invocable<const ReplicaGroup&> auto visit) const {
     for (const auto& pool_groups : groups_) std::ranges::for_each(pool_groups, visit);
   }
   // A group that has left the map held no record, so all of its segments have length 0.
+  // `group_id` may be any storage id of a coded group.
   const ReplicaGroup* FindGroup(GroupId group_id) const;
   // Returns the groups that have `node_id` as a member. O(groups).
   std::vector<GroupId> ListGroupsOfNode(NodeId node_id) const;
@@ -105,8 +108,11 @@ class ClusterMap {
   // A replica is available if its member is trusted and up.
   bool IsReplicaAvailable(const ReplicaGroup& group, size_t index) const;
   size_t CountAvailableReplicas(const ReplicaGroup& group) const;
+  // Counts the indexes whose member is available or whose former member is up.
+  size_t CountReadableFragments(const ReplicaGroup& group) const;
   // True if the members that are not lost are known to hold every acknowledged record between them:
-  // one has passed its disk checks, or two have only rebuilt their indexes.
+  // one has passed its disk checks, or two have only rebuilt their indexes. A coded group needs
+  // such a member, or a former one, at as many indexes as it has data fragments.
   bool IsGroupRecoverable(const ReplicaGroup& group) const;
   // True if the group is not retired and each member is up, trusted and, in the data pool, not
   // full. Does not consider the pool's own full flag.
@@ -160,7 +166,7 @@ class ClusterMap {
   std::vector<pb::RestoreInfo> restores_;
   Nodes nodes_;
   std::array<pb::PoolInfo, kPoolCount> pools_;
-  std::array<std::vector<ReplicaGroup>, kPoolCount> groups_;
+  std::array<std::vector<ReplicaGroup>, kPoolCount + 1> groups_;  // By pool, then the coded ones.
   MetadataServers metadata_servers_;
   std::vector<pb::ShardAssignment> shards_;
   InstanceSet blocklist_;

@@ -8,13 +8,21 @@
 namespace epochfs {
 namespace {
 
-// Requires that `table` has passed ValidateGroups.
-ReplicaGroup DecodeGroup(const pb::GroupTable& table, int row) {
-  ReplicaGroup group{.group_id = GroupId{table.group_ids(row)},
-                     .version = table.versions(row),
-                     .is_retired = table.retired_flags(row)};
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    const auto element = static_cast<int>((row * kReplicaCount) + index);
+// Requires that `table` has passed ValidateGroups. `first_element` is the index of the row's first
+// member in the columns that have one element per member.
+ReplicaGroup DecodeGroup(const pb::GroupTable& table, int row, int first_element) {
+  const StripeCode code =
+      table.data_counts().empty()
+          ? StripeCode()
+          : StripeCode::Create(table.data_counts(row), table.parity_counts(row)).value();
+  ReplicaGroup group{
+      .group_id = GroupId{table.group_ids(row)},
+      .code = code,
+      .is_retired = table.retired_flags(row),
+      .node_ids = GroupMembers(code == StripeCode() ? kReplicaCount : code.fragment_count()),
+      .version = table.versions(row)};
+  for (size_t index = 0; index < group.member_count(); ++index) {
+    const int element = first_element + static_cast<int>(index);
     group.node_ids[index] = NodeId{table.node_ids(element)};
     group.former_node_ids[index] = NodeId{table.former_node_ids(element)};
     group.member_states[index] = static_cast<MemberState>(table.member_states(element));
@@ -24,10 +32,27 @@ ReplicaGroup DecodeGroup(const pb::GroupTable& table, int row) {
   return group;
 }
 
-Status ValidateGroups(const ClusterMap& map, const pb::MapDelta& delta) {
-  const pb::GroupTable& table = delta.groups();
+// Returns the members of all rows, or -1 if a code or the id of a coded group is invalid.
+int64_t CountMembers(const pb::GroupTable& table, bool is_coded) {
+  const int code_count = is_coded ? table.group_ids_size() : 0;
+  if (table.data_counts_size() != code_count || table.parity_counts_size() != code_count) return -1;
+  if (!is_coded) return table.group_ids_size() * int64_t{kReplicaCount};
+  int64_t member_count = 0;
+  for (int row = 0; row < code_count; ++row) {
+    const GroupId group_id{table.group_ids(row)};
+    if (!StripeCode::Create(table.data_counts(row), table.parity_counts(row)) ||
+        GetPool(group_id) != PoolId::kData || GetFragmentIndex(group_id) != 0) {
+      return -1;
+    }
+    member_count += table.data_counts(row) + table.parity_counts(row);
+  }
+  return member_count;
+}
+
+Status ValidateGroups(const ClusterMap& map, const pb::MapDelta& delta, bool is_coded) {
+  const pb::GroupTable& table = is_coded ? delta.coded_groups() : delta.groups();
   const int row_count = table.group_ids_size();
-  const int64_t member_count = row_count * int64_t{kReplicaCount};
+  const int64_t member_count = CountMembers(table, is_coded);
   const auto is_valid_state = [](uint32_t state) {
     return state <= ToInteger(MemberState::kReindexed);
   };
@@ -119,11 +144,16 @@ void AddKeyDifferences(const ClusterMap& base, const ClusterMap& map, pb::MapDel
 }  // namespace
 
 void EncodeGroup(const ReplicaGroup& group, pb::MapDelta& delta) {
-  pb::GroupTable& table = *delta.mutable_groups();
+  pb::GroupTable& table =
+      *(group.is_coded() ? delta.mutable_coded_groups() : delta.mutable_groups());
+  if (group.is_coded()) {
+    table.add_data_counts(group.code.data_count);
+    table.add_parity_counts(group.code.parity_count);
+  }
   table.add_group_ids(ToInteger(group.group_id));
   table.add_versions(group.version);
   table.add_retired_flags(group.is_retired);
-  for (size_t index = 0; index < kReplicaCount; ++index) {
+  for (size_t index = 0; index < group.member_count(); ++index) {
     if (group.former_trust_flags[index]) table.add_trusted_former_indexes(table.node_ids_size());
     table.add_node_ids(ToInteger(group.node_ids[index]));
     table.add_former_node_ids(ToInteger(group.former_node_ids[index]));
@@ -143,6 +173,8 @@ void AccumulateChange(const pb::MapDelta& delta, MapChange& change) {
   for (const auto& node : delta.nodes()) change.node_ids.push_back(NodeId{node.node_id()});
   for (const uint32_t id : delta.removed_node_ids()) change.node_ids.push_back(NodeId{id});
   for (const uint32_t id : delta.groups().group_ids()) change.group_ids.push_back(GroupId{id});
+  for (const uint32_t id : delta.coded_groups().group_ids())
+    change.group_ids.push_back(GroupId{id});
   for (const uint32_t id : delta.removed_group_ids()) change.group_ids.push_back(GroupId{id});
   for (const auto& pool : delta.pools()) change.pool_ids.push_back(kAllPools[pool.pool_id()]);
   for (const auto& shard : delta.shards()) change.shard_ids.push_back(ShardId{shard.shard_id()});
@@ -199,7 +231,7 @@ Status ClusterMap::ValidateDelta(const pb::MapDelta& delta) const {
         "map delta has format_version={} and epoch={}; expected 1 to {} and an epoch after {}",
         delta.format_version(), delta.epoch(), kMapFormatVersion, epoch_);
   }
-  RETURN_IF_ERROR(ValidateGroups(*this, delta));
+  for (const bool is_coded : {false, true}) RETURN_IF_ERROR(ValidateGroups(*this, delta, is_coded));
   for (const pb::PoolInfo& pool : delta.pools()) {
     if (pool.pool_id() >= kPoolCount) {
       return MakeError(ErrorCode::kCorrupt, "map delta has unknown pool_id={}", pool.pool_id());
@@ -223,8 +255,12 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
   for (const pb::NodeInfo& node : delta.nodes()) nodes_[NodeId{node.node_id()}] = node;
   for (const uint32_t node_id : delta.removed_node_ids()) nodes_.erase(NodeId{node_id});
   for (const pb::PoolInfo& pool : delta.pools()) pools_[pool.pool_id()] = pool;
-  for (int row = 0; row < delta.groups().group_ids_size(); ++row) {
-    PutGroup(DecodeGroup(delta.groups(), row));
+  for (const pb::GroupTable* table : {&delta.groups(), &delta.coded_groups()}) {
+    for (int row = 0, element = 0; row < table->group_ids_size(); ++row) {
+      const ReplicaGroup group = DecodeGroup(*table, row, element);
+      element += static_cast<int>(group.member_count());
+      PutGroup(group);
+    }
   }
   for (const uint32_t group_id : delta.removed_group_ids()) RemoveGroup(GroupId{group_id});
   for (const auto& server : delta.metadata_servers()) metadata_servers_[server.name()] = server;
@@ -239,7 +275,8 @@ Status ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
 }
 
 void ClusterMap::PutGroup(const ReplicaGroup& group) {
-  std::vector<ReplicaGroup>& pool_groups = groups_[ToInteger(GetPool(group.group_id))];
+  std::vector<ReplicaGroup>& pool_groups =
+      group.is_coded() ? groups_.back() : groups_[ToInteger(GetPool(group.group_id))];
   if (pool_groups.empty() || pool_groups.back().group_id < group.group_id) {
     pool_groups.push_back(group);
     return;
@@ -254,8 +291,9 @@ void ClusterMap::PutGroup(const ReplicaGroup& group) {
 }
 
 void ClusterMap::RemoveGroup(GroupId group_id) {
-  std::erase_if(groups_[ToInteger(GetPool(group_id))],
-                [&](const ReplicaGroup& group) { return group.group_id == group_id; });
+  const auto has_id = [&](const ReplicaGroup& group) { return group.group_id == group_id; };
+  if (std::erase_if(groups_[ToInteger(GetPool(group_id))], has_id) == 0)
+    std::erase_if(groups_.back(), has_id);
 }
 
 }  // namespace epochfs

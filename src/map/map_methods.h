@@ -117,6 +117,10 @@ inline constexpr Method<pb::GetClusterStatusRequest, pb::ClusterStatus> kGetClus
 inline constexpr Method<pb::SetPoolQuotaRequest, pb::EpochResponse> kSetPoolQuota{
     {131, "SetPoolQuota", Role::kServer | Role::kAdmin}};
 
+// Fails with kUnsupported below feature level 2.
+inline constexpr Method<pb::SetPoolCodingRequest, pb::SetPoolCodingResponse> kSetPoolCoding{
+    {145, "SetPoolCoding", Role::kServer | Role::kAdmin}};
+
 inline constexpr Method<pb::ChangeNodeRequest, pb::EpochResponse> kChangeNode{
     {132, "ChangeNode", Role::kServer | Role::kAdmin}};
 

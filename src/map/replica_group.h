@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -32,6 +35,38 @@ constexpr PoolId GetPool(GroupId group_id) {
   return static_cast<PoolId>(ToInteger(group_id) % kGroupIdStride);
 }
 
+// A coded group takes this many consecutive ids of the data pool, from a multiple of it on. Member
+// i stores its fragments under the i-th, its storage id, so that a node which rejoins at another
+// index cannot take its old fragments for the new ones. Part of the map and storage formats.
+inline constexpr uint32_t kMaxMemberCount = 16;
+
+// Both require a storage id of a coded group.
+constexpr size_t GetFragmentIndex(GroupId storage_id) {
+  return ToInteger(storage_id) / kGroupIdStride % kMaxMemberCount;
+}
+constexpr GroupId GetCodedGroupId(GroupId storage_id) {
+  return static_cast<GroupId>(ToInteger(storage_id) -
+                              (GetFragmentIndex(storage_id) * kGroupIdStride));
+}
+
+// A Reed-Solomon code: any data_count of its fragments determine the others.
+struct StripeCode {
+  uint8_t data_count = 0;
+  uint8_t parity_count = 0;
+
+  // Returns nullopt unless the counts are those of a code that a group can have.
+  static constexpr std::optional<StripeCode> Create(uint64_t data_count, uint64_t parity_count) {
+    if (parity_count == 0 || data_count <= parity_count || data_count > kMaxMemberCount ||
+        data_count + parity_count > kMaxMemberCount) {
+      return std::nullopt;
+    }
+    return StripeCode{static_cast<uint8_t>(data_count), static_cast<uint8_t>(parity_count)};
+  }
+
+  constexpr size_t fragment_count() const { return data_count + parity_count; }
+  bool operator==(const StripeCode&) const = default;
+};
+
 // The values are part of the map format.
 enum class MemberState : uint8_t {
   kTrusted = 0,     // It has caught up since its start, or the group is newer than its start.
@@ -41,26 +76,46 @@ enum class MemberState : uint8_t {
   kReindexed = 3,
 };
 
-using GroupMembers = std::array<NodeId, kReplicaCount>;
+using GroupMembers = absl::InlinedVector<NodeId, kReplicaCount>;
 
+// Three nodes that store replicas or, if is_coded(), one node for each fragment of `code`.
 struct ReplicaGroup {
   GroupId group_id{};
-  GroupMembers node_ids{};
+  StripeCode code;
+  bool is_retired = false;  // It gets no new segment, and leaves the map once it is empty.
+  GroupMembers node_ids = GroupMembers(kReplicaCount);
   // The epoch of the group's creation, or of its latest member start, replacement or retirement.
   uint64_t version = 0;
   // For each index, the replaced member that must keep its data until all members are trusted, or
   // NodeId{0}. It can serve reads of committed ranges.
-  GroupMembers former_node_ids{};
-  std::array<MemberState, kReplicaCount> member_states{};
+  GroupMembers former_node_ids = GroupMembers(node_ids.size());
+  absl::InlinedVector<MemberState, kMaxMemberCount> member_states =
+      decltype(member_states)(node_ids.size());
   // For each index, true if the former member was trusted when it was replaced, and has not started
   // since. No segment is registered while a group has a former member, so it is still complete.
-  std::array<bool, kReplicaCount> former_trust_flags{};
-  bool is_retired = false;  // It gets no new segment, and leaves the map once it is empty.
+  std::bitset<kMaxMemberCount> former_trust_flags;
+
+  bool is_coded() const { return code.data_count != 0; }
+  size_t member_count() const { return node_ids.size(); }
+  // The members that a read or a repair needs.
+  size_t min_source_count() const { return is_coded() ? code.data_count : 1; }
+
+  // Returns the group id under which the member at `index` stores its segments.
+  GroupId GetStorageId(size_t index) const {
+    return static_cast<GroupId>(ToInteger(group_id) + (is_coded() ? index * kGroupIdStride : 0));
+  }
 
   std::optional<size_t> FindMemberIndex(NodeId node_id) const {
     const size_t index = std::ranges::find(node_ids, node_id) - node_ids.begin();
-    return index < kReplicaCount ? std::optional(index) : std::nullopt;
+    return index < member_count() ? std::optional(index) : std::nullopt;
   }
+
+  // True if `node_id` is a member that stores its segments under `storage_id`.
+  bool HasMemberAt(NodeId node_id, GroupId storage_id) const {
+    const std::optional<size_t> index = FindMemberIndex(node_id);
+    return index && GetStorageId(*index) == storage_id;
+  }
+
   bool HasMember(NodeId node_id) const { return FindMemberIndex(node_id).has_value(); }
   size_t CountMembersIn(std::span<const NodeId> candidates) const {
     return std::ranges::count_if(node_ids, [&](NodeId member) {
@@ -82,7 +137,8 @@ struct ReplicaGroup {
     return std::ranges::count(former_node_ids, node_id) > 0;
   }
   bool AreAllMembersTrusted() const {
-    return std::ranges::count(member_states, MemberState::kTrusted) == kReplicaCount;
+    return std::ranges::all_of(member_states,
+                               [](MemberState state) { return state == MemberState::kTrusted; });
   }
   bool operator==(const ReplicaGroup&) const = default;
 };

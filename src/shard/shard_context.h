@@ -31,6 +31,8 @@ struct ShardContext {
   uint64_t listing_budget_bytes;  // For encoded directory listings.
   DirectorySplitOptions split_options;
   const JournalManifest& journal_manifest;
+  // Requests a checkpoint of the acknowledged transactions, which a rollback then keeps.
+  std::function<Task<>()> wait_for_checkpoint;
 
   const ClusterMap& map() const { return map_follower.map(); }
 

@@ -70,7 +70,10 @@ Task<Status> StorageClient::DeleteSegments(std::vector<SegmentLocation> segments
   for (const SegmentLocation& segment : segments) {
     const ReplicaGroup* group = FindGroup(segment.group_id);
     if (group == nullptr) continue;
-    for (const NodeId node_id : group->node_ids) segments_by_node[node_id].push_back(segment);
+    for (size_t index = 0; index < group->member_count(); ++index) {
+      segments_by_node[group->node_ids[index]].push_back(
+          {segment.segment_id, group->GetStorageId(index)});
+    }
   }
   std::vector<Task<Status>> deletions;
   for (auto& [node_id, node_segments] : segments_by_node) {
@@ -118,17 +121,21 @@ StorageClient::NodeList StorageClient::ListReadSources(GroupId group_id) {
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const NodeId node_id = group->node_ids[(index + rotation) % kReplicaCount];
     const NodeActivity& activity = GetActivity(node_id);
-    const bool is_slow =
-        slow_read_nodes_.Contains(node_id, now) || late_append_nodes_.Contains(node_id, now);
     const uint32_t cost =
         activity.pending_read_count + (activity.IsConnected(now) ? 0 : kHandshakeCost);
-    ranks[index] = {GetNodeHealth(node_id), is_slow, cost, index, node_id};
+    ranks[index] = {GetNodeHealth(node_id), IsSlowForReads(node_id), cost, index, node_id};
   }
   std::ranges::sort(ranks);
   NodeList sources;
   for (const auto& rank : ranks) sources.push_back(std::get<NodeId>(rank));
   std::ranges::remove_copy(group->former_node_ids, std::back_inserter(sources), NodeId{0});
   return sources;
+}
+
+bool StorageClient::IsSlowForReads(NodeId node_id) const {
+  if (slow_read_nodes_.empty() && late_append_nodes_.empty()) return false;
+  const TimePoint now = runtime().GetTime();
+  return slow_read_nodes_.Contains(node_id, now) || late_append_nodes_.Contains(node_id, now);
 }
 
 NodeHealth StorageClient::GetNodeHealth(NodeId node_id) const {

@@ -13,6 +13,7 @@
 #include "proto/segment.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/busy_poll_policy.h"
+#include "stream/coding/stripe_locator.h"
 #include "stream/group_affinity.h"
 #include "stream/hedge_policy.h"
 #include "stream/node_delays.h"
@@ -44,7 +45,8 @@ class StorageClient {
       : rpc_(std::move(rpc)), map_follower_(map_follower), failure_reporter_(failure_reporter) {}
 
   // Returns exactly the bytes of the committed `extent`, with verified checksums. Spreads reads
-  // over the replicas, hedges slow ones, and retries for as long as an outage lasts. Fails with
+  // over the replicas, hedges slow ones, and retries for as long as an outage lasts. Reads
+  // the stripe of a coded segment instead. Fails with
   // kNotFound if the segment was deleted, or kCorrupt if every copy is damaged.
   Task<Result<Bytes>> ReadExtent(pb::Extent extent);
 
@@ -102,6 +104,9 @@ class StorageClient {
   // Affects only ListReadSources: one slow read is no reason for writers to change segments.
   void MarkSlowForReads(NodeId node_id) { slow_read_nodes_.Add(node_id, runtime().GetTime()); }
 
+  bool IsSlowForReads(NodeId node_id) const;
+
+  StripeLocator& stripe_locator() { return stripe_locator_; }
   Runtime& runtime() const { return rpc_.runtime(); }
   SuspectNodes& suspect_nodes() { return suspect_nodes_; }
   // The nodes that caused a hedge. New segments avoid them, but open ones stay.
@@ -127,6 +132,7 @@ class StorageClient {
   RpcClient rpc_;
   MapFollower& map_follower_;
   MapServiceClient* failure_reporter_;
+  StripeLocator stripe_locator_{rpc_, map_follower_};
   SuspectNodes suspect_nodes_;
   SuspectNodes slow_read_nodes_;
   SuspectNodes late_append_nodes_;

@@ -141,7 +141,8 @@ Task<std::vector<SimulatedProcess*>> FaultInjector::WaitForMove() {
       cluster_.follower().Subscribe([&](const MapChange& change) {
         for (const GroupId group_id : change.group_ids) {
           const ReplicaGroup* group = cluster_.map().FindGroup(group_id);
-          if (group == nullptr || group->former_node_ids == GroupMembers{}) continue;
+          if (group == nullptr || group->former_node_ids == GroupMembers(group->member_count()))
+            continue;
           processes.clear();
           for (const auto& [node_id, node] : cluster_.map().nodes()) {
             if (group->HasMember(node_id) || group->HasFormerMember(node_id))

@@ -44,6 +44,11 @@ Task<> Checkpointer::Run() {
   }
 }
 
+Task<> Checkpointer::WaitForCheckpoint() {
+  const uint64_t offset = requested_offset_ = shard_.manifest.end_offset();
+  while (committed_offset_ < offset) co_await committed_.Wait();
+}
+
 void Checkpointer::FillReport(pb::ShardReport& report) const {
   // Set here, because the journal grows most while Run waits for an upload or the map service.
   const JournalManifest& manifest = shard_.manifest;
@@ -68,8 +73,9 @@ Task<> Checkpointer::WaitUntilDue() {
     if (manifest.feature_level() < shard_.writer.storage.map().feature_level())
       co_await manifest.Commit(manifest.checkpoint(), manifest.begin_offset());
     const uint64_t new_bytes = manifest.end_offset() - manifest.checkpoint().journal_offset();
-    if (shard_.space.IsCheckpointDue() || new_bytes >= max_interval_bytes_ ||
-        manifest.last_sequence() >= due_sequence || manifest.extent_count() >= kMaxExtentCount ||
+    if (shard_.space.IsCheckpointDue() || requested_offset_ > committed_offset_ ||
+        new_bytes >= max_interval_bytes_ || manifest.last_sequence() >= due_sequence ||
+        manifest.extent_count() >= kMaxExtentCount ||
         (runtime_.GetTime() >= due_time &&
          manifest.end_offset() - manifest.begin_offset() >= SpaceBudget::kMinJournalQuota)) {
       co_return;
@@ -129,6 +135,8 @@ Task<Status> Checkpointer::WriteCheckpoint() {
       std::max(co_await shard_.standby.WaitForStandby(last_upload_.journal_offset()),
                manifest.checkpoint().journal_offset());
   co_await manifest.Commit(last_upload_, begin_offset);
+  committed_offset_ = last_upload_.journal_offset();
+  committed_.NotifyAll();
   kCheckpointCount.Increment();
   runtime_.ReachTracePoint("shard.checkpoint_committed");
   co_return {};

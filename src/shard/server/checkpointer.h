@@ -25,6 +25,8 @@ class Checkpointer {
   Checkpointer(const Dependencies& dependencies, uint64_t max_interval_bytes);
 
   Task<> Run();
+  // Returns once a committed checkpoint covers the journal that is acknowledged at the call.
+  Task<> WaitForCheckpoint();
   void FillReport(pb::ShardReport& report) const;
 
  private:
@@ -42,6 +44,9 @@ class Checkpointer {
   UploadProgress progress_;         // Of the latest attempt.
   pb::Checkpoint last_upload_;
   Status last_status_;
+  uint64_t requested_offset_ = 0;  // The journal offset that WaitForCheckpoint needs.
+  uint64_t committed_offset_ = shard_.manifest.checkpoint().journal_offset();
+  Condition committed_;
   Gauge journal_size_gauge_;
 };
 

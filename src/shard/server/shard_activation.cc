@@ -116,22 +116,24 @@ Task<Status> ShardActivation::Serve() {
   auto& [space, journal, store, checkpointer] = *state_;
   Runtime& runtime = server_.runtime;
   co_await journal.WaitForAcknowledgement(journal.RequestWrite());  // Acquires the lease.
-  ShardContext context{.shard_id = writer_.shard_id,
-                       .takeover_epoch = writer_.takeover_epoch,
-                       .runtime = runtime,
-                       .keyring = server_.server_options.keyring,
-                       .rpc = rpc_,
-                       .map_follower = server_.map_follower,
-                       .map_relay = server_.map_relay,
-                       .map_service = map_service_,
-                       .storage = storage_,
-                       .clock = store.clock(),
-                       .store = store,
-                       .feed_buffer = store.feed_buffer(),
-                       .grant_budget_bytes = server_.GetShardMemoryBudget().grant_bytes,
-                       .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes,
-                       .split_options = server_.options.split,
-                       .journal_manifest = manifest_};
+  ShardContext context{
+      .shard_id = writer_.shard_id,
+      .takeover_epoch = writer_.takeover_epoch,
+      .runtime = runtime,
+      .keyring = server_.server_options.keyring,
+      .rpc = rpc_,
+      .map_follower = server_.map_follower,
+      .map_relay = server_.map_relay,
+      .map_service = map_service_,
+      .storage = storage_,
+      .clock = store.clock(),
+      .store = store,
+      .feed_buffer = store.feed_buffer(),
+      .grant_budget_bytes = server_.GetShardMemoryBudget().grant_bytes,
+      .listing_budget_bytes = server_.GetShardMemoryBudget().listing_bytes,
+      .split_options = server_.options.split,
+      .journal_manifest = manifest_,
+      .wait_for_checkpoint = std::bind_front(&Checkpointer::WaitForCheckpoint, &checkpointer)};
   const std::unique_ptr<ShardServices> services = server_.application.create_services(context);
   services_ = services.get();
   const absl::Cleanup clear_services = [this] { services_ = nullptr; };

@@ -19,8 +19,8 @@ Task<> ContentComparer::VerifyAndCompare(const Segment& segment) {
       group != nullptr ? group->FindMemberIndex(node_epoch_.node_id()) : std::nullopt;
   if (!index) co_return;
   const GroupMembers members = group->node_ids;
-  for (size_t distance = 1; distance < kReplicaCount; ++distance) {
-    const NodeId node_id = members[(*index + distance) % kReplicaCount];
+  for (size_t distance = 1; distance < members.size(); ++distance) {
+    const NodeId node_id = members[(*index + distance) % members.size()];
     const Outcome outcome = co_await CompareWithNode(segment, local, node_id);
     if (outcome == Outcome::kEqual) co_return;
     if (outcome != Outcome::kDifferent) continue;

@@ -94,7 +94,7 @@ class MemberReplacementAtLevel1Test : public MemberReplacementTest {
 
 TEST_F(MemberReplacementAtLevel1Test, FormerMemberIsNotTrusted) {
   simulator().Run(StartMove());
-  EXPECT_EQ(std::ranges::count(GetGroup().former_trust_flags, true), 0);
+  EXPECT_TRUE(GetGroup().former_trust_flags.none());
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ bool AreAllMembersLost(const ClusterMap& map, const ReplicaGroup& group) {
 void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId node_id) {
   const ClusterMap& map = editor.map();
   NodeId& former_id = group.former_node_ids[index];
-  bool& is_former_trusted = group.former_trust_flags[index];
+  auto is_former_trusted = group.former_trust_flags[index];
   const bool is_reinstated = former_id == node_id;
   const bool is_trusted = is_reinstated && is_former_trusted;
   if (is_reinstated) {
@@ -109,7 +109,7 @@ void ReplaceMember(MapEditor& editor, ReplicaGroup group, size_t index, NodeId n
 void TrustMember(ReplicaGroup& group, size_t index) {
   group.member_states[index] = MemberState::kTrusted;
   if (!group.AreAllMembersTrusted()) return;
-  group.former_node_ids = {};
+  std::ranges::fill(group.former_node_ids, NodeId{});
   group.former_trust_flags = {};
 }
 
